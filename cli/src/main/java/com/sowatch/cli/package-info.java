@@ -1,0 +1,2 @@
+/** The sowatch command. */
+package com.sowatch.cli;

@@ -1,0 +1,2 @@
+/** The viewer SDK. */
+package com.sowatch.client;

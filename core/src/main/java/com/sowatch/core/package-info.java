@@ -1,0 +1,2 @@
+/** The shard state machine and ranking. No I/O. */
+package com.sowatch.core;

@@ -1,0 +1,2 @@
+/** Messages, their wire format, tokens, tickets and manifests. */
+package com.sowatch.protocol;

@@ -1,0 +1,2 @@
+/** Raft groups over an authenticated transport. */
+package com.sowatch.replication;

@@ -1,0 +1,2 @@
+/** The piece server and the reference account service. */
+package com.sowatch.server;

@@ -1,0 +1,2 @@
+/** The tracker process: datagrams, shards, the control group and the admin API. */
+package com.sowatch.tracker;
