@@ -1,0 +1,48 @@
+package com.sowatch.replication;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * The settings of a {@link ReplicationHost}.
+ *
+ * @param clusterId 1 to 64 letters, digits, '-' or '_'; the data directory is bound to it
+ * @param nodeId at least 0; the data directory is bound to it
+ * @param dataDirectory created if missing, and used by nothing else
+ * @param bindAddress port 0 picks a free port
+ * @param electionTimeout a follower starts an election after 1 to 2 times this much silence
+ * @param snapshotThresholdBytes a replica takes a snapshot after about this many bytes of entries,
+ *     or after the size of its last snapshot if that is larger
+ */
+public record HostSettings(
+    String clusterId,
+    int nodeId,
+    Path dataDirectory,
+    InetSocketAddress bindAddress,
+    ClusterIdentity identity,
+    AddressResolver resolver,
+    Duration electionTimeout,
+    long snapshotThresholdBytes) {
+  public static final Duration DEFAULT_ELECTION_TIMEOUT = Duration.ofMillis(400);
+  public static final long DEFAULT_SNAPSHOT_THRESHOLD_BYTES = 128 << 20;
+
+  /** Uses the default election timeout and snapshot threshold. */
+  public HostSettings(
+      String clusterId,
+      int nodeId,
+      Path dataDirectory,
+      InetSocketAddress bindAddress,
+      ClusterIdentity identity,
+      AddressResolver resolver) {
+    this(
+        clusterId,
+        nodeId,
+        dataDirectory,
+        bindAddress,
+        identity,
+        resolver,
+        DEFAULT_ELECTION_TIMEOUT,
+        DEFAULT_SNAPSHOT_THRESHOLD_BYTES);
+  }
+}

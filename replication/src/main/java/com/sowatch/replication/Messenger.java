@@ -1,0 +1,26 @@
+package com.sowatch.replication;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Requests between nodes, on authenticated connections apart from those of heartbeats. */
+public interface Messenger {
+  /** The largest request or response. */
+  int MAX_MESSAGE_BYTES = 16 << 20;
+
+  /** Registers the handler of requests named {@code name}, which must not have one yet. */
+  void registerHandler(String name, Handler handler);
+
+  /**
+   * Sends a request, at most once and without blocking; {@code nodeId} may be this node. The future
+   * completes on a messenger thread. It fails with {@link ReplicationException} if the node is
+   * unreachable or overloaded, the timeout passes, a size is exceeded or the handler fails.
+   */
+  CompletableFuture<byte[]> sendRequest(int nodeId, String name, byte[] request, Duration timeout);
+
+  /** Answers requests, on one of a few shared threads. Long work belongs on another executor. */
+  @FunctionalInterface
+  interface Handler {
+    CompletableFuture<byte[]> handleRequest(int senderId, byte[] request);
+  }
+}

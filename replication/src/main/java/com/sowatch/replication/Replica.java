@@ -1,0 +1,49 @@
+package com.sowatch.replication;
+
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * This node's replica of one group. Methods may be called from any thread. Futures fail with {@link
+ * ReplicationException}.
+ */
+public interface Replica {
+  /** The result of {@link #getLeaderId} while no leader is known. */
+  int NO_LEADER = -1;
+
+  /** The largest entry that {@link #propose} accepts. */
+  int MAX_ENTRY_BYTES = 4 << 20;
+
+  /**
+   * Appends {@code entry} to the log without blocking. The entries of one term commit in call order
+   * and without a gap: a failed proposal ends the leadership, so no later one of that term commits.
+   * A leadership with more than 1,024 entries or 64 MiB pending ends too.
+   *
+   * @param entry from 0 to {@link #MAX_ENTRY_BYTES} bytes, not to be modified afterwards
+   * @param expectedTerm the argument of {@link StateMachine#onLeaderStart}
+   * @param callback called exactly once
+   */
+  void propose(byte[] entry, long expectedTerm, ProposalCallback callback);
+
+  /** Returns the node id of the last known leader, or {@link #NO_LEADER}. One volatile read. */
+  int getLeaderId();
+
+  /** Returns the status for operators. May wait for a lock, so avoid it on a serving thread. */
+  ReplicaStatus getStatus();
+
+  /**
+   * Changes the members, on the leader only. Each added node must have started the group; it counts
+   * toward the quorum once it has caught up.
+   */
+  CompletableFuture<Void> changeMembers(Set<Integer> memberIds);
+
+  /** Transfers leadership, on the leader only. Completes when {@code nodeId} leads. */
+  CompletableFuture<Void> transferLeadership(int nodeId);
+
+  /**
+   * Operator override for a group that cannot recover by itself: makes {@code memberIds} the
+   * members and trusts their disks. Entries that only the omitted members hold are lost. Call it on
+   * one of {@code memberIds}, and only when the omitted members are permanently down.
+   */
+  CompletableFuture<Void> forceRecovery(Set<Integer> memberIds);
+}
