@@ -41,7 +41,10 @@ public interface Topology {
    */
   int getLocalityCode(int group);
 
-  /** Returns whether every address has the same group and locality code in {@code other}. */
+  /**
+   * Returns whether every address has the same group and locality code in {@code other}. Takes
+   * about 1 ms at most.
+   */
   boolean hasSameLocations(Topology other);
 
   /** Returns the PID name of {@code group}. */

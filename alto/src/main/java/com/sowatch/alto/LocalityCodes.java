@@ -1,0 +1,144 @@
+package com.sowatch.alto;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Derives {@link Topology#getLocalityCode} from the costs by single-linkage clustering.
+ *
+ * <p>The link between two groups is the higher of their two costs, so a group that is a cheap
+ * source for everyone does not join unrelated networks. Every single-linkage cluster is contiguous
+ * in the order in which Prim's algorithm visits the groups. A cluster is divided at all links
+ * within a constant factor of its longest one, which makes the result independent of the unit, of
+ * jitter below that factor, and of costs inside other clusters. See journal/locality-codes.md.
+ */
+final class LocalityCodes {
+  /** Above 1.5, the ratio that 20% jitter can produce between two links of one tier. */
+  private static final float NUMERICAL_TIER_RATIO = 1.75f;
+
+  /** Consecutive ranks such as 3 and 4 are different tiers. */
+  private static final float ORDINAL_TIER_RATIO = 1.1f;
+
+  /** A range of {@code visitOrder}. */
+  private record Cluster(int start, int end, int lowestGroup) {}
+
+  private final float tierRatio;
+  private final int[] visitOrder;
+  private final float[] visitLinks;
+  private final int[] codes;
+
+  private LocalityCodes(MapPair maps) {
+    int size = maps.costs().getSize();
+    tierRatio = maps.costType().isOrdinal() ? ORDINAL_TIER_RATIO : NUMERICAL_TIER_RATIO;
+    visitOrder = IntStream.rangeClosed(0, size).toArray();
+    visitLinks = new float[size];
+    codes = new int[size + 1];
+  }
+
+  /** Returns a code for each PID, followed by one for the group of unmapped addresses. */
+  static int[] computeCodes(MapPair maps) {
+    int size = maps.costs().getSize();
+    LocalityCodes state = new LocalityCodes(maps);
+    state.visitGroups(maps.costs());
+    List<Cluster> topClusters = state.divideCluster(0, size);
+    topClusters.add(new Cluster(size, size + 1, size));
+    state.assignCodes(topClusters, 0, 0);
+    return state.codes;
+  }
+
+  private void visitGroups(CostMatrix costs) {
+    int size = costs.getSize();
+    int[] pendingGroups = IntStream.range(0, size).toArray();
+    float[] pendingLinks = new float[size];
+    Arrays.fill(pendingLinks, Float.POSITIVE_INFINITY);
+    int nearestIndex = 0;
+    for (int visitIndex = 0; visitIndex < size; visitIndex++) {
+      int group = pendingGroups[nearestIndex];
+      visitOrder[visitIndex] = group;
+      visitLinks[visitIndex] = pendingLinks[nearestIndex];
+      int pendingCount = size - visitIndex - 1;
+      int shiftCount = pendingCount - nearestIndex;
+      System.arraycopy(pendingGroups, nearestIndex + 1, pendingGroups, nearestIndex, shiftCount);
+      System.arraycopy(pendingLinks, nearestIndex + 1, pendingLinks, nearestIndex, shiftCount);
+      nearestIndex = relaxLinks(costs, group, pendingGroups, pendingLinks, pendingCount);
+    }
+  }
+
+  /** Returns the index of the nearest pending group. An undefined cost fails each comparison. */
+  private static int relaxLinks(
+      CostMatrix costs, int group, int[] pendingGroups, float[] pendingLinks, int pendingCount) {
+    float[] column = costs.getColumn(group);
+    int nearestIndex = 0;
+    float nearestLink = Float.POSITIVE_INFINITY;
+    for (int index = 0; index < pendingCount; index++) {
+      float inboundCost = column[pendingGroups[index]];
+      // The outbound cost is a cache miss, so it is read only when it can matter.
+      if (inboundCost < pendingLinks[index]) {
+        float outboundCost = costs.getCost(group, pendingGroups[index]);
+        if (outboundCost < pendingLinks[index]) {
+          pendingLinks[index] = Math.max(inboundCost, outboundCost);
+        }
+      }
+      if (pendingLinks[index] < nearestLink) {
+        nearestLink = pendingLinks[index];
+        nearestIndex = index;
+      }
+    }
+    return nearestIndex;
+  }
+
+  private List<Cluster> divideCluster(int start, int end) {
+    float longestLink = 0;
+    for (int index = start + 1; index < end; index++) {
+      longestLink = Math.max(longestLink, visitLinks[index]);
+    }
+    List<Cluster> children = new ArrayList<>();
+    int childStart = start;
+    for (int index = start + 1; index <= end; index++) {
+      if (index == end || visitLinks[index] >= longestLink / tierRatio) {
+        int lowestGroup = Arrays.stream(visitOrder, childStart, index).min().orElseThrow();
+        children.add(new Cluster(childStart, index, lowestGroup));
+        childStart = index;
+      }
+    }
+    children.sort(Comparator.comparingInt(Cluster::lowestGroup));
+    return children;
+  }
+
+  private void assignCodes(List<Cluster> siblings, int code, int depth) {
+    int groupCount = siblings.stream().mapToInt(cluster -> cluster.end() - cluster.start()).sum();
+    if (groupCount == 1 || depth == Integer.SIZE) {
+      for (Cluster cluster : siblings) {
+        for (int index = cluster.start(); index < cluster.end(); index++) {
+          codes[visitOrder[index]] = code;
+        }
+      }
+    } else if (siblings.size() == 1) {
+      Cluster cluster = siblings.getFirst();
+      assignCodes(divideCluster(cluster.start(), cluster.end()), code, depth);
+    } else {
+      int splitIndex = findBalancedSplit(siblings, groupCount);
+      int rightCode = code | (Integer.MIN_VALUE >>> depth);
+      assignCodes(siblings.subList(0, splitIndex), code, depth + 1);
+      assignCodes(siblings.subList(splitIndex, siblings.size()), rightCode, depth + 1);
+    }
+  }
+
+  private static int findBalancedSplit(List<Cluster> siblings, int groupCount) {
+    int bestIndex = 1;
+    int bestImbalance = Integer.MAX_VALUE;
+    int leftCount = 0;
+    for (int index = 1; index < siblings.size(); index++) {
+      leftCount += siblings.get(index - 1).end() - siblings.get(index - 1).start();
+      int imbalance = Math.abs(groupCount - 2 * leftCount);
+      if (imbalance < bestImbalance) {
+        bestImbalance = imbalance;
+        bestIndex = index;
+      }
+    }
+    return bestIndex;
+  }
+}

@@ -1,0 +1,103 @@
+package com.sowatch.alto;
+
+import java.util.Arrays;
+
+/**
+ * The {@link Topology} of a {@link MapPair}. Groups are the indexes of the PIDs, and the last group
+ * holds the unmapped addresses. Construction reads every cost, so do it off the serving threads.
+ */
+public final class MapTopology implements Topology {
+  /** The PID and ISP name of the group of unmapped addresses. No PID can have this name. */
+  public static final String UNMAPPED_NAME = "(unmapped)";
+
+  /** Version 0: no PIDs, and every address is in group 0. */
+  public static final MapTopology EMPTY = new MapTopology(0, MapPair.EMPTY);
+
+  private final long version;
+  private final MapPair maps;
+  private final CostMatrix costs;
+  private final int unmappedGroup;
+  private final CostDefaults defaults;
+  private final int[] localityCodes;
+  private final String[] ispNames;
+
+  public MapTopology(long version, MapPair maps) {
+    this.version = version;
+    this.maps = maps;
+    this.costs = maps.costs();
+    this.unmappedGroup = maps.network().getPidCount();
+    this.defaults = new CostDefaults(costs);
+    this.localityCodes = LocalityCodes.computeCodes(maps);
+    this.ispNames = maps.network().getPids().stream().map(Pid::getIspName).toArray(String[]::new);
+  }
+
+  /** Returns a builder without PIDs. */
+  public static TopologyBuilder createBuilder() {
+    return EMPTY.toBuilder();
+  }
+
+  /** Returns a builder for a later version, which shares the data that it leaves unchanged. */
+  public TopologyBuilder toBuilder() {
+    return new TopologyBuilder(maps);
+  }
+
+  public MapPair getMaps() {
+    return maps;
+  }
+
+  @Override
+  public long getVersion() {
+    return version;
+  }
+
+  @Override
+  public int getGroupCount() {
+    return unmappedGroup + 1;
+  }
+
+  @Override
+  public int findGroup(long addressHigh, long addressLow) {
+    return maps.network().findGroup(addressHigh, addressLow);
+  }
+
+  @Override
+  public float getCost(int sourceGroup, int viewerGroup) {
+    if (sourceGroup == unmappedGroup || viewerGroup == unmappedGroup) {
+      return defaults.getMissingCost();
+    }
+    float cost = costs.getCost(sourceGroup, viewerGroup);
+    if (!Float.isNaN(cost)) {
+      return cost;
+    }
+    return sourceGroup == viewerGroup
+        ? defaults.getDiagonalCost(viewerGroup)
+        : defaults.getMissingCost();
+  }
+
+  @Override
+  public float getMedianCost() {
+    return defaults.getMedianCost();
+  }
+
+  @Override
+  public int getLocalityCode(int group) {
+    return localityCodes[group];
+  }
+
+  @Override
+  public boolean hasSameLocations(Topology other) {
+    return other instanceof MapTopology topology
+        && Arrays.equals(localityCodes, topology.localityCodes)
+        && maps.network().hasSameGroups(topology.maps.network());
+  }
+
+  @Override
+  public String getGroupName(int group) {
+    return group == unmappedGroup ? UNMAPPED_NAME : maps.network().getPidName(group);
+  }
+
+  @Override
+  public String getIspName(int group) {
+    return group == unmappedGroup ? UNMAPPED_NAME : ispNames[group];
+  }
+}

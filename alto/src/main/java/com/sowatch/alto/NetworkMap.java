@@ -1,0 +1,110 @@
+package com.sowatch.alto;
+
+import com.google.common.base.Suppliers;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** An immutable, validated list of PIDs. The index of a PID in the list is its group. */
+public final class NetworkMap {
+  /** Costs take 4 bytes a pair, so one version at this limit takes 400 MB. */
+  public static final int MAX_PID_COUNT = 10_000;
+
+  public static final int MAX_PREFIX_COUNT = 2_000_000;
+  public static final NetworkMap EMPTY = new NetworkMap(List.of());
+
+  private final List<Pid> pids;
+  private final Map<String, Integer> groupsByName = new HashMap<>();
+  private final int prefixCount;
+  private final PrefixTable prefixTable;
+  private final Supplier<String> digest = Suppliers.memoize(this::computeDigest);
+
+  public NetworkMap(List<Pid> pids) {
+    this.pids = List.copyOf(pids);
+    this.prefixCount = pids.stream().mapToInt(Pid::getPrefixCount).sum();
+    checkSize(pids.size(), prefixCount);
+    for (Pid pid : pids) {
+      if (groupsByName.putIfAbsent(pid.name(), groupsByName.size()) != null) {
+        throw AltoException.forFieldValue("network-map", pid.name(), "is defined twice");
+      }
+    }
+    this.prefixTable = new PrefixTable(pids);
+  }
+
+  /** Refuses counts above the limits. Parsers call it as they read, to refuse early. */
+  public static void checkSize(int pidCount, int prefixCount) {
+    if (pidCount > MAX_PID_COUNT) {
+      throw AltoException.forFieldValue(
+          "network-map", pidCount, "PIDs exceed the limit of " + MAX_PID_COUNT);
+    }
+    if (prefixCount > MAX_PREFIX_COUNT) {
+      throw AltoException.forFieldValue(
+          "network-map", prefixCount, "prefixes exceed the limit of " + MAX_PREFIX_COUNT);
+    }
+  }
+
+  public List<Pid> getPids() {
+    return pids;
+  }
+
+  public int getPidCount() {
+    return pids.size();
+  }
+
+  public int getPrefixCount() {
+    return prefixCount;
+  }
+
+  public String getPidName(int group) {
+    return pids.get(group).name();
+  }
+
+  /** Returns the group of the PID {@code name}, or -1. */
+  public int findPid(String name) {
+    return groupsByName.getOrDefault(name, -1);
+  }
+
+  /** Returns the group by longest-prefix match, or {@link #getPidCount} for an unmapped address. */
+  public int findGroup(long addressHigh, long addressLow) {
+    return prefixTable.findGroup(addressHigh, addressLow);
+  }
+
+  /** Returns, for each group of this map, the group of the same name in {@code other}, or -1. */
+  public int[] findGroupsIn(NetworkMap other) {
+    return pids.stream().mapToInt(pid -> other.findPid(pid.name())).toArray();
+  }
+
+  /** Returns 40 hexadecimal digits that differ whenever the content does. */
+  public String getDigest() {
+    return digest.get();
+  }
+
+  boolean hasSameGroups(NetworkMap other) {
+    return pids.size() == other.pids.size() && prefixTable.hasSameRanges(other.prefixTable);
+  }
+
+  private String computeDigest() {
+    Hasher hasher = Hashing.sha256().newHasher();
+    for (Pid pid : pids) {
+      hasher.putInt(pid.name().length()).putUnencodedChars(pid.name());
+      hasher.putInt(pid.ipv4Prefixes().size()).putInt(pid.ipv6Prefixes().size());
+      pid.streamPrefixes()
+          .forEach(prefix ->
+              hasher.putLong(prefix.high()).putLong(prefix.low()).putInt(prefix.length()));
+    }
+    return hasher.hash().toString().substring(0, 40);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof NetworkMap map && pids.equals(map.pids);
+  }
+
+  @Override
+  public int hashCode() {
+    return pids.hashCode();
+  }
+}

@@ -1,0 +1,113 @@
+package com.sowatch.alto;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+
+/** Longest-prefix match by binary search: nested prefixes are flattened into disjoint ranges. */
+final class PrefixTable {
+  private record Entry(Prefix prefix, int group) {}
+
+  private long[] startHighs = {};
+  private long[] startLows = {};
+  private char[] groups = {};
+  private int rangeCount;
+
+  /** Addresses outside every prefix get the group {@code pids.size()}. */
+  PrefixTable(List<Pid> pids) {
+    List<Entry> entries = sortEntries(pids);
+    resizeArrays(2 * entries.size());
+    Deque<Entry> enclosingEntries = new ArrayDeque<>();
+    for (Entry entry : entries) {
+      while (!enclosingEntries.isEmpty()
+          && !enclosingEntries.getFirst().prefix().containsPrefix(entry.prefix())) {
+        closeInnermostEntry(enclosingEntries);
+      }
+      Entry parent = enclosingEntries.peekFirst();
+      if (parent != null && parent.prefix().equals(entry.prefix())) {
+        checkDuplicate(pids, parent, entry);
+        continue;
+      }
+      appendRange(entry.prefix().high(), entry.prefix().low(), entry.group());
+      enclosingEntries.addFirst(entry);
+    }
+    while (enclosingEntries.size() > 1) {
+      closeInnermostEntry(enclosingEntries);
+    }
+    resizeArrays(rangeCount);
+  }
+
+  private static List<Entry> sortEntries(List<Pid> pids) {
+    List<Entry> entries = new ArrayList<>();
+    for (int index = 0; index < pids.size(); index++) {
+      int group = index;
+      pids.get(group).streamPrefixes().forEach(prefix -> entries.add(new Entry(prefix, group)));
+    }
+    // The sort is stable, so a default prefix of the map precedes and overrides these two.
+    entries.add(new Entry(Prefix.ALL_IPV4, pids.size()));
+    entries.add(new Entry(Prefix.ALL_IPV6, pids.size()));
+    entries.sort(Comparator.comparing(Entry::prefix));
+    return entries;
+  }
+
+  private static void checkDuplicate(List<Pid> pids, Entry first, Entry second) {
+    if (first.group() != second.group() && second.group() != pids.size()) {
+      throw AltoException.forFieldValue(
+          "network-map/" + pids.get(second.group()).name(),
+          second.prefix(),
+          "is also in PID " + pids.get(first.group()).name() + "; a prefix belongs to one PID");
+    }
+  }
+
+  private void closeInnermostEntry(Deque<Entry> enclosingEntries) {
+    Address last = enclosingEntries.removeFirst().prefix().getLastAddress();
+    if (last.high() != -1 || last.low() != -1) {
+      long high = last.low() == -1 ? last.high() + 1 : last.high();
+      appendRange(high, last.low() + 1, enclosingEntries.getFirst().group());
+    }
+  }
+
+  private void appendRange(long high, long low, int group) {
+    if (rangeCount > 0 && startHighs[rangeCount - 1] == high && startLows[rangeCount - 1] == low) {
+      rangeCount--;
+    }
+    if (rangeCount == 0 || groups[rangeCount - 1] != group) {
+      startHighs[rangeCount] = high;
+      startLows[rangeCount] = low;
+      groups[rangeCount++] = (char) group;
+    }
+  }
+
+  private void resizeArrays(int length) {
+    startHighs = Arrays.copyOf(startHighs, length);
+    startLows = Arrays.copyOf(startLows, length);
+    groups = Arrays.copyOf(groups, length);
+  }
+
+  int findGroup(long high, long low) {
+    int firstIndex = 0;
+    int lastIndex = rangeCount - 1;
+    while (firstIndex < lastIndex) {
+      int index = (firstIndex + lastIndex + 1) >>> 1;
+      int order =
+          startHighs[index] != high
+              ? Long.compareUnsigned(startHighs[index], high)
+              : Long.compareUnsigned(startLows[index], low);
+      if (order <= 0) {
+        firstIndex = index;
+      } else {
+        lastIndex = index - 1;
+      }
+    }
+    return groups[firstIndex];
+  }
+
+  boolean hasSameRanges(PrefixTable other) {
+    return Arrays.equals(groups, other.groups)
+        && Arrays.equals(startHighs, other.startHighs)
+        && Arrays.equals(startLows, other.startLows);
+  }
+}
