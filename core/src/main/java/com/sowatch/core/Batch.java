@@ -1,0 +1,24 @@
+package com.sowatch.core;
+
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Timing;
+import java.util.List;
+
+/**
+ * What a shard decided in one interval. The runtime proposes {@code records}, even if there are
+ * none, and sends the replies only once they have committed: a deposed leader cannot commit, so it
+ * cannot answer.
+ *
+ * @param records input for {@link ShardTable#apply}
+ * @param openedMs when the first reply was decided
+ */
+@SuppressWarnings("ArrayRecordComponent") // The bytes are handed to the log without a copy.
+public record Batch(byte[] records, List<AddressedReply> replies, long openedMs) {
+  /** A reply and its destination. */
+  public record AddressedReply(Sender recipient, Reply reply) {}
+
+  /** Returns whether the replies may still be sent. After a pause they may name silent sources. */
+  public boolean isDeliverable(long nowMs) {
+    return nowMs - openedMs < Timing.REPLY_TIMEOUT_MS;
+  }
+}

@@ -1,0 +1,17 @@
+package com.sowatch.core;
+
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Role;
+
+/**
+ * The authenticated origin of an exchange. A runtime adds what it needs to send the reply and to
+ * sign tickets. A shard keeps a reference to each source's latest sender.
+ */
+public interface Sender {
+  long getPeerId();
+
+  Role getRole();
+
+  /** Returns the address that the token attests, or else the datagram's. The port is ignored. */
+  Endpoint getAddress();
+}

@@ -1,0 +1,27 @@
+package com.sowatch.core;
+
+import java.util.Set;
+
+/**
+ * The operator's settings for ranking.
+ *
+ * @param serverPrice what a server costs beyond its map cost, as a multiple of the median cost
+ * @param excludedSourceIds blocked peers and drained servers, which are never assigned
+ * @param serverOnlyIsps ISPs whose viewers neither fetch from peers nor upload
+ */
+public record ShardPolicy(
+    double serverPrice,
+    Set<Long> excludedSourceIds,
+    Set<Integer> withdrawnTitleIds,
+    Set<String> serverOnlyIsps) {
+  public static final ShardPolicy DEFAULT = new ShardPolicy(2, Set.of(), Set.of(), Set.of());
+
+  public ShardPolicy {
+    if (!(serverPrice >= 0 && serverPrice <= 1_000)) {
+      throw new IllegalArgumentException("serverPrice is " + serverPrice + "; expected 0 to 1000");
+    }
+    excludedSourceIds = Set.copyOf(excludedSourceIds);
+    withdrawnTitleIds = Set.copyOf(withdrawnTitleIds);
+    serverOnlyIsps = Set.copyOf(serverOnlyIsps);
+  }
+}

@@ -1,0 +1,30 @@
+package com.sowatch.protocol;
+
+import java.util.List;
+
+/**
+ * States that the exchange was applied and that everything up to it is committed.
+ *
+ * @param isEchoFresh whether the echoed stamp was valid; if not, the offer's budget was ignored
+ * @param intervalMs the longest time until the next exchange
+ * @param holdingsSequence the number of the holdings that the shard has stored
+ * @param leaseCount the leases charged to the sender as a source
+ * @param demandWeight how much this shard would gain from idle slots, relative to other shards
+ * @param storedHoldings for {@link Purpose#AUDIT}, as many scopes as fit, in ascending order
+ */
+public record Acknowledgement(
+    Stamp stamp,
+    boolean isEchoFresh,
+    int intervalMs,
+    long holdingsSequence,
+    int leaseCount,
+    int demandWeight,
+    List<RangeExtension> extensions,
+    List<Holding> storedHoldings) {
+  public Acknowledgement {
+    Arguments.checkRange("intervalMs", intervalMs, 100, Timing.STAMP_VALIDITY_MS);
+    Arguments.checkRange("leaseCount", leaseCount, 0, Limits.MAX_SLOT_COUNT);
+    Arguments.checkRange("demandWeight", demandWeight, 0, 65_535);
+    Arguments.checkRange("extension count", extensions.size(), 0, Limits.MAX_LIST_SIZE);
+  }
+}

@@ -1,0 +1,34 @@
+package com.sowatch.protocol;
+
+/**
+ * The pieces that a viewer fetches next. Every assignment in the answering list holds all of {@code
+ * firstPiece} to {@link #getEndPiece}.
+ *
+ * @param pieceCount the pieces that cannot wait for the next exchange; with 0, the shard may leave
+ *     the viewer on a source that is still fetching {@code firstPiece}
+ * @param slotCount the concurrent transfers that the title's bitrate needs
+ * @param minMapVersion the highest map version that the viewer has been served
+ * @param isUrgent the deadline leaves no time for another failure, so a server is preferred
+ * @param isFallback the title's own shard is unreachable, so this shard must not redirect
+ */
+public record Demand(
+    int titleId,
+    int firstPiece,
+    int pieceCount,
+    int slotCount,
+    long minMapVersion,
+    boolean isUrgent,
+    boolean isFallback) {
+  public Demand {
+    Arguments.checkRange("titleId", titleId, 0, Limits.MAX_TITLE_ID);
+    Arguments.checkRange("firstPiece", firstPiece, 0, Limits.MAX_PIECE_COUNT - 1);
+    Arguments.checkRange("pieceCount", pieceCount, 0, Limits.MAX_PIECE_COUNT - firstPiece);
+    Arguments.checkRange("slotCount", slotCount, 1, Limits.MAX_LIST_SIZE);
+    Arguments.checkRange("minMapVersion", minMapVersion, 0, Long.MAX_VALUE);
+  }
+
+  /** Returns the exclusive end of the pieces that a list must cover: at least one. */
+  public int getEndPiece() {
+    return firstPiece + Math.max(1, pieceCount);
+  }
+}

@@ -1,0 +1,56 @@
+package com.sowatch.protocol;
+
+import java.net.Inet6Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+
+/** An IP address and a port. IPv4 addresses are IPv4-mapped, so both families have one form. */
+public record Endpoint(long addressHigh, long addressLow, int port) {
+  private static final long IPV4_MAPPED_PREFIX = 0xffffL << 32;
+
+  public Endpoint {
+    Arguments.checkRange("port", port, 0, 65_535);
+  }
+
+  public static Endpoint fromIpv4(int address, int port) {
+    return new Endpoint(0, IPV4_MAPPED_PREFIX | Integer.toUnsignedLong(address), port);
+  }
+
+  public static Endpoint fromAddress(InetAddress address, int port) {
+    ByteBuffer bytes = ByteBuffer.wrap(address.getAddress());
+    return address instanceof Inet6Address
+        ? new Endpoint(bytes.getLong(), bytes.getLong(), port)
+        : fromIpv4(bytes.getInt(), port);
+  }
+
+  /** Converts a resolved socket address. */
+  public static Endpoint fromSocketAddress(InetSocketAddress address) {
+    return fromAddress(address.getAddress(), address.getPort());
+  }
+
+  public InetSocketAddress toSocketAddress() {
+    byte[] bytes = ByteBuffer.allocate(16).putLong(addressHigh).putLong(addressLow).array();
+    try {
+      return new InetSocketAddress(InetAddress.getByAddress(bytes), port);
+    } catch (UnknownHostException e) {
+      throw new IllegalStateException("16 bytes are always a valid address", e);
+    }
+  }
+
+  public Endpoint withPort(int newPort) {
+    return new Endpoint(addressHigh, addressLow, newPort);
+  }
+
+  public boolean hasSameAddress(Endpoint other) {
+    return addressLow == other.addressLow && addressHigh == other.addressHigh;
+  }
+
+  @Override
+  public String toString() {
+    InetAddress address = toSocketAddress().getAddress();
+    String host = address.getHostAddress();
+    return (address instanceof Inet6Address ? "[" + host + "]" : host) + ":" + port;
+  }
+}

@@ -1,0 +1,13 @@
+package com.sowatch.protocol;
+
+/** Why a viewer stopped using a source. */
+public enum FailureKind {
+  /** No connection, or no byte in time. */
+  UNREACHABLE,
+  /** The transfer would have missed its deadline. */
+  SLOW,
+  /** The source had no free slot, did not accept the ticket, or did not hold the piece. */
+  REFUSED,
+  /** The bytes did not match the manifest. */
+  CORRUPT
+}

@@ -1,0 +1,26 @@
+package com.sowatch.protocol;
+
+/**
+ * The size and pace of a published title.
+ *
+ * @param id assigned densely by the catalogue, and never reused
+ * @param pieceBytes the length of every piece but the last
+ */
+public record Title(int id, long byteCount, int pieceBytes, int pieceDurationMs) {
+  public static final int DEFAULT_PIECE_BYTES = 2_000_000;
+
+  public Title {
+    Arguments.checkRange("id", id, 0, Limits.MAX_TITLE_ID);
+    Arguments.checkRange("pieceBytes", pieceBytes, 1, 16_000_000);
+    Arguments.checkRange("byteCount", byteCount, 1, (long) pieceBytes * Limits.MAX_PIECE_COUNT);
+    Arguments.checkRange("pieceDurationMs", pieceDurationMs, 1, 3_600_000);
+  }
+
+  public int getPieceCount() {
+    return (int) Math.ceilDiv(byteCount, pieceBytes);
+  }
+
+  public int getPieceLength(int piece) {
+    return (int) Math.min(pieceBytes, byteCount - (long) piece * pieceBytes);
+  }
+}
