@@ -39,6 +39,11 @@ public final class CostMatrix implements CostFunction {
     return Float.floatToIntBits(first) == Float.floatToIntBits(second);
   }
 
+  /** Returns whether {@code cost} is an integer in the range in which a float is exact. */
+  public static boolean isSmallInteger(float cost) {
+    return cost <= 1 << 24 && cost == (float) Math.rint(cost);
+  }
+
   public int getSize() {
     return columns.length;
   }
@@ -51,6 +56,12 @@ public final class CostMatrix implements CostFunction {
   /** Returns whether both matrices, which must be of one size, agree on every cost to a group. */
   public boolean hasSameColumn(CostMatrix other, int destinationGroup) {
     return Arrays.equals(columns[destinationGroup], other.columns[destinationGroup]);
+  }
+
+  public boolean hasDefinedCost() {
+    return Arrays.stream(columns)
+        .anyMatch(
+            column -> IntStream.range(0, column.length).anyMatch(i -> !Float.isNaN(column[i])));
   }
 
   public long countDefinedCosts() {

@@ -23,7 +23,17 @@ public final class SyntheticNetwork implements CostFunction {
   private static final int JITTER_STEP_COUNT = 1000;
 
   /** The cost between two groups by what they share, before jitter. */
-  public record TierCosts(float sameGroup, float sameMetro, float sameIsp, float otherIsp) {}
+  public record TierCosts(float sameGroup, float sameMetro, float sameIsp, float otherIsp) {
+    public float selectCost(boolean isSameIsp, boolean isSameMetro, boolean isSameGroup) {
+      if (!isSameIsp) {
+        return otherIsp;
+      }
+      if (!isSameMetro) {
+        return sameIsp;
+      }
+      return isSameGroup ? sameGroup : sameMetro;
+    }
+  }
 
   private final TierCosts tierCosts;
   private final int maxJitterSteps;
@@ -147,18 +157,12 @@ public final class SyntheticNetwork implements CostFunction {
     long pair = (long) sourceGroup * isps.length + destinationGroup;
     int steps =
         new SplittableRandom(jitterSeed + pair).nextInt(-maxJitterSteps, maxJitterSteps + 1);
-    double tierCost = getTierCost(sourceGroup, destinationGroup);
+    double tierCost =
+        tierCosts.selectCost(
+            isps[sourceGroup] == isps[destinationGroup],
+            metros[sourceGroup] == metros[destinationGroup],
+            sourceGroup == destinationGroup);
     return (float) (tierCost * (JITTER_STEP_COUNT + steps) / JITTER_STEP_COUNT);
-  }
-
-  private float getTierCost(int sourceGroup, int destinationGroup) {
-    if (isps[sourceGroup] != isps[destinationGroup]) {
-      return tierCosts.otherIsp();
-    }
-    if (metros[sourceGroup] != metros[destinationGroup]) {
-      return tierCosts.sameIsp();
-    }
-    return sourceGroup == destinationGroup ? tierCosts.sameGroup() : tierCosts.sameMetro();
   }
 
   /** Returns the map with one IPv4 and one IPv6 prefix for each group. */

@@ -1,5 +1,6 @@
 package com.sowatch.cli;
 
+import com.sowatch.cli.map.MapCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -10,7 +11,7 @@ import picocli.CommandLine.ScopeType;
     description = "Peer selection for on-demand video.",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    subcommands = {})
+    subcommands = {MapCommand.class})
 public final class Main {
   private Main() {}
 

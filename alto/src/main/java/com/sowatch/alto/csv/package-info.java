@@ -1,0 +1,2 @@
+/** Builds maps from CSV tables. */
+package com.sowatch.alto.csv;

@@ -1,0 +1,193 @@
+package com.sowatch.alto.json;
+
+import com.sowatch.alto.AltoException;
+import com.sowatch.alto.CostMatrix;
+import com.sowatch.alto.MapReport;
+import com.sowatch.alto.NetworkMap;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Applies one document to a cost map. A full map is a merge patch to undefined costs. */
+final class CostMapReader extends DocumentReader {
+  private static final String DATA_MEMBER = "cost-map";
+  private static final int MAX_LOADED_COST_COUNT = 1_000_000;
+  private static final int MAX_NUMBER_LENGTH = 100;
+
+  private final NetworkMap network;
+  private final CostMatrix.Editor costs;
+  private final Predicate<String> isRemovedPid;
+  private final Consumer<JsonNode> checkMeta;
+
+  /**
+   * Creates a reader that starts from {@code base} and {@code meta}.
+   *
+   * @param isRemovedPid selects the unknown PIDs whose costs are ignored, not rejected
+   * @param checkMeta receives "meta" as stated by the document, before the costs if it comes first
+   */
+  CostMapReader(
+      NetworkMap network,
+      CostMatrix base,
+      JsonNode meta,
+      Predicate<String> isRemovedPid,
+      Consumer<JsonNode> checkMeta) {
+    super(DATA_MEMBER, meta);
+    this.network = network;
+    this.costs = base.createEditor();
+    this.isRemovedPid = isRemovedPid;
+    this.checkMeta = checkMeta;
+  }
+
+  CostMatrix buildCosts() {
+    return costs.build();
+  }
+
+  @Override
+  void readData(JsonInput input) {
+    input.forEachMember(
+        DATA_MEMBER,
+        sourceName -> {
+          int source = network.findPid(sourceName);
+          if (input.isNull()) {
+            clearRow(source);
+            return;
+          }
+          input.forEachMember(
+              DATA_MEMBER + "/" + sourceName,
+              destinationName -> {
+                float cost = readCost(input.getParser(), sourceName, destinationName);
+                setCost(source, sourceName, destinationName, cost);
+              });
+        });
+  }
+
+  private void clearRow(int source) {
+    for (int destination = 0; source >= 0 && destination < network.getPidCount(); destination++) {
+      costs.setCost(source, destination, CostMatrix.UNDEFINED);
+    }
+  }
+
+  private void setCost(int source, String sourceName, String destinationName, float cost) {
+    int destination = network.findPid(destinationName);
+    if (source >= 0 && destination >= 0) {
+      costs.setCost(source, destination, cost);
+    } else if (!Float.isNaN(cost)) {
+      for (String name : List.of(sourceName, destinationName)) {
+        if (network.findPid(name) < 0 && !isRemovedPid.test(name)) {
+          throw AltoException.forFieldValue(
+              getField(sourceName, destinationName), name, "is not a PID of the network map");
+        }
+      }
+    }
+  }
+
+  private static String getField(String sourceName, String destinationName) {
+    return DATA_MEMBER + "/" + sourceName + "/" + destinationName;
+  }
+
+  private static float readCost(JsonParser parser, String sourceName, String destinationName) {
+    JsonToken token = parser.currentToken();
+    if (token == JsonToken.VALUE_NULL) {
+      return CostMatrix.UNDEFINED;
+    }
+    if (!token.isNumeric() && token != JsonToken.VALUE_STRING) {
+      throw AltoException.forFieldType(getField(sourceName, destinationName), "a number");
+    }
+    float cost = token.isNumeric() ? parser.getFloatValue() : parseNumber(parser.getString());
+    if (!CostMatrix.isValidCost(cost)) {
+      throw AltoException.forFieldValue(
+          getField(sourceName, destinationName),
+          parser.getString(),
+          cost < 0 ? "is a negative cost" : "is not a number from 0 to " + CostMatrix.MAX_COST);
+    }
+    return cost;
+  }
+
+  private static float parseNumber(String text) {
+    try {
+      return text.length() > MAX_NUMBER_LENGTH
+          ? Float.NaN
+          : new BigDecimal(text.strip()).floatValue();
+    } catch (NumberFormatException e) {
+      return Float.NaN;
+    }
+  }
+
+  @Override
+  void checkStatedMeta(JsonNode statedMeta) {
+    checkMeta.accept(statedMeta);
+  }
+
+  @Override
+  void applyOperation(JsonNode operation) {
+    List<String> path = getPath(operation, "path");
+    if (path.size() == 3 && path.getFirst().equals(DATA_MEMBER) && !operation.has("from")) {
+      applyCostOperation(operation, path.get(1), path.get(2));
+    } else {
+      super.applyOperation(operation);
+    }
+  }
+
+  private void applyCostOperation(JsonNode operation, String sourceName, String destinationName) {
+    String name = JsonFields.getString(operation, "op");
+    float cost =
+        switch (name) {
+          case "remove" -> CostMatrix.UNDEFINED;
+          case "add", "replace", "test" ->
+              readCost(
+                  JsonInput.fromTree(JsonFields.getMember(operation, "value")).getParser(),
+                  sourceName,
+                  destinationName);
+          case "move", "copy" -> throw AltoException.forMissingField("from");
+          default -> throw AltoException.forFieldValue("op", name, "is not a JSON patch operation");
+        };
+    int source = network.findPid(sourceName);
+    int destination = network.findPid(destinationName);
+    float oldCost =
+        source < 0 || destination < 0 ? CostMatrix.UNDEFINED : costs.getCost(source, destination);
+    if (isRemovedPid.test(sourceName) || isRemovedPid.test(destinationName)) {
+      return;
+    }
+    if (Float.isNaN(oldCost) && !name.equals("add")) {
+      throw createFailure(operation, "the map has no such cost to " + name);
+    }
+    if (name.equals("test") && oldCost != cost) {
+      throw createFailure(operation, "the tested cost is " + oldCost);
+    }
+    setCost(source, sourceName, destinationName, cost);
+  }
+
+  @Override
+  void moveDataToTree(List<String> path, ObjectNode rows) {
+    int size = network.getPidCount();
+    if (path.isEmpty()) {
+      if (size * size > MAX_LOADED_COST_COUNT) {
+        throw AltoException.forFieldValue(
+            "path", "/" + DATA_MEMBER, "is too large for one operation; send a full map");
+      }
+      IntStream.range(0, size).forEach(source -> moveRowToTree(source, rows));
+    } else if (network.findPid(path.getFirst()) >= 0) {
+      moveRowToTree(network.findPid(path.getFirst()), rows);
+    } else if (isRemovedPid.test(path.getFirst())) {
+      rows.withObjectProperty(path.getFirst());
+    }
+  }
+
+  private void moveRowToTree(int source, ObjectNode rows) {
+    ObjectNode row = rows.withObjectProperty(network.getPidName(source));
+    for (int destination = 0; destination < network.getPidCount(); destination++) {
+      float cost = costs.getCost(source, destination);
+      if (!Float.isNaN(cost)) {
+        row.set(
+            network.getPidName(destination), JsonInput.MAPPER.readTree(MapReport.formatCost(cost)));
+      }
+    }
+    clearRow(source);
+  }
+}

@@ -1,0 +1,10 @@
+package com.sowatch.cli.map;
+
+import picocli.CommandLine.Command;
+
+/** Groups the commands for ALTO maps. */
+@Command(
+    name = "map",
+    description = "Create, check, publish and inspect ALTO network and cost maps.",
+    subcommands = {GenerateCommand.class, ImportCommand.class, CheckCommand.class})
+public final class MapCommand {}

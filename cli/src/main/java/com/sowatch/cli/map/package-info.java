@@ -1,0 +1,2 @@
+/** The "sowatch map" commands. */
+package com.sowatch.cli.map;
