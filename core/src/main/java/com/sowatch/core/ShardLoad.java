@@ -8,7 +8,8 @@ import java.util.List;
  * @param viewerCount estimated from the exchange rate
  * @param titles the busiest titles, and every split title that has viewers here
  */
-public record ShardLoad(int shardId, int viewerCount, List<TitleLoad> titles) {
+public record ShardLoad(
+    int shardId, int viewerCount, double joinsPerSecond, List<TitleLoad> titles) {
   /**
    * One title's share of the load.
    *

@@ -9,7 +9,8 @@ package com.sowatch.protocol;
  * @param slotCount the concurrent transfers that the title's bitrate needs
  * @param minMapVersion the highest map version that the viewer has been served
  * @param isUrgent the deadline leaves no time for another failure, so a server is preferred
- * @param isFallback the title's own shard is unreachable, so this shard must not redirect
+ * @param isFallback the viewer was redirected here, or its own shard is unreachable, so this shard
+ *     must not redirect it
  */
 public record Demand(
     int titleId,

@@ -1,0 +1,154 @@
+package com.sowatch.core;
+
+import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.Demand;
+import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.RangeExtension;
+import com.sowatch.protocol.SourceList;
+import com.sowatch.protocol.Ticket;
+import com.sowatch.protocol.Timing;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which leases a viewer keeps, replaces and gains, and writes them as a list. */
+final class Assigner {
+  /** How much better a new source must score to replace a working one. */
+  private static final float SWITCH_MARGIN = 0.1f;
+
+  /** Bounds the slots that one viewer can tie up, across its restarts too. */
+  private static final int MAX_LEASES_PER_VIEWER = 2 * Limits.MAX_HELD_LEASE_COUNT;
+
+  private final Ranker ranker;
+  private final LeaseLedger ledger;
+  private final Authenticator authenticator;
+
+  Assigner(Ranker ranker, LeaseLedger ledger, Authenticator authenticator) {
+    this.ranker = ranker;
+    this.ledger = ledger;
+    this.authenticator = authenticator;
+  }
+
+  /**
+   * Returns the ranges of the viewer's current leases if they still meet its demand, or null if it
+   * needs a new list. This is the whole cost of most heartbeats.
+   */
+  @Nullable List<RangeExtension> extendLeases(Member viewer, Demand demand) {
+    List<RangeExtension> extensions = new ArrayList<>(demand.slotCount());
+    for (Lease lease : viewer.leases) {
+      if (lease.isOfCurrentIncarnation() && !lease.isRetired) {
+        // A lease from this very exchange means that its reply was lost.
+        if (lease.source.isServer
+            || !isUsable(lease)
+            || lease.grantedSequence == viewer.lastSequence) {
+          return null;
+        }
+        int endPiece = ranker.findEndPiece(lease.source);
+        if (endPiece < demand.getEndPiece() && !isAboutToHold(lease.source, demand)) {
+          return null;
+        }
+        extensions.add(new RangeExtension(lease.id, endPiece));
+      }
+    }
+    return extensions.size() == demand.slotCount() ? extensions : null;
+  }
+
+  /**
+   * Returns the leases for a new list, granting new ones as needed. The result is empty if no
+   * source is available.
+   *
+   * @param isReranking whether working peers may be replaced by better ones; servers always may be
+   */
+  List<Lease> selectLeases(
+      Member viewer, Demand demand, Swarm swarm, boolean isReranking, long nowMs) {
+    List<Lease> selected = new ArrayList<>(demand.slotCount());
+    for (Lease lease : viewer.leases) {
+      if (lease.isOfCurrentIncarnation()
+          && isUsable(lease)
+          && !viewer.isAvoiding(lease.source, nowMs)
+          && ranker.findEndPiece(lease.source) >= demand.getEndPiece()) {
+        selected.add(lease);
+      }
+    }
+    if (selected.size() > 1) {
+      selected.sort(Comparator.comparingDouble(lease -> ranker.scoreSource(lease.source)));
+      selected.subList(Math.min(selected.size(), demand.slotCount()), selected.size()).clear();
+    }
+    for (int i = selected.size() - 1; i >= 0 && !demand.isUrgent(); i--) {
+      Lease lease = selected.get(i);
+      if ((isReranking || lease.source.isServer) && lease.grantedSequence < viewer.lastSequence) {
+        float scoreLimit = ranker.scoreSource(lease.source) - SWITCH_MARGIN;
+        Member better = isReranking ? ranker.findSource(scoreLimit) : ranker.findPeer(scoreLimit);
+        if (better != null && viewer.leases.length < MAX_LEASES_PER_VIEWER) {
+          selected.set(i, grantLease(better, viewer, nowMs));
+        }
+      }
+    }
+    while (selected.size() < demand.slotCount() && viewer.leases.length < MAX_LEASES_PER_VIEWER) {
+      Member source = demand.isUrgent() ? ranker.findServer(Float.POSITIVE_INFINITY) : null;
+      source = source == null ? ranker.findSource(Float.POSITIVE_INFINITY) : source;
+      if (source == null) {
+        break;
+      }
+      selected.add(grantLease(source, viewer, nowMs));
+    }
+    if (!demand.isUrgent() && (selected.isEmpty() || selected.getLast().source.isServer)) {
+      swarm.recordShortage(demand.firstPiece(), nowMs);
+    }
+    return selected;
+  }
+
+  /** Returns whether the viewer's last list already names exactly {@code selected}, all servers. */
+  static boolean isUnchanged(Member viewer, List<Lease> selected) {
+    for (Lease lease : viewer.leases) {
+      boolean isListed = !lease.isRetired && lease.grantedSequence < viewer.lastSequence;
+      if (lease.isOfCurrentIncarnation()
+          && selected.contains(lease) != (isListed && lease.source.isServer)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Renews {@code selected}, retires the viewer's other leases, and returns the list. */
+  SourceList issueList(
+      Member viewer, Demand demand, List<Lease> selected, long mapVersion, long nowMs) {
+    for (Lease lease : viewer.leases) {
+      LeaseLedger.setRetired(lease, true);
+    }
+    List<Assignment> assignments = new ArrayList<>(selected.size());
+    for (Lease lease : selected) {
+      LeaseLedger.renewLease(lease, nowMs);
+      Member source = lease.source;
+      long expiryMs = nowMs + source.clockOffsetMs + Timing.LEASE_MS;
+      Ticket ticket =
+          new Ticket(lease.id, viewer.peerId, demand.titleId(), source.incarnation, expiryMs, 0, 0);
+      Sender sender = source.getSender();
+      assignments.add(
+          new Assignment(
+              source.peerId,
+              source.isServer,
+              sender.getAddress().withPort(source.port),
+              ranker.findEndPiece(source),
+              authenticator.signTicket(sender, ticket)));
+    }
+    return new SourceList(mapVersion, demand.titleId(), demand.firstPiece(), assignments);
+  }
+
+  private Lease grantLease(Member source, Member viewer, long nowMs) {
+    source.recentDemand++;
+    return ledger.grantLease(source, viewer, nowMs);
+  }
+
+  private boolean isUsable(Lease lease) {
+    return ranker.isEligible(lease.source) && LeaseLedger.isRenewable(lease);
+  }
+
+  /** A viewer with a buffer waits for a source that is just ahead, as in a flash crowd. */
+  private static boolean isAboutToHold(Member source, Demand demand) {
+    return demand.pieceCount() == 0
+        && source.watchedTitleId == demand.titleId()
+        && source.getItems(demand.titleId()).contains(demand.firstPiece() - 1);
+  }
+}

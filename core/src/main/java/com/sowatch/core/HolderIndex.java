@@ -1,0 +1,241 @@
+package com.sowatch.core;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The piece ranges of one title at peers that have a free slot, in a binary trie on {@link
+ * LocalityKey}.
+ *
+ * <p>A search descends toward the viewer's key first, so it meets the viewer's group, then its
+ * metro, then its ISP, then the rest. It stops after a bounded number of ranges, so its cost does
+ * not grow with the swarm. Each node bounds the ranges below it, which prunes the common hopeless
+ * searches: for a piece that only busy peers have reached, and for one that all have evicted.
+ *
+ * <p>Position is deliberately no part of the key. Every holder's range advances with every
+ * heartbeat, and here that is two stores into a leaf.
+ */
+final class HolderIndex {
+  private static final int MAX_LEAF_SIZE = 64;
+
+  /** A search that has found a candidate stops after this many ranges. */
+  private static final int SCAN_TARGET = 192;
+
+  private static final int SCAN_LIMIT = 2_048;
+
+  private static final int START = 0;
+  private static final int END = 1;
+  private static final int GROUP = 2;
+  private static final int STRIDE = 3;
+
+  /** One range of one holder. */
+  static final class Entry {
+    final Member holder;
+    private long key;
+    private Node leaf;
+    private int index;
+
+    private Entry(Member holder, Node leaf) {
+      this.holder = holder;
+      this.leaf = leaf;
+    }
+  }
+
+  /** Receives the ranges that cover a search's pieces. It must not modify the index. */
+  interface Visitor {
+    /** Returns whether the search has an acceptable candidate so far. */
+    boolean visitRange(Entry entry, int group, int endPiece);
+  }
+
+  private static final class Node {
+    final @Nullable Node parent;
+    final int depth;
+    Node @Nullable [] children;
+
+    // Bounds, never too tight. Updates widen them and searches tighten them.
+    int minStart = Integer.MAX_VALUE;
+    int maxEnd;
+
+    // A leaf's ranges are packed, so that a scan touches no holder until it has a candidate.
+    int size;
+    int[] ranges = new int[2 * STRIDE];
+    Entry[] entries = new Entry[2];
+
+    Node(@Nullable Node parent) {
+      this.parent = parent;
+      depth = parent == null ? 0 : parent.depth + 1;
+    }
+
+    int selectChild(long key) {
+      return (int) (key >>> (LocalityKey.BIT_COUNT - 1 - depth)) & 1;
+    }
+  }
+
+  private Node root = new Node(null);
+  private int scannedCount;
+  private boolean hasCandidate;
+
+  /** Adds a range at the holder's current group and key. */
+  Entry addRange(Member holder, int start, int end) {
+    Entry entry = new Entry(holder, root);
+    entry.key = holder.localityKey;
+    insertEntry(root, entry, start, end, holder.group);
+    return entry;
+  }
+
+  static void updateRange(Entry entry, int start, int end) {
+    entry.leaf.ranges[entry.index * STRIDE + START] = start;
+    entry.leaf.ranges[entry.index * STRIDE + END] = end;
+    for (Node node = entry.leaf;
+        node != null && (start < node.minStart || end > node.maxEnd);
+        node = node.parent) {
+      node.minStart = Math.min(node.minStart, start);
+      node.maxEnd = Math.max(node.maxEnd, end);
+    }
+  }
+
+  static void removeRange(Entry entry) {
+    Node leaf = entry.leaf;
+    int last = --leaf.size;
+    leaf.entries[entry.index] = leaf.entries[last];
+    leaf.entries[entry.index].index = entry.index;
+    System.arraycopy(leaf.ranges, last * STRIDE, leaf.ranges, entry.index * STRIDE, STRIDE);
+    Arrays.fill(leaf.entries, last, last + 1, null);
+    if (leaf.size < MAX_LEAF_SIZE / 4) {
+      mergeLeaves(leaf.parent);
+    }
+  }
+
+  /** Visits the ranges nearest to {@code key} that cover {@code firstPiece} to {@code endPiece}. */
+  void search(long key, int firstPiece, int endPiece, Visitor visitor) {
+    scannedCount = 0;
+    hasCandidate = false;
+    searchNode(root, key, firstPiece, endPiece, visitor);
+  }
+
+  /** Reinserts every range after the locations have changed. */
+  void relocateHolders(Locator locator) {
+    List<Node> leaves = findLeaves();
+    root = new Node(null);
+    for (Node leaf : leaves) {
+      for (int i = 0; i < leaf.size; i++) {
+        Entry entry = leaf.entries[i];
+        leaf.ranges[i * STRIDE + GROUP] = locator.locateMember(entry.holder);
+        entry.key = entry.holder.localityKey;
+      }
+      moveEntries(leaf.entries, leaf.ranges, leaf.size, root);
+    }
+  }
+
+  boolean isEmpty() {
+    return root.children == null && root.size == 0;
+  }
+
+  int countRanges() {
+    return findLeaves().stream().mapToInt(leaf -> leaf.size).sum();
+  }
+
+  private List<Node> findLeaves() {
+    List<Node> nodes = new ArrayList<>(List.of(root));
+    for (int i = 0; i < nodes.size(); i++) {
+      Node[] children = nodes.get(i).children;
+      if (children != null) {
+        nodes.addAll(List.of(children));
+      }
+    }
+    return nodes.stream().filter(node -> node.children == null).toList();
+  }
+
+  private void searchNode(Node node, long key, int firstPiece, int endPiece, Visitor visitor) {
+    if (node.minStart > firstPiece
+        || node.maxEnd < endPiece
+        || scannedCount >= (hasCandidate ? SCAN_TARGET : SCAN_LIMIT)) {
+      return;
+    }
+    if (node.children != null) {
+      Node near = node.children[node.selectChild(key)];
+      Node far = node.children[1 - node.selectChild(key)];
+      searchNode(near, key, firstPiece, endPiece, visitor);
+      searchNode(far, key, firstPiece, endPiece, visitor);
+      node.minStart = Math.min(near.minStart, far.minStart);
+      node.maxEnd = Math.max(near.maxEnd, far.maxEnd);
+      return;
+    }
+    int minStart = Integer.MAX_VALUE;
+    int maxEnd = 0;
+    int[] ranges = node.ranges;
+    for (int i = 0; i < node.size; i++) {
+      int start = ranges[i * STRIDE + START];
+      int end = ranges[i * STRIDE + END];
+      minStart = Math.min(minStart, start);
+      maxEnd = Math.max(maxEnd, end);
+      if (start <= firstPiece && end >= endPiece) {
+        hasCandidate = visitor.visitRange(node.entries[i], ranges[i * STRIDE + GROUP], end);
+      }
+    }
+    node.minStart = minStart;
+    node.maxEnd = maxEnd;
+    scannedCount += node.size;
+  }
+
+  private static void insertEntry(Node subtree, Entry entry, int start, int end, int group) {
+    Node node = subtree;
+    while (true) {
+      if (node.size >= MAX_LEAF_SIZE && node.depth < LocalityKey.BIT_COUNT) {
+        splitLeaf(node);
+      }
+      if (node.children == null) {
+        break;
+      }
+      node = node.children[node.selectChild(entry.key)];
+    }
+    if (node.size == node.entries.length) {
+      node.entries = Arrays.copyOf(node.entries, Math.max(2, 2 * node.size));
+      node.ranges = Arrays.copyOf(node.ranges, node.entries.length * STRIDE);
+    }
+    entry.leaf = node;
+    entry.index = node.size++;
+    node.entries[entry.index] = entry;
+    node.ranges[entry.index * STRIDE + GROUP] = group;
+    updateRange(entry, start, end);
+  }
+
+  private static void splitLeaf(Node node) {
+    Entry[] entries = node.entries;
+    int[] ranges = node.ranges;
+    int size = node.size;
+    node.children = new Node[] {new Node(node), new Node(node)};
+    node.entries = new Entry[0];
+    node.ranges = new int[0];
+    node.size = 0;
+    moveEntries(entries, ranges, size, node);
+  }
+
+  private static void mergeLeaves(@Nullable Node parent) {
+    for (Node node = parent; node != null && node.children != null; node = node.parent) {
+      Node[] children = node.children;
+      if (children[0].children != null
+          || children[1].children != null
+          || children[0].size + children[1].size >= MAX_LEAF_SIZE / 2) {
+        return;
+      }
+      node.children = null;
+      for (Node child : children) {
+        moveEntries(child.entries, child.ranges, child.size, node);
+      }
+    }
+  }
+
+  private static void moveEntries(Entry[] entries, int[] ranges, int size, Node target) {
+    for (int i = 0; i < size; i++) {
+      insertEntry(
+          target,
+          entries[i],
+          ranges[i * STRIDE + START],
+          ranges[i * STRIDE + END],
+          ranges[i * STRIDE + GROUP]);
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package com.sowatch.core;
+
+import com.sowatch.protocol.HeldLease;
+import com.sowatch.protocol.Timing;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Charges and frees slots. Grants and releases are logged; renewals are not. A new leader counts a
+ * full lease from its takeover for every lease that it inherits, which covers any renewal that its
+ * predecessor could have committed.
+ */
+final class LeaseLedger {
+  private static final int CHARGED_MS = Timing.LEASE_MS + Timing.DRIFT_MARGIN_MS;
+  private static final int MAX_EXPIRIES_PER_TICK = 2_000;
+  private static final int RECORD_BYTES = 32;
+
+  private final RecordWriter writer;
+  private final SwarmRegistry swarms;
+  private final ExpiryWheel<Lease> expiries;
+  private final long idPrefix;
+  private long idCounter;
+  private int leaseCount;
+
+  LeaseLedger(
+      int shardId,
+      ShardTable table,
+      RecordWriter writer,
+      MemberRegistry members,
+      SwarmRegistry swarms,
+      long term,
+      long nowMs) {
+    this.writer = writer;
+    this.swarms = swarms;
+    expiries = new ExpiryWheel<>(nowMs);
+    // A source tells its leases apart by id, so ids are unique across shards and recent terms.
+    idPrefix = ((long) shardId << 51) | ((term & 0xffff) << 35);
+    table.forEachRecord(
+        ShardTable.Kind.LEASE,
+        (id, value) -> {
+          Member source = members.getOrAddMember(value.getLong(), nowMs);
+          Member viewer = members.getOrAddMember(value.getLong(), nowMs);
+          Lease lease = new Lease(id, source, viewer, value.getLong(), value.getLong());
+          if (!viewer.hasIncarnation) {
+            viewer.hasIncarnation = true;
+            viewer.incarnation = lease.viewerIncarnation;
+          }
+          if (id >>> 35 == idPrefix >>> 35) {
+            idCounter = Math.max(idCounter, id - idPrefix);
+          }
+          chargeLease(lease, nowMs);
+        });
+  }
+
+  int getLeaseCount() {
+    return leaseCount;
+  }
+
+  Lease grantLease(Member source, Member viewer, long nowMs) {
+    if (source.leaseCount >= source.budget) {
+      throw new IllegalStateException(
+          "source "
+              + source.peerId
+              + " has "
+              + source.leaseCount
+              + " leases and budget "
+              + source.budget);
+    }
+    idCounter = (idCounter + 1) & ((1L << 35) - 1);
+    Lease lease =
+        new Lease(idPrefix | idCounter, source, viewer, viewer.incarnation, viewer.lastSequence);
+    writer
+        .putRecord(ShardTable.Kind.LEASE, lease.id, RECORD_BYTES)
+        .putLong(source.peerId)
+        .putLong(viewer.peerId)
+        .putLong(lease.viewerIncarnation)
+        .putLong(lease.grantedSequence);
+    chargeLease(lease, nowMs);
+    swarms.updateIndexes(source, nowMs);
+    return lease;
+  }
+
+  /** Returns whether renewing would keep the source within its lease limit. */
+  static boolean isRenewable(Lease lease) {
+    Member source = lease.source;
+    return source.leaseCount - (lease.isRetired ? 0 : source.retiredLeaseCount)
+        <= source.leaseLimit;
+  }
+
+  static void renewLease(Lease lease, long nowMs) {
+    setRetired(lease, false);
+    lease.expiryMs = nowMs + CHARGED_MS;
+  }
+
+  static void setRetired(Lease lease, boolean isRetired) {
+    if (lease.isRetired != isRetired) {
+      lease.isRetired = isRetired;
+      lease.source.retiredLeaseCount += isRetired ? 1 : -1;
+    }
+  }
+
+  /** Releases the leases from the viewer's earlier exchanges that {@code heldLeases} omits. */
+  void releaseOmittedLeases(Member viewer, List<HeldLease> heldLeases, long nowMs) {
+    for (Lease lease : viewer.leases) {
+      if (lease.isOfCurrentIncarnation()
+          && lease.grantedSequence < viewer.lastSequence
+          && findHeldLease(heldLeases, lease) == null) {
+        releaseLease(lease, nowMs);
+      }
+    }
+  }
+
+  static @Nullable HeldLease findHeldLease(List<HeldLease> heldLeases, Lease lease) {
+    for (HeldLease held : heldLeases) {
+      if (held.leaseId() == lease.id) {
+        return held;
+      }
+    }
+    return null;
+  }
+
+  void releaseExpiredLeases(long nowMs) {
+    expiries.visitDueItems(
+        nowMs,
+        MAX_EXPIRIES_PER_TICK,
+        lease -> {
+          if (lease.isReleased) {
+            return;
+          }
+          if (nowMs < lease.expiryMs) {
+            expiries.schedule(lease, lease.expiryMs);
+          } else {
+            releaseLease(lease, nowMs);
+          }
+        });
+  }
+
+  private void chargeLease(Lease lease, long nowMs) {
+    Member viewer = lease.viewer;
+    viewer.leases = Arrays.copyOf(viewer.leases, viewer.leases.length + 1);
+    viewer.leases[viewer.leases.length - 1] = lease;
+    lease.source.leaseCount++;
+    leaseCount++;
+    renewLease(lease, nowMs);
+    expiries.schedule(lease, lease.expiryMs);
+  }
+
+  /** Replaces the viewer's array, so a caller may be iterating over the old one. */
+  private void releaseLease(Lease lease, long nowMs) {
+    Lease[] remaining = new Lease[lease.viewer.leases.length - 1];
+    int remainingCount = 0;
+    for (Lease other : lease.viewer.leases) {
+      if (other != lease) {
+        remaining[remainingCount++] = other;
+      }
+    }
+    lease.viewer.leases = remaining;
+    setRetired(lease, false);
+    lease.isReleased = true;
+    lease.source.leaseCount--;
+    leaseCount--;
+    writer.deleteRecord(ShardTable.Kind.LEASE, lease.id);
+    swarms.updateIndexes(lease.source, nowMs);
+  }
+}

@@ -1,0 +1,133 @@
+package com.sowatch.core;
+
+import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.RangeSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a leader knows about one peer or server. The holdings, the ban and the leases are durable;
+ * everything else is restated by each exchange.
+ */
+final class Member {
+  static final long NEVER = Long.MIN_VALUE;
+  static final Holding[] NO_HOLDINGS = {};
+  static final Lease[] NO_LEASES = {};
+
+  final long peerId;
+  boolean isServer;
+
+  // The session.
+  boolean hasIncarnation;
+  long incarnation;
+  long lastSequence;
+  long lastHeardMs;
+  long lastEchoedStampMs = NEVER;
+  long rateLimitMs = NEVER;
+  @Nullable Sender sender;
+  long cookie;
+
+  // The location, valid if locationsVersion is the locator's.
+  int locationsVersion;
+  int group;
+  long localityKey;
+
+  // As a source.
+  boolean hasRecord;
+  long holdingsIncarnation;
+  long holdingsSequence;
+
+  /** In ascending order of scope; none is empty. */
+  Holding[] holdings = NO_HOLDINGS;
+
+  boolean isBanned;
+  long listableUntilMs = NEVER;
+  int port;
+  int budget;
+  int leaseLimit;
+  int loadPercent;
+
+  /** The source's clock minus the leader's, too low by the delay of the last exchange. */
+  long clockOffsetMs;
+
+  int leaseCount;
+  int retiredLeaseCount;
+  int recentDemand;
+  @Nullable Reputation reputation;
+
+  /** One entry for each range of {@code holdings}, in order, while the peer can take a lease. */
+  HolderIndex.Entry @Nullable [] indexEntries;
+
+  ServerIndex.@Nullable Site site;
+
+  // As a viewer.
+  Lease[] leases = NO_LEASES;
+  int watchedTitleId = -1;
+  @Nullable AvoidedSources avoidedSources;
+
+  Member(long peerId, long nowMs) {
+    this.peerId = peerId;
+    lastHeardMs = nowMs;
+  }
+
+  Sender getSender() {
+    return Objects.requireNonNull(sender, "the member has not been heard in this term");
+  }
+
+  /** Returns the number of the stored holdings, or 0 if an earlier incarnation reported them. */
+  long getHoldingsSequence(long ofIncarnation) {
+    return holdingsIncarnation == ofIncarnation ? holdingsSequence : 0;
+  }
+
+  /** Returns whether a list may name this source. */
+  boolean isListable(long nowMs) {
+    return nowMs < listableUntilMs && !isBanned && (isServer || !isBackedOff(nowMs));
+  }
+
+  boolean isBackedOff(long nowMs) {
+    return reputation != null && reputation.isBackedOff(nowMs);
+  }
+
+  /** A peer that has been backed off gets one lease until a transfer succeeds. */
+  boolean hasFreeSlot() {
+    boolean isOnProbation = !isServer && reputation != null && reputation.isOnProbation();
+    return leaseCount < (isOnProbation ? Math.min(1, budget) : budget);
+  }
+
+  /** Returns the exclusive end of the reported pieces from {@code piece} on. */
+  int findEndPiece(int titleId, int piece) {
+    if (isServer) {
+      RangeSet titles = getItems(titleId / Limits.TITLES_PER_SCOPE);
+      return titles.contains(titleId % Limits.TITLES_PER_SCOPE) ? Limits.MAX_PIECE_COUNT : piece;
+    }
+    return getItems(titleId).findNextAbsent(piece);
+  }
+
+  RangeSet getItems(int scope) {
+    int index = findHoldingIndex(scope);
+    return index < 0 ? RangeSet.EMPTY : holdings[index].items();
+  }
+
+  /** Returns the index of {@code scope}, or its insertion point as {@code -index - 1}. */
+  int findHoldingIndex(int scope) {
+    int low = 0;
+    int high = holdings.length - 1;
+    while (low <= high) {
+      int middle = (low + high) >>> 1;
+      int difference = holdings[middle].scope() - scope;
+      if (difference == 0) {
+        return middle;
+      } else if (difference < 0) {
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return -low - 1;
+  }
+
+  boolean isAvoiding(Member source, long nowMs) {
+    return avoidedSources != null && avoidedSources.containsSource(source, nowMs);
+  }
+}

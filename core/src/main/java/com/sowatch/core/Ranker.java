@@ -1,0 +1,229 @@
+package com.sowatch.core;
+
+import com.sowatch.alto.Topology;
+import com.sowatch.protocol.Demand;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Scores sources for one viewer's demand; lower is better. The unit is the map's median cost.
+ *
+ * <p>A peer's score is its map cost, plus terms for its load and for how far it is ahead of the
+ * viewer. The last one is a shadow price: a peer far ahead can serve viewers that nobody else can,
+ * so among similar costs the peer closest ahead is taken first. A server's score is its map cost
+ * plus the operator's price.
+ */
+final class Ranker implements HolderIndex.Visitor {
+  private static final float LOAD_WEIGHT = 0.4f;
+  private static final float LEAD_WEIGHT = 0.6f;
+
+  /** The lead, in pieces, that costs half of {@link #LEAD_WEIGHT}. */
+  private static final float HALF_WEIGHT_LEAD = 100;
+
+  /** Makes a server that has been failing the last choice, without ever excluding it. */
+  private static final float FAILURE_PENALTY = 10;
+
+  /** What an exhausted budget adds to a server's demand weight; a grant adds 1. */
+  private static final int UNMET_DEMAND = 4;
+
+  private final Locator locator;
+  private final ServerIndex servers;
+  private final SwarmRegistry swarms;
+  private final List<Member> staleHolders = new ArrayList<>();
+  private ShardPolicy policy = ShardPolicy.DEFAULT;
+
+  // The request being ranked. Fields, so that a search allocates nothing.
+  private Member viewer = new Member(0, 0);
+  private Demand demand = new Demand(0, 0, 0, 1, 0, false, false);
+  private Swarm swarm = new Swarm(0);
+  private Topology topology;
+  private float costScale;
+  private long nowMs;
+  private @Nullable Member bestPeer;
+  private float bestScore;
+
+  Ranker(Locator locator, ServerIndex servers, SwarmRegistry swarms) {
+    this.locator = locator;
+    this.servers = servers;
+    this.swarms = swarms;
+    topology = locator.getTopology();
+  }
+
+  void setPolicy(ShardPolicy newPolicy) {
+    policy = newPolicy;
+  }
+
+  /** Sets the request that the other methods answer. */
+  void beginRequest(Member newViewer, Demand newDemand, Swarm newSwarm, long newNowMs) {
+    viewer = newViewer;
+    demand = newDemand;
+    swarm = newSwarm;
+    nowMs = newNowMs;
+    topology = locator.getTopology();
+    costScale = 1 / topology.getMedianCost();
+    locator.locateMember(viewer);
+  }
+
+  /** Returns whether the viewer may be given {@code source}, whatever it holds. */
+  boolean isEligible(Member source) {
+    if (!source.isListable(nowMs)
+        || source == viewer
+        || (!policy.excludedSourceIds().isEmpty()
+            && policy.excludedSourceIds().contains(source.peerId))) {
+      return false;
+    }
+    return source.isServer
+        || !(viewer.isAvoiding(source, nowMs) || isServerOnly(source) || isServerOnly(viewer));
+  }
+
+  int findEndPiece(Member source) {
+    return source.findEndPiece(demand.titleId(), demand.firstPiece());
+  }
+
+  float getCost(Member source) {
+    return topology.getCost(locator.locateMember(source), viewer.group);
+  }
+
+  float scoreSource(Member source) {
+    if (source.site != null) {
+      return scoreSite(source.site) + scoreServerInSite(source);
+    }
+    return scoreRange(locator.locateMember(source), findEndPiece(source)) + scoreLoad(source);
+  }
+
+  /** Returns the best source with a free slot whose score is below {@code scoreLimit}. */
+  @Nullable Member findSource(float scoreLimit) {
+    Member peer = findPeer(scoreLimit);
+    if (peer != null && bestScore <= policy.serverPrice()) {
+      return peer;
+    }
+    Member server = findServer(bestScore);
+    return server == null ? peer : server;
+  }
+
+  @Nullable Member findPeer(float scoreLimit) {
+    bestPeer = null;
+    bestScore = scoreLimit;
+    if (!isServerOnly(viewer)) {
+      swarm
+          .getHolders(locator)
+          .search(viewer.localityKey, demand.firstPiece(), demand.getEndPiece(), this);
+    }
+    // Silence is noticed here, not by a timer for each peer.
+    staleHolders.forEach(swarms::removeFromIndexes);
+    staleHolders.clear();
+    return bestPeer;
+  }
+
+  @Override
+  public boolean visitRange(HolderIndex.Entry entry, int group, int endPiece) {
+    float score = scoreRange(group, endPiece);
+    if (score < bestScore) {
+      Member holder = entry.holder;
+      score += scoreLoad(holder);
+      if (!holder.isListable(nowMs)) {
+        staleHolders.add(holder);
+      } else if (score < bestScore && isEligible(holder)) {
+        bestPeer = holder;
+        bestScore = score;
+      }
+    }
+    return true;
+  }
+
+  @Nullable Member findServer(float scoreLimit) {
+    Member best = null;
+    float lowestScore = scoreLimit;
+    ServerIndex.Site exhaustedSite = null;
+    float exhaustedScore = scoreLimit;
+    for (ServerIndex.Site site : servers.findSites(swarm)) {
+      float siteScore = scoreSite(site);
+      if (siteScore < lowestScore) {
+        Member server = findServerInSite(site);
+        if (server == null) {
+          if (siteScore < exhaustedScore) {
+            exhaustedSite = site;
+            exhaustedScore = siteScore;
+          }
+        } else if (siteScore + scoreServerInSite(server) < lowestScore) {
+          best = server;
+          lowestScore = siteScore + scoreServerInSite(server);
+        }
+      }
+    }
+    if (exhaustedSite != null && exhaustedScore < lowestScore) {
+      exhaustedSite.servers.forEach(server -> server.recentDemand += UNMET_DEMAND);
+    }
+    return best;
+  }
+
+  /** Returns the eligible sources that a search would meet, with one server for each site. */
+  List<Member> listCandidates() {
+    List<Member> candidates = new ArrayList<>();
+    swarm
+        .getHolders(locator)
+        .search(
+            viewer.localityKey,
+            demand.firstPiece(),
+            demand.getEndPiece(),
+            (entry, _, _) ->
+                isEligible(entry.holder) ? candidates.add(entry.holder) : !candidates.isEmpty());
+    for (ServerIndex.Site site : servers.findSites(swarm)) {
+      site.servers.stream()
+          .filter(server -> isEligible(server) && findEndPiece(server) > demand.firstPiece())
+          .min(Comparator.comparingDouble(this::scoreServerInSite))
+          .ifPresent(candidates::add);
+    }
+    candidates.sort(Comparator.comparingDouble(this::scoreSource));
+    return candidates;
+  }
+
+  private @Nullable Member findServerInSite(ServerIndex.Site site) {
+    Member best = null;
+    float lowestScore = Float.POSITIVE_INFINITY;
+    for (Member server : site.servers) {
+      float score = scoreServerInSite(server);
+      if (score < lowestScore
+          && server.hasFreeSlot()
+          && isEligible(server)
+          && findEndPiece(server) > demand.firstPiece()) {
+        best = server;
+        lowestScore = score;
+      }
+    }
+    return best;
+  }
+
+  private float scoreRange(int group, int endPiece) {
+    float lead = (float) (endPiece - demand.firstPiece());
+    return topology.getCost(group, viewer.group) * costScale
+        + LEAD_WEIGHT * lead / (lead + HALF_WEIGHT_LEAD);
+  }
+
+  private float scoreSite(ServerIndex.Site site) {
+    boolean isFailing =
+        site.reputation.isBackedOff(nowMs)
+            || (viewer.avoidedSources != null && viewer.avoidedSources.containsSite(site, nowMs));
+    return topology.getCost(site.group, viewer.group) * costScale
+        + (float) policy.serverPrice()
+        + (isFailing ? FAILURE_PENALTY : 0);
+  }
+
+  private float scoreServerInSite(Member server) {
+    boolean isFailing = server.isBackedOff(nowMs) || viewer.isAvoiding(server, nowMs);
+    // The small utilization term spreads leases over a site's equal servers.
+    float utilization = (float) server.leaseCount / Math.max(1, server.budget);
+    return scoreLoad(server) + 0.01f * utilization + (isFailing ? FAILURE_PENALTY : 0);
+  }
+
+  private static float scoreLoad(Member source) {
+    return LOAD_WEIGHT * source.loadPercent / 100;
+  }
+
+  private boolean isServerOnly(Member peer) {
+    return !policy.serverOnlyIsps().isEmpty()
+        && policy.serverOnlyIsps().contains(topology.getIspName(locator.locateMember(peer)));
+  }
+}

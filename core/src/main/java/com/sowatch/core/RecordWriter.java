@@ -1,0 +1,32 @@
+package com.sowatch.core;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** Collects the changes to a {@link ShardTable} for the next batch. */
+final class RecordWriter {
+  private ByteBuffer buffer = ByteBuffer.allocate(4_096).put(ShardTable.FORMAT_VERSION);
+
+  /** Starts a record. The caller writes exactly {@code length} bytes to the result. */
+  ByteBuffer putRecord(ShardTable.Kind kind, long key, int length) {
+    int requiredBytes = ShardTable.HEADER_BYTES + Math.max(0, length);
+    if (buffer.remaining() < requiredBytes) {
+      buffer = ByteBuffer.allocate(2 * (buffer.position() + requiredBytes)).put(buffer.flip());
+    }
+    return buffer.put(kind.code).putLong(key).putInt(length);
+  }
+
+  void deleteRecord(ShardTable.Kind kind, long key) {
+    putRecord(kind, key, ShardTable.DELETED);
+  }
+
+  boolean isEmpty() {
+    return buffer.position() == 1;
+  }
+
+  byte[] takeRecords() {
+    byte[] records = Arrays.copyOf(buffer.array(), buffer.position());
+    buffer.position(1);
+    return records;
+  }
+}

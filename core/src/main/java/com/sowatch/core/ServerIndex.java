@@ -1,0 +1,88 @@
+package com.sowatch.core;
+
+import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.RangeSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The shard's servers, by site. A site is the servers of one group. */
+final class ServerIndex {
+  /** The servers of one group. They share a cost, and they tend to fail together. */
+  static final class Site {
+    final int group;
+    final List<Member> servers = new ArrayList<>();
+    final Reputation reputation = new Reputation();
+
+    /** A superset of the servers' titles. */
+    private final BitSet titleIds = new BitSet();
+
+    private Site(int group) {
+      this.group = group;
+    }
+  }
+
+  private final Locator locator;
+  private final Map<Integer, Site> sitesByGroup = new TreeMap<>();
+  private int version = 1;
+
+  ServerIndex(Locator locator) {
+    this.locator = locator;
+  }
+
+  void addServer(Member server) {
+    server.site = sitesByGroup.computeIfAbsent(locator.locateMember(server), Site::new);
+    server.site.servers.add(server);
+    for (Holding holding : server.holdings) {
+      addTitles(server.site, holding);
+    }
+  }
+
+  void removeServer(Member server) {
+    Site site = server.site;
+    if (site != null) {
+      site.servers.remove(server);
+      server.site = null;
+      if (site.servers.isEmpty()) {
+        sitesByGroup.remove(site.group);
+        version++;
+      }
+    }
+  }
+
+  void addTitles(Site site, Holding holding) {
+    int firstTitleId = holding.scope() * Limits.TITLES_PER_SCOPE;
+    RangeSet items = holding.items();
+    for (int i = 0; i < items.getRangeCount(); i++) {
+      int start = firstTitleId + items.getStart(i);
+      int end = firstTitleId + items.getEnd(i);
+      if (site.titleIds.nextClearBit(start) < end) {
+        site.titleIds.set(start, end);
+        version++;
+      }
+    }
+  }
+
+  void relocateServers() {
+    List<Member> servers =
+        sitesByGroup.values().stream().flatMap(site -> site.servers.stream()).toList();
+    sitesByGroup.clear();
+    version++;
+    servers.forEach(this::addServer);
+  }
+
+  /** Returns the sites that may hold the swarm's title. */
+  Site[] findSites(Swarm swarm) {
+    if (swarm.sitesVersion != version) {
+      swarm.sitesVersion = version;
+      swarm.sites =
+          sitesByGroup.values().stream()
+              .filter(site -> site.titleIds.get(swarm.titleId))
+              .toArray(Site[]::new);
+    }
+    return swarm.sites;
+  }
+}

@@ -1,0 +1,421 @@
+package com.sowatch.core;
+
+import com.sowatch.alto.Topology;
+import com.sowatch.protocol.Acknowledgement;
+import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Demand;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.Offer;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.Refusal;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Role;
+import com.sowatch.protocol.Route;
+import com.sowatch.protocol.ServerAddress;
+import com.sowatch.protocol.Stamp;
+import com.sowatch.protocol.Timing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard leader's working state for one term. It is single-threaded, does no I/O and reads no
+ * clock.
+ *
+ * <p>The shard changes its state as soon as it decides, and emits the durable part as records for
+ * the {@link ShardTable}. Replies wait in the same {@link Batch} until those records commit. If
+ * leadership ends, the runtime drops the shard with its uncommitted changes, so nothing is ever
+ * rolled back.
+ */
+public final class Shard {
+  /** Viewers send earlier when a piece completes, so the typical interval is one piece. */
+  private static final int VIEWER_INTERVAL_MS = 4_500;
+
+  private static final int INTERVAL_JITTER_MS = 250;
+
+  /** After the interval, covers two retransmissions. Then the source has missed a heartbeat. */
+  private static final int HEARTBEAT_GRACE_MS = 1_500;
+
+  private static final int WARM_UP_MS =
+      VIEWER_INTERVAL_MS + INTERVAL_JITTER_MS + HEARTBEAT_GRACE_MS;
+
+  /** A longer gap between calls means that the process was paused. */
+  private static final int PAUSE_THRESHOLD_MS = 1_000;
+
+  private static final int SHORTAGE_WEIGHT = 16;
+  private static final int EXPLAINED_CANDIDATE_COUNT = 20;
+
+  private final int shardId;
+  private final RandomGenerator random;
+  private final RecordWriter writer = new RecordWriter();
+  private final Locator locator;
+  private final SwarmRegistry swarms;
+  private final ServerIndex servers;
+  private final MemberRegistry members;
+  private final LeaseLedger ledger;
+  private final SessionGuard guard;
+  private final UsageProcessor usageProcessor;
+  private final Ranker ranker;
+  private final ListService listService;
+  private RoutingTable routing;
+  private List<Batch.AddressedReply> replies = new ArrayList<>();
+  private long batchOpenedMs;
+  private long lastActiveMs;
+
+  /**
+   * Builds the state for {@code term} from {@code table}, which must hold every entry of earlier
+   * terms and is not used afterwards.
+   *
+   * @param random used only for jitter
+   */
+  public Shard(
+      int shardId,
+      long term,
+      ShardTable table,
+      Topology topology,
+      RoutingTable routing,
+      Authenticator authenticator,
+      ShardObserver observer,
+      RandomGenerator random,
+      long nowMs) {
+    Arguments.checkRange("term", term, 1, Long.MAX_VALUE);
+    this.shardId = shardId;
+    this.routing = routing;
+    this.random = random;
+    locator = new Locator(topology);
+    swarms = new SwarmRegistry(locator, nowMs);
+    servers = new ServerIndex(locator);
+    members = new MemberRegistry(table, writer, swarms, servers, nowMs);
+    ledger = new LeaseLedger(shardId, table, writer, members, swarms, term, nowMs);
+    guard = new SessionGuard(term, authenticator, nowMs);
+    usageProcessor = new UsageProcessor(members, swarms, locator, observer);
+    ranker = new Ranker(locator, servers, swarms);
+    listService =
+        new ListService(
+            table, writer, locator, ranker, new Assigner(ranker, ledger, authenticator));
+    listService.startWarmUp(nowMs + WARM_UP_MS);
+    lastActiveMs = nowMs;
+  }
+
+  /**
+   * Handles one exchange.
+   *
+   * @return a refusal to send at once; or null, if the reply is in the next batch or the sender has
+   *     superseded the exchange
+   */
+  public @Nullable Reply handleExchange(Sender sender, Exchange exchange, long nowMs) {
+    detectPause(nowMs);
+    Member member = members.getOrAddMember(sender.getPeerId(), nowMs);
+    if (!isValid(member, sender, exchange)) {
+      return Reply.refuse(exchange, new Refusal(RefusalReason.INVALID, 5_000), null);
+    }
+    boolean isAudit = exchange.purpose() == Purpose.AUDIT;
+    if (!isAudit && SessionGuard.isSuperseded(member, sender, exchange)) {
+      return null;
+    }
+    Stamp stamp = guard.issueStamp(member, sender, nowMs);
+    boolean isEchoFresh = guard.isEchoFresh(exchange.echo(), stamp);
+    if (isAudit ? !isEchoFresh : SessionGuard.isEchoRequired(member, exchange, isEchoFresh)) {
+      return Reply.refuse(exchange, new Refusal(RefusalReason.ECHO_REQUIRED, 0, stamp), null);
+    }
+    if (!SessionGuard.tryChargeExchange(member, sender.getRole(), nowMs)) {
+      return Reply.refuse(exchange, new Refusal(RefusalReason.RATE_LIMITED, 1_000), null);
+    }
+    if (isAudit) {
+      List<Holding> page = MemberRegistry.getHoldingsPage(member, exchange.auditFirstScope());
+      var acknowledgement =
+          new Acknowledgement(
+              stamp,
+              true,
+              VIEWER_INTERVAL_MS,
+              member.getHoldingsSequence(exchange.incarnation()),
+              member.leaseCount,
+              0,
+              List.of(),
+              page);
+      queueReply(
+          sender,
+          new Reply(
+              shardId,
+              exchange.incarnation(),
+              exchange.sequence(),
+              acknowledgement,
+              null,
+              null,
+              null),
+          nowMs);
+      return null;
+    }
+    Route redirect = findRedirect(sender, exchange);
+    if (redirect != null && exchange.purpose() == Purpose.JOIN) {
+      return Reply.refuse(exchange, new Refusal(RefusalReason.WRONG_SHARD, 0), redirect);
+    }
+    applyExchange(member, sender, exchange, stamp, isEchoFresh, redirect);
+    return null;
+  }
+
+  /** Expires leases and members. Call at least every 100 ms. */
+  public void tick(long nowMs) {
+    detectPause(nowMs);
+    ledger.releaseExpiredLeases(nowMs);
+    members.removeSilentMembers(nowMs);
+  }
+
+  /** Returns everything decided since the previous call, or null if there is nothing. */
+  public @Nullable Batch sealBatch() {
+    if (replies.isEmpty() && writer.isEmpty()) {
+      return null;
+    }
+    Batch batch = new Batch(writer.takeRecords(), replies, batchOpenedMs);
+    replies = new ArrayList<>(replies.size());
+    return batch;
+  }
+
+  /** Switches to {@code topology} if it is newer. Viewers get it with their next list. */
+  public void setTopology(Topology topology) {
+    if (topology.getVersion() > locator.getTopology().getVersion()) {
+      if (locator.setTopology(topology)) {
+        servers.relocateServers();
+      }
+      listService.recordMapVersion();
+    }
+  }
+
+  public void setRouting(RoutingTable newRouting) {
+    routing = newRouting;
+  }
+
+  public void setPolicy(ShardPolicy policy) {
+    listService.setPolicy(policy);
+  }
+
+  /** Returns the load since the previous call. Call about every second. */
+  public ShardLoad takeLoad(long nowMs) {
+    return swarms.takeLoad(shardId, routing.splits().keySet(), nowMs);
+  }
+
+  public ShardStatistics getStatistics() {
+    return new ShardStatistics(
+        members.getMemberCount(),
+        ledger.getLeaseCount(),
+        swarms.getSwarmCount(),
+        listService.getCommittedMapVersion());
+  }
+
+  /** Ranks the sources of a piece for a viewer at {@code address}, without reserving any. */
+  public Explanation explain(Endpoint address, int titleId, int piece, long nowMs) {
+    Topology topology = locator.getTopology();
+    List<Explanation.Candidate> candidates =
+        listCandidates(address, titleId, piece, nowMs).stream()
+            .limit(EXPLAINED_CANDIDATE_COUNT)
+            .map(source ->
+                new Explanation.Candidate(
+                    source.peerId,
+                    source.isServer,
+                    topology.getGroupName(locator.locateMember(source)),
+                    ranker.getCost(source),
+                    ranker.scoreSource(source),
+                    ranker.findEndPiece(source),
+                    Math.max(0, source.budget - source.leaseCount),
+                    source.loadPercent))
+            .toList();
+    String viewerGroup =
+        topology.getGroupName(topology.findGroup(address.addressHigh(), address.addressLow()));
+    return new Explanation(
+        topology.getVersion(),
+        viewerGroup,
+        swarms.getSwarm(titleId).getHolders(locator).countRanges(),
+        candidates);
+  }
+
+  /**
+   * Returns one live server of each site that holds the title, nearest to {@code address} first.
+   */
+  public List<ServerAddress> findServers(Endpoint address, int titleId, long nowMs) {
+    return listCandidates(address, titleId, 0, nowMs).stream()
+        .filter(source -> source.isServer)
+        .map(server ->
+            new ServerAddress(server.peerId, server.getSender().getAddress().withPort(server.port)))
+        .toList();
+  }
+
+  private List<Member> listCandidates(Endpoint address, int titleId, int piece, long nowMs) {
+    Member viewer = new Member(0, nowMs);
+    viewer.group = locator.getTopology().findGroup(address.addressHigh(), address.addressLow());
+    viewer.localityKey = LocalityKey.computeKey(locator.getTopology(), viewer.group, 0);
+    viewer.locationsVersion = locator.getLocationsVersion();
+    ranker.beginRequest(
+        viewer, new Demand(titleId, piece, 1, 1, 0, false, false), swarms.getSwarm(titleId), nowMs);
+    return ranker.listCandidates();
+  }
+
+  private static boolean isValid(Member member, Sender sender, Exchange exchange) {
+    boolean isServer = sender.getRole() == Role.SERVER;
+    if (sender.getRole() == Role.OPERATOR
+        || (isServer && exchange.demand() != null)
+        || ((member.hasRecord || member.sender != null) && member.isServer != isServer)) {
+      return false;
+    }
+    return exchange.offer() == null
+        || MemberRegistry.isUpdateValid(member, isServer, exchange.offer().update());
+  }
+
+  /** Viewers move at a join or a refresh, which spreads a split or a merge over one refresh. */
+  private @Nullable Route findRedirect(Sender sender, Exchange exchange) {
+    Demand demand = exchange.demand();
+    if (demand == null
+        || demand.isFallback()
+        || (exchange.purpose() != Purpose.JOIN && exchange.purpose() != Purpose.REFRESH)) {
+      return null;
+    }
+    long localityKey = 0;
+    if (routing.splits().containsKey(demand.titleId())) {
+      Topology topology = locator.getTopology();
+      Endpoint address = sender.getAddress();
+      localityKey =
+          LocalityKey.computeKey(
+              topology,
+              topology.findGroup(address.addressHigh(), address.addressLow()),
+              sender.getPeerId());
+    }
+    int targetShardId = routing.findShard(demand.titleId(), localityKey);
+    return targetShardId == shardId ? null : routing.directory().getRoute(targetShardId);
+  }
+
+  private void applyExchange(
+      Member member,
+      Sender sender,
+      Exchange exchange,
+      Stamp stamp,
+      boolean isEchoFresh,
+      @Nullable Route redirect) {
+    long nowMs = stamp.timeMs();
+    boolean isRetransmission =
+        member.incarnation == exchange.incarnation() && member.lastSequence == exchange.sequence();
+    updateSession(member, sender, exchange, stamp);
+    int intervalMs = chooseIntervalMs(member);
+    member.listableUntilMs = Member.NEVER;
+    if (isEchoFresh) {
+      member.lastEchoedStampMs = Math.max(member.lastEchoedStampMs, exchange.echo().timeMs());
+    }
+    if (exchange.offer() != null) {
+      members.applyUpdate(member, exchange.offer().update());
+      if (isEchoFresh) {
+        long listableUntilMs =
+            Math.min(
+                exchange.echo().timeMs() + Timing.STAMP_VALIDITY_MS,
+                nowMs + intervalMs + HEARTBEAT_GRACE_MS);
+        acceptOffer(member, exchange.offer(), listableUntilMs, nowMs);
+      }
+    }
+    swarms.updateIndexes(member, nowMs);
+    if (!isRetransmission) {
+      usageProcessor.processUsage(member, exchange.usage(), nowMs);
+    }
+    ledger.releaseOmittedLeases(member, exchange.usage().leases(), nowMs);
+
+    Demand demand = exchange.demand();
+    ListService.Answer answer = ListService.Answer.NONE;
+    member.watchedTitleId = demand == null ? -1 : demand.titleId();
+    if (demand != null) {
+      Swarm swarm = swarms.getSwarm(demand.titleId());
+      locator.locateMember(member);
+      swarm.recordExchange(member.localityKey, exchange.purpose() == Purpose.JOIN, nowMs);
+      answer = listService.answerDemand(member, exchange.purpose(), demand, swarm, nowMs);
+    }
+    var acknowledgement =
+        new Acknowledgement(
+            stamp,
+            isEchoFresh,
+            intervalMs,
+            member.getHoldingsSequence(member.incarnation),
+            member.leaseCount,
+            takeDemandWeight(member, nowMs),
+            answer.extensions(),
+            List.of());
+    Route route =
+        redirect == null && exchange.routingVersion() < routing.directory().routingVersion()
+            ? routing.directory().getRoute(shardId)
+            : redirect;
+    queueReply(
+        sender,
+        new Reply(
+            shardId,
+            exchange.incarnation(),
+            exchange.sequence(),
+            acknowledgement,
+            answer.list(),
+            answer.refusal(),
+            route),
+        nowMs);
+  }
+
+  private void updateSession(Member member, Sender sender, Exchange exchange, Stamp stamp) {
+    if (!SessionGuard.hasSameAddress(member, sender)) {
+      swarms.removeFromIndexes(member);
+      servers.removeServer(member);
+      member.locationsVersion = 0;
+      member.cookie = stamp.cookie();
+    }
+    member.sender = sender;
+    member.isServer = sender.getRole() == Role.SERVER;
+    member.hasIncarnation = true;
+    member.incarnation = exchange.incarnation();
+    member.lastSequence = exchange.sequence();
+    member.lastHeardMs = stamp.timeMs();
+  }
+
+  /** Only an offer with a fresh echo gives this leader a budget. */
+  private void acceptOffer(Member source, Offer offer, long listableUntilMs, long nowMs) {
+    source.port = offer.port();
+    source.budget = offer.budget();
+    source.leaseLimit = offer.leaseLimit();
+    source.loadPercent = offer.loadPercent();
+    source.clockOffsetMs = offer.clockMs() - nowMs;
+    if (offer.update().isComplete()
+        && offer.update().sequence() == source.getHoldingsSequence(source.incarnation)) {
+      source.listableUntilMs = listableUntilMs;
+      if (source.isServer && source.site == null) {
+        servers.addServer(source);
+      }
+    }
+  }
+
+  /** A server talks to every shard, so its interval grows with their number. */
+  private int chooseIntervalMs(Member member) {
+    int meanMs =
+        member.isServer
+            ? Math.clamp(routing.directory().getShardCount() * 160L, 1_000, 4_000)
+            : VIEWER_INTERVAL_MS;
+    return meanMs + random.nextInt(-INTERVAL_JITTER_MS, INTERVAL_JITTER_MS + 1);
+  }
+
+  private int takeDemandWeight(Member source, long nowMs) {
+    int recentDemand = source.recentDemand;
+    source.recentDemand = 0;
+    if (source.isServer) {
+      return Math.min(65_535, 2 + recentDemand);
+    }
+    return source.leaseCount >= source.budget && swarms.hasShortage(source, nowMs)
+        ? SHORTAGE_WEIGHT
+        : 1;
+  }
+
+  private void queueReply(Sender recipient, Reply reply, long nowMs) {
+    if (replies.isEmpty()) {
+      batchOpenedMs = nowMs;
+    }
+    replies.add(new Batch.AddressedReply(recipient, reply));
+  }
+
+  private void detectPause(long nowMs) {
+    if (nowMs - lastActiveMs > PAUSE_THRESHOLD_MS) {
+      listService.startWarmUp(nowMs + WARM_UP_MS);
+    }
+    lastActiveMs = nowMs;
+  }
+}

@@ -1,0 +1,87 @@
+package com.sowatch.core;
+
+import com.sowatch.protocol.RangeSet;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One title's holders and viewers in one shard. */
+final class Swarm {
+  private static final int SAMPLE_SIZE = 512;
+
+  /** Keys are sampled only in swarms that exceed this many exchanges between load reports. */
+  private static final int SAMPLE_THRESHOLD = 32;
+
+  private static final int SHORTAGE_COUNT = 4;
+  private static final int SHORTAGE_DURATION_MS = 10_000;
+
+  final int titleId;
+
+  // A cache for ServerIndex.
+  int sitesVersion;
+  ServerIndex.Site[] sites = {};
+
+  // Since the last load report.
+  int exchangeCount;
+  int joinCount;
+  long lastDemandMs = Member.NEVER;
+
+  private final HolderIndex holders = new HolderIndex();
+  private int locationsVersion;
+  private long @Nullable [] sampleKeys;
+  private final int[] shortagePieces = new int[SHORTAGE_COUNT];
+  private final long[] shortageExpiriesMs = new long[SHORTAGE_COUNT];
+  private int nextShortageIndex;
+
+  Swarm(int titleId) {
+    this.titleId = titleId;
+    Arrays.fill(shortageExpiriesMs, Member.NEVER);
+  }
+
+  /** Each swarm is relocated on its first use after a map change, which spreads the work. */
+  HolderIndex getHolders(Locator locator) {
+    if (locationsVersion != locator.getLocationsVersion()) {
+      locationsVersion = locator.getLocationsVersion();
+      holders.relocateHolders(locator);
+    }
+    return holders;
+  }
+
+  boolean hasFreeHolders() {
+    return !holders.isEmpty();
+  }
+
+  void recordExchange(long localityKey, boolean isJoin, long nowMs) {
+    lastDemandMs = nowMs;
+    joinCount += isJoin ? 1 : 0;
+    int sampleIndex = exchangeCount++ - SAMPLE_THRESHOLD;
+    if (sampleIndex >= 0 && sampleIndex < SAMPLE_SIZE) {
+      if (sampleKeys == null) {
+        sampleKeys = new long[SAMPLE_SIZE];
+      }
+      sampleKeys[sampleIndex] = localityKey;
+    }
+  }
+
+  List<Long> getSampleKeys() {
+    int keyCount = Math.clamp(exchangeCount - (long) SAMPLE_THRESHOLD, 0, SAMPLE_SIZE);
+    return sampleKeys == null ? List.of() : Arrays.stream(sampleKeys, 0, keyCount).boxed().toList();
+  }
+
+  /** Notes that no peer could serve {@code piece}. */
+  void recordShortage(int piece, long nowMs) {
+    shortagePieces[nextShortageIndex] = piece;
+    shortageExpiriesMs[nextShortageIndex] = nowMs + SHORTAGE_DURATION_MS;
+    nextShortageIndex = (nextShortageIndex + 1) % SHORTAGE_COUNT;
+  }
+
+  /** Returns whether a holder of {@code pieces} could have relieved a recent shortage. */
+  boolean hasShortage(RangeSet pieces, long nowMs) {
+    for (int i = 0; i < SHORTAGE_COUNT; i++) {
+      if (nowMs < shortageExpiriesMs[i] && pieces.contains(shortagePieces[i])) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

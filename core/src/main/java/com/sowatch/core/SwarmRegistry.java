@@ -1,0 +1,139 @@
+package com.sowatch.core;
+
+import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.RangeSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** The shard's swarms, the peers' entries in their indexes, and the load that they cause. */
+final class SwarmRegistry {
+  private static final int REPORTED_TITLE_COUNT = 8;
+  private static final int IDLE_RETENTION_MS = 30_000;
+
+  /** A playing viewer sends about one exchange in this time. */
+  private static final double EXCHANGE_PERIOD_MS = 4_000;
+
+  private final Locator locator;
+  private final Int2ObjectHashMap<Swarm> swarms = new Int2ObjectHashMap<>();
+  private long loadWindowStartMs;
+
+  SwarmRegistry(Locator locator, long nowMs) {
+    this.locator = locator;
+    loadWindowStartMs = nowMs;
+  }
+
+  Swarm getSwarm(int titleId) {
+    return swarms.computeIfAbsent(titleId, Swarm::new);
+  }
+
+  int getSwarmCount() {
+    return swarms.size();
+  }
+
+  /** Keeps a peer in the indexes exactly while it can take a lease. */
+  void updateIndexes(Member source, long nowMs) {
+    if (source.isServer || !source.hasFreeSlot() || !source.isListable(nowMs)) {
+      removeFromIndexes(source);
+    } else if (source.indexEntries == null) {
+      locator.locateMember(source);
+      List<HolderIndex.Entry> entries = new ArrayList<>(2);
+      for (Holding holding : source.holdings) {
+        HolderIndex index = getSwarm(holding.scope()).getHolders(locator);
+        for (int i = 0; i < holding.items().getRangeCount(); i++) {
+          entries.add(
+              index.addRange(source, holding.items().getStart(i), holding.items().getEnd(i)));
+        }
+      }
+      source.indexEntries = entries.toArray(new HolderIndex.Entry[0]);
+    }
+  }
+
+  void removeFromIndexes(Member source) {
+    if (source.indexEntries != null) {
+      for (HolderIndex.Entry entry : source.indexEntries) {
+        HolderIndex.removeRange(entry);
+      }
+      source.indexEntries = null;
+    }
+  }
+
+  /** Moves the entries of a holding in place if it keeps its range count, else removes them. */
+  void onHoldingReplaced(Member source, int holdingIndex, RangeSet pieces) {
+    if (source.indexEntries == null) {
+      return;
+    }
+    if (holdingIndex < 0
+        || source.holdings[holdingIndex].items().getRangeCount() != pieces.getRangeCount()) {
+      removeFromIndexes(source);
+      return;
+    }
+    int firstEntryIndex = 0;
+    for (int i = 0; i < holdingIndex; i++) {
+      firstEntryIndex += source.holdings[i].items().getRangeCount();
+    }
+    for (int i = 0; i < pieces.getRangeCount(); i++) {
+      HolderIndex.updateRange(
+          source.indexEntries[firstEntryIndex + i], pieces.getStart(i), pieces.getEnd(i));
+    }
+  }
+
+  /** Returns whether {@code peer} holds a piece for which a viewer recently found no peer. */
+  boolean hasShortage(Member peer, long nowMs) {
+    for (Holding holding : peer.holdings) {
+      Swarm swarm = swarms.get(holding.scope());
+      if (swarm != null && swarm.hasShortage(holding.items(), nowMs)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the load since the previous call, and drops unused swarms. */
+  ShardLoad takeLoad(int shardId, Set<Integer> splitTitleIds, long nowMs) {
+    double windowMs = (double) Math.max(1, nowMs - loadWindowStartMs);
+    loadWindowStartMs = nowMs;
+    PriorityQueue<Swarm> busiest =
+        new PriorityQueue<>(Comparator.comparingInt(swarm -> swarm.exchangeCount));
+    List<Swarm> reported = new ArrayList<>();
+    long exchangeCount = 0;
+    long joinCount = 0;
+    for (Swarm swarm : swarms.values()) {
+      exchangeCount += swarm.exchangeCount;
+      joinCount += swarm.joinCount;
+      if (swarm.exchangeCount > 0) {
+        (splitTitleIds.contains(swarm.titleId) ? reported : busiest).add(swarm);
+        if (busiest.size() > REPORTED_TITLE_COUNT) {
+          busiest.remove();
+        }
+      }
+    }
+    reported.addAll(busiest);
+    List<ShardLoad.TitleLoad> titles =
+        reported.stream()
+            .map(swarm ->
+                new ShardLoad.TitleLoad(
+                    swarm.titleId,
+                    (int) (swarm.exchangeCount * EXCHANGE_PERIOD_MS / windowMs),
+                    swarm.joinCount * 1_000.0 / windowMs,
+                    swarm.getSampleKeys()))
+            .toList();
+    for (Iterator<Swarm> iterator = swarms.values().iterator(); iterator.hasNext(); ) {
+      Swarm swarm = iterator.next();
+      swarm.exchangeCount = 0;
+      swarm.joinCount = 0;
+      if (!swarm.hasFreeHolders() && swarm.lastDemandMs < nowMs - IDLE_RETENTION_MS) {
+        iterator.remove();
+      }
+    }
+    return new ShardLoad(
+        shardId,
+        (int) (exchangeCount * EXCHANGE_PERIOD_MS / windowMs),
+        joinCount * 1_000.0 / windowMs,
+        titles);
+  }
+}
