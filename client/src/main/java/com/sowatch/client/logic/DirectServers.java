@@ -1,0 +1,47 @@
+package com.sowatch.client.logic;
+
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.ServerAddress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The servers that a viewer asks without an assignment. It stays with one until that one fails. */
+final class DirectServers {
+  /** A server on the direct path. */
+  record DirectSource(ServerAddress address) implements Source {
+    @Override
+    public long getSourceId() {
+      return address.serverId();
+    }
+
+    @Override
+    public Endpoint getEndpoint() {
+      return address.endpoint();
+    }
+
+    @Override
+    public boolean isServer() {
+      return true;
+    }
+  }
+
+  private List<ServerAddress> servers = List.of();
+  private int index;
+
+  void setServers(List<ServerAddress> newServers) {
+    if (!newServers.equals(servers)) {
+      servers = newServers;
+      index = 0;
+    }
+  }
+
+  @Nullable Source selectServer() {
+    return servers.isEmpty() ? null : new DirectSource(servers.get(index));
+  }
+
+  void onServerFailed(Source server) {
+    if (!servers.isEmpty() && servers.get(index).serverId() == server.getSourceId()) {
+      index = (index + 1) % servers.size();
+    }
+  }
+}

@@ -1,0 +1,265 @@
+package com.sowatch.client.logic;
+
+import com.sowatch.protocol.Acknowledgement;
+import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.HeldLease;
+import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.RangeExtension;
+import com.sowatch.protocol.SourceFailure;
+import com.sowatch.protocol.SourceList;
+import com.sowatch.protocol.Ticket;
+import com.sowatch.protocol.Timing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The assignments that a viewer holds, and the failures that it has yet to report. */
+final class LeaseBook implements SourceSelector {
+  /** An assignment, kept current by later lists and extensions. */
+  private static final class LeasedSource implements Source {
+    final int shardId;
+    Assignment assignment;
+    int firstPiece;
+    int endPiece;
+    long expiryMs;
+    long deliveredBytes;
+    boolean isBusy;
+
+    /** It gets no new transfer, and is given up when its current one ends. */
+    boolean isDropped;
+
+    LeasedSource(int shardId, Assignment assignment) {
+      this.shardId = shardId;
+      this.assignment = assignment;
+    }
+
+    long getLeaseId() {
+      return assignment.ticket().leaseId();
+    }
+
+    boolean canServe(int titleId, int piece, long nowMs) {
+      return !isDropped
+          && assignment.ticket().titleId() == titleId
+          && (isServer() || (firstPiece <= piece && piece < endPiece))
+          && nowMs + Timing.PIECE_DEADLINE_MS <= expiryMs;
+    }
+
+    @Override
+    public long getSourceId() {
+      return assignment.sourceId();
+    }
+
+    @Override
+    public Endpoint getEndpoint() {
+      return assignment.endpoint();
+    }
+
+    @Override
+    public boolean isServer() {
+      return assignment.isServer();
+    }
+
+    @Override
+    public Ticket getTicket() {
+      return assignment.ticket();
+    }
+
+    @Override
+    public long getExpiryMs() {
+      return expiryMs;
+    }
+  }
+
+  private record PendingFailure(int shardId, SourceFailure failure) {}
+
+  private final List<LeasedSource> leases = new ArrayList<>(2);
+  private final List<PendingFailure> failures = new ArrayList<>(0);
+
+  // The first piece, in the current poll, that needs a source and that no lease can serve.
+  private int blockedPiece = -1;
+  private boolean isBlockedPieceCritical;
+
+  private int discardCount;
+
+  @Override
+  public @Nullable Source acquireSource(int titleId, int piece, Urgency urgency, long nowMs) {
+    LeasedSource best = null;
+    boolean isCovered = false;
+    for (LeasedSource lease : leases) {
+      if (lease.canServe(titleId, piece, nowMs)) {
+        isCovered = true;
+        if (!lease.isBusy && (best == null || lease.isServer() == (urgency == Urgency.CRITICAL))) {
+          best = lease;
+        }
+      }
+    }
+    if (best != null) {
+      best.isBusy = true;
+    } else if (urgency != Urgency.OPTIONAL
+        && blockedPiece < 0
+        && (!isCovered || !failures.isEmpty())) {
+      blockedPiece = piece;
+      isBlockedPieceCritical = urgency == Urgency.CRITICAL;
+    }
+    return best;
+  }
+
+  @Override
+  public void releaseSource(Source source, int deliveredBytes, long nowMs) {
+    LeasedSource lease = (LeasedSource) source;
+    lease.isBusy = false;
+    lease.deliveredBytes += deliveredBytes;
+    dropLeases(_ -> false);
+  }
+
+  @Override
+  public void discardSource(Source source, @Nullable FailureKind failure, long nowMs) {
+    discardCount++;
+    dropLeases(lease -> lease.getSourceId() == source.getSourceId());
+    if (failure != null) {
+      if (failures.size() == Limits.MAX_FAILURE_COUNT) {
+        failures.removeFirst();
+      }
+      failures.add(
+          new PendingFailure(
+              ((LeasedSource) source).shardId, new SourceFailure(source.getSourceId(), failure)));
+    }
+  }
+
+  void clearBlockedPiece() {
+    blockedPiece = -1;
+    isBlockedPieceCritical = false;
+  }
+
+  /** Returns the first due piece that no lease could serve since the last clearing, or -1. */
+  int getBlockedPiece() {
+    return blockedPiece;
+  }
+
+  boolean isBlockedPieceCritical() {
+    return isBlockedPieceCritical;
+  }
+
+  /** Returns a number that changes with each discarded source. */
+  int getDiscardCount() {
+    return discardCount;
+  }
+
+  /** Adopts a list. Its leases count from {@code firstSentMs}, which precedes their grant. */
+  void applyList(int shardId, SourceList list, long firstSentMs) {
+    boolean hasPeer = false;
+    List<LeasedSource> listed = new ArrayList<>(list.assignments().size());
+    for (Assignment assignment : list.assignments()) {
+      if (hasPendingFailure(assignment.sourceId())) {
+        continue;
+      }
+      LeasedSource lease = findLease(shardId, assignment.ticket().leaseId());
+      if (lease == null) {
+        lease = new LeasedSource(shardId, assignment);
+        leases.add(lease);
+      }
+      lease.assignment = assignment;
+      lease.firstPiece = list.firstPiece();
+      lease.endPiece = assignment.endPiece();
+      lease.expiryMs = firstSentMs + Timing.LEASE_MS;
+      lease.isDropped = false;
+      listed.add(lease);
+      hasPeer |= !assignment.isServer();
+    }
+    // After a move, the former shard's peers remain better than the new shard's servers.
+    boolean keepsFormerPeers = !hasPeer;
+    dropLeases(lease ->
+        !listed.contains(lease)
+            && (lease.shardId == shardId || lease.isServer() || !keepsFormerPeers));
+  }
+
+  void applyAcknowledgement(int shardId, Exchange exchange, Acknowledgement acknowledgement) {
+    if (!failures.isEmpty()) {
+      failures.removeIf(pending ->
+          pending.shardId() == shardId && exchange.usage().failures().contains(pending.failure()));
+    }
+    for (RangeExtension extension : acknowledgement.extensions()) {
+      LeasedSource lease = findLease(shardId, extension.leaseId());
+      if (lease != null
+          && exchange.demand() != null
+          && exchange.demand().titleId() == lease.getTicket().titleId()) {
+        lease.firstPiece = exchange.demand().firstPiece();
+        lease.endPiece = extension.endPiece();
+      }
+    }
+  }
+
+  /** Gives up the shard's leases that cannot serve {@code piece}; all of them if it is negative. */
+  void dropUselessLeases(int shardId, int titleId, int piece, long nowMs) {
+    dropLeases(
+        lease -> lease.shardId == shardId && (piece < 0 || !lease.canServe(titleId, piece, nowMs)));
+  }
+
+  void forgetShard(int shardId) {
+    dropLeases(lease -> lease.shardId == shardId);
+    failures.removeIf(pending -> pending.shardId() == shardId);
+  }
+
+  /** Returns the earliest expiry among the shard's current leases; the maximum if it has none. */
+  long getEarliestExpiryMs(int shardId) {
+    long expiryMs = Long.MAX_VALUE;
+    for (LeasedSource lease : leases) {
+      if (lease.shardId == shardId && !lease.isDropped) {
+        expiryMs = Math.min(expiryMs, lease.expiryMs);
+      }
+    }
+    return expiryMs;
+  }
+
+  List<HeldLease> takeHeldLeases(int shardId, long nowMs) {
+    leases.removeIf(lease -> nowMs >= lease.expiryMs);
+    List<HeldLease> held = new ArrayList<>(leases.size());
+    for (LeasedSource lease : leases) {
+      if (lease.shardId == shardId) {
+        held.add(
+            new HeldLease(
+                lease.getLeaseId(),
+                Math.clamp(Math.ceilDiv(lease.deliveredBytes, 1_024), 0, Integer.MAX_VALUE)));
+        lease.deliveredBytes = 0;
+      }
+    }
+    return held;
+  }
+
+  List<SourceFailure> getFailures(int shardId) {
+    return failures.isEmpty()
+        ? List.of()
+        : failures.stream()
+            .filter(pending -> pending.shardId() == shardId)
+            .map(PendingFailure::failure)
+            .toList();
+  }
+
+  private boolean hasPendingFailure(long sourceId) {
+    return !failures.isEmpty()
+        && failures.stream().anyMatch(pending -> pending.failure().sourceId() == sourceId);
+  }
+
+  private void dropLeases(Predicate<LeasedSource> isDropped) {
+    for (int i = leases.size() - 1; i >= 0; i--) {
+      LeasedSource lease = leases.get(i);
+      lease.isDropped |= isDropped.test(lease);
+      if (lease.isDropped && !lease.isBusy) {
+        leases.remove(i);
+      }
+    }
+  }
+
+  private @Nullable LeasedSource findLease(int shardId, long leaseId) {
+    for (LeasedSource lease : leases) {
+      if (lease.shardId == shardId && lease.getLeaseId() == leaseId) {
+        return lease;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,249 @@
+package com.sowatch.client.logic;
+
+import com.sowatch.protocol.Demand;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Route;
+import com.sowatch.protocol.SourceList;
+import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.Title;
+import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.source.TrackerClient;
+import com.sowatch.source.TrackerLink;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Decides what each of a viewer's exchanges asks for, and applies the replies. */
+final class ListRequester implements TrackerClient.Delegate {
+  /** A heartbeat asks to cover the pieces whose turns come before the reply to the next one. */
+  private static final int HEARTBEAT_HORIZON_MS = 5_000;
+
+  /** A blocked viewer asks for less, so that a holder only just ahead qualifies. */
+  private static final int REPAIR_HORIZON_MS = 2_500;
+
+  /** A viewer that needs no piece for this long gives up its leases. */
+  private static final int IDLE_HORIZON_MS = 20_000;
+
+  /** A refresh rides on a heartbeat, so it becomes due half an interval early. */
+  private static final int REFRESH_AGE_MS = Timing.REFRESH_MS - 2_000;
+
+  /** With this little of its leases left, a refresh can no longer be deferred. */
+  private static final int MIN_LEASE_REMAINDER_MS = Timing.PIECE_DEADLINE_MS + 2_000;
+
+  /** Spaces repair requests whose lists did not help. */
+  private static final int REPAIR_SPACING_MS = 500;
+
+  private final PieceFetcher fetcher;
+  private final LeaseBook leaseBook;
+  private final LongConsumer mapVersionStore;
+  private final TrackerClient client;
+  private final SwarmMembership membership;
+  private long mapVersion;
+
+  private @Nullable Title title;
+
+  /** Whether a shard has admitted the viewer for this title. */
+  private boolean isJoined;
+
+  /** The viewer came to the primary link by a move, and has not yet had a list there. */
+  private boolean isMoving;
+
+  private long listNotBeforeMs = Long.MIN_VALUE;
+  private boolean isListRefused;
+
+  // What the latest list request was about, so that the same need is not asked for twice.
+  private int requestedPiece = -1;
+  private int requestedDiscardCount;
+  private long requestedMs;
+  private boolean isListRequestPending;
+
+  ListRequester(
+      ViewerSettings settings,
+      ViewerAgent.Start start,
+      TrackerDirectory directory,
+      PieceInventory inventory,
+      PieceFetcher fetcher,
+      LeaseBook leaseBook,
+      ViewerEnvironment environment,
+      RandomGenerator random,
+      long nowMs) {
+    this.fetcher = fetcher;
+    this.leaseBook = leaseBook;
+    mapVersionStore = environment::persistMapVersion;
+    mapVersion = start.mapVersion();
+    client =
+        new TrackerClient(
+            start.incarnation(),
+            settings.uploadPort(),
+            settings.slotCount(),
+            start.isRestart(),
+            directory,
+            environment,
+            this,
+            random,
+            nowMs);
+    membership = new SwarmMembership(client, inventory, leaseBook, settings.sharesCachedTitles());
+  }
+
+  TrackerClient getClient() {
+    return client;
+  }
+
+  SwarmMembership getMembership() {
+    return membership;
+  }
+
+  void setTitle(@Nullable Title newTitle, long nowMs) {
+    requestedPiece = -1;
+    if (!Objects.equals(newTitle, title)) {
+      title = newTitle;
+      isJoined = false;
+      isMoving = false;
+      isListRefused = false;
+      listNotBeforeMs = Long.MIN_VALUE;
+      membership.joinTitle(newTitle == null ? -1 : newTitle.id(), nowMs);
+    }
+  }
+
+  /** Call after the fetcher's poll. Returns when to poll next at the latest. */
+  long poll(long nowMs) {
+    if (membership.poll(nowMs)) {
+      onMoved();
+    }
+    long nextMs = Long.MAX_VALUE;
+    TrackerLink primary = membership.getPrimary();
+    if (primary != null && leaseBook.getBlockedPiece() >= 0) {
+      boolean isNewNeed =
+          leaseBook.getBlockedPiece() != requestedPiece
+              || leaseBook.getDiscardCount() != requestedDiscardCount;
+      long requestMs =
+          Math.max(
+              listNotBeforeMs,
+              isNewNeed || isListRefused ? nowMs : requestedMs + REPAIR_SPACING_MS);
+      if (isNewNeed || !isListRequestPending) {
+        if (nowMs >= requestMs) {
+          primary.requestExchange(nowMs);
+        } else {
+          nextMs = requestMs;
+        }
+      }
+    }
+    return Math.min(nextMs, client.poll(nowMs));
+  }
+
+  @Override
+  public TrackerClient.@Nullable Request buildRequest(TrackerLink link, long nowMs) {
+    int shardId = link.getShardId();
+    int blockedPiece = leaseBook.getBlockedPiece();
+    int firstPiece =
+        blockedPiece >= 0 ? blockedPiece : fetcher.findNextPiece(nowMs + IDLE_HORIZON_MS);
+    boolean isPrimary = link == membership.getPrimary();
+    Purpose purpose = Purpose.HEARTBEAT;
+    Demand demand = null;
+    if (title == null || !isPrimary || firstPiece < 0) {
+      leaseBook.dropUselessLeases(shardId, title == null ? -1 : title.id(), firstPiece, nowMs);
+    } else {
+      purpose = choosePurpose(shardId, blockedPiece >= 0, nowMs);
+      if (isJoined || purpose == Purpose.JOIN) {
+        int pieceCount =
+            fetcher.countDuePieces(
+                firstPiece, nowMs + (blockedPiece >= 0 ? REPAIR_HORIZON_MS : HEARTBEAT_HORIZON_MS));
+        demand =
+            new Demand(
+                title.id(),
+                firstPiece,
+                pieceCount,
+                fetcher.getSlotCount(title),
+                mapVersion,
+                leaseBook.isBlockedPieceCritical(),
+                isMoving || membership.isInFallback());
+      } else if (!link.hasStamp()) {
+        // A heartbeat must not bring in a viewer whose join was shed.
+        return null;
+      }
+    }
+    if (isPrimary) {
+      isListRequestPending = purpose.isListRequest();
+      if (isListRequestPending) {
+        requestedPiece = firstPiece;
+        requestedDiscardCount = leaseBook.getDiscardCount();
+        requestedMs = nowMs;
+        isListRefused = false;
+      }
+    }
+    return new TrackerClient.Request(
+        purpose,
+        demand,
+        fetcher.takeUsage(
+            leaseBook.takeHeldLeases(shardId, nowMs), leaseBook.getFailures(shardId)));
+  }
+
+  private Purpose choosePurpose(int shardId, boolean isBlocked, long nowMs) {
+    if (nowMs < listNotBeforeMs) {
+      return Purpose.HEARTBEAT;
+    }
+    if (!isJoined) {
+      return Purpose.JOIN;
+    }
+    long expiryMs = leaseBook.getEarliestExpiryMs(shardId);
+    if (isBlocked || expiryMs < nowMs + MIN_LEASE_REMAINDER_MS) {
+      return Purpose.REPAIR;
+    }
+    return isMoving || expiryMs - Timing.LEASE_MS <= nowMs - REFRESH_AGE_MS
+        ? Purpose.REFRESH
+        : Purpose.HEARTBEAT;
+  }
+
+  @Override
+  public void onReply(
+      TrackerLink link, Exchange exchange, long firstSentMs, Reply reply, long nowMs) {
+    Demand demand = exchange.demand();
+    boolean isCurrent =
+        link == membership.getPrimary()
+            && demand != null
+            && title != null
+            && demand.titleId() == title.id();
+    if (reply.acknowledgement() != null) {
+      leaseBook.applyAcknowledgement(link.getShardId(), exchange, reply.acknowledgement());
+    }
+    if (isCurrent) {
+      applyAnswer(link, exchange, firstSentMs, reply, nowMs);
+    }
+    if (reply.acknowledgement() != null && membership.onAcknowledged(link, nowMs)) {
+      onMoved();
+    }
+  }
+
+  private void applyAnswer(
+      TrackerLink link, Exchange exchange, long firstSentMs, Reply reply, long nowMs) {
+    isListRequestPending = false;
+    isJoined |= reply.acknowledgement() != null;
+    SourceList list = reply.list();
+    if (list != null && list.mapVersion() >= mapVersion) {
+      if (list.mapVersion() > mapVersion) {
+        mapVersionStore.accept(list.mapVersion());
+        mapVersion = list.mapVersion();
+      }
+      leaseBook.applyList(link.getShardId(), list, firstSentMs);
+      isMoving = false;
+    }
+    if (reply.refusal() != null && exchange.purpose().isListRequest()) {
+      listNotBeforeMs = nowMs + reply.refusal().retryAfterMs();
+      isListRefused = true;
+    }
+    Route route = reply.route();
+    if (route != null && route.shardId() != link.getShardId()) {
+      membership.followRedirect(route, nowMs);
+      onMoved();
+    }
+  }
+
+  private void onMoved() {
+    isMoving = true;
+    requestedPiece = -1;
+    listNotBeforeMs = Long.MIN_VALUE;
+  }
+}

@@ -1,0 +1,376 @@
+package com.sowatch.client.logic;
+
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.HeldLease;
+import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.ServerAddress;
+import com.sowatch.protocol.SourceFailure;
+import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.Title;
+import com.sowatch.protocol.Usage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches a title's pieces by their deadlines, from the sources of a {@link SourceSelector}. It
+ * moves the rest of a failing transfer to another source, refetches and blames corrupt pieces, and
+ * asks a server directly as a last resort. Call {@link #poll} after every other method.
+ */
+public final class PieceFetcher {
+  /**
+   * A piece is fetched this long before its turn if a source is at hand, to ride out a failover.
+   */
+  private static final int PREFETCH_MS = 6_000;
+
+  /** A piece without a source becomes due this long before its turn. */
+  private static final int DUE_MS = 1_000;
+
+  /**
+   * A slot is used for at most this share of the time, so that a rescued piece can be caught up.
+   */
+  private static final double MAX_SLOT_UTILIZATION = 0.87;
+
+  /** With less slack than this beyond a slot's time, one more failure would make the piece late. */
+  private static final int CRITICAL_SLACK_MS = 900;
+
+  /** The slack that remains when the fetcher gives up on the selector. */
+  private static final int DIRECT_SLACK_MS = 1_200;
+
+  /** The selector always gets this long, enough for one repair request. */
+  private static final int MIN_WAIT_MS = 300;
+
+  private static final int MAX_SUSPECT_COPY_COUNT = 4;
+
+  private final SourceSelector selector;
+  private final TransferEnvironment environment;
+  private final PieceInventory inventory;
+  private final DeadlineMonitor monitor;
+  private final DirectServers directServers = new DirectServers();
+
+  /** In ascending order of piece. */
+  private final List<PieceJob> jobs = new ArrayList<>(2);
+
+  private @Nullable Playback playback;
+
+  // Since the previous call of takeUsage.
+  private int pieceCount;
+  private int latePieceCount;
+  private long directBytes;
+
+  public PieceFetcher(
+      long slotBitsPerSecond,
+      PieceInventory inventory,
+      SourceSelector selector,
+      TransferEnvironment environment) {
+    this.inventory = inventory;
+    this.selector = selector;
+    this.environment = environment;
+    monitor = new DeadlineMonitor(slotBitsPerSecond);
+  }
+
+  /** Sets the servers for the direct path, best first. */
+  public void setDirectServers(List<ServerAddress> servers) {
+    directServers.setServers(servers);
+  }
+
+  /** Joins or seeks: the turn of {@code piece} is now, and later turns follow by the clock. */
+  public void play(Title title, int piece, long nowMs) {
+    Playback next = new Playback(title, piece, nowMs);
+    stop(nowMs);
+    playback = next;
+  }
+
+  /**
+   * Follows a player that sets its own pace: it needs {@code piece} now, and nothing from {@code
+   * endPiece} on is fetched until the next call. A jump is a seek.
+   */
+  public void followReader(int piece, int endPiece, long nowMs) {
+    Playback current = Objects.requireNonNull(playback, "no title is playing");
+    PieceJob job = findJob(piece);
+    boolean isInWindow =
+        job != null
+            || piece == current.nextPiece
+            || (piece < current.nextPiece && inventory.containsPiece(current.title.id(), piece));
+    if (!isInWindow) {
+      play(current.title, piece, nowMs);
+      current = Objects.requireNonNull(playback);
+    } else if (job != null) {
+      job.turnMs = Math.min(job.turnMs, nowMs);
+    } else if (piece < current.nextPiece - 1) {
+      // After a backward jump into the cache, there may be gaps before nextPiece.
+      int firstGap = inventory.getReportedPieces(current.title.id()).findNextAbsent(piece);
+      if (firstGap < current.nextPiece && findJob(firstGap) == null) {
+        stop(nowMs);
+        playback = current;
+        current.nextPiece = firstGap;
+      }
+    }
+    current.setTurn(piece, nowMs);
+    current.endPiece = Math.min(endPiece, current.title.getPieceCount());
+  }
+
+  /** Cancels all transfers. */
+  public void stop(long nowMs) {
+    for (PieceJob job : jobs) {
+      if (job.transfer != null) {
+        environment.cancelTransfer(job.transfer);
+        endTransfer(job, job.transfer, nowMs);
+      }
+    }
+    jobs.clear();
+    playback = null;
+  }
+
+  /** Returns the concurrent transfers that the title's bitrate needs. */
+  public int getSlotCount(Title title) {
+    double slotCount =
+        monitor.getSlotTimeMs(title.pieceBytes())
+            / (MAX_SLOT_UTILIZATION * title.pieceDurationMs());
+    return Math.clamp((long) Math.ceil(slotCount), 1, Limits.MAX_LIST_SIZE);
+  }
+
+  /** Returns the first piece that needs a source and has its turn before {@code timeMs}, or -1. */
+  public int findNextPiece(long timeMs) {
+    for (PieceJob job : jobs) {
+      if (job.isWaiting()) {
+        return job.piece;
+      }
+    }
+    return playback != null
+            && playback.nextPiece < playback.endPiece
+            && playback.getTurnMs(playback.nextPiece) < timeMs
+        ? playback.nextPiece
+        : -1;
+  }
+
+  /**
+   * Returns how many consecutive missing pieces from {@code firstPiece} have a turn before {@code
+   * timeMs}.
+   */
+  int countDuePieces(int firstPiece, long timeMs) {
+    int piece = firstPiece;
+    while (playback != null
+        && piece < playback.endPiece
+        && playback.getTurnMs(piece) < timeMs
+        && !inventory.containsPiece(playback.title.id(), piece)) {
+      piece++;
+    }
+    return piece - firstPiece;
+  }
+
+  Usage takeUsage(List<HeldLease> leases, List<SourceFailure> failures) {
+    int reportedCount = Math.min(pieceCount, 65_535);
+    Usage usage =
+        new Usage(
+            leases,
+            failures,
+            reportedCount,
+            Math.min(latePieceCount, reportedCount),
+            Math.clamp(directBytes / 1_024, 0, Integer.MAX_VALUE));
+    pieceCount = 0;
+    latePieceCount = 0;
+    directBytes = 0;
+    return usage;
+  }
+
+  /** The transfer ended before its last byte. */
+  public void onTransferFailed(Transfer transfer, FailureKind failure, long nowMs) {
+    PieceJob job = findJob(transfer.getPiece());
+    if (job != null && job.transfer == transfer) {
+      if (!job.isWaiting()) {
+        discardSource(job, transfer.getSource(), failure, nowMs);
+      }
+      endTransfer(job, transfer, nowMs);
+    }
+  }
+
+  /**
+   * The transfer received its last byte.
+   *
+   * @param isVerified whether the whole piece matches the manifest; if so, it must be stored
+   *     already
+   * @return whether the piece was accepted
+   */
+  public boolean onTransferFinished(Transfer transfer, boolean isVerified, long nowMs) {
+    PieceJob job = findJob(transfer.getPiece());
+    if (job == null || job.transfer != transfer) {
+      return false;
+    }
+    monitor.onTransferFinished(transfer, nowMs);
+    if (!isVerified) {
+      rejectPiece(job, transfer, nowMs);
+      return false;
+    }
+    endTransfer(job, transfer, nowMs);
+    Objects.requireNonNull(playback).applyStall(jobs.getFirst().piece, nowMs);
+    jobs.remove(job);
+    for (Transfer copy : job.suspectCopies) {
+      blameSegments(copy, transfer, nowMs);
+    }
+    boolean isLate = nowMs > job.getDeadlineMs();
+    pieceCount++;
+    latePieceCount += isLate ? 1 : 0;
+    environment.onPieceAccepted(transfer, isLate);
+    inventory.addPieces(transfer.getTitle().id(), job.piece, job.piece + 1);
+    return true;
+  }
+
+  /** Starts, checks and replaces transfers, and returns when to poll next at the latest. */
+  public long poll(long nowMs) {
+    if (playback == null) {
+      return Long.MAX_VALUE;
+    }
+    long nextMs = createJobs(playback, nowMs);
+    for (PieceJob job : jobs) {
+      Transfer transfer = job.transfer;
+      if (transfer != null && nowMs >= transfer.expiryMs) {
+        environment.cancelTransfer(transfer);
+        endTransfer(job, transfer, nowMs);
+        job.waitingSinceMs = Math.min(job.waitingSinceMs, nowMs);
+      } else if (transfer != null && !job.isWaiting() && nowMs >= job.checkMs) {
+        FailureKind failure =
+            monitor.checkTransfer(job, transfer, environment.getReceivedBytes(transfer), nowMs);
+        if (failure != null) {
+          discardSource(job, transfer.getSource(), failure, nowMs);
+        }
+      }
+      long jobMs = job.isWaiting() ? seekSource(playback.title, job, nowMs) : job.checkMs;
+      nextMs =
+          Math.min(nextMs, job.transfer == null ? jobMs : Math.min(jobMs, job.transfer.expiryMs));
+    }
+    return nextMs;
+  }
+
+  /** Returns when the next job is to be created, unless a piece completes first. */
+  private long createJobs(Playback current, long nowMs) {
+    if (!jobs.isEmpty()) {
+      current.applyStall(jobs.getFirst().piece, nowMs);
+    }
+    int slotCount = getSlotCount(current.title);
+    for (current.skipHeldPieces(inventory);
+        current.nextPiece < current.endPiece && jobs.size() <= 2 * slotCount;
+        current.skipHeldPieces(inventory)) {
+      long turnMs = current.getTurnMs(current.nextPiece);
+      long startMs = jobs.size() < slotCount ? turnMs - PREFETCH_MS : turnMs;
+      if (nowMs < startMs) {
+        return startMs;
+      }
+      jobs.add(new PieceJob(current.nextPiece++, turnMs, nowMs));
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /** Starts a transfer if there is a source. Returns when the job next needs attention. */
+  private long seekSource(Title title, PieceJob job, long nowMs) {
+    int receivedBytes = job.transfer == null ? 0 : environment.getReceivedBytes(job.transfer);
+    long latestStartMs =
+        job.getDeadlineMs()
+            - monitor.getSlotTimeMs(title.getPieceLength(job.piece) - job.offset - receivedBytes);
+    boolean isDue = job.attemptCount > 0 || nowMs >= job.turnMs - DUE_MS;
+    boolean isCritical =
+        job.attemptCount >= 2
+            || job.hasFailedVerification
+            || (job.attemptCount == 1 && latestStartMs - nowMs < CRITICAL_SLACK_MS);
+    SourceSelector.Urgency urgency =
+        isCritical
+            ? SourceSelector.Urgency.CRITICAL
+            : isDue ? SourceSelector.Urgency.DUE : SourceSelector.Urgency.OPTIONAL;
+    Source source = selector.acquireSource(title.id(), job.piece, urgency, nowMs);
+    if (source == null) {
+      if (!isDue) {
+        return job.turnMs - DUE_MS;
+      }
+      int waitMs =
+          job.hasDirectAttemptFailed ? Math.min(25 * job.attemptCount, 1_000) : MIN_WAIT_MS;
+      long directMs =
+          Math.max(
+              job.waitingSinceMs + waitMs,
+              job.hasDirectAttemptFailed ? Long.MIN_VALUE : latestStartMs - DIRECT_SLACK_MS);
+      source = nowMs < directMs ? null : directServers.selectServer();
+      if (source == null) {
+        return nowMs < directMs ? directMs : nowMs + MIN_WAIT_MS;
+      }
+    }
+    if (job.transfer != null) {
+      environment.cancelTransfer(job.transfer);
+      endTransfer(job, job.transfer, nowMs);
+    }
+    Transfer transfer = new Transfer(title, job.piece, job.offset, source, job.lastSegment, nowMs);
+    job.transfer = transfer;
+    job.attemptCount++;
+    job.firstAttemptMs = Math.min(job.firstAttemptMs, nowMs);
+    job.waitingSinceMs = Long.MAX_VALUE;
+    job.lastCheckMs = nowMs;
+    job.lastReceivedBytes = 0;
+    // Once the piece is late, a very slow path must get the time to deliver something.
+    job.checkMs =
+        nowMs
+            + (nowMs > job.getDeadlineMs() + Timing.PIECE_DEADLINE_MS ? 4 : 1)
+                * (long) DeadlineMonitor.FIRST_CHECK_MS;
+    environment.startTransfer(transfer);
+    return job.checkMs;
+  }
+
+  /** Releases the source, and keeps the received bytes for the next transfer to resume. */
+  private void endTransfer(PieceJob job, Transfer transfer, long nowMs) {
+    int receivedBytes = environment.getReceivedBytes(transfer);
+    // The last byte is left to the next transfer, whose completion triggers verification.
+    int keptBytes = Math.min(receivedBytes, transfer.getLength() - 1);
+    if (keptBytes > 0) {
+      job.lastSegment = transfer;
+      job.offset += keptBytes;
+    }
+    job.transfer = null;
+    if (transfer.isDirect()) {
+      directBytes += receivedBytes;
+    } else {
+      selector.releaseSource(transfer.getSource(), receivedBytes, nowMs);
+    }
+  }
+
+  /** A stitched copy blames nobody until a verified copy shows which segment differs. */
+  private void rejectPiece(PieceJob job, Transfer transfer, long nowMs) {
+    boolean isStitched = transfer.getPrevious() != null;
+    discardSource(job, transfer.getSource(), isStitched ? null : FailureKind.CORRUPT, nowMs);
+    endTransfer(job, transfer, nowMs);
+    if (isStitched && job.suspectCopies.size() < MAX_SUSPECT_COPY_COUNT) {
+      job.suspectCopies = new ArrayList<>(job.suspectCopies);
+      job.suspectCopies.add(transfer);
+    }
+    job.hasFailedVerification = true;
+    job.lastSegment = null;
+    job.offset = 0;
+  }
+
+  private void blameSegments(Transfer lastSegment, Transfer verified, long nowMs) {
+    int endOffset = lastSegment.getOffset() + lastSegment.getLength();
+    for (Transfer segment = lastSegment; segment != null; segment = segment.getPrevious()) {
+      if (!segment.isDirect() && environment.isSegmentCorrupt(segment, endOffset, verified)) {
+        selector.discardSource(segment.getSource(), FailureKind.CORRUPT, nowMs);
+      }
+      endOffset = segment.getOffset();
+    }
+  }
+
+  private void discardSource(
+      PieceJob job, Source source, @Nullable FailureKind failure, long nowMs) {
+    job.waitingSinceMs = nowMs;
+    job.hasDirectAttemptFailed = source instanceof DirectServers.DirectSource;
+    if (job.hasDirectAttemptFailed) {
+      directServers.onServerFailed(source);
+    } else {
+      selector.discardSource(source, failure, nowMs);
+    }
+  }
+
+  private @Nullable PieceJob findJob(int piece) {
+    for (PieceJob job : jobs) {
+      if (job.piece == piece) {
+        return job;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,33 @@
+package com.sowatch.client.logic;
+
+import com.sowatch.protocol.FailureKind;
+import org.jspecify.annotations.Nullable;
+
+/** Supplies {@link PieceFetcher} with sources. */
+public interface SourceSelector {
+  /** How soon a piece needs a source. */
+  enum Urgency {
+    /** The piece is being prefetched, and can wait for the next list. */
+    OPTIONAL,
+    /** The piece needs a source now. */
+    DUE,
+    /** The deadline leaves no time for another failure. */
+    CRITICAL
+  }
+
+  /**
+   * Returns a source for one transfer of the piece, or null if there is none yet. The fetcher asks
+   * again at each poll, and eventually asks a server directly.
+   */
+  @Nullable Source acquireSource(int titleId, int piece, Urgency urgency, long nowMs);
+
+  /** Ends the transfer for which {@code source} was acquired. */
+  void releaseSource(Source source, int deliveredBytes, long nowMs);
+
+  /**
+   * Stops using {@code source}. It may still be acquired, or may have been released long ago.
+   *
+   * @param failure what to accuse it of, or null if it is only suspected
+   */
+  void discardSource(Source source, @Nullable FailureKind failure, long nowMs);
+}

@@ -1,0 +1,244 @@
+package com.sowatch.client.logic;
+
+import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Route;
+import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.source.TrackerClient;
+import com.sowatch.source.TrackerLink;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which shards a viewer talks to. The primary link serves the title being watched. Other links
+ * offer cached titles, drain after a move to another shard, or probe a shard that was unreachable.
+ */
+final class SwarmMembership {
+  /** Each link costs the trackers a heartbeat stream. */
+  private static final int MAX_CACHE_LINK_COUNT = 3;
+
+  /** The former shard's viewers keep their leases this long, while they move too. */
+  private static final int DRAIN_MS = 45_000;
+
+  private static final int PRIMARY_PRIORITY = 2;
+
+  private final TrackerClient client;
+  private final PieceInventory inventory;
+  private final LeaseBook leaseBook;
+  private final boolean sharesCachedTitles;
+
+  private int titleId = -1;
+  private @Nullable TrackerLink primary;
+
+  /** While the primary is a fallback, the link to return to. */
+  private @Nullable TrackerLink unreachableHome;
+
+  private int fallbackRank;
+  private @Nullable TrackerLink draining;
+  private long drainEndMs;
+
+  SwarmMembership(
+      TrackerClient client,
+      PieceInventory inventory,
+      LeaseBook leaseBook,
+      boolean sharesCachedTitles) {
+    this.client = client;
+    this.inventory = inventory;
+    this.leaseBook = leaseBook;
+    this.sharesCachedTitles = sharesCachedTitles;
+  }
+
+  @Nullable TrackerLink getPrimary() {
+    return primary;
+  }
+
+  boolean isInFallback() {
+    return unreachableHome != null;
+  }
+
+  /** Joins the swarm of {@code newTitleId}, or none if it is negative. */
+  void joinTitle(int newTitleId, long nowMs) {
+    endDrain(nowMs);
+    if (unreachableHome != null && primary != null) {
+      withdrawTitle(primary, nowMs);
+    } else if (primary != null) {
+      primary.setPriority(1);
+      primary.requestExchange(nowMs);
+    }
+    titleId = newTitleId;
+    primary = null;
+    unreachableHome = null;
+    fallbackRank = 0;
+    if (titleId >= 0) {
+      // A cached title may be registered with a partition's shard, which is then the likelier home.
+      TrackerLink known = findLinkWithTitle(titleId);
+      setPrimary(known != null ? known : openLink(titleId, 0, nowMs), nowMs);
+    }
+    updateCacheLinks(nowMs);
+  }
+
+  /** Withdraws from every shard. */
+  void leave(long nowMs) {
+    titleId = -1;
+    primary = null;
+    unreachableHome = null;
+    draining = null;
+    client.getLinks().forEach(link -> closeLink(link, nowMs));
+  }
+
+  void followRedirect(Route route, long nowMs) {
+    moveTo(client.openLink(route, nowMs), nowMs);
+  }
+
+  /** Returns whether the primary link changed. */
+  boolean onAcknowledged(TrackerLink link, long nowMs) {
+    if (link == draining
+        && !link.hasReservedSlots()
+        && leaseBook.getEarliestExpiryMs(link.getShardId()) == Long.MAX_VALUE) {
+      endDrain(nowMs);
+    } else if (link == unreachableHome) {
+      unreachableHome = null;
+      fallbackRank = 0;
+      moveTo(link, nowMs);
+      return true;
+    } else if (link != primary && link != draining && link.getScopes().isEmpty()) {
+      closeLink(link, nowMs);
+    }
+    return false;
+  }
+
+  /** Ends a drain or falls back to another shard when due. Returns whether the primary changed. */
+  boolean poll(long nowMs) {
+    if (draining != null && nowMs >= drainEndMs) {
+      endDrain(nowMs);
+    }
+    TrackerDirectory directory = client.getDirectory();
+    if (primary == null || !primary.isUnreachable(nowMs) || directory.getShardCount() == 1) {
+      return false;
+    }
+    TrackerLink home = unreachableHome == null ? primary : unreachableHome;
+    do {
+      fallbackRank++;
+    } while (directory.findShard(titleId, fallbackRank) == home.getShardId());
+    if (directory.findShard(titleId, fallbackRank) == primary.getShardId()) {
+      return false;
+    }
+    if (primary != home) {
+      withdrawTitle(primary, nowMs);
+    }
+    unreachableHome = home;
+    setPrimary(openLink(titleId, fallbackRank, nowMs), nowMs);
+    return true;
+  }
+
+  void onReportedPiecesChanged(int changedTitleId) {
+    for (TrackerLink link : client.getLinks()) {
+      if ((link == primary && changedTitleId == titleId) || link.containsScope(changedTitleId)) {
+        registerTitle(link, changedTitleId);
+      }
+    }
+  }
+
+  private void moveTo(TrackerLink link, long nowMs) {
+    if (link == draining) {
+      draining = null;
+    }
+    endDrain(nowMs);
+    draining = primary;
+    drainEndMs = nowMs + DRAIN_MS;
+    setPrimary(link, nowMs);
+    if (draining != null && !draining.hasStamp()) {
+      endDrain(nowMs);
+    } else if (draining != null) {
+      draining.setPriority(draining.getScopes().size() > 1 ? 1 : 0);
+    }
+  }
+
+  private void setPrimary(TrackerLink link, long nowMs) {
+    if (link == draining) {
+      draining = null;
+    }
+    primary = link;
+    link.setPriority(PRIMARY_PRIORITY);
+    registerTitle(link, titleId);
+    link.requestExchange(nowMs);
+  }
+
+  private void endDrain(long nowMs) {
+    if (draining != null) {
+      withdrawTitle(draining, nowMs);
+      draining = null;
+    }
+  }
+
+  private void withdrawTitle(TrackerLink link, long nowMs) {
+    link.putHolding(titleId, RangeSet.EMPTY);
+    if (link.getScopes().isEmpty()) {
+      closeLink(link, nowMs);
+    } else {
+      link.setPriority(1);
+    }
+  }
+
+  /** Offers the most recent cached titles, and closes the links that have nothing to offer. */
+  private void updateCacheLinks(long nowMs) {
+    Set<Integer> sharedTitleIds = new HashSet<>(List.of(titleId));
+    Set<TrackerLink> cacheLinks = new HashSet<>();
+    for (int cachedTitleId :
+        sharesCachedTitles && client.getSlotCount() > 0
+            ? inventory.getTitleIds()
+            : List.<Integer>of()) {
+      TrackerLink link = findLinkWithTitle(cachedTitleId);
+      link =
+          link != null ? link : client.findLink(client.getDirectory().findShard(cachedTitleId, 0));
+      boolean isPrimary = link != null && link == primary;
+      if (isPrimary || cacheLinks.contains(link) || cacheLinks.size() < MAX_CACHE_LINK_COUNT) {
+        if (!isPrimary) {
+          link =
+              link != null && link.containsScope(cachedTitleId)
+                  ? link
+                  : openLink(cachedTitleId, 0, nowMs);
+          cacheLinks.add(link);
+        }
+        registerTitle(Objects.requireNonNull(link), cachedTitleId);
+        sharedTitleIds.add(cachedTitleId);
+      }
+    }
+    for (TrackerLink link : client.getLinks()) {
+      link.getScopes().stream()
+          .filter(scope -> !sharedTitleIds.contains(scope))
+          .forEach(scope -> link.putHolding(scope, RangeSet.EMPTY));
+      if (link != primary && !cacheLinks.contains(link)) {
+        closeLink(link, nowMs);
+      }
+    }
+  }
+
+  private void registerTitle(TrackerLink link, int registeredTitleId) {
+    link.putHolding(
+        registeredTitleId,
+        inventory
+            .getReportedPieces(registeredTitleId)
+            .keepLongestRanges(Limits.MAX_PEER_RANGE_COUNT));
+  }
+
+  private @Nullable TrackerLink findLinkWithTitle(int cachedTitleId) {
+    return client.getLinks().stream()
+        .filter(link -> link.containsScope(cachedTitleId))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private TrackerLink openLink(int routedTitleId, int rank, long nowMs) {
+    TrackerDirectory directory = client.getDirectory();
+    return client.openLink(directory.getRoute(directory.findShard(routedTitleId, rank)), nowMs);
+  }
+
+  private void closeLink(TrackerLink link, long nowMs) {
+    leaseBook.forgetShard(link.getShardId());
+    client.closeLink(link, nowMs);
+  }
+}

@@ -1,0 +1,25 @@
+package com.sowatch.client.logic;
+
+/** Moves bytes for {@link PieceFetcher}. No method may call back into the viewer's logic. */
+public interface TransferEnvironment {
+  /**
+   * Starts {@code transfer}. Unless it is cancelled, the environment later reports that it failed,
+   * or that it finished and whether the whole piece matches the manifest.
+   */
+  void startTransfer(Transfer transfer);
+
+  /** Stops {@code transfer}. Its bytes stay readable, because a later transfer may resume them. */
+  void cancelTransfer(Transfer transfer);
+
+  /** Returns the bytes that {@code transfer} has received, also after it has ended. */
+  int getReceivedBytes(Transfer transfer);
+
+  /**
+   * Returns whether the bytes that {@code segment} supplied, from its offset to {@code endOffset},
+   * differ from those of the verified piece that {@code verified} completed.
+   */
+  boolean isSegmentCorrupt(Transfer segment, int endOffset, Transfer verified);
+
+  /** The piece that {@code transfer} completed is now held. */
+  void onPieceAccepted(Transfer transfer, boolean isLate);
+}

@@ -1,0 +1,133 @@
+package com.sowatch.client.logic;
+
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.ServerAddress;
+import com.sowatch.protocol.Title;
+import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.source.TrackerClient;
+import com.sowatch.source.TrackerLink;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * A viewer's whole logic: it gets lists, fetches pieces by their deadlines, and offers its cache
+ * and its slots to the trackers. Single-threaded and free of I/O. Call {@link #poll} after every
+ * other method, after changing the inventory, and at the time that the last poll returned.
+ */
+public final class ViewerAgent {
+  /**
+   * What distinguishes this start of the viewer from earlier ones.
+   *
+   * @param incarnation random for each start
+   * @param isRestart whether the peer id has been used before; if so, slots are offered only after
+   *     the earlier budgets must have expired
+   * @param mapVersion the last value of {@link ViewerEnvironment#persistMapVersion}, or 0
+   */
+  public record Start(long incarnation, boolean isRestart, long mapVersion) {}
+
+  private final LeaseBook leaseBook = new LeaseBook();
+  private final PieceFetcher fetcher;
+  private final ListRequester requester;
+  private final TrackerClient client;
+
+  /**
+   * Creates an idle viewer.
+   *
+   * @param inventory the verified pieces in the cache; the agent adds to it and evicts from it
+   */
+  public ViewerAgent(
+      ViewerSettings settings,
+      Start start,
+      TrackerDirectory directory,
+      PieceInventory inventory,
+      ViewerEnvironment environment,
+      RandomGenerator random,
+      long nowMs) {
+    fetcher = new PieceFetcher(settings.slotBitsPerSecond(), inventory, leaseBook, environment);
+    requester =
+        new ListRequester(
+            settings, start, directory, inventory, fetcher, leaseBook, environment, random, nowMs);
+    client = requester.getClient();
+    SwarmMembership membership = requester.getMembership();
+    inventory.setListener(
+        new PieceInventory.Listener() {
+          @Override
+          public void onReportedPiecesChanged(int titleId) {
+            membership.onReportedPiecesChanged(titleId);
+          }
+
+          @Override
+          public void onPieceEvicted(int titleId, int piece) {
+            environment.onPieceEvicted(titleId, piece);
+          }
+        });
+  }
+
+  /** Adopts the trackers and the direct servers, best first, of a title's descriptor. */
+  public void applyDescriptor(TrackerDirectory directory, List<ServerAddress> servers) {
+    client.updateDirectory(directory);
+    fetcher.setDirectServers(servers);
+  }
+
+  /** Joins a title or seeks in it: the turn of {@code piece} is now, and later ones follow. */
+  public void play(Title title, int piece, long nowMs) {
+    fetcher.play(title, piece, nowMs);
+    requester.setTitle(title, nowMs);
+  }
+
+  /** See {@link PieceFetcher#followReader}. Call {@link #play} first. */
+  public void followReader(int piece, int endPiece, long nowMs) {
+    fetcher.followReader(piece, endPiece, nowMs);
+  }
+
+  /** Stops playing and frees the viewer's leases. It goes on serving its cache. */
+  public void stop(long nowMs) {
+    fetcher.stop(nowMs);
+    requester.setTitle(null, nowMs);
+  }
+
+  /** Stops playing and serving. The next poll tells the trackers; polling further is optional. */
+  public void leave(long nowMs) {
+    fetcher.stop(nowMs);
+    requester.getMembership().leave(nowMs);
+  }
+
+  /** Changes the slots that are offered. The caller also updates its {@code UploadGate}. */
+  public void setSlotCount(int slotCount, long nowMs) {
+    client.setSlotCount(slotCount, nowMs);
+  }
+
+  /** Sets how busy the viewer's uplink is apart from its uploads. */
+  public void setLoadPercent(int loadPercent) {
+    client.setLoadPercent(loadPercent);
+  }
+
+  /** Handles an authenticated reply. */
+  public void onReply(Reply reply, long nowMs) {
+    client.onReply(reply, nowMs);
+  }
+
+  /** See {@link PieceFetcher#onTransferFailed}. */
+  public void onTransferFailed(Transfer transfer, FailureKind failure, long nowMs) {
+    fetcher.onTransferFailed(transfer, failure, nowMs);
+  }
+
+  /** See {@link PieceFetcher#onTransferFinished}. */
+  public boolean onTransferFinished(Transfer transfer, boolean isVerified, long nowMs) {
+    boolean isAccepted = fetcher.onTransferFinished(transfer, isVerified, nowMs);
+    if (isAccepted) {
+      for (TrackerLink link : client.getLinks()) {
+        link.advanceHeartbeat(nowMs);
+      }
+    }
+    return isAccepted;
+  }
+
+  /** Does what is due, and returns when to poll next at the latest. */
+  public long poll(long nowMs) {
+    leaseBook.clearBlockedPiece();
+    long fetcherMs = fetcher.poll(nowMs);
+    return Math.min(fetcherMs, requester.poll(nowMs));
+  }
+}

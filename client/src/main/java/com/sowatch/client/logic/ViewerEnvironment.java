@@ -1,0 +1,12 @@
+package com.sowatch.client.logic;
+
+import com.sowatch.source.TrackerTransport;
+
+/** All the I/O of a {@link ViewerAgent}. No method may call back into the agent. */
+public interface ViewerEnvironment extends TransferEnvironment, TrackerTransport {
+  /** Stores the highest map version served so far. It must be durable when this returns. */
+  void persistMapVersion(long mapVersion);
+
+  /** The piece has left the inventory, and its bytes can be deleted. */
+  void onPieceEvicted(int titleId, int piece);
+}

@@ -1,0 +1,23 @@
+package com.sowatch.client.logic;
+
+import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Limits;
+
+/**
+ * A viewer's fixed parameters.
+ *
+ * @param uploadPort the port on which it serves peers; unused without slots
+ * @param slotCount the concurrent uploads that it offers at first
+ * @param slotBitsPerSecond the rate that every source's slot promises
+ * @param sharesCachedTitles whether it also serves titles that it no longer watches
+ */
+public record ViewerSettings(
+    int uploadPort, int slotCount, long slotBitsPerSecond, boolean sharesCachedTitles) {
+  public static final long DEFAULT_SLOT_BITS_PER_SECOND = 8_000_000;
+
+  public ViewerSettings {
+    Arguments.checkRange("slotCount", slotCount, 0, Limits.MAX_SLOT_COUNT);
+    Arguments.checkRange("uploadPort", uploadPort, slotCount > 0 ? 1 : 0, 65_535);
+    Arguments.checkRange("slotBitsPerSecond", slotBitsPerSecond, 8_000, Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,10 @@
+package com.sowatch.source;
+
+/** Numbers a client's exchanges and holdings changes, across all its links. */
+final class SequenceCounter {
+  private long last;
+
+  long takeNext() {
+    return ++last;
+  }
+}

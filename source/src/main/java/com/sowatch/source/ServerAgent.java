@@ -1,0 +1,138 @@
+package com.sowatch.source;
+
+import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Route;
+import com.sowatch.protocol.TrackerDirectory;
+import java.util.BitSet;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * A server's logic toward the trackers: it registers its titles and a budget with every shard, so
+ * that any shard can host any swarm. Single-threaded and free of I/O; call {@link #poll} after
+ * every other method.
+ */
+public final class ServerAgent implements TrackerClient.Delegate {
+  private final TrackerClient client;
+  private final BitSet confirmedShardIds = new BitSet();
+  private List<Holding> holdings = List.of();
+  private boolean isStopping;
+
+  /**
+   * Creates the agent of a server that holds no title yet.
+   *
+   * @param incarnation random for each start of the process
+   * @param port the server's HTTP port
+   */
+  public ServerAgent(
+      long incarnation,
+      int port,
+      int slotCount,
+      TrackerDirectory directory,
+      TrackerTransport transport,
+      RandomGenerator random,
+      long nowMs) {
+    Arguments.checkRange("slotCount", slotCount, 1, Limits.MAX_SLOT_COUNT);
+    // A server keeps no record of its starts: it learns from the shards what is still leased.
+    client =
+        new TrackerClient(
+            incarnation, port, slotCount, true, directory, transport, this, random, nowMs);
+    for (int shardId = 0; shardId < directory.getShardCount(); shardId++) {
+      client.openLink(directory.getRoute(shardId), nowMs);
+    }
+  }
+
+  /** Replaces the set of whole titles that the server holds. */
+  public void setTitles(BitSet titleIds, long nowMs) {
+    Arguments.checkRange("highest title id", titleIds.length() - 1, -1, Limits.MAX_TITLE_ID);
+    int scopeCount =
+        Math.max(holdings.size(), Math.ceilDiv(titleIds.length(), Limits.TITLES_PER_SCOPE));
+    List<Holding> newHoldings =
+        IntStream.range(0, scopeCount).mapToObj(scope -> buildHolding(titleIds, scope)).toList();
+    if (!newHoldings.equals(holdings) && !isStopping) {
+      holdings = newHoldings;
+      client.getLinks().forEach(link -> registerTitles(link, nowMs));
+    }
+  }
+
+  public void setSlotCount(int slotCount, long nowMs) {
+    client.setSlotCount(slotCount, nowMs);
+  }
+
+  public void setLoadPercent(int loadPercent) {
+    client.setLoadPercent(loadPercent);
+  }
+
+  /** Asks the shards to move every viewer elsewhere. */
+  public void stop(long nowMs) {
+    isStopping = true;
+    client.getLinks().forEach(link -> client.closeLink(link, nowMs));
+  }
+
+  /** Returns whether, after {@link #stop}, no shard has a lease on this server any more. */
+  public boolean isStopped() {
+    return client.getLinks().isEmpty();
+  }
+
+  /** Returns whether every shard has confirmed this process's registration. */
+  public boolean isRegistered() {
+    return confirmedShardIds.cardinality() >= client.getLinks().size();
+  }
+
+  public void onReply(Reply reply, long nowMs) {
+    client.onReply(reply, nowMs);
+  }
+
+  @Override
+  public void onReply(
+      TrackerLink link, Exchange exchange, long firstSentMs, Reply reply, long nowMs) {
+    Route route = link.route;
+    for (int shardId = client.getLinks().size();
+        shardId < route.shardCount() && !isStopping;
+        shardId++) {
+      // Any tracker answers with the route of a shard that it does not lead.
+      registerTitles(
+          client.openLink(new Route(shardId, 0, route.shardCount(), route.replicas()), nowMs),
+          nowMs);
+    }
+    if (reply.acknowledgement() != null && reply.acknowledgement().isEchoFresh()) {
+      confirmedShardIds.set(link.getShardId());
+      if (isRegistered()) {
+        client.endRestartHold();
+      }
+    }
+  }
+
+  /** Sends what is due, and returns when to poll next at the latest. */
+  public long poll(long nowMs) {
+    return client.poll(nowMs);
+  }
+
+  @Override
+  public TrackerClient.Request buildRequest(TrackerLink link, long nowMs) {
+    return TrackerClient.Request.HEARTBEAT;
+  }
+
+  private void registerTitles(TrackerLink link, long nowMs) {
+    holdings.forEach(link.holdings::putHolding);
+    link.requestExchange(nowMs);
+  }
+
+  private static Holding buildHolding(BitSet titleIds, int scope) {
+    BitSet items =
+        titleIds.get(scope * Limits.TITLES_PER_SCOPE, (scope + 1) * Limits.TITLES_PER_SCOPE);
+    IntStream.Builder bounds = IntStream.builder();
+    for (int start = items.nextSetBit(0);
+        start >= 0;
+        start = items.nextSetBit(items.nextClearBit(start))) {
+      bounds.add(start).add(items.nextClearBit(start));
+    }
+    return new Holding(scope, RangeSet.of(bounds.build().toArray()));
+  }
+}

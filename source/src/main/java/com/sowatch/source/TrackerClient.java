@@ -1,0 +1,294 @@
+package com.sowatch.source;
+
+import com.sowatch.protocol.Acknowledgement;
+import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Demand;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Offer;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Refusal;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Route;
+import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.protocol.Usage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A viewer's or a server's links to shards: it builds, retransmits and matches exchanges, keeps the
+ * shards' copies of the holdings current, and offers each shard its budget. Single-threaded and
+ * free of I/O.
+ */
+public final class TrackerClient {
+  /** What the client's role adds to an exchange. */
+  public record Request(Purpose purpose, @Nullable Demand demand, Usage usage) {
+    public static final Request HEARTBEAT = new Request(Purpose.HEARTBEAT, null, Usage.NONE);
+  }
+
+  /** The role-specific part of a client. */
+  public interface Delegate {
+    /** Returns the content of the link's next exchange, or null to skip one interval. */
+    @Nullable Request buildRequest(TrackerLink link, long nowMs);
+
+    /** Receives a leader's timely reply to the link's latest exchange. */
+    void onReply(TrackerLink link, Exchange exchange, long firstSentMs, Reply reply, long nowMs);
+  }
+
+  private final long incarnation;
+  private final int port;
+  private final TrackerTransport transport;
+  private final Delegate delegate;
+  private final RandomGenerator random;
+  private final SlotAllocator allocator;
+  private final SequenceCounter counter = new SequenceCounter();
+  private final List<TrackerLink> links = new ArrayList<>(1);
+  private TrackerDirectory directory;
+  private int loadPercent;
+  private boolean isSource;
+
+  /**
+   * Creates a client without links.
+   *
+   * @param isRestart whether an earlier process with this id may have offered slots; if so, none is
+   *     offered until those budgets have expired or {@link #endRestartHold} is called
+   */
+  public TrackerClient(
+      long incarnation,
+      int port,
+      int slotCount,
+      boolean isRestart,
+      TrackerDirectory directory,
+      TrackerTransport transport,
+      Delegate delegate,
+      RandomGenerator random,
+      long nowMs) {
+    this.incarnation = incarnation;
+    this.port = port;
+    this.directory = directory;
+    this.transport = transport;
+    this.delegate = delegate;
+    this.random = random;
+    allocator =
+        new SlotAllocator(slotCount, isRestart ? nowMs + Timing.BUDGET_RECLAIM_MS : Long.MIN_VALUE);
+    isSource = slotCount > 0;
+  }
+
+  public TrackerDirectory getDirectory() {
+    return directory;
+  }
+
+  public void updateDirectory(TrackerDirectory newDirectory) {
+    if (newDirectory.routingVersion() >= directory.routingVersion()) {
+      directory = newDirectory;
+    }
+  }
+
+  /** Returns the links, oldest first. The caller must not modify the list. */
+  public List<TrackerLink> getLinks() {
+    return links;
+  }
+
+  public @Nullable TrackerLink findLink(int shardId) {
+    for (TrackerLink link : links) {
+      if (link.getShardId() == shardId) {
+        return link;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the link to the route's shard, opening it or cancelling its closure if necessary. */
+  public TrackerLink openLink(Route route, long nowMs) {
+    TrackerLink link = findLink(route.shardId());
+    if (link == null) {
+      link = new TrackerLink(route, new HoldingsLog(counter), allocator.addShare(), nowMs);
+      links.add(link);
+    }
+    link.isClosing = false;
+    link.setPriority(1);
+    return link;
+  }
+
+  /** Withdraws the link's holdings and slots. It disappears once the shard has given them up. */
+  public void closeLink(TrackerLink link, long nowMs) {
+    if (!link.isClosing) {
+      link.isClosing = true;
+      link.setPriority(0);
+      link.getScopes().forEach(scope -> link.putHolding(scope, RangeSet.EMPTY));
+      link.requestExchange(nowMs);
+    }
+  }
+
+  public int getSlotCount() {
+    return allocator.getSlotCount();
+  }
+
+  public void setSlotCount(int slotCount, long nowMs) {
+    allocator.setSlotCount(slotCount);
+    isSource |= slotCount > 0;
+    links.forEach(link -> link.requestExchange(nowMs));
+  }
+
+  public void setLoadPercent(int newLoadPercent) {
+    Arguments.checkRange("loadPercent", newLoadPercent, 0, 100);
+    loadPercent = newLoadPercent;
+  }
+
+  /** Call once every shard that an earlier process could have used has confirmed its leases. */
+  void endRestartHold() {
+    allocator.endHold();
+  }
+
+  /** Sends what is due, and returns when to poll next at the latest. */
+  public long poll(long nowMs) {
+    long nextMs = Long.MAX_VALUE;
+    for (int i = links.size() - 1; i >= 0; i--) {
+      TrackerLink link = links.get(i);
+      if (nowMs >= link.dueMs) {
+        sendExchange(link, nowMs);
+      }
+      if (!removeIfClosed(link, link.isUnreachable(nowMs) || !link.hasStamp())) {
+        nextMs = Math.min(nextMs, link.dueMs);
+      }
+    }
+    return nextMs;
+  }
+
+  /**
+   * Handles an authenticated reply. All but a timely one to a link's latest exchange are ignored.
+   */
+  public void onReply(Reply reply, long nowMs) {
+    TrackerLink link = findLink(reply.shardId());
+    Exchange exchange = link == null ? null : link.pendingExchange;
+    if (link == null
+        || exchange == null
+        || reply.incarnation() != incarnation
+        || reply.sequence() != exchange.sequence()
+        || nowMs - link.firstSentMs >= Timing.REPLY_TIMEOUT_MS) {
+      return;
+    }
+    Route route = reply.route();
+    if (route != null
+        && route.shardId() == link.getShardId()
+        && route.routingVersion() >= link.route.routingVersion()) {
+      link.route = route;
+    }
+    Refusal refusal = reply.refusal();
+    if (refusal != null && refusal.reason() == RefusalReason.NOT_LEADER) {
+      link.onNotLeader(refusal.retryAfterMs(), nowMs);
+      return;
+    }
+    long firstSentMs = link.firstSentMs;
+    link.onAnswered(nowMs);
+    if (reply.acknowledgement() != null) {
+      onAcknowledged(link, exchange, reply.acknowledgement(), nowMs);
+    } else if (refusal != null) {
+      onRefused(link, exchange, refusal, nowMs);
+    }
+    delegate.onReply(link, exchange, firstSentMs, reply, nowMs);
+    if (reply.acknowledgement() != null) {
+      removeIfClosed(
+          link,
+          (link.holdings.isEmpty() || !isSource)
+              && exchange.demand() == null
+              && exchange.usage().leases().isEmpty());
+      for (TrackerLink other : links) {
+        if (other.pendingExchange == null
+            && other.isEchoFresh
+            && allocator.canRelieve(other.share, nowMs)) {
+          other.requestExchange(nowMs);
+        }
+      }
+    }
+  }
+
+  private void onAcknowledged(
+      TrackerLink link, Exchange exchange, Acknowledgement acknowledgement, long nowMs) {
+    link.setStamp(acknowledgement.stamp(), nowMs);
+    link.isEchoFresh = acknowledgement.isEchoFresh();
+    link.intervalMs = acknowledgement.intervalMs();
+    link.dueMs = link.firstSentMs + link.intervalMs;
+    Offer offer = exchange.offer();
+    if (offer == null) {
+      link.isEchoFresh = true;
+      return;
+    }
+    if (acknowledgement.isEchoFresh()) {
+      link.share.onConfirmed(acknowledgement);
+    }
+    link.holdings.onAcknowledged(acknowledgement.holdingsSequence());
+    // The source is not listed until the shard has a fresh echo and all of its holdings.
+    boolean isRegistered =
+        acknowledgement.isEchoFresh()
+            && offer.update().isComplete()
+            && acknowledgement.holdingsSequence() == offer.update().sequence();
+    if (!isRegistered && (!link.holdings.isEmpty() || link.hasReservedSlots())) {
+      link.requestExchange(nowMs);
+    }
+  }
+
+  private static void onRefused(TrackerLink link, Exchange exchange, Refusal refusal, long nowMs) {
+    if (refusal.reason() == RefusalReason.ECHO_REQUIRED) {
+      link.setStamp(refusal.stamp(), nowMs);
+    }
+    // After a refused list request, the reports can still get through in a heartbeat.
+    if (!exchange.purpose().isListRequest()) {
+      link.notBeforeMs = nowMs + refusal.retryAfterMs();
+    }
+    link.dueMs =
+        Math.min(
+            nowMs + refusal.retryAfterMs(),
+            exchange.purpose().isListRequest() && link.hasStamp() ? nowMs : Long.MAX_VALUE);
+  }
+
+  private void sendExchange(TrackerLink link, long nowMs) {
+    Exchange exchange = link.pendingExchange;
+    if (exchange == null || !link.isRetransmissionDue(nowMs)) {
+      Request request = delegate.buildRequest(link, nowMs);
+      if (request == null) {
+        link.pendingExchange = null;
+        link.dueMs = nowMs + link.intervalMs;
+        return;
+      }
+      exchange =
+          new Exchange(
+              link.getShardId(),
+              incarnation,
+              counter.takeNext(),
+              request.purpose(),
+              link.stamp,
+              link.route.routingVersion(),
+              isSource ? buildOffer(link, nowMs) : null,
+              request.demand(),
+              request.usage(),
+              0);
+      link.beginExchange(exchange, nowMs);
+    }
+    transport.send(link.selectTarget(directory, random, nowMs), exchange);
+  }
+
+  private Offer buildOffer(TrackerLink link, long nowMs) {
+    link.share.isResponsive &= !link.isUnreachable(nowMs);
+    allocator.offerSlots(link.share, nowMs);
+    return new Offer(
+        port,
+        link.share.getBudget(),
+        link.share.getLeaseLimit(),
+        loadPercent,
+        nowMs,
+        link.holdings.buildUpdate());
+  }
+
+  private boolean removeIfClosed(TrackerLink link, boolean hasNothingToReport) {
+    if (!link.isClosing || link.hasReservedSlots() || !hasNothingToReport) {
+      return false;
+    }
+    allocator.removeShare(link.share);
+    return links.remove(link);
+  }
+}

@@ -1,0 +1,180 @@
+package com.sowatch.source;
+
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Route;
+import com.sowatch.protocol.Stamp;
+import com.sowatch.protocol.TrackerDirectory;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's conversation with one shard: one exchange at a time, retransmitted to find the leader.
+ */
+public final class TrackerLink {
+  private static final int MIN_TIMEOUT_MS = 250;
+  private static final int MAX_TIMEOUT_MS = 1_500;
+
+  /**
+   * An unanswered exchange is replaced by a current one, well before its reply would be too late.
+   */
+  private static final int MAX_EXCHANGE_AGE_MS = 2_000;
+
+  /** Longer than a failover. */
+  private static final int UNREACHABLE_AFTER_MS = 4_000;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  final HoldingsLog holdings;
+  final SlotAllocator.Share share;
+  Route route;
+  Stamp stamp = Stamp.NONE;
+  boolean isEchoFresh;
+  boolean isClosing;
+  @Nullable Exchange pendingExchange;
+  long firstSentMs;
+  int intervalMs = UNREACHABLE_AFTER_MS;
+
+  /** When the pending exchange is retransmitted, or else the next one is sent. */
+  long dueMs;
+
+  /** No exchange is sent before this time, because the tracker refused a heartbeat. */
+  long notBeforeMs = Long.MIN_VALUE;
+
+  private Endpoint target;
+  private int sendCount;
+  private int smoothedRoundTripMs;
+  private long unansweredSinceMs = NEVER;
+  private boolean hasFollowedHint;
+
+  TrackerLink(Route route, HoldingsLog holdings, SlotAllocator.Share share, long nowMs) {
+    this.route = route;
+    this.holdings = holdings;
+    this.share = share;
+    target = route.replicas().getFirst();
+    dueMs = nowMs;
+  }
+
+  public int getShardId() {
+    return route.shardId();
+  }
+
+  /** Registers {@code items} as all that the source holds in {@code scope}. */
+  public void putHolding(int scope, RangeSet items) {
+    holdings.putHolding(new Holding(scope, items));
+  }
+
+  public boolean containsScope(int scope) {
+    return holdings.containsScope(scope);
+  }
+
+  public List<Integer> getScopes() {
+    return holdings.getScopes();
+  }
+
+  /**
+   * Sets how strongly this shard attracts idle slots. With 0, its leases remain but none is added.
+   */
+  public void setPriority(int priority) {
+    share.priority = priority;
+  }
+
+  public boolean hasReservedSlots() {
+    return share.hasReservedSlots();
+  }
+
+  /** Returns whether the shard has ever given this link a stamp. */
+  public boolean hasStamp() {
+    return stamp.term() != 0;
+  }
+
+  /** Returns whether no leader has answered for longer than a failover takes. */
+  public boolean isUnreachable(long nowMs) {
+    return unansweredSinceMs != NEVER && nowMs - unansweredSinceMs >= UNREACHABLE_AFTER_MS;
+  }
+
+  /** Sends a new exchange at the next poll, superseding any pending one. */
+  public void requestExchange(long nowMs) {
+    if (!isUnreachable(nowMs)) {
+      pendingExchange = null;
+      dueMs = Math.max(nowMs, notBeforeMs);
+    }
+  }
+
+  /**
+   * Sends the next heartbeat now if most of its interval has passed. Called when a piece completes,
+   * this locks heartbeats to piece completions, so that new pieces are reported without delay.
+   */
+  public void advanceHeartbeat(long nowMs) {
+    if (pendingExchange == null && (!isEchoFresh || nowMs - firstSentMs >= 2L * intervalMs / 3)) {
+      requestExchange(nowMs);
+    }
+  }
+
+  /** Returns whether the due send repeats the pending exchange. */
+  boolean isRetransmissionDue(long nowMs) {
+    return pendingExchange != null && nowMs - firstSentMs < MAX_EXCHANGE_AGE_MS;
+  }
+
+  void beginExchange(Exchange exchange, long nowMs) {
+    sendCount = pendingExchange == null ? 0 : sendCount;
+    hasFollowedHint &= pendingExchange != null;
+    pendingExchange = exchange;
+    firstSentMs = nowMs;
+    unansweredSinceMs = Math.min(unansweredSinceMs, nowMs);
+  }
+
+  /** Returns where to send the pending exchange now, and sets its timeout. */
+  Endpoint selectTarget(TrackerDirectory directory, RandomGenerator random, long nowMs) {
+    // One timeout is probably a lost datagram; after two, the leader has probably failed.
+    if (sendCount++ >= 2) {
+      // Every replica of a stale route may be gone, and any tracker knows the current route.
+      boolean isAnyTracker = isUnreachable(nowMs) && random.nextInt(3) == 0;
+      List<Endpoint> replicas =
+          isAnyTracker
+              ? directory.shardReplicas().get(random.nextInt(directory.getShardCount()))
+              : route.replicas();
+      int index = random.nextInt(replicas.size());
+      target =
+          replicas.get(replicas.get(index).equals(target) ? (index + 1) % replicas.size() : index);
+    }
+    dueMs =
+        nowMs
+            + (isUnreachable(nowMs)
+                ? random.nextInt(1_000, 3_000)
+                : Math.clamp(2L * smoothedRoundTripMs, MIN_TIMEOUT_MS, MAX_TIMEOUT_MS));
+    return target;
+  }
+
+  /** Follows the first hint at once. Later ones wait, because an election is probably running. */
+  void onNotLeader(int retryAfterMs, long nowMs) {
+    Endpoint hint = route.replicas().getFirst();
+    boolean isNewHint = !hint.equals(target);
+    target = hint;
+    sendCount = isNewHint ? 1 : 2;
+    if (isNewHint && !hasFollowedHint) {
+      dueMs = nowMs;
+    } else if (!isUnreachable(nowMs)) {
+      dueMs = nowMs + Math.max(retryAfterMs, 100);
+    }
+    hasFollowedHint = true;
+  }
+
+  void onAnswered(long nowMs) {
+    if (sendCount <= 2 && !hasFollowedHint) {
+      smoothedRoundTripMs += (int) (nowMs - firstSentMs - smoothedRoundTripMs) / 4;
+    }
+    pendingExchange = null;
+    unansweredSinceMs = NEVER;
+    dueMs = firstSentMs + intervalMs;
+  }
+
+  void setStamp(Stamp newStamp, long nowMs) {
+    stamp = newStamp;
+    share.onStamp(nowMs);
+    share.isResponsive = true;
+  }
+}

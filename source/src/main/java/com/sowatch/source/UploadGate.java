@@ -1,0 +1,112 @@
+package com.sowatch.source;
+
+import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Ticket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a source's concurrent uploads within its slots. A request without a ticket gets only an
+ * idle slot, and loses it to a request with one. Not thread-safe.
+ */
+public final class UploadGate {
+  /** A running upload. The gate compares uploads by identity. */
+  public interface Upload {
+    /** Ends the upload, which has already lost its slot. */
+    void abort();
+  }
+
+  /** The answer to a request. */
+  public enum Verdict {
+    ADMITTED,
+    BUSY,
+    INVALID_TICKET
+  }
+
+  private record Slot(Upload upload, @Nullable Ticket ticket) {}
+
+  private final long incarnation;
+  private final List<Slot> slots = new ArrayList<>(0);
+  private int slotCount;
+
+  public UploadGate(long incarnation, int slotCount) {
+    this.incarnation = incarnation;
+    this.slotCount = slotCount;
+  }
+
+  /**
+   * Admits a request whose ticket MAC the caller has verified. The caller ends the upload at the
+   * ticket's expiry. A lease is one slot, so the request replaces any upload under the same lease.
+   */
+  public Verdict admitTicketed(Upload upload, Ticket ticket, int titleId, long nowMs) {
+    if (ticket.sourceIncarnation() != incarnation
+        || ticket.titleId() != titleId
+        || nowMs >= ticket.expiryMs()) {
+      return Verdict.INVALID_TICKET;
+    }
+    abortNewest(slot -> slot.ticket() != null && slot.ticket().leaseId() == ticket.leaseId());
+    if (slots.size() >= slotCount
+        && !abortNewest(slot -> slot.ticket() == null || nowMs >= slot.ticket().expiryMs())) {
+      return Verdict.BUSY;
+    }
+    slots.add(new Slot(upload, ticket));
+    return Verdict.ADMITTED;
+  }
+
+  /** Admits a request on a server's direct path. */
+  public Verdict admitDirect(Upload upload) {
+    if (slots.size() >= slotCount) {
+      return Verdict.BUSY;
+    }
+    slots.add(new Slot(upload, null));
+    return Verdict.ADMITTED;
+  }
+
+  /** Frees the slot of {@code upload}, if it still has one. */
+  @SuppressWarnings("ReferenceEquality")
+  public void releaseSlot(Upload upload) {
+    for (int i = 0; i < slots.size(); i++) {
+      if (slots.get(i).upload() == upload) {
+        slots.remove(i);
+        return;
+      }
+    }
+  }
+
+  /** Changes the limit, and aborts the uploads beyond it, direct ones first. */
+  public void setSlotCount(int newSlotCount) {
+    Arguments.checkRange("slotCount", newSlotCount, 0, Limits.MAX_SLOT_COUNT);
+    slotCount = newSlotCount;
+    while (slots.size() > slotCount) {
+      if (!abortNewest(slot -> slot.ticket() == null)) {
+        abortNewest(_ -> true);
+      }
+    }
+  }
+
+  public int getUploadCount() {
+    return slots.size();
+  }
+
+  /** Returns the share of the slots that direct uploads occupy, which no shard knows about. */
+  public int getDirectLoadPercent() {
+    return (int)
+        (100
+            * slots.stream().filter(slot -> slot.ticket() == null).count()
+            / Math.max(1, slotCount));
+  }
+
+  /** The newest upload has the least progress to lose. */
+  private boolean abortNewest(Predicate<Slot> isMatch) {
+    for (int i = slots.size() - 1; i >= 0; i--) {
+      if (isMatch.test(slots.get(i))) {
+        slots.remove(i).upload().abort();
+        return true;
+      }
+    }
+    return false;
+  }
+}
