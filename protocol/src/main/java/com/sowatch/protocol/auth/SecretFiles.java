@@ -1,0 +1,49 @@
+package com.sowatch.protocol.auth;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+import java.util.function.Function;
+
+/** Stores the text forms of key rings, access keys and credentials. */
+public final class SecretFiles {
+  private static final int MAX_FILE_BYTES = 1 << 20;
+
+  private SecretFiles() {}
+
+  /** Replaces {@code file} atomically and durably by one that only its owner can read. */
+  public static void writeSecret(Path file, String text) throws IOException {
+    Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
+    Path temporaryFile = Files.createTempFile(directory, ".secret", ".tmp");
+    try {
+      Files.writeString(temporaryFile, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+
+  /**
+   * Reads {@code file} with a parser such as {@link KeyRing#parse}.
+   *
+   * @throws IOException naming the file, also if its content is malformed
+   */
+  public static <T> T readSecret(Path file, Function<String, T> parser) throws IOException {
+    if (Files.size(file) > MAX_FILE_BYTES) {
+      throw new IOException(file + ": larger than " + MAX_FILE_BYTES + " bytes");
+    }
+    try {
+      return parser.apply(new String(Files.readAllBytes(file), StandardCharsets.UTF_8));
+    } catch (IllegalArgumentException e) {
+      throw new IOException(file + ": " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package com.sowatch.protocol.auth;
+
+import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Role;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The public claims of a client. They carry no signature: the {@link SessionKey} is derived from
+ * them, so altered claims yield a key that the client does not know.
+ *
+ * @param expiryEpochSecond the first second in which the token is invalid
+ * @param attestedAddress replaces the address that trackers see; its port is set to 0
+ */
+public record Token(
+    int keyId, Role role, long peerId, long expiryEpochSecond, @Nullable Endpoint attestedAddress) {
+  static final long MAX_EPOCH_SECOND = 0xffff_ffffL;
+
+  private static final int FIXED_BYTES = 16;
+  private static final int ADDRESS_BYTES = 16;
+  private static final Role[] ROLES_BY_CODE = {Role.VIEWER, Role.SERVER, Role.OPERATOR};
+
+  public Token {
+    Arguments.checkRange("keyId", keyId, 1, SecretSet.MAX_KEY_ID);
+    Arguments.checkRange("expiryEpochSecond", expiryEpochSecond, 0, MAX_EPOCH_SECOND);
+    if (attestedAddress != null && attestedAddress.port() != 0) {
+      attestedAddress = attestedAddress.withPort(0);
+    }
+  }
+
+  public Instant getExpiry() {
+    return Instant.ofEpochSecond(expiryEpochSecond);
+  }
+
+  public boolean isExpired(long nowEpochSecond) {
+    return nowEpochSecond >= expiryEpochSecond;
+  }
+
+  /** Returns the number of bytes that {@link #encode} writes. */
+  public int getEncodedLength() {
+    return FIXED_BYTES + (attestedAddress == null ? 0 : ADDRESS_BYTES);
+  }
+
+  /** Writes the form that datagrams carry and that the session key is derived from. */
+  public void encode(ByteBuffer buffer) {
+    int roleCode =
+        switch (role) {
+          case VIEWER -> 0;
+          case SERVER -> 1;
+          case OPERATOR -> 2;
+        };
+    buffer.putLong(peerId).putInt((int) expiryEpochSecond).putShort((short) keyId);
+    buffer.put((byte) roleCode).put((byte) (getEncodedLength() - FIXED_BYTES));
+    if (attestedAddress != null) {
+      buffer.putLong(attestedAddress.addressHigh()).putLong(attestedAddress.addressLow());
+    }
+  }
+
+  /** Reads what {@link #encode} wrote; throws {@link IllegalArgumentException} if malformed. */
+  public static Token decode(ByteBuffer buffer) {
+    Arguments.checkRange("token length", buffer.remaining(), FIXED_BYTES, Integer.MAX_VALUE);
+    long peerId = buffer.getLong();
+    long expiryEpochSecond = Integer.toUnsignedLong(buffer.getInt());
+    int keyId = Short.toUnsignedInt(buffer.getShort());
+    int roleCode = buffer.get();
+    Arguments.checkRange("role code", roleCode, 0, ROLES_BY_CODE.length - 1);
+    int addressLength = buffer.get();
+    Endpoint address = null;
+    if (addressLength != 0) {
+      Arguments.checkRange("address length", addressLength, ADDRESS_BYTES, ADDRESS_BYTES);
+      Arguments.checkRange("address length", addressLength, 0, buffer.remaining());
+      address = new Endpoint(buffer.getLong(), buffer.getLong(), 0);
+    }
+    return new Token(keyId, ROLES_BY_CODE[roleCode], peerId, expiryEpochSecond, address);
+  }
+}
