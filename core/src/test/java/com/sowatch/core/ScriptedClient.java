@@ -1,0 +1,123 @@
+package com.sowatch.core;
+
+import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.Demand;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.HeldLease;
+import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.HoldingsUpdate;
+import com.sowatch.protocol.Offer;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Role;
+import com.sowatch.protocol.SourceFailure;
+import com.sowatch.protocol.Stamp;
+import com.sowatch.protocol.Usage;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A client whose every exchange the test chooses. It holds the leases of its latest list. */
+final class ScriptedClient {
+  private record FixedSender(long getPeerId, Role getRole, Endpoint getAddress) implements Sender {}
+
+  final long peerId;
+  long incarnation = 1;
+  int slotCount = -1;
+  int loadPercent;
+  long minMapVersion;
+  boolean isUrgent;
+  Stamp stamp = Stamp.NONE;
+  List<HeldLease> leases = List.of();
+  Sender sender;
+
+  private final ShardFixture fixture;
+  private long sequence;
+  private HoldingsUpdate update = new HoldingsUpdate(0, 0, true, List.of());
+  private List<SourceFailure> failures = List.of();
+
+  ScriptedClient(ShardFixture fixture, long peerId, Role role, int group) {
+    this.fixture = fixture;
+    this.peerId = peerId;
+    moveTo(role, group);
+  }
+
+  void moveTo(Role role, int group) {
+    sender =
+        new FixedSender(
+            peerId,
+            role,
+            Endpoint.fromIpv4((10 << 24) | (group << 16) | (int) (peerId & 0xffff), 0));
+  }
+
+  /** Reports once; later exchanges carry only the sequence number. */
+  Exchange reportHoldings(Holding... holdings) {
+    update = new HoldingsUpdate(update.sequence(), update.sequence() + 1, true, List.of(holdings));
+    Exchange exchange = buildExchange(Purpose.HEARTBEAT, null);
+    send(exchange);
+    update = new HoldingsUpdate(update.sequence(), update.sequence(), true, List.of());
+    return exchange;
+  }
+
+  Reply sendHeartbeat() {
+    return send(buildExchange(Purpose.HEARTBEAT, null));
+  }
+
+  Reply requestList(Purpose purpose, int piece) {
+    return send(buildExchange(purpose, buildDemand(piece, 1, 1)));
+  }
+
+  Reply reportFailure(long sourceId, FailureKind kind, int piece) {
+    failures = List.of(new SourceFailure(sourceId, kind));
+    leases = List.of();
+    Reply reply = requestList(Purpose.REPAIR, piece);
+    failures = List.of();
+    return reply;
+  }
+
+  Demand buildDemand(int piece, int pieceCount, int neededSlotCount) {
+    return new Demand(
+        ShardFixture.TITLE, piece, pieceCount, neededSlotCount, minMapVersion, isUrgent, false);
+  }
+
+  Exchange buildExchange(Purpose purpose, @Nullable Demand demand) {
+    Offer offer =
+        slotCount < 0
+            ? null
+            : new Offer(8_000, slotCount, slotCount, loadPercent, fixture.nowMs + 500_000, update);
+    return new Exchange(
+        0,
+        incarnation,
+        ++sequence,
+        purpose,
+        stamp,
+        1,
+        offer,
+        demand,
+        new Usage(leases, failures, 0, 0, 0),
+        0);
+  }
+
+  Reply send(Exchange exchange) {
+    Reply reply = Objects.requireNonNull(fixture.deliverExchange(sender, exchange));
+    if (reply.acknowledgement() != null) {
+      stamp = reply.acknowledgement().stamp();
+    } else if (reply.refusal().reason() == RefusalReason.ECHO_REQUIRED) {
+      stamp = reply.refusal().stamp();
+    }
+    if (reply.list() != null) {
+      leases =
+          reply.list().assignments().stream()
+              .map(assignment -> new HeldLease(assignment.ticket().leaseId(), 0))
+              .toList();
+    }
+    return reply;
+  }
+
+  static List<Long> getSourceIds(Reply reply) {
+    return reply.list().assignments().stream().map(Assignment::sourceId).toList();
+  }
+}

@@ -1,0 +1,140 @@
+package com.sowatch.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Role;
+import com.sowatch.protocol.Timing;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ShardLivenessTest {
+  private final ShardFixture fixture = new ShardFixture();
+
+  @Test
+  void peerThatMissesAHeartbeatIsReplacedInLists() {
+    ScriptedClient peer = fixture.addPeer(0, 5, 0, 50);
+    long serverId = fixture.addServer(0, 5).peerId;
+    ScriptedClient viewer = fixture.addViewer(0);
+    viewer.requestList(Purpose.JOIN, 5);
+    fixture.sources.remove(peer);
+
+    fixture.advanceTime(7_000);
+    assertThat(ScriptedClient.getSourceIds(viewer.requestList(Purpose.HEARTBEAT, 6)))
+        .containsExactly(serverId);
+  }
+
+  @Test
+  void replayedHeartbeatCannotKeepAPeerListed() {
+    ScriptedClient peer = fixture.addPeer(0, 50, 0, 50);
+    fixture.sources.clear();
+    Exchange heartbeat = peer.buildExchange(Purpose.HEARTBEAT, null);
+
+    for (int elapsedMs = 0; elapsedMs < 20_000; elapsedMs += 1_000) {
+      fixture.deliverExchange(peer.sender, heartbeat);
+      assertThat(fixture.findSourceId(0, 5))
+          .isEqualTo(elapsedMs < Timing.STAMP_VALIDITY_MS ? peer.peerId : 0);
+      fixture.advanceTime(1_000);
+    }
+  }
+
+  @Test
+  void newLeaderListsAPeerFromStoredHoldingsOnlyAfterItsEcho() {
+    ScriptedClient peer = fixture.addPeer(0, 5, 0, 50);
+    fixture.sources.clear();
+    fixture.advanceTime(300_000);
+    fixture.electLeader();
+
+    assertThat(peer.sendHeartbeat().acknowledgement().isEchoFresh()).isFalse();
+    assertThat(fixture.findSourceId(0, 5)).isZero();
+    peer.sendHeartbeat();
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(peer.peerId);
+    assertThat(
+            peer.send(peer.buildExchange(Purpose.AUDIT, null)).acknowledgement().storedHoldings())
+        .containsExactly(new Holding(ShardFixture.TITLE, RangeSet.of(0, 50)));
+  }
+
+  @Test
+  void newLeaderDefersARefreshInsteadOfMovingItToAServer() {
+    fixture.addPeer(0, 1, 0, 50);
+    ScriptedClient server = fixture.addServer(0, 5);
+    ScriptedClient viewer = fixture.addViewer(0);
+    viewer.requestList(Purpose.JOIN, 5);
+    fixture.electLeader();
+    server.sendHeartbeat();
+    server.sendHeartbeat();
+
+    assertThat(viewer.requestList(Purpose.REFRESH, 6).refusal().reason())
+        .isEqualTo(RefusalReason.DEFERRED);
+    assertThat(ScriptedClient.getSourceIds(viewer.requestList(Purpose.REPAIR, 6)))
+        .containsExactly(server.peerId);
+  }
+
+  @Test
+  void replayAfterFailoverDoesNotRestoreAnEvictedPiece() {
+    ScriptedClient peer = fixture.addPeer(0, 5, 0, 50);
+    Exchange earlier = peer.reportHoldings(new Holding(ShardFixture.TITLE, RangeSet.of(0, 51)));
+    peer.reportHoldings(new Holding(ShardFixture.TITLE, RangeSet.of(10, 51)));
+    fixture.electLeader();
+
+    fixture.deliverExchange(peer.sender, earlier);
+    fixture.advanceTime(5_000);
+    assertThat(fixture.findSourceId(0, 5)).isZero();
+    assertThat(fixture.findSourceId(0, 10)).isEqualTo(peer.peerId);
+  }
+
+  @Test
+  void stampSentToAnotherAddressDoesNotVerifyThisOne() {
+    ScriptedClient peer = fixture.addPeer(0, 5, 0, 50);
+    peer.moveTo(Role.VIEWER, 3);
+
+    peer.sendHeartbeat();
+    assertThat(fixture.findSourceId(0, 5)).isZero();
+    peer.sendHeartbeat();
+    assertThat(
+            fixture
+                .addViewer(0)
+                .requestList(Purpose.JOIN, 5)
+                .list()
+                .assignments()
+                .getFirst()
+                .endpoint())
+        .isEqualTo(peer.sender.getAddress().withPort(8_000));
+  }
+
+  @Test
+  void viewerCannotBecomeAServer() {
+    ScriptedClient peer = fixture.addPeer(0, 5, 0, 50);
+    peer.moveTo(Role.SERVER, 0);
+    assertThat(peer.sendHeartbeat().refusal().reason()).isEqualTo(RefusalReason.INVALID);
+  }
+
+  @Test
+  void refusesListsWhileItsMapIsOlderThanTheViewersOrTheShards() {
+    fixture.addServer(0, 9);
+    ScriptedClient viewer = fixture.addViewer(0);
+    viewer.minMapVersion = 2;
+    assertThat(viewer.requestList(Purpose.JOIN, 5).refusal().reason())
+        .isEqualTo(RefusalReason.MAP_BEHIND);
+
+    fixture.shard.setTopology(ShardFixture.createTopology(2));
+    assertThat(viewer.requestList(Purpose.JOIN, 5).list().mapVersion()).isEqualTo(2);
+
+    fixture.electLeader();
+    fixture.advanceTime(7_000);
+    assertThat(fixture.addViewer(0).requestList(Purpose.JOIN, 5).refusal().reason())
+        .isEqualTo(RefusalReason.MAP_BEHIND);
+  }
+
+  @Test
+  void limitsTheRateOfOneViewer() {
+    ScriptedClient viewer = fixture.addViewer(0);
+    IntStream.range(0, 200).forEach(_ -> viewer.sendHeartbeat());
+    assertThat(viewer.sendHeartbeat().refusal().reason()).isEqualTo(RefusalReason.RATE_LIMITED);
+    assertThat(fixture.addViewer(0).sendHeartbeat().refusal()).isNull();
+  }
+}

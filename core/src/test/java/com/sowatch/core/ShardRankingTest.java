@@ -1,0 +1,155 @@
+package com.sowatch.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.RangeExtension;
+import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ShardRankingTest {
+  private final ShardFixture fixture = new ShardFixture();
+
+  @Test
+  void prefersOwnGroupThenIspThenOtherIspsThenServers() {
+    long serverId = fixture.addServer(0, 1).peerId;
+    long otherIspId = fixture.addPeer(4, 1, 0, 50).peerId;
+    long sameGroupId = fixture.addPeer(0, 1, 0, 50).peerId;
+    long sameIspId = fixture.addPeer(1, 1, 0, 50).peerId;
+
+    assertThat(IntStream.range(0, 4).mapToLong(_ -> fixture.findSourceId(0, 5)))
+        .containsExactly(sameGroupId, sameIspId, otherIspId, serverId);
+  }
+
+  @Test
+  void takesTheHolderClosestAheadAndLeavesTheOtherForWhoNeedsIt() {
+    long farAheadId = fixture.addPeer(0, 1, 0, 400).peerId;
+    long justAheadId = fixture.addPeer(0, 1, 0, 20).peerId;
+
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(justAheadId);
+    assertThat(fixture.findSourceId(0, 300)).isEqualTo(farAheadId);
+  }
+
+  @Test
+  void prefersAnIdleSourceToALoadedOne() {
+    ScriptedClient loaded = fixture.addPeer(0, 5, 0, 50);
+    loaded.loadPercent = 90;
+    loaded.sendHeartbeat();
+    long idleId = fixture.addPeer(0, 5, 0, 50).peerId;
+
+    assertThat(IntStream.range(0, 5).mapToLong(_ -> fixture.findSourceId(0, 5)))
+        .containsOnly(idleId);
+  }
+
+  @Test
+  void heartbeatExtendsARangeOrMovesTheViewerOffAServer() {
+    fixture.addServer(0, 5);
+    ScriptedClient viewer = fixture.addViewer(0);
+    viewer.requestList(Purpose.JOIN, 5);
+    ScriptedClient peer = fixture.addPeer(0, 1, 0, 7);
+    assertThat(ScriptedClient.getSourceIds(viewer.requestList(Purpose.HEARTBEAT, 6)))
+        .containsExactly(peer.peerId);
+
+    peer.reportHoldings(new Holding(ShardFixture.TITLE, RangeSet.of(0, 9)));
+    Reply reply = viewer.requestList(Purpose.HEARTBEAT, 7);
+    assertThat(reply.list()).isNull();
+    assertThat(reply.acknowledgement().extensions())
+        .containsExactly(new RangeExtension(viewer.leases.getFirst().leaseId(), 9));
+  }
+
+  @Test
+  void everyAssignmentCoversAllPiecesAskedFor() {
+    fixture.addPeer(0, 5, 0, 7);
+    long peerId = fixture.addPeer(1, 2, 0, 20).peerId;
+    long serverId = fixture.addServer(0, 5).peerId;
+    ScriptedClient viewer = fixture.addViewer(0);
+
+    Reply reply = viewer.send(viewer.buildExchange(Purpose.JOIN, viewer.buildDemand(5, 6, 3)));
+    assertThat(ScriptedClient.getSourceIds(reply)).containsExactly(peerId, peerId, serverId);
+  }
+
+  @Test
+  void urgentRepairGetsAServerAtAnotherSite() {
+    long nearServerId = fixture.addServer(0, 5).peerId;
+    fixture.addServer(0, 5);
+    long farServerId = fixture.addServer(4, 5).peerId;
+    fixture.addPeer(0, 5, 0, 50);
+    ScriptedClient viewer = fixture.addViewer(0);
+    viewer.isUrgent = true;
+
+    assertThat(ScriptedClient.getSourceIds(viewer.requestList(Purpose.JOIN, 5)))
+        .containsExactly(nearServerId);
+    assertThat(
+            ScriptedClient.getSourceIds(
+                viewer.reportFailure(nearServerId, FailureKind.UNREACHABLE, 5)))
+        .containsExactly(farServerId);
+  }
+
+  @Test
+  void twoAccusersBanACorruptPeerForGoodAndOneCannot() {
+    long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
+    ScriptedClient first = fixture.addViewer(0);
+    first.requestList(Purpose.JOIN, 5);
+    IntStream.range(0, 5).forEach(_ -> first.reportFailure(peerId, FailureKind.CORRUPT, 5));
+    ScriptedClient neverAssigned = fixture.addViewer(0);
+    neverAssigned.reportFailure(peerId, FailureKind.CORRUPT, 99);
+
+    ScriptedClient second = fixture.addViewer(0);
+    assertThat(ScriptedClient.getSourceIds(second.requestList(Purpose.JOIN, 5)))
+        .containsExactly(peerId);
+    second.reportFailure(peerId, FailureKind.CORRUPT, 5);
+    fixture.electLeader();
+    fixture.advanceTime(120_000);
+    assertThat(fixture.findSourceId(0, 5)).isZero();
+  }
+
+  @Test
+  void slowPeerIsBackedOffThenProbedWithOneLease() {
+    long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
+    for (int i = 0; i < 2; i++) {
+      ScriptedClient viewer = fixture.addViewer(0);
+      viewer.requestList(Purpose.JOIN, 5);
+      viewer.reportFailure(peerId, FailureKind.SLOW, 5);
+    }
+    assertThat(fixture.findSourceId(0, 5)).isZero();
+
+    fixture.advanceTime(18_000);
+    assertThat(IntStream.range(0, 2).mapToLong(_ -> fixture.findSourceId(0, 5)))
+        .containsExactly(peerId, 0L);
+  }
+
+  @Test
+  void policyExcludesSourcesIspsAndTitles() {
+    long blockedId = fixture.addPeer(2, 9, 0, 50).peerId;
+    fixture.addPeer(0, 9, 0, 50);
+    long peerId = fixture.addPeer(4, 9, 0, 50).peerId;
+    long serverId = fixture.addServer(2, 9).peerId;
+
+    fixture.shard.setPolicy(new ShardPolicy(2, Set.of(blockedId), Set.of(), Set.of("isp0")));
+    assertThat(fixture.findSourceId(2, 5)).isEqualTo(peerId);
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(serverId);
+    fixture.shard.setPolicy(new ShardPolicy(2, Set.of(), Set.of(ShardFixture.TITLE), Set.of()));
+    assertThat(fixture.addViewer(0).requestList(Purpose.JOIN, 5).refusal().reason())
+        .isEqualTo(RefusalReason.TITLE_WITHDRAWN);
+  }
+
+  @Test
+  void explainRanksWithoutReserving() {
+    long serverId = fixture.addServer(0, 1).peerId;
+    long peerId = fixture.addPeer(1, 1, 0, 50).peerId;
+
+    Explanation explanation =
+        fixture.shard.explain(
+            fixture.addViewer(0).sender.getAddress(), ShardFixture.TITLE, 5, fixture.nowMs);
+    assertThat(explanation.candidates())
+        .extracting(Explanation.Candidate::sourceId)
+        .containsExactly(peerId, serverId);
+    assertThat(fixture.shard.getStatistics().leaseCount()).isZero();
+  }
+}
