@@ -1,0 +1,35 @@
+# Sharding: by title, with hot titles split by location
+
+## Problem
+Two million viewers send 500,000 exchanges a second, more than one thread can answer. A shard can only match a viewer with
+peers that it knows, so the way viewers are divided decides how many bytes fall back to servers. And a premiere brings
+200,000 viewers to one title within a minute.
+
+## Options
+The figures are from a static snapshot model made before any code: 2M viewers, 40,000 titles, Zipf 1.0, each viewer takes one
+slot of one peer that holds its next six pieces. No time, churn or bandwidth; one seed.
+
+| Division | Bytes from servers | From peers in other ISPs | Remark |
+|---|---|---|---|
+| None (one tracker) | 8.0% | 27.4% | Does not fit one thread |
+| By location, 24 regions | 30.6% | 9.2% | Most titles have no second viewer in a region |
+| By title | 8.0% | 27.4% | The top title alone is 179,000 viewers, and a premiere melts its shard |
+| **By title, split by location above 20,000 viewers** | **8.0%** | **27.4%** | Chosen |
+
+A swarm that is large enough to need splitting has enough peers in every large ISP, so splitting it loses nothing.
+
+## Decisions that followed
+- **Any shard can host any swarm.** Servers register with every shard. A split, a merge, an added shard and a lost quorum are
+  then one operation, "the viewer talks to another shard", with no transaction between shards.
+- **Home shard by rendezvous hash.** `title % shardCount` would move nearly every swarm when a shard is added. Jump hash moves
+  as few as rendezvous does, but gives no fallback order; rendezvous gives both from one function. It costs one hash a shard, and
+  is evaluated only at a join or a refresh.
+- **Viewers never see the split table.** Only the tracker knows a viewer's location, so it redirects. The price is one more round
+  trip for joins to split titles. A redirected viewer sets a flag that forbids a second redirect, because two trackers with
+  different routing or map versions could otherwise bounce it for ever.
+- **Partitions are ranges of a locality key,** whose bits follow the cost hierarchy. ALTO maps do not say which ISP or metro a PID
+  belongs to; a boundary is put where two neighbouring sampled keys share the shortest prefix, which is between ISPs if
+  possible. The key ends in a hash of the peer id, so that one oversized group can be divided too.
+- **Split on the predicted size** (size plus 60 s of the current join rate). Waiting until a premiere is large means moving tens
+  of thousands of playing viewers, each with a slot tied up in the old shard.
+- **Playing viewers move at their next refresh,** not at once: that spreads the move over 20 s.
