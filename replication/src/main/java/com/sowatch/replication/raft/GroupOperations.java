@@ -1,0 +1,87 @@
+package com.sowatch.replication.raft;
+
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.sowatch.replication.ReplicationException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+
+/** An operator's changes to one group. Each checks first that the group will keep a quorum. */
+final class GroupOperations {
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  /** JRaft gives an added node one election timeout to answer; its first survey can take longer. */
+  private static final int MAX_CATCH_UP_ATTEMPTS = 10;
+
+  private final int selfId;
+  private final NodeImpl node;
+  private final MemberClient members;
+  private final IntSupplier leaderId;
+
+  GroupOperations(int selfId, NodeImpl node, MemberClient members, IntSupplier leaderId) {
+    this.selfId = selfId;
+    this.node = node;
+    this.members = members;
+    this.leaderId = leaderId;
+  }
+
+  void changeMembers(Set<Integer> memberIds) {
+    checkLeader();
+    Set<Integer> currentIds = Peers.toNodeIds(node.getCurrentConf().getPeers());
+    MemberClient.Survey survey = members.queryStates(memberIds);
+    memberIds.stream().filter(id -> !currentIds.contains(id)).forEach(survey::requireState);
+    if (survey.states().size() <= memberIds.size() / 2) {
+      throw new ReplicationException(
+          "members " + memberIds + " would have no quorum: " + survey.failures().values());
+    }
+    Status status;
+    int attemptCount = 0;
+    do {
+      var result = new CompletableFuture<Status>();
+      node.changePeers(Peers.toConfiguration(memberIds), result::complete);
+      status = result.join();
+    } while (status.getRaftError() == RaftError.ECATCHUP && ++attemptCount < MAX_CATCH_UP_ATTEMPTS);
+    checkStatus(status);
+  }
+
+  void transferLeadership(int nodeId) throws InterruptedException {
+    checkLeader();
+    if (!members.queryStates(Set.of(nodeId)).requireState(nodeId).isRecovered()) {
+      throw new ReplicationException("node " + nodeId + " is recovering");
+    }
+    checkStatus(node.transferLeadershipTo(Peers.toPeer(nodeId)));
+    long deadlineNanos = System.nanoTime() + TRANSFER_TIMEOUT.toNanos();
+    while (leaderId.getAsInt() != nodeId) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new ReplicationException("node " + nodeId + " did not become the leader");
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** Once each survivor names only the survivors, the ordinary recovery elects their best log. */
+  void forceRecovery(Set<Integer> memberIds) {
+    if (!memberIds.contains(selfId)) {
+      throw new ReplicationException("members " + memberIds + " must include node " + selfId);
+    }
+    memberIds.forEach(members.queryStates(memberIds)::requireState);
+    memberIds.forEach(nodeId -> members.forceMembers(nodeId, memberIds));
+  }
+
+  static void checkStatus(Status status) {
+    if (!status.isOk()) {
+      throw new ReplicationException(status.getErrorMsg());
+    }
+  }
+
+  private void checkLeader() {
+    if (leaderId.getAsInt() != selfId) {
+      throw new ReplicationException(
+          "node " + selfId + " does not lead group " + node.getGroupId());
+    }
+  }
+}

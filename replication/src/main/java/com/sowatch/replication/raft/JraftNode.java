@@ -1,0 +1,142 @@
+package com.sowatch.replication.raft;
+
+import com.alipay.sofa.jraft.FSMCaller;
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.StateMachine;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.util.concurrent.DefaultFixedThreadsExecutorGroup;
+import com.sowatch.replication.storage.ReplicaStorage;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import org.apache.commons.lang3.reflect.FieldUtils;
+import org.apache.commons.lang3.reflect.MethodUtils;
+
+/** Configures a JRaft node, and reaches the few members of it that have no public accessor. */
+final class JraftNode {
+  static {
+    // JRaft sizes its JVM-wide timers and pools from the core count; two threads each suffice. Its
+    // pools have no queue and drop work at their maximum size, so that must be out of reach.
+    Map.of(
+            "jraft.available_processors", "2",
+            "jraft.closure.threadpool.size.max", "4096",
+            "jraft.internal.closure.threadpool.size.max", "4096",
+            "jraft.rpc.closure.threadpool.size.max", "4096")
+        .forEach(System.getProperties()::putIfAbsent);
+  }
+
+  private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 4;
+
+  private final NodeImpl node;
+  private final HostContext host;
+  private final ReplicaStorage storage;
+
+  JraftNode(String groupId, HostContext host, ReplicaStorage storage) {
+    this.node = new NodeImpl(groupId, Peers.toPeer(host.settings().nodeId()));
+    this.host = host;
+    this.storage = storage;
+  }
+
+  NodeImpl getNode() {
+    return node;
+  }
+
+  /** Restores the snapshot and starts the timers. JRaft logs the cause if it returns false. */
+  boolean start(Set<Integer> initialMemberIds, StateMachine fsm, ReplicaRpcClient rpcClient) {
+    int timeoutMillis = Math.toIntExact(host.settings().electionTimeout().toMillis());
+    NodeOptions options = new TransportRpcFactory.ReplicaOptions(rpcClient);
+    options.setFsm(fsm);
+    options.setInitialConf(Peers.toConfiguration(initialMemberIds));
+    options.setServiceFactory(storage);
+    options.setSnapshotUri("supplied by the service factory");
+    options.setSnapshotIntervalSecs(0); // Snapshots counts bytes instead.
+    options.setElectionTimeoutMs(timeoutMillis);
+    options.setCatchupMargin(Leadership.MAX_PENDING_ENTRIES / 10);
+    options.setSharedTimerPool(true);
+    options.setSharedElectionTimer(true);
+    options.setSharedVoteTimer(true);
+    options.setSharedStepDownTimer(true);
+    options.setSharedSnapshotTimer(true);
+    // ReplicaRpcClient picks the thread of each callback, so these two executors stay idle.
+    options.setRpcProcessorThreadPoolSize(1);
+    options.setAppendEntriesExecutors(
+        new DefaultFixedThreadsExecutorGroup(new ExecutorService[] {host.workers()}));
+
+    RaftOptions raftOptions = options.getRaftOptions();
+    raftOptions.setMaxElectionDelayMs(timeoutMillis * 2 / 5);
+    raftOptions.setElectionHeartbeatFactor(HEARTBEATS_PER_ELECTION_TIMEOUT);
+    raftOptions.setDisruptorBufferSize(2 * Leadership.MAX_PENDING_ENTRIES);
+    raftOptions.setMaxLogsInMemoryBytes(2L * Leadership.MAX_PENDING_BYTES);
+    raftOptions.setMaxReplicatorInflightMsgs(32);
+    raftOptions.setMaxByteCountPerRpc(1 << 20);
+
+    NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
+    if (!node.init(options)) {
+      return false;
+    }
+    // RaftRequestRouter does the routing. This JVM-wide registry would only forbid a second host.
+    NodeManager.getInstance().remove(node);
+    // JRaft looks for a silent leader once per timeout, which can double the time to notice one.
+    // The first call shortens that period; the second restores the timeout and leaves the period.
+    node.resetElectionTimeoutMs(timeoutMillis / 5);
+    options.setElectionTimeoutMs(timeoutMillis);
+    return true;
+  }
+
+  /** Waits for every thread of the node to end. */
+  void stop() {
+    node.shutdown();
+    try {
+      node.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  long getTerm() {
+    return storage.getTerm();
+  }
+
+  /** Includes entries that are not yet durable: a follower may already have acknowledged them. */
+  LogId getLastLogId() {
+    return ((LogManager) readField("logManager")).getLastLogId(false).copy();
+  }
+
+  /** Unlike the public accessor, this does not throw once the node has failed or stopped. */
+  long getAppliedIndex() {
+    return ((FSMCaller) readField("fsmCaller")).getLastAppliedIndex();
+  }
+
+  /** Returns the latest members in the log, committed or not. */
+  ConfigurationEntry getConfiguration() {
+    return (ConfigurationEntry) invokeMethod("getConf");
+  }
+
+  /** Becomes a follower in {@code term}, unless the current term is higher. */
+  void stepDown(long term, String reason) {
+    invokeMethod("increaseTermTo", term, new Status(RaftError.EPERM, "%s", reason));
+  }
+
+  private Object readField(String name) {
+    try {
+      return FieldUtils.readField(node, name, true);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("cannot read JRaft's " + name, e);
+    }
+  }
+
+  private Object invokeMethod(String name, Object... arguments) {
+    try {
+      return MethodUtils.invokeMethod(node, true, name, arguments);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("JRaft's " + name + " failed", e);
+    }
+  }
+}

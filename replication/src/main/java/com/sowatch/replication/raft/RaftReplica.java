@@ -1,0 +1,222 @@
+package com.sowatch.replication.raft;
+
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.sowatch.replication.ProposalCallback;
+import com.sowatch.replication.Replica;
+import com.sowatch.replication.ReplicaStatus;
+import com.sowatch.replication.ReplicaStatus.Role;
+import com.sowatch.replication.ReplicationException;
+import com.sowatch.replication.StateMachine;
+import com.sowatch.replication.storage.ReplicaStorage;
+import com.sowatch.replication.transport.Transport;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Assembles the parts of one replica and owns their life cycle. */
+public final class RaftReplica implements Replica {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
+
+  private final String groupId;
+  private final HostContext host;
+  private final ReplicaStorage storage;
+  private final Set<Integer> initialMemberIds;
+  private final JraftNode node;
+  private final RecoveryGate gate = new RecoveryGate();
+  private final Quarantine quarantine;
+  private final Snapshots snapshots;
+  private final ApplyAdapter applier;
+  private final Recovery recovery;
+  private final GroupOperations operations;
+  private volatile boolean isStopped;
+
+  private interface BlockingAction {
+    void run() throws InterruptedException;
+  }
+
+  /** Takes ownership of {@code storage}. */
+  public RaftReplica(
+      String groupId,
+      HostContext host,
+      ReplicaStorage storage,
+      Set<Integer> initialMemberIds,
+      StateMachine stateMachine) {
+    int selfId = host.settings().nodeId();
+    var members = new MemberClient(groupId, host.transport());
+    this.groupId = groupId;
+    this.host = host;
+    this.storage = storage;
+    this.initialMemberIds = Set.copyOf(initialMemberIds);
+    node = new JraftNode(groupId, host, storage);
+    quarantine = new Quarantine(node, host.workers());
+    snapshots = new Snapshots(host, node, storage.getSnapshots(), quarantine);
+    applier = new ApplyAdapter(host, node, stateMachine, snapshots, quarantine);
+    recovery = new Recovery(selfId, node, gate, members, this.initialMemberIds);
+    operations = new GroupOperations(selfId, node.getNode(), members, applier::getLeaderId);
+    storage.setFailureHandler(failure -> quarantine.enter("storage failure", failure));
+  }
+
+  /** Restores the snapshot. {@code mayCreateGroup} is false if the group is known to exist. */
+  public void start(boolean mayCreateGroup) {
+    boolean isFounder = mayCreateGroup && initialMemberIds.contains(host.settings().nodeId());
+    var rpcClient = new ReplicaRpcClient(host, gate, snapshots);
+    if (!node.start(isFounder ? initialMemberIds : Set.of(), applier, rpcClient)) {
+      stop();
+      throw new ReplicationException(
+          "cannot start group " + groupId + ": " + quarantine.getReason());
+    }
+    Runnable recover =
+        () -> {
+          try {
+            recovery.runUntilRecovered(() -> !isStopped && quarantine.getReason() == null);
+          } catch (InterruptedException | RuntimeException e) {
+            quarantine.enter("the recovery failed", e);
+          }
+        };
+    host.workers().execute(recover);
+  }
+
+  /** Waits for the apply thread to end, and closes the files. */
+  public void stop() {
+    isStopped = true;
+    quarantine.disable();
+    node.stop();
+    storage.close();
+  }
+
+  @Override
+  public void propose(byte[] entry, long expectedTerm, ProposalCallback callback) {
+    if (entry.length > MAX_ENTRY_BYTES) {
+      throw new IllegalArgumentException(
+          "an entry of " + entry.length + " bytes exceeds the limit of " + MAX_ENTRY_BYTES);
+    }
+    Leadership leadership = applier.getLeadership();
+    if (leadership == null
+        || leadership.getTerm() != expectedTerm
+        || !leadership.submitProposal(entry, callback)) {
+      callback.onCompletion(false);
+    }
+  }
+
+  @Override
+  public int getLeaderId() {
+    return applier.getLeaderId();
+  }
+
+  @Override
+  public ReplicaStatus getStatus() {
+    String failure = isStopped ? "the replica is stopped" : quarantine.getReason();
+    if (failure != null) {
+      return new ReplicaStatus(
+          groupId, Role.QUARANTINED, getTerm(), NO_LEADER, List.of(), 0, 0, failure);
+    }
+    boolean isRecovered = gate.isRecovered();
+    Role role = Role.FOLLOWER;
+    if (applier.getLeadership() != null) {
+      role = Role.LEADER;
+    } else if (!isRecovered) {
+      role = Role.RECOVERING;
+    } else if (getNode().getNodeState() == State.STATE_CANDIDATE) {
+      role = Role.CANDIDATE;
+    }
+    return new ReplicaStatus(
+        groupId,
+        role,
+        getTerm(),
+        getLeaderId(),
+        List.copyOf(Peers.toNodeIds(getNode().getCurrentConf().getPeers())),
+        node.getLastLogId().getIndex(),
+        node.getAppliedIndex(),
+        role == Role.RECOVERING ? recovery.getDetail() : "");
+  }
+
+  @Override
+  public CompletableFuture<Void> changeMembers(Set<Integer> memberIds) {
+    Set<Integer> newIds = new TreeSet<>(memberIds);
+    return runOperation(() -> {
+      if (initialMemberIds.size() == 1 && !newIds.equals(initialMemberIds)) {
+        // With an emptied disk, the founder would create the group again and lead it alone.
+        throw new ReplicationException("a group created with one member cannot change members");
+      }
+      operations.changeMembers(newIds);
+    });
+  }
+
+  @Override
+  public CompletableFuture<Void> transferLeadership(int nodeId) {
+    return runOperation(() -> operations.transferLeadership(nodeId));
+  }
+
+  @Override
+  public CompletableFuture<Void> forceRecovery(Set<Integer> memberIds) {
+    Set<Integer> survivorIds = new TreeSet<>(memberIds);
+    return runOperation(() -> operations.forceRecovery(survivorIds));
+  }
+
+  NodeImpl getNode() {
+    return node.getNode();
+  }
+
+  RecoveryGate getGate() {
+    return gate;
+  }
+
+  long getTerm() {
+    return node.getTerm();
+  }
+
+  void checkRunning() {
+    String failure = isStopped ? "stopped" : quarantine.getReason();
+    if (failure != null) {
+      throw new ReplicationException("the replica of group " + groupId + " is down: " + failure);
+    }
+  }
+
+  MemberState readMemberState() {
+    // In this order, the members and the term are at least as recent as the log.
+    LogId lastLogId = node.getLastLogId();
+    Set<Integer> memberIds = Peers.toNodeIds(node.getConfiguration().listPeers());
+    return new MemberState(getTerm(), lastLogId, gate.isRecovered(), memberIds);
+  }
+
+  void forceMembers(Set<Integer> memberIds) {
+    LOGGER.warn("Group {}: an operator forces the members to {}", groupId, memberIds);
+    ConfigurationEntry current = node.getConfiguration();
+    if (!current.isStable()) {
+      // JRaft ignores a reset to the new half of an unfinished change, so first leave that change.
+      Configuration detour = new Configuration(current.listPeers());
+      detour.addPeer(Peers.toPeer(Collections.max(Peers.toNodeIds(detour.getPeers())) + 1));
+      GroupOperations.checkStatus(getNode().resetPeers(detour));
+    }
+    GroupOperations.checkStatus(getNode().resetPeers(Peers.toConfiguration(memberIds)));
+  }
+
+  private CompletableFuture<Void> runOperation(BlockingAction action) {
+    var result = new CompletableFuture<Void>();
+    Runnable task =
+        () -> {
+          try {
+            checkRunning();
+            action.run();
+            result.complete(null);
+          } catch (InterruptedException | RuntimeException e) {
+            result.completeExceptionally(new ReplicationException(Transport.describeFailure(e), e));
+          }
+        };
+    try {
+      host.workers().execute(task);
+    } catch (RejectedExecutionException e) {
+      result.completeExceptionally(new ReplicationException("the host is closed", e));
+    }
+    return result;
+  }
+}

@@ -1,0 +1,170 @@
+package com.sowatch.replication.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.alipay.sofa.jraft.rpc.Connection;
+import com.alipay.sofa.jraft.rpc.RpcContext;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.storage.FileService;
+import com.google.protobuf.Message;
+import com.sowatch.replication.ReplicationException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Passes inbound requests to the replica that they name, if its {@link RecoveryGate} allows. */
+public final class RaftRequestRouter {
+  /** Bounds the threads that a stalled disk can tie up. A snapshot download holds one. */
+  private static final int MAX_BLOCKING_REQUESTS = 256;
+
+  private final HostContext host;
+  private final Map<String, RaftReplica> replicas;
+  private final Semaphore blockingPermits = new Semaphore(MAX_BLOCKING_REQUESTS);
+
+  private RaftRequestRouter(HostContext host, Map<String, RaftReplica> replicas) {
+    this.host = host;
+    this.replicas = replicas;
+  }
+
+  /** Starts routing to {@code replicas}, a live and thread-safe map by group id. */
+  public static void registerHandlers(HostContext host, Map<String, RaftReplica> replicas) {
+    var router = new RaftRequestRouter(host, replicas);
+    router.registerMethod(RaftMethod.APPEND_ENTRIES, router::handleAppendEntries);
+    router.registerMethod(RaftMethod.REQUEST_VOTE, router::handleRequestVote);
+    router.registerMethod(RaftMethod.TIMEOUT_NOW, router::handleTimeoutNow);
+    router.registerMethod(RaftMethod.INSTALL_SNAPSHOT, router::handleInstallSnapshot);
+    router.registerMethod(RaftMethod.GET_FILE, router::handleGetFile);
+    host.transport().registerHandler(MemberClient.QUERY_STATE, router::handleQueryState);
+    host.transport().registerHandler(MemberClient.FORCE_MEMBERS, router::handleForceMembers);
+  }
+
+  private <T extends Message> void registerMethod(
+      RaftMethod<T> method, BiFunction<Integer, T, CompletableFuture<byte[]>> handler) {
+    host.transport()
+        .registerHandler(
+            method.name(),
+            (senderId, bytes) -> handler.apply(senderId, method.parseRequest(bytes)));
+  }
+
+  private CompletableFuture<byte[]> handleAppendEntries(
+      int senderId, AppendEntriesRequest request) {
+    RaftReplica replica = findReplica(request.getGroupId(), senderId);
+    replica.getGate().checkTermKnown();
+    Supplier<CompletableFuture<byte[]>> handler =
+        () -> invokeJraft(done -> replica.getNode().handleAppendEntriesRequest(request, done));
+    // A new term is synced to disk before the call returns; entries are only queued.
+    return request.getTerm() > replica.getTerm() ? runBlocking(handler) : handler.get();
+  }
+
+  private CompletableFuture<byte[]> handleRequestVote(int senderId, RequestVoteRequest request) {
+    RaftReplica replica = findReplica(request.getGroupId(), senderId);
+    if (!replica.getGate().isVoteAllowed(request)) {
+      var refusal = RequestVoteResponse.newBuilder().setTerm(replica.getTerm()).setGranted(false);
+      return completedFuture(refusal.build().toByteArray());
+    }
+    return invokeJraftBlocking(_ ->
+        request.getPreVote()
+            ? replica.getNode().handlePreVoteRequest(request)
+            : replica.getNode().handleRequestVoteRequest(request));
+  }
+
+  private CompletableFuture<byte[]> handleTimeoutNow(int senderId, TimeoutNowRequest request) {
+    RaftReplica replica = findReplica(request.getGroupId(), senderId);
+    replica.getGate().checkRecovered();
+    return invokeJraftBlocking(done -> replica.getNode().handleTimeoutNowRequest(request, done));
+  }
+
+  private CompletableFuture<byte[]> handleInstallSnapshot(
+      int senderId, InstallSnapshotRequest request) {
+    RaftReplica replica = findReplica(request.getGroupId(), senderId);
+    replica.getGate().checkTermKnown();
+    return invokeJraftBlocking(done -> replica.getNode().handleInstallSnapshot(request, done));
+  }
+
+  private CompletableFuture<byte[]> handleGetFile(int senderId, GetFileRequest request) {
+    return invokeJraftBlocking(done -> FileService.getInstance().handleGetFile(request, done));
+  }
+
+  private CompletableFuture<byte[]> handleQueryState(int senderId, byte[] request) {
+    RaftReplica replica = findReplica(new String(request, UTF_8), senderId);
+    return runBlocking(() -> completedFuture(replica.readMemberState().encode()));
+  }
+
+  private CompletableFuture<byte[]> handleForceMembers(int senderId, byte[] bytes) {
+    MemberClient.ForceRequest request = MemberClient.ForceRequest.decode(bytes);
+    RaftReplica replica = findReplica(request.groupId(), senderId);
+    return runBlocking(() -> {
+      replica.forceMembers(request.memberIds());
+      return completedFuture(new byte[0]);
+    });
+  }
+
+  private RaftReplica findReplica(String groupId, int senderId) {
+    RaftReplica replica = replicas.get(groupId);
+    if (replica == null) {
+      throw new ReplicationException("group " + groupId + " is not started");
+    }
+    replica.checkRunning();
+    replica.getGate().addContact(senderId);
+    return replica;
+  }
+
+  private CompletableFuture<byte[]> runBlocking(Supplier<CompletableFuture<byte[]>> handler) {
+    if (!blockingPermits.tryAcquire()) {
+      throw new ReplicationException("too many requests are waiting for the disk");
+    }
+    return completedFuture(handler)
+        .thenComposeAsync(Supplier::get, host.workers())
+        .whenComplete((_, _) -> blockingPermits.release());
+  }
+
+  private CompletableFuture<byte[]> invokeJraftBlocking(
+      Function<RpcRequestClosure, @Nullable Message> handler) {
+    return runBlocking(() -> invokeJraft(handler));
+  }
+
+  /** A JRaft handler either returns its response, or returns null and completes the closure. */
+  private static CompletableFuture<byte[]> invokeJraft(
+      Function<RpcRequestClosure, @Nullable Message> handler) {
+    var context = new ResponseContext(new CompletableFuture<>());
+    Message response = handler.apply(new RpcRequestClosure(context));
+    if (response != null) {
+      context.sendResponse(response);
+    }
+    return context.result();
+  }
+
+  private record ResponseContext(CompletableFuture<byte[]> result) implements RpcContext {
+    @Override
+    public void sendResponse(Object response) {
+      if (response instanceof ErrorResponse error) {
+        // The code is dropped: JRaft would take a peer's I/O error for one of the local disk.
+        result.completeExceptionally(new ReplicationException(error.getErrorMsg()));
+      } else {
+        result.complete(((Message) response).toByteArray());
+      }
+    }
+
+    @Override
+    public Connection getConnection() {
+      throw new UnsupportedOperationException("only JRaft's own request processors call this");
+    }
+
+    @Override
+    public String getRemoteAddress() {
+      return "a cluster node";
+    }
+  }
+}

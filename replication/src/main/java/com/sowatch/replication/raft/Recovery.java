@@ -1,0 +1,96 @@
+package com.sowatch.replication.raft;
+
+import com.sowatch.replication.raft.RecoveryRule.Bounds;
+import com.sowatch.replication.raft.RecoveryRule.Waiting;
+import java.time.Duration;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Surveys the members after each start, and opens the {@link RecoveryGate} step by step. */
+final class Recovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
+  private static final Duration SURVEY_INTERVAL = Duration.ofMillis(100);
+
+  private final int selfId;
+  private final JraftNode node;
+  private final RecoveryGate gate;
+  private final MemberClient members;
+  private Set<Integer> knownMemberIds;
+  private volatile String detail = "starting";
+
+  Recovery(
+      int selfId,
+      JraftNode node,
+      RecoveryGate gate,
+      MemberClient members,
+      Set<Integer> initialMemberIds) {
+    this.selfId = selfId;
+    this.node = node;
+    this.gate = gate;
+    this.members = members;
+    this.knownMemberIds = initialMemberIds;
+  }
+
+  /** Says what the replica is waiting for. */
+  String getDetail() {
+    return detail;
+  }
+
+  /** Returns when the replica is recovered or no longer running. */
+  void runUntilRecovered(BooleanSupplier isRunning) throws InterruptedException {
+    while (isRunning.getAsBoolean()) {
+      surveyMembers();
+      Bounds bounds = gate.getBounds();
+      if (bounds != null && node.getLastLogId().compareTo(bounds.logId()) >= 0) {
+        gate.markRecovered();
+        LOGGER.info("Group {}: recovered", node.getNode().getGroupId());
+        return;
+      }
+      Thread.sleep(SURVEY_INTERVAL);
+    }
+  }
+
+  private void surveyMembers() {
+    Set<Integer> nodeIds = gate.drainContacts();
+    nodeIds.addAll(knownMemberIds);
+    nodeIds.add(selfId);
+    MemberClient.Survey survey = members.queryStates(nodeIds);
+    if (!survey.states().containsKey(selfId)) {
+      return;
+    }
+    switch (RecoveryRule.evaluateStates(selfId, survey.states())) {
+      case Bounds bounds -> {
+        knownMemberIds = survey.states().keySet();
+        adoptBounds(bounds);
+      }
+      case Waiting waiting -> {
+        if (!waiting.memberIds().isEmpty()) {
+          knownMemberIds = waiting.memberIds();
+        }
+        detail =
+            waiting.reason()
+                + (survey.failures().isEmpty() ? "" : " " + survey.failures().values());
+      }
+    }
+  }
+
+  private void adoptBounds(Bounds bounds) {
+    Bounds previous = gate.getBounds();
+    if (previous == null) {
+      if (node.getTerm() < bounds.term()) {
+        node.stepDown(bounds.term(), "a member has a higher term");
+      }
+      if (node.getTerm() < bounds.term()) {
+        return; // The term could not be saved.
+      }
+      gate.setBounds(bounds);
+    } else if (bounds.logId().compareTo(previous.logId()) < 0) {
+      // Each complete survey is valid by itself. The best log can shrink, when its holder crashes
+      // before syncing it, and then nobody would ever reach the earlier bound.
+      gate.setBounds(new Bounds(previous.term(), bounds.logId()));
+    }
+    detail = "catching up";
+  }
+}

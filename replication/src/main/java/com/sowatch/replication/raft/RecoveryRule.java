@@ -1,0 +1,63 @@
+package com.sowatch.replication.raft;
+
+import com.alipay.sofa.jraft.entity.LogId;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Decides what a restarted replica may have forgotten, from states that the other replicas reported
+ * after the restart. Its own disk may be empty or an old copy, and nothing on it can tell.
+ *
+ * <p>A term in which it voted or acknowledged an entry is also on the disk of the candidate or
+ * leader, and an entry that it helped to commit is in another member's log. So once all members
+ * have answered, their highest term and their best log bound all that it ever promised. See
+ * journal/replication-recovery.md.
+ */
+final class RecoveryRule {
+  /** The outcome of one survey. */
+  sealed interface Verdict {}
+
+  /** The replica may have voted in any term up to {@code term}, and held any entry up to here. */
+  record Bounds(long term, LogId logId) implements Verdict {}
+
+  /** The survey was not enough. The next one should include {@code memberIds}. */
+  record Waiting(String reason, Set<Integer> memberIds) implements Verdict {}
+
+  private RecoveryRule() {}
+
+  /** Evaluates {@code states}, which must include that of {@code selfId}. */
+  static Verdict evaluateStates(int selfId, Map<Integer, MemberState> states) {
+    // Ties go to the replica's own state. Only the best log is sure to name the current members.
+    MemberState best =
+        states.entrySet().stream()
+            .max(
+                Comparator.comparing(
+                        (Map.Entry<Integer, MemberState> entry) -> entry.getValue().lastLogId())
+                    .thenComparing(entry -> entry.getKey() == selfId))
+            .orElseThrow()
+            .getValue();
+    Set<Integer> memberIds = best.memberIds();
+    if (memberIds.isEmpty()) {
+      return new Waiting("has no data, and no node with data has made contact", memberIds);
+    }
+    List<Integer> missingIds =
+        memberIds.stream().filter(id -> !states.containsKey(id)).sorted().toList();
+    // A node that is being added needs only a majority, or a dead member could not be replaced.
+    // Any majority shares a node with the quorum that would have made it a member earlier.
+    int maxMissingCount = memberIds.contains(selfId) ? 0 : (memberIds.size() - 1) / 2;
+    if (missingIds.size() > maxMissingCount) {
+      return new Waiting("waiting for members " + missingIds, memberIds);
+    }
+    List<MemberState> members =
+        memberIds.stream().filter(states::containsKey).map(states::get).toList();
+    if (best.lastLogId().getIndex() == 0
+        && !members.stream().allMatch(member -> member.memberIds().equals(memberIds))) {
+      return new Waiting("no member has data, and not all would create the group", memberIds);
+    }
+    return new Bounds(
+        states.values().stream().mapToLong(MemberState::term).max().orElseThrow(),
+        members.stream().map(MemberState::lastLogId).max(Comparator.naturalOrder()).orElseThrow());
+  }
+}

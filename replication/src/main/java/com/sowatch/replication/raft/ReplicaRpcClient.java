@@ -1,0 +1,139 @@
+package com.sowatch.replication.raft;
+
+import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.error.RemotingException;
+import com.alipay.sofa.jraft.option.RpcOptions;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.InvokeContext;
+import com.alipay.sofa.jraft.rpc.RpcClient;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.util.Endpoint;
+import com.google.protobuf.Message;
+import com.sowatch.replication.ReplicationException;
+import com.sowatch.replication.transport.Lane;
+import com.sowatch.replication.transport.Transport;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+
+/** Sends one replica's JRaft requests through the host's transport. */
+final class ReplicaRpcClient implements RpcClient {
+  /** Within this distance of the commit index, a follower's next entries are still cached. */
+  private static final int MAX_CACHED_LAG_ENTRIES = 16;
+
+  private final HostContext host;
+  private final RecoveryGate gate;
+  private final Snapshots snapshots;
+
+  private record Call(int nodeId, Message request, InvokeCallback callback, Duration timeout) {}
+
+  ReplicaRpcClient(HostContext host, RecoveryGate gate, Snapshots snapshots) {
+    this.host = host;
+    this.gate = gate;
+    this.snapshots = snapshots;
+  }
+
+  @Override
+  public void invokeAsync(
+      Endpoint endpoint,
+      Object request,
+      InvokeContext context,
+      InvokeCallback callback,
+      long timeoutMillis)
+      throws RemotingException {
+    var call =
+        new Call(endpoint.getPort(), (Message) request, callback, Duration.ofMillis(timeoutMillis));
+    Executor workers = host.workers();
+    try {
+      switch (request) {
+        case AppendEntriesRequest append when append.getEntriesCount() == 0 ->
+            sendCall(call, RaftMethod.APPEND_ENTRIES, Lane.CONTROL, workers);
+        case AppendEntriesRequest append -> {
+          // The callback sends the next entries. It stays on the event loop, which saves a thread
+          // wake-up for each entry, unless it may have to read them from the disk.
+          long lag = append.getCommittedIndex() - append.getPrevLogIndex();
+          Executor executor = lag <= MAX_CACHED_LAG_ENTRIES ? Runnable::run : workers;
+          sendCall(call, RaftMethod.APPEND_ENTRIES, Lane.LOG, executor);
+        }
+        case RequestVoteRequest _ -> {
+          gate.checkRecovered();
+          sendCall(call, RaftMethod.REQUEST_VOTE, Lane.CONTROL, workers);
+        }
+        case TimeoutNowRequest _ -> sendCall(call, RaftMethod.TIMEOUT_NOW, Lane.CONTROL, workers);
+        case GetFileRequest _ -> sendCall(call, RaftMethod.GET_FILE, Lane.SNAPSHOT, workers);
+        case InstallSnapshotRequest install -> workers.execute(() -> offerSnapshot(call, install));
+        default -> throw new IllegalArgumentException("unsupported " + request.getClass());
+      }
+    } catch (ReplicationException e) {
+      throw new RemotingException(e.getMessage(), e);
+    }
+  }
+
+  /** Always true: otherwise JRaft connects, and waits for a silent peer, under the node's lock. */
+  @Override
+  public boolean checkConnection(Endpoint endpoint) {
+    return true;
+  }
+
+  @Override
+  public boolean checkConnection(Endpoint endpoint, boolean createIfAbsent) {
+    return true;
+  }
+
+  @Override
+  public Object invokeSync(
+      Endpoint endpoint, Object request, InvokeContext context, long timeoutMillis) {
+    throw new UnsupportedOperationException("JRaft only blocks when checkConnection is false");
+  }
+
+  @Override
+  public void closeConnection(Endpoint endpoint) {}
+
+  @Override
+  public void registerConnectEventListener(ReplicatorGroup replicatorGroup) {}
+
+  @Override
+  public boolean init(RpcOptions options) {
+    return true;
+  }
+
+  @Override
+  public void shutdown() {}
+
+  /** Verifies first, so that a leader's corrupt snapshot does not replace a follower's data. */
+  private void offerSnapshot(Call call, InstallSnapshotRequest request) {
+    try {
+      snapshots.verifyBeforeSending(request.getMeta());
+      sendCall(call, RaftMethod.INSTALL_SNAPSHOT, Lane.SNAPSHOT, host.workers());
+    } catch (ReplicationException e) {
+      call.callback().complete(null, e);
+    }
+  }
+
+  private void sendCall(Call call, RaftMethod<?> method, Lane lane, Executor responseExecutor) {
+    var callback =
+        new Transport.Callback() {
+          @Override
+          public void onResponse(byte[] bytes) {
+            try {
+              Message response = method.parseResponse(bytes);
+              responseExecutor.execute(() -> call.callback().complete(response, null));
+            } catch (ReplicationException e) {
+              onFailure(e);
+            }
+          }
+
+          @Override
+          public void onFailure(ReplicationException failure) {
+            call.callback().complete(null, failure);
+          }
+        };
+    // Serialized before returning, because JRaft recycles the request's buffer after a timeout.
+    byte[] bytes = call.request().toByteArray();
+    host.transport()
+        .sendRequest(call.nodeId(), lane, method.name(), bytes, call.timeout(), callback);
+  }
+}

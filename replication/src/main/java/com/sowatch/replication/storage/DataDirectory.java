@@ -1,0 +1,136 @@
+package com.sowatch.replication.storage;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.lang3.StringUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's locked directory. The format version in {@code identity} covers every file under it.
+ *
+ * <pre>
+ * identity               format version, cluster id and node id
+ * groups/ID/             see {@link ReplicaStorage}
+ * groups/ID.discarded    marks that this node once deleted or set aside data of the group
+ * groups/ID.corrupt/     the latest data that failed verification, kept for inspection
+ * </pre>
+ */
+public final class DataDirectory implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
+  private static final int FORMAT_VERSION = 1;
+
+  /** Closing any descriptor of a file drops the process's POSIX lock, so never open it twice. */
+  private static final Set<Path> LOCKED_ROOTS = ConcurrentHashMap.newKeySet();
+
+  private final Path root;
+  private final Path groupsDirectory;
+  private final FileChannel lockFile;
+
+  private DataDirectory(Path root, FileChannel lockFile) {
+    this.root = root;
+    this.groupsDirectory = root.resolve("groups");
+    this.lockFile = lockFile;
+  }
+
+  /** Creates or locks {@code path}, and refuses one of another format, cluster or node. */
+  public static DataDirectory open(Path path, String clusterId, int nodeId) throws IOException {
+    DurableFiles.createDirectories(path);
+    Path root = path.toRealPath();
+    if (!LOCKED_ROOTS.add(root)) {
+      throw new IOException("data directory " + root + " is in use by this process");
+    }
+    FileChannel lockFile = null;
+    try {
+      lockFile = FileChannel.open(root.resolve("lock"), CREATE, WRITE);
+      if (lockFile.tryLock() == null) {
+        throw new IOException("data directory " + root + " is in use by another process");
+      }
+      var directory = new DataDirectory(root, lockFile);
+      directory.bindIdentity(
+          "format " + FORMAT_VERSION + ", cluster " + clusterId + ", node " + nodeId);
+      return directory;
+    } catch (IOException e) {
+      IOUtils.closeQuietly(lockFile);
+      LOCKED_ROOTS.remove(root);
+      throw e;
+    }
+  }
+
+  /** Opens and verifies a replica's files. Corrupt ones are set aside, and it starts empty. */
+  public ReplicaStorage openReplica(String groupId, long segmentBytes) throws IOException {
+    Path directory = groupsDirectory.resolve(groupId);
+    try {
+      return ReplicaStorage.open(directory, segmentBytes);
+    } catch (CorruptDataException e) {
+      LOGGER.error(
+          "Group {}: {}. Moving its data to {} and recovering from the other members.",
+          groupId,
+          e.getMessage(),
+          getCorruptDirectory(groupId));
+      setDataAside(groupId);
+      return ReplicaStorage.open(directory, segmentBytes);
+    }
+  }
+
+  /** Returns whether the group is known to have existed, so that it must not be created again. */
+  public boolean hasDiscardedData(String groupId) {
+    return Files.exists(getDiscardMarker(groupId));
+  }
+
+  /** Deletes the files of a stopped replica. */
+  public void deleteReplica(String groupId) throws IOException {
+    if (Files.exists(groupsDirectory.resolve(groupId))) {
+      setDataAside(groupId); // Atomic, unlike a recursive deletion.
+    }
+    FileUtils.deleteDirectory(getCorruptDirectory(groupId).toFile());
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockFile.close();
+    LOCKED_ROOTS.remove(root);
+  }
+
+  private void setDataAside(String groupId) throws IOException {
+    DurableFiles.writeAtomically(getDiscardMarker(groupId), new byte[0]);
+    FileUtils.deleteDirectory(getCorruptDirectory(groupId).toFile());
+    DurableFiles.move(groupsDirectory.resolve(groupId), getCorruptDirectory(groupId));
+  }
+
+  private Path getDiscardMarker(String groupId) {
+    return groupsDirectory.resolve(groupId + ".discarded");
+  }
+
+  private Path getCorruptDirectory(String groupId) {
+    return groupsDirectory.resolve(groupId + ".corrupt");
+  }
+
+  private void bindIdentity(String expected) throws IOException {
+    Path file = root.resolve("identity");
+    if (!Files.exists(file)) {
+      if (Files.exists(groupsDirectory)) {
+        throw new IOException("data directory " + root + " has groups but no identity file");
+      }
+      DurableFiles.writeAtomically(file, (expected + "\n").getBytes(ISO_8859_1));
+    }
+    String actual = Files.readString(file, ISO_8859_1).strip();
+    if (!actual.equals(expected)) {
+      throw new IOException(
+          "data directory %s is for \"%s\", expected \"%s\""
+              .formatted(
+                  root, StringUtils.truncate(actual, 200).replaceAll("[^ -~]", "?"), expected));
+    }
+    DurableFiles.createDirectories(groupsDirectory);
+  }
+}

@@ -1,0 +1,57 @@
+package com.sowatch.replication.storage;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+
+/** File operations whose effect survives power loss once they return. */
+final class DurableFiles {
+  private DurableFiles() {}
+
+  static void createDirectories(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      createDirectories(getParent(directory));
+      Files.createDirectories(directory);
+      syncParent(directory);
+    }
+  }
+
+  static void writeAtomically(Path file, byte[] content) throws IOException {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    Files.write(temporaryFile, content, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+    move(temporaryFile, file);
+  }
+
+  static void move(Path source, Path target) throws IOException {
+    Files.move(source, target, ATOMIC_MOVE);
+    syncParent(target);
+  }
+
+  /** Makes the creation, renaming or deletion of {@code path} durable. */
+  static void syncParent(Path path) throws IOException {
+    try (FileChannel directory = FileChannel.open(getParent(path))) {
+      directory.force(true);
+    }
+  }
+
+  /** Returns the CRC-32C of {@code length} bytes from the absolute {@code offset}. */
+  static int computeChecksum(ByteBuffer buffer, int offset, int length) {
+    var checksum = new CRC32C();
+    checksum.update(buffer.slice(offset, length));
+    return (int) checksum.getValue();
+  }
+
+  private static Path getParent(Path path) {
+    return requireNonNull(path.toAbsolutePath().getParent());
+  }
+}

@@ -1,0 +1,90 @@
+package com.sowatch.replication.storage;
+
+import com.alipay.sofa.jraft.JRaftServiceFactory;
+import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
+import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+
+/**
+ * The files of one replica: {@code vote}, {@code log/} and {@code snapshot/}. All are verified
+ * before JRaft sees them, because JRaft hangs or continues silently on several kinds of damage.
+ */
+public final class ReplicaStorage implements JRaftServiceFactory, AutoCloseable {
+  private final VoteFile voteFile;
+  private final SegmentLog log;
+  private final SnapshotStore snapshots;
+
+  private ReplicaStorage(VoteFile voteFile, SegmentLog log, SnapshotStore snapshots) {
+    this.voteFile = voteFile;
+    this.log = log;
+    this.snapshots = snapshots;
+  }
+
+  static ReplicaStorage open(Path directory, long segmentBytes) throws IOException {
+    DurableFiles.createDirectories(directory);
+    VoteFile voteFile = VoteFile.open(directory.resolve("vote"));
+    var snapshots = new SnapshotStore(directory.resolve("snapshot"));
+    long snapshotIndex = snapshots.open();
+    SegmentLog log = SegmentLog.open(directory.resolve("log"), segmentBytes);
+    var storage = new ReplicaStorage(voteFile, log, snapshots);
+    if (log.getFirstLogIndex() > snapshotIndex + 1) {
+      storage.close();
+      throw new CorruptDataException(
+          directory,
+          "the snapshot ends at index %d but the log starts at %d"
+              .formatted(snapshotIndex, log.getFirstLogIndex()));
+    }
+    if (voteFile.getTerm() < log.getLastTerm()) {
+      storage.close();
+      throw new CorruptDataException(directory, "the vote file is older than the log");
+    }
+    return storage;
+  }
+
+  /** Sets the receiver of I/O failures, which JRaft's interfaces report without a cause. */
+  public void setFailureHandler(Consumer<IOException> handler) {
+    voteFile.setFailureHandler(handler);
+    log.setFailureHandler(handler);
+  }
+
+  /** Returns the replica's current term without taking a lock. */
+  public long getTerm() {
+    return voteFile.getTerm();
+  }
+
+  public SnapshotStore getSnapshots() {
+    return snapshots;
+  }
+
+  @Override
+  public LogStorage createLogStorage(String uri, RaftOptions options) {
+    return log;
+  }
+
+  @Override
+  public SnapshotStorage createSnapshotStorage(NodeOptions options) {
+    return snapshots.getJraftStorage();
+  }
+
+  @Override
+  public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions options) {
+    return voteFile;
+  }
+
+  @Override
+  public LogEntryCodecFactory createLogEntryCodecFactory() {
+    return LogEntryV2CodecFactory.getInstance();
+  }
+
+  @Override
+  public void close() {
+    log.shutdown();
+  }
+}

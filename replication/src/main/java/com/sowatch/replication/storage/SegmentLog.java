@@ -1,0 +1,241 @@
+package com.sowatch.replication.storage;
+
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
+import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
+import com.alipay.sofa.jraft.option.LogStorageOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's log as a sequence of {@link Segment} files, each named by its first index. JRaft
+ * writes from one thread and reads from several. It replaces JRaft's RocksDB log for the reasons in
+ * journal/replication-speed.md.
+ */
+final class SegmentLog implements LogStorage {
+  private static final String FILE_PATTERN = "\\d{19}";
+
+  private final Path directory;
+  private final long segmentBytes;
+  private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
+  private final List<ConfigurationEntry> loadedConfigurations = new ArrayList<>();
+  private Consumer<IOException> failureHandler = _ -> {};
+
+  /** JRaft reads the whole previous entry for its term, on each append and heartbeat. */
+  private volatile @Nullable LogEntry lastEntry;
+
+  private interface Operation {
+    void run() throws IOException;
+  }
+
+  private SegmentLog(Path directory, long segmentBytes) {
+    this.directory = directory;
+    this.segmentBytes = segmentBytes;
+  }
+
+  /** Opens the log and verifies every record. */
+  static SegmentLog open(Path directory, long segmentBytes) throws IOException {
+    DurableFiles.createDirectories(directory);
+    var log = new SegmentLog(directory, segmentBytes);
+    try (Stream<Path> listing = Files.list(directory)) {
+      List<Path> files =
+          listing
+              .filter(file -> file.getFileName().toString().matches(FILE_PATTERN))
+              .sorted()
+              .toList();
+      for (Path file : files) {
+        log.loadSegment(file, file.equals(files.getLast()));
+      }
+      return log;
+    } catch (IOException e) {
+      log.shutdown();
+      throw e;
+    }
+  }
+
+  void setFailureHandler(Consumer<IOException> handler) {
+    failureHandler = handler;
+  }
+
+  /** Returns the term of the last entry when the log was opened, or 0. */
+  long getLastTerm() {
+    LogEntry entry = lastEntry;
+    return entry == null ? 0 : entry.getId().getTerm();
+  }
+
+  @Override
+  public boolean init(LogStorageOptions options) {
+    loadedConfigurations.forEach(options.getConfigurationManager()::add);
+    loadedConfigurations.clear();
+    return true;
+  }
+
+  @Override
+  public long getFirstLogIndex() {
+    var first = segments.firstEntry();
+    return first == null ? 1 : first.getKey();
+  }
+
+  @Override
+  public long getLastLogIndex() {
+    var last = segments.lastEntry();
+    return last == null ? 0 : last.getValue().getNextIndex() - 1;
+  }
+
+  @Override
+  public @Nullable LogEntry getEntry(long index) {
+    LogEntry cached = lastEntry;
+    if (cached != null && cached.getId().getIndex() == index) {
+      return cached;
+    }
+    var found = segments.floorEntry(index);
+    if (found == null || index >= found.getValue().getNextIndex()) {
+      return null;
+    }
+    try {
+      return V2Decoder.INSTANCE.decode(found.getValue().readBody(index));
+    } catch (ClosedChannelException e) {
+      return null; // Compacted or shut down during the read.
+    } catch (IOException e) {
+      reportFailure(e);
+      return null;
+    }
+  }
+
+  @Override
+  @Deprecated
+  public long getTerm(long index) {
+    LogEntry entry = getEntry(index);
+    return entry == null ? 0 : entry.getId().getTerm();
+  }
+
+  @Override
+  public boolean appendEntry(LogEntry entry) {
+    return appendEntries(List.of(entry)) == 1;
+  }
+
+  @Override
+  public int appendEntries(List<LogEntry> entries) {
+    Operation append =
+        () -> {
+          selectSegment(entries.getFirst().getId().getIndex())
+              .appendRecords(entries.stream().map(V2Encoder.INSTANCE::encode).toList());
+          lastEntry = entries.getLast();
+        };
+    return runOperation(append) ? entries.size() : 0;
+  }
+
+  /** Deletes whole segments only. JRaft ignores the older entries that remain. */
+  @Override
+  public boolean truncatePrefix(long firstIndexKept) {
+    return runOperation(() -> {
+      for (Segment segment : segments.values()) {
+        if (segment.getNextIndex() <= firstIndexKept) {
+          deleteSegment(segment);
+        }
+      }
+    });
+  }
+
+  @Override
+  public boolean truncateSuffix(long lastIndexKept) {
+    lastEntry = null;
+    return runOperation(() -> {
+      for (Segment segment : segments.descendingMap().values()) {
+        if (segment.getFirstIndex() > lastIndexKept) {
+          deleteSegment(segment);
+        } else if (segment.getNextIndex() > lastIndexKept + 1) {
+          segment.truncateFrom(lastIndexKept + 1);
+        }
+      }
+    });
+  }
+
+  @Override
+  public boolean reset(long nextLogIndex) {
+    return truncateSuffix(0);
+  }
+
+  @Override
+  public void shutdown() {
+    segments.values().forEach(Segment::close);
+  }
+
+  private void loadSegment(Path file, boolean isLast) throws IOException {
+    long firstIndex = Long.parseLong(file.getFileName().toString());
+    if (!segments.isEmpty() && firstIndex != getLastLogIndex() + 1) {
+      throw new CorruptDataException(file, "the log before it ends at " + getLastLogIndex());
+    }
+    var segment = new Segment(file, firstIndex);
+    segments.put(firstIndex, segment);
+    segment.loadRecords(isLast, body -> loadEntry(V2Decoder.INSTANCE.decode(body)));
+    if (segment.getSizeBytes() == 0) {
+      deleteSegment(segment);
+    } else if (isLast) {
+      DurableFiles.syncParent(file); // A killed process may not have synced the creation.
+    }
+  }
+
+  private void loadEntry(LogEntry entry) {
+    lastEntry = entry;
+    if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
+      loadedConfigurations.add(
+          new ConfigurationEntry(
+              entry.getId(),
+              new Configuration(entry.getPeers()),
+              entry.getOldPeers() == null
+                  ? new Configuration()
+                  : new Configuration(entry.getOldPeers())));
+    }
+  }
+
+  private Segment selectSegment(long nextIndex) throws IOException {
+    var last = segments.lastEntry();
+    if (last != null) {
+      if (last.getValue().getNextIndex() != nextIndex) {
+        throw new IOException("index " + nextIndex + " does not follow " + getLastLogIndex());
+      }
+      if (last.getValue().getSizeBytes() < segmentBytes) {
+        return last.getValue();
+      }
+    }
+    Path file = directory.resolve(StringUtils.leftPad(Long.toString(nextIndex), 19, '0'));
+    var segment = new Segment(file, nextIndex);
+    segments.put(nextIndex, segment);
+    DurableFiles.syncParent(file);
+    return segment;
+  }
+
+  private void deleteSegment(Segment segment) throws IOException {
+    segments.remove(segment.getFirstIndex());
+    segment.deleteFile();
+  }
+
+  private boolean runOperation(Operation operation) {
+    try {
+      operation.run();
+      return true;
+    } catch (IOException e) {
+      reportFailure(e);
+      return false;
+    }
+  }
+
+  private void reportFailure(IOException failure) {
+    failureHandler.accept(new IOException("log " + directory + " failed: " + failure));
+  }
+}

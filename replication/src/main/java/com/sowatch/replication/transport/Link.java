@@ -1,0 +1,93 @@
+package com.sowatch.replication.transport;
+
+import com.sowatch.replication.HostSettings;
+import com.sowatch.replication.ReplicationException;
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One lane to one node: bounds the send queue, and connects on demand. */
+final class Link {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Link.class);
+  private static final long RECONNECT_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long WARNING_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** Charged for each request, so that the byte limit also bounds their number. */
+  private static final int REQUEST_OVERHEAD_BYTES = 1024;
+
+  private final HostSettings settings;
+  private final int nodeId;
+  private final Lane lane;
+  private final EventLoop loop;
+  private final AtomicLong queuedBytes = new AtomicLong();
+
+  // Confined to the event loop.
+  private @Nullable OutboundConnection connection;
+  private long nextConnectNanos = System.nanoTime();
+  private long nextWarningNanos = System.nanoTime();
+
+  Link(HostSettings settings, int nodeId, Lane lane, EventLoop loop) {
+    this.settings = settings;
+    this.nodeId = nodeId;
+    this.lane = lane;
+    this.loop = loop;
+  }
+
+  /** See {@link Transport#sendRequest}. */
+  void sendRequest(String name, byte[] payload, Duration timeout, Transport.Callback callback) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    int chargedBytes = payload.length + REQUEST_OVERHEAD_BYTES;
+    Runnable release = () -> queuedBytes.addAndGet(-chargedBytes);
+    if (queuedBytes.addAndGet(chargedBytes) > Connection.MAX_QUEUED_BYTES) {
+      release.run();
+      throw new ReplicationException("the send queue to node " + nodeId + " is full");
+    }
+    try {
+      loop.execute(() -> {
+        try {
+          openConnection().sendRequest(name, payload, deadlineNanos, callback, release);
+        } catch (ReplicationException e) {
+          release.run();
+          callback.onFailure(e);
+        }
+      });
+    } catch (RejectedExecutionException e) {
+      throw new ReplicationException("the transport is closed", e);
+    }
+  }
+
+  private OutboundConnection openConnection() {
+    long nowNanos = System.nanoTime();
+    if (connection != null) {
+      String closeReason = connection.getCloseReason();
+      if (closeReason == null) {
+        return connection;
+      }
+      if (!connection.wasEstablished() && nowNanos - nextConnectNanos < 0) {
+        throw new ReplicationException("node " + nodeId + " is unreachable: " + closeReason);
+      }
+      if (lane == Lane.CONTROL && nowNanos - nextWarningNanos >= 0) {
+        nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
+        LOGGER.warn("Node {} is unreachable: {}", nodeId, closeReason);
+      }
+    }
+    InetSocketAddress address = settings.resolver().resolveAddress(nodeId);
+    if (address == null) {
+      throw new ReplicationException("node " + nodeId + " has no known address");
+    }
+    if (loop.isShuttingDown()) {
+      throw new ReplicationException("the transport is closed");
+    }
+    nextConnectNanos = nowNanos + RECONNECT_INTERVAL_NANOS;
+    String greeting = Frame.formatGreeting(settings.clusterId(), nodeId);
+    var hello = new Frame(Frame.Kind.HELLO, settings.nodeId(), greeting);
+    connection =
+        new OutboundConnection(loop, settings.identity().getSslContext(), address, nodeId, hello);
+    return connection;
+  }
+}

@@ -1,0 +1,150 @@
+package com.sowatch.replication.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.sowatch.replication.ReplicationException;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** The connecting end of one connection, and its pending requests. Confined to its event loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+final class OutboundConnection extends Connection {
+  private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+  private static final int TIMEOUT_RESOLUTION_MILLIS = 50;
+
+  private record PendingRequest(Transport.Callback callback, long deadlineNanos) {}
+
+  private final int nodeId;
+  private final String greeting;
+  private final Map<Long, PendingRequest> pendingRequests = new HashMap<>();
+  private final ChannelFuture connectFuture;
+  private long nextRequestId;
+  private boolean isTimeoutCheckScheduled;
+  private boolean wasEstablished;
+  private @Nullable String closeReason;
+
+  OutboundConnection(
+      EventLoop loop, SSLContext context, InetSocketAddress address, int nodeId, Frame hello) {
+    this.nodeId = nodeId;
+    this.greeting = hello.text();
+    connectFuture =
+        new Bootstrap()
+            .group(loop)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    installPipeline(channel, context, true);
+                  }
+                })
+            .connect(address);
+    Channel channel = connectFuture.channel();
+    connectFuture.addListener(result -> {
+      if (result.isSuccess()) {
+        channel.closeFuture().addListener(_ -> handleFailure(channel, "connection closed"));
+        writeFrame(channel, hello);
+      } else {
+        handleFailure(channel, Transport.describeFailure(result.cause()));
+      }
+    });
+  }
+
+  /** Returns why the connection is closed, or null while it is open or being opened. */
+  @Nullable String getCloseReason() {
+    return closeReason;
+  }
+
+  boolean wasEstablished() {
+    return wasEstablished;
+  }
+
+  /** Runs {@code onWritten} once the request has left the send queue, sent or not. */
+  void sendRequest(
+      String name,
+      byte[] payload,
+      long deadlineNanos,
+      Transport.Callback callback,
+      Runnable onWritten) {
+    long id = nextRequestId++;
+    pendingRequests.put(id, new PendingRequest(callback, deadlineNanos));
+    scheduleTimeoutCheck();
+    var frame = new Frame(Frame.Kind.REQUEST, id, name, payload);
+    connectFuture.addListener(result -> {
+      if (result.isSuccess()) {
+        writeFrame(connectFuture.channel(), frame).addListener(_ -> onWritten.run());
+      } else {
+        onWritten.run();
+      }
+    });
+  }
+
+  @Override
+  void handleFrame(Channel channel, Frame frame) {
+    if (frame.kind() == Frame.Kind.HELLO) {
+      wasEstablished = frame.text().equals(greeting);
+      if (!wasEstablished) {
+        closeChannel(channel, "expected " + greeting + " but found " + frame.text());
+      }
+      return;
+    }
+    PendingRequest request = pendingRequests.remove(frame.id());
+    if (request == null) {
+      return; // It has timed out.
+    }
+    if (frame.kind() == Frame.Kind.RESPONSE) {
+      request.callback().onResponse(frame.payload());
+    } else {
+      failRequest(request, "refused the request: " + frame.text());
+    }
+  }
+
+  @Override
+  void handleFailure(Channel channel, String reason) {
+    if (closeReason == null) {
+      closeReason = reason;
+      List<PendingRequest> requests = List.copyOf(pendingRequests.values());
+      pendingRequests.clear();
+      requests.forEach(request -> failRequest(request, "is unreachable: " + reason));
+    }
+  }
+
+  /** One timer for all requests: a timer for each would cost two heap operations a log entry. */
+  private void scheduleTimeoutCheck() {
+    if (!isTimeoutCheckScheduled && !pendingRequests.isEmpty()) {
+      isTimeoutCheckScheduled = true;
+      connectFuture
+          .channel()
+          .eventLoop()
+          .schedule(this::expireRequests, TIMEOUT_RESOLUTION_MILLIS, MILLISECONDS);
+    }
+  }
+
+  private void expireRequests() {
+    isTimeoutCheckScheduled = false;
+    long nowNanos = System.nanoTime();
+    for (var entry : List.copyOf(pendingRequests.entrySet())) {
+      if (nowNanos - entry.getValue().deadlineNanos() >= 0) {
+        pendingRequests.remove(entry.getKey());
+        failRequest(entry.getValue(), "did not respond within the timeout");
+      }
+    }
+    scheduleTimeoutCheck();
+  }
+
+  private void failRequest(PendingRequest request, String problem) {
+    request.callback().onFailure(new ReplicationException("node " + nodeId + " " + problem));
+  }
+}

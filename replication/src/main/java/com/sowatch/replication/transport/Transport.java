@@ -1,0 +1,177 @@
+package com.sowatch.replication.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.sowatch.replication.HostSettings;
+import com.sowatch.replication.Messenger;
+import com.sowatch.replication.ReplicationException;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+
+/** Named requests between the nodes of a cluster. No method waits for the network. */
+public final class Transport implements AutoCloseable {
+  private static final int EVENT_LOOP_COUNT = 2;
+  private static final int MAX_INBOUND_CONNECTIONS = 4096;
+
+  /** Receives exactly one outcome of a request, on an event loop. */
+  public interface Callback {
+    void onResponse(byte[] response);
+
+    void onFailure(ReplicationException failure);
+  }
+
+  private record LinkKey(int nodeId, Lane lane) {}
+
+  private final HostSettings settings;
+  private final Map<String, Messenger.Handler> handlers = new ConcurrentHashMap<>();
+  private final Map<LinkKey, Link> links = new ConcurrentHashMap<>();
+  private final EventLoopGroup loops =
+      new MultiThreadIoEventLoopGroup(
+          EVENT_LOOP_COUNT,
+          new DefaultThreadFactory("replication-io", true),
+          NioIoHandler.newFactory());
+  private final ChannelGroup inboundChannels = new DefaultChannelGroup(loops.next());
+  private final InetSocketAddress localAddress;
+
+  /** Listens on the bind address of {@code settings}, and on no other. */
+  public Transport(HostSettings settings) throws IOException {
+    this.settings = settings;
+    var waterMark =
+        new WriteBufferWaterMark(Connection.MAX_QUEUED_BYTES, Connection.MAX_QUEUED_BYTES);
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(NioServerSocketChannel.class)
+            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, waterMark)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptChannel(channel);
+                  }
+                })
+            .bind(settings.bindAddress())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      close();
+      throw new IOException(
+          "cannot listen on " + settings.bindAddress() + ": " + describeFailure(binding.cause()),
+          binding.cause());
+    }
+    localAddress = (InetSocketAddress) binding.channel().localAddress();
+  }
+
+  public InetSocketAddress getLocalAddress() {
+    return localAddress;
+  }
+
+  /** Registers a handler that runs on an event loop, so it must not block. */
+  public void registerHandler(String name, Messenger.Handler handler) {
+    if (handlers.putIfAbsent(name, handler) != null) {
+      throw new IllegalArgumentException("a handler is already registered for " + name);
+    }
+  }
+
+  /**
+   * Sends a request at most once. {@code callback} never runs inside this call, because JRaft calls
+   * it while holding locks that the callback takes.
+   *
+   * @throws ReplicationException instead of calling back, if the request cannot be queued
+   */
+  public void sendRequest(
+      int nodeId, Lane lane, String name, byte[] request, Duration timeout, Callback callback) {
+    if (name.length() > Frame.MAX_TEXT_CHARS) {
+      throw new ReplicationException("name exceeds " + Frame.MAX_TEXT_CHARS + " characters");
+    }
+    links
+        .computeIfAbsent(
+            new LinkKey(nodeId, lane), _ -> new Link(settings, nodeId, lane, loops.next()))
+        .sendRequest(name, checkMessageSize(request), timeout, callback);
+  }
+
+  /** Sends a request at most once. This node's own id takes no connection. */
+  public CompletableFuture<byte[]> sendRequest(
+      int nodeId, Lane lane, String name, byte[] request, Duration timeout) {
+    var result = new CompletableFuture<byte[]>();
+    var callback =
+        new Callback() {
+          @Override
+          public void onResponse(byte[] response) {
+            result.complete(response);
+          }
+
+          @Override
+          public void onFailure(ReplicationException failure) {
+            result.completeExceptionally(failure);
+          }
+        };
+    try {
+      if (nodeId == settings.nodeId()) {
+        return invokeLocalHandler(name, checkMessageSize(request), timeout);
+      }
+      sendRequest(nodeId, lane, name, request, timeout, callback);
+    } catch (ReplicationException e) {
+      callback.onFailure(e);
+    }
+    return result;
+  }
+
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
+  }
+
+  /** Returns the message of the root cause, or its class name if it has none. */
+  public static String describeFailure(Throwable failure) {
+    Throwable cause = ExceptionUtils.getRootCause(failure);
+    return cause.getMessage() == null ? cause.toString() : cause.getMessage();
+  }
+
+  static byte[] checkMessageSize(byte[] message) {
+    if (message.length > Messenger.MAX_MESSAGE_BYTES) {
+      throw new ReplicationException(
+          "a message of %d bytes exceeds the limit of %d"
+              .formatted(message.length, Messenger.MAX_MESSAGE_BYTES));
+    }
+    return message;
+  }
+
+  private CompletableFuture<byte[]> invokeLocalHandler(
+      String name, byte[] request, Duration timeout) {
+    return InboundConnection.invokeHandler(handlers, settings.nodeId(), name, request)
+        .orTimeout(timeout.toMillis(), MILLISECONDS)
+        .exceptionally(failure -> {
+          throw new ReplicationException(
+              "node " + settings.nodeId() + " refused the request: " + describeFailure(failure));
+        });
+  }
+
+  private void acceptChannel(Channel channel) {
+    if (inboundChannels.size() >= MAX_INBOUND_CONNECTIONS) {
+      var _ = channel.close();
+      return;
+    }
+    inboundChannels.add(channel);
+    new InboundConnection(Frame.formatGreeting(settings.clusterId(), settings.nodeId()), handlers)
+        .installPipeline(channel, settings.identity().getSslContext(), false);
+  }
+}

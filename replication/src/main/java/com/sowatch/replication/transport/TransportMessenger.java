@@ -1,0 +1,49 @@
+package com.sowatch.replication.transport;
+
+import com.sowatch.replication.Messenger;
+import com.sowatch.replication.ReplicationException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+
+/** Keeps the caller's handlers and continuations off the event loops, and bounds their work. */
+public final class TransportMessenger implements Messenger {
+  private static final String NAME_PREFIX = "messenger/";
+  private static final int MAX_PENDING_BYTES = 128 << 20;
+
+  /** Charged for each request, so that at most 2,048 are being handled. */
+  private static final int REQUEST_OVERHEAD_BYTES = 64 << 10;
+
+  private final Transport transport;
+  private final Executor executor;
+  private final Semaphore availableBytes = new Semaphore(MAX_PENDING_BYTES);
+
+  public TransportMessenger(Transport transport, Executor executor) {
+    this.transport = transport;
+    this.executor = executor;
+  }
+
+  @Override
+  public void registerHandler(String name, Handler handler) {
+    transport.registerHandler(
+        NAME_PREFIX + name,
+        (senderId, request) -> {
+          int chargedBytes = request.length + REQUEST_OVERHEAD_BYTES;
+          if (!availableBytes.tryAcquire(chargedBytes)) {
+            throw new ReplicationException("too many requests are pending");
+          }
+          return CompletableFuture.completedFuture(request)
+              .thenComposeAsync(_ -> handler.handleRequest(senderId, request), executor)
+              .whenComplete((_, _) -> availableBytes.release(chargedBytes));
+        });
+  }
+
+  @Override
+  public CompletableFuture<byte[]> sendRequest(
+      int nodeId, String name, byte[] request, Duration timeout) {
+    return transport
+        .sendRequest(nodeId, Lane.MESSENGER, NAME_PREFIX + name, request, timeout)
+        .whenCompleteAsync((_, _) -> {}, executor);
+  }
+}

@@ -1,0 +1,170 @@
+package com.sowatch.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sowatch.replication.ReplicaStatus.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Restarts with a replaced disk. Without the recovery gate, JRaft loses entries in these cases. */
+class RecoveryTest {
+  private TestCluster cluster;
+
+  enum Disk {
+    EMPTY,
+    OLD_COPY
+  }
+
+  @BeforeEach
+  void createCluster(@TempDir Path directory) {
+    cluster = new TestCluster(directory);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void groupIsCreatedOnlyWhenAllFoundersRun() throws Exception {
+    cluster.startNodes(1, 2);
+    cluster.assertNoLeaderIsElected();
+    assertThat(cluster.getStatus(1).detail()).contains("waiting for members [3]");
+
+    cluster.startNodes(3);
+
+    cluster.commitEntries(10);
+    cluster.waitForConvergence(1, 2, 3);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void replacedDiskAndStaleReplicaElectNobodyAfterFullRestart(Disk disk) throws Exception {
+    commitWithoutNode3();
+    cluster.stopNodes(1, 2, 3);
+    replaceDisk(2, disk);
+
+    cluster.startNodes(2, 3);
+    cluster.assertNoLeaderIsElected();
+
+    cluster.unblockTraffic();
+    cluster.startNodes(1);
+    cluster.commitEntries(1);
+    cluster.waitForConvergence(1, 2, 3);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void replacedDiskDoesNotVoteForStaleReplicaThatNeverRestarted(Disk disk) throws Exception {
+    commitWithoutNode3();
+    cluster.stopNodes(1, 2);
+    replaceDisk(2, disk);
+    cluster.unblockTraffic();
+
+    cluster.startNodes(2);
+    cluster.assertNoLeaderIsElected();
+
+    // Node 2 now hears from all members, but the only one with every entry cannot reach node 3.
+    cluster.blockTraffic(1, 3);
+    cluster.startNodes(1);
+    cluster.assertNoLeaderIsElected();
+
+    cluster.unblockTraffic();
+    cluster.commitEntries(1);
+    cluster.waitForConvergence(1, 2, 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EMPTY,false", "EMPTY,true", "OLD_COPY,false", "OLD_COPY,true"})
+  void leaderRepairsReplacedDisk(Disk disk, boolean isLogCompacted) throws Exception {
+    if (isLogCompacted) {
+      cluster.useFrequentSnapshots();
+    }
+    commitAndBackUpNode2();
+    cluster.commitEntries(300);
+    cluster.stopNodes(2);
+    replaceDisk(2, disk);
+
+    cluster.startNodes(2);
+
+    cluster.waitForConvergence(2);
+    assertThat(cluster.getNode(2).state().getRestoreCount() > 0).isEqualTo(isLogCompacted);
+    cluster.stopNodes(1);
+    cluster.commitEntries(10);
+    cluster.waitForConvergence(2, 3);
+  }
+
+  @Test
+  void forcedRecoveryElectsBestSurvivingLog() throws Exception {
+    commitWithoutNode3();
+    cluster.stopNodes(1, 2, 3);
+    cluster.unblockTraffic();
+    cluster.startNodes(2, 3);
+    Replica staleReplica = cluster.getNode(3).replica();
+    assertThatThrownBy(staleReplica.forceRecovery(Set.of(1, 3))::join)
+        .hasMessageContaining("node 1 is unreachable");
+    assertThat(cluster.getStatus(3).role()).isEqualTo(Role.RECOVERING);
+
+    cluster.waitUntil(
+        "both survivors are reachable",
+        () -> staleReplica.forceRecovery(Set.of(2, 3)).handle((_, e) -> e == null).join());
+
+    cluster.commitEntries(10);
+    cluster.waitForConvergence(2, 3);
+    assertThat(cluster.getStatus(3).memberIds()).containsExactly(2, 3);
+  }
+
+  @Test
+  void oldDiskFromBeforeChangeOfMembersFindsCurrentMembers() throws Exception {
+    commitAndBackUpNode2();
+    cluster.startNode(4, Set.of(), new RecordingStateMachine());
+    cluster.startNode(5, Set.of(), new RecordingStateMachine());
+    cluster.runOnLeader(leader -> leader.changeMembers(Set.of(2, 4, 5)));
+    cluster.stopNodes(1, 3);
+    cluster.commitEntries(10);
+    cluster.waitForConvergence(2, 4, 5);
+    cluster.stopNodes(2);
+    cluster.restoreDisk(2);
+
+    cluster.startNodes(2);
+
+    cluster.commitEntries(10);
+    cluster.waitForConvergence(2, 4, 5);
+  }
+
+  /** Leaves 100 entries on all nodes and in a copy of node 2's disk, with node 1 leading. */
+  private void commitAndBackUpNode2() throws IOException {
+    cluster.startNodes(1, 2, 3);
+    cluster.commitEntries(100);
+    cluster.waitForConvergence(1, 2, 3);
+    cluster.moveLeadership(1);
+    cluster.stopNodes(2);
+    cluster.backUpDisk(2);
+    cluster.startNodes(2);
+    cluster.waitForConvergence(2);
+  }
+
+  /** Leaves 100 further entries on nodes 1 and 2 only. */
+  private void commitWithoutNode3() throws IOException {
+    commitAndBackUpNode2();
+    cluster.blockTraffic(3, 1);
+    cluster.blockTraffic(3, 2);
+    cluster.commitEntries(100);
+  }
+
+  private void replaceDisk(int nodeId, Disk disk) throws IOException {
+    switch (disk) {
+      case EMPTY -> cluster.eraseDisk(nodeId);
+      case OLD_COPY -> cluster.restoreDisk(nodeId);
+    }
+  }
+}
