@@ -25,6 +25,12 @@ public interface Replica {
    */
   void propose(byte[] entry, long expectedTerm, ProposalCallback callback);
 
+  /**
+   * Ends the leadership of {@code term} without blocking, if this replica still holds it. The node
+   * may be elected again in a higher term.
+   */
+  void stepDown(long term);
+
   /** Returns the node id of the last known leader, or {@link #NO_LEADER}. One volatile read. */
   int getLeaderId();
 

@@ -79,7 +79,8 @@ final class Leadership {
     return callbacks;
   }
 
-  private synchronized void abort(String reason) {
+  /** Refuses further proposals and steps down. */
+  synchronized void abort(String reason) {
     if (isAccepting) {
       isAccepting = false;
       stepDown.accept(reason);

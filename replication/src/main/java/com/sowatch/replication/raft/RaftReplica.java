@@ -108,6 +108,14 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
+  public void stepDown(long term) {
+    Leadership leadership = applier.getLeadership();
+    if (leadership != null && leadership.getTerm() == term) {
+      leadership.abort("the state machine asked to step down");
+    }
+  }
+
+  @Override
   public int getLeaderId() {
     return applier.getLeaderId();
   }
