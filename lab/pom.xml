@@ -26,5 +26,10 @@
       <groupId>com.sowatch</groupId>
       <artifactId>sowatch-server</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.snakeyaml</groupId>
+      <artifactId>snakeyaml-engine</artifactId>
+      <version>3.0.1</version>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,19 @@
+package com.sowatch.lab.scenario;
+
+import java.time.Duration;
+
+/** Publishes a new map version. Round trips and the true ISP of each host stay as they are. */
+public sealed interface MapEvent extends TimelineEvent {
+  /** Returns the affected groups, by ISP, region and share. */
+  Selector select();
+
+  /**
+   * Multiplies every cost from, to and between the selected groups by a factor that is drawn
+   * log-uniformly for each pair of metros, which reorders the metros.
+   */
+  record ChangeCosts(Duration at, @Default("{}") Selector select, Bounds factor)
+      implements MapEvent {}
+
+  /** Moves the prefixes of each selected group to the PID of another, in one random cycle. */
+  record MovePrefixes(Duration at, @Default("{}") Selector select) implements MapEvent {}
+}

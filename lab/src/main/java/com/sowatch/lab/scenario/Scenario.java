@@ -1,0 +1,78 @@
+package com.sowatch.lab.scenario;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * One experiment. Run time is 0 at the start of the warm-up, and scoring follows the warm-up.
+ *
+ * @param scale multiplies viewers, event sizes and machines per cluster
+ * @param duration how long the run is scored
+ */
+public record Scenario(
+    String name,
+    @Default("1") @Range(min = 1e-6, max = 100) double scale,
+    @Range(min = 10, max = 86_400) Duration warmUp,
+    @Range(min = 1, max = 86_400) Duration duration,
+    Network network,
+    Catalogue catalogue,
+    Servers servers,
+    Viewers viewers,
+    Trackers trackers,
+    @Default("[]") List<TimelineEvent> timeline) {
+  public Scenario {
+    if (!(scale >= 1e-6 && scale <= 100)) {
+      throw new IllegalArgumentException("scale is " + scale + "; expected 0.000001 to 100");
+    }
+  }
+
+  /** Returns this scenario with its scale multiplied by {@code factor}. */
+  public Scenario withScale(double factor) {
+    return createCopy(scale * factor, duration, trackers, timeline);
+  }
+
+  public Scenario withDuration(Duration newDuration) {
+    return createCopy(scale, newDuration, trackers, timeline);
+  }
+
+  public Scenario withTrackerCount(int trackerCount) {
+    return createCopy(scale, duration, trackers.withCount(trackerCount), timeline);
+  }
+
+  public Scenario withTimeline(List<TimelineEvent> newTimeline) {
+    return createCopy(scale, duration, trackers, newTimeline);
+  }
+
+  public long getWarmUpMs() {
+    return warmUp.toMillis();
+  }
+
+  public long getEndMs() {
+    return warmUp.plus(duration).toMillis();
+  }
+
+  /** Returns the run time at which {@code event} starts. */
+  public long getStartMs(TimelineEvent event) {
+    return warmUp.plus(event.at()).toMillis();
+  }
+
+  /** Returns the mean number of viewers, after scaling and without events. */
+  public double getViewerCount() {
+    return viewers.count() * scale;
+  }
+
+  private Scenario createCopy(
+      double newScale, Duration newDuration, Trackers newTrackers, List<TimelineEvent> events) {
+    return new Scenario(
+        name,
+        newScale,
+        warmUp,
+        newDuration,
+        network,
+        catalogue,
+        servers,
+        viewers,
+        newTrackers,
+        events);
+  }
+}

@@ -1,0 +1,50 @@
+package com.sowatch.lab.scenario;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.snakeyaml.engine.v2.nodes.MappingNode;
+import org.snakeyaml.engine.v2.nodes.Node;
+import org.snakeyaml.engine.v2.nodes.NodeTuple;
+
+/** Reads scenario files. */
+public final class ScenarioLoader {
+  private static final String EXTENDS_KEY = "extends";
+
+  private ScenarioLoader() {}
+
+  /**
+   * Reads {@code file} and the files that it extends.
+   *
+   * @throws ScenarioException if they are not a valid scenario
+   */
+  public static Scenario loadScenario(Path file) throws IOException {
+    RecordBinder binder = new RecordBinder();
+    Scenario scenario = binder.bindScenario(readMergedNode(file, new HashSet<>()));
+    new TimelineValidator(scenario, binder).validateTimeline();
+    return scenario;
+  }
+
+  private static Node readMergedNode(Path file, Set<Path> visitedFiles) throws IOException {
+    visitedFiles.add(file.toRealPath());
+    Node node = YamlNodes.parseText(file.toString(), Files.readString(file));
+    Map<String, NodeTuple> entries = YamlNodes.getEntries("a scenario", node);
+    NodeTuple extension = entries.remove(EXTENDS_KEY);
+    if (extension == null) {
+      return node;
+    }
+    Path baseFile = file.resolveSibling(YamlNodes.getText(EXTENDS_KEY, extension.getValueNode()));
+    if (!Files.isRegularFile(baseFile)) {
+      throw new ScenarioException(extension.getValueNode(), baseFile + " is not a file");
+    }
+    if (visitedFiles.contains(baseFile.toRealPath())) {
+      throw new ScenarioException(extension.getValueNode(), baseFile + " extends itself");
+    }
+    return YamlNodes.mergeNodes(
+        readMergedNode(baseFile, visitedFiles),
+        YamlNodes.replaceEntries((MappingNode) node, entries));
+  }
+}

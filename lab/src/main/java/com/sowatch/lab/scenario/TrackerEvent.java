@@ -1,0 +1,48 @@
+package com.sowatch.lab.scenario;
+
+import java.time.Duration;
+
+/** A tracker fault. The mode that runs the trackers applies it. */
+public sealed interface TrackerEvent extends TimelineEvent {
+  TrackerTarget tracker();
+
+  /** The disk with which a tracker returns. */
+  enum Disk {
+    INTACT,
+    EMPTY,
+    /** An earlier copy. */
+    OLD
+  }
+
+  /** Which traffic of a tracker a partition drops. */
+  enum Traffic {
+    ALL,
+    /** To and from other trackers. */
+    TRACKERS,
+    /** To and from viewers and servers. */
+    CLIENTS,
+    /** To viewers and servers; their exchanges still arrive. */
+    REPLIES
+  }
+
+  /** The process ends at once. */
+  record KillTracker(Duration at, TrackerTarget tracker) implements TrackerEvent {}
+
+  /** The process starts again, after being killed if it still runs. */
+  record RestartTracker(Duration at, TrackerTarget tracker, @Default("intact") Disk disk)
+      implements TrackerEvent {}
+
+  /** The process is suspended, while its clock runs on. */
+  record PauseTracker(Duration at, TrackerTarget tracker, Duration duration)
+      implements TrackerEvent {}
+
+  /** The network drops some of the tracker's traffic. */
+  record PartitionTracker(
+      Duration at, TrackerTarget tracker, Duration duration, @Default("all") Traffic traffic)
+      implements TrackerEvent {}
+
+  /** Commits of the shards that the tracker leads take {@code commitDelay}. */
+  record SlowTrackerDisk(
+      Duration at, TrackerTarget tracker, Duration duration, @Range(max = 60) Duration commitDelay)
+      implements TrackerEvent {}
+}
