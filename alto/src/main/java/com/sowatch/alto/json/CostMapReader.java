@@ -7,10 +7,10 @@ import com.sowatch.alto.NetworkMap;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.io.SerializedString;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -22,26 +22,32 @@ final class CostMapReader extends DocumentReader {
 
   private final NetworkMap network;
   private final CostMatrix.Editor costs;
-  private final Predicate<String> isRemovedPid;
+
   private final Consumer<JsonNode> checkMeta;
+  private final RowBuffer rowBuffer;
+  private final SerializedString[] encodedNames;
+
+  /** The group that last followed each group in a row; the last element is for the row's start. */
+  private final int[] nextGroups;
 
   /**
    * Creates a reader that starts from {@code base} and {@code meta}.
    *
-   * @param isRemovedPid selects the unknown PIDs whose costs are ignored, not rejected
    * @param checkMeta receives "meta" as stated by the document, before the costs if it comes first
    */
-  CostMapReader(
-      NetworkMap network,
-      CostMatrix base,
-      JsonNode meta,
-      Predicate<String> isRemovedPid,
-      Consumer<JsonNode> checkMeta) {
+  CostMapReader(NetworkMap network, CostMatrix base, JsonNode meta, Consumer<JsonNode> checkMeta) {
+
     super(DATA_MEMBER, meta);
     this.network = network;
     this.costs = base.createEditor();
-    this.isRemovedPid = isRemovedPid;
+
     this.checkMeta = checkMeta;
+    rowBuffer = new RowBuffer(costs, network.getPidCount());
+    encodedNames =
+        network.getPids().stream()
+            .map(pid -> new SerializedString(pid.name()))
+            .toArray(SerializedString[]::new);
+    nextGroups = new int[network.getPidCount() + 1];
   }
 
   CostMatrix buildCosts() {
@@ -56,15 +62,49 @@ final class CostMapReader extends DocumentReader {
           int source = network.findPid(sourceName);
           if (input.isNull()) {
             clearRow(source);
-            return;
+          } else if (source < 0) {
+            input.forEachMember(
+                DATA_MEMBER + "/" + sourceName, name -> skipCost(input, sourceName, name));
+          } else {
+            readRow(input, source, sourceName);
           }
-          input.forEachMember(
-              DATA_MEMBER + "/" + sourceName,
-              destinationName -> {
-                float cost = readCost(input.getParser(), sourceName, destinationName);
-                setCost(source, sourceName, destinationName, cost);
-              });
         });
+    rowBuffer.flushRows();
+  }
+
+  /** Rows usually list their PIDs in one order, so matching the expected name avoids a lookup. */
+  private void readRow(JsonInput input, int source, String sourceName) {
+    JsonParser parser = input.getParser();
+    if (!parser.hasToken(JsonToken.START_OBJECT)) {
+      throw AltoException.forFieldType(DATA_MEMBER + "/" + sourceName, "a JSON object");
+    }
+    rowBuffer.startRow(source);
+    int previous = network.getPidCount();
+    while (true) {
+      int destination = nextGroups[previous];
+      boolean isExpected = parser.nextName(encodedNames[destination]);
+      if (parser.hasToken(JsonToken.END_OBJECT)) {
+        return;
+      }
+      String name = parser.currentName();
+      destination = isExpected ? destination : network.findPid(name);
+      parser.nextToken();
+      if (destination < 0) {
+        skipCost(input, sourceName, name);
+      } else if (rowBuffer.setCost(destination, readCost(parser, sourceName, name))) {
+        nextGroups[previous] = destination;
+        previous = destination;
+      } else {
+        throw JsonInput.createDuplicateError(DATA_MEMBER + "/" + sourceName, name);
+      }
+    }
+  }
+
+  /** Reads the cost of a pair with an unknown PID, which is an error unless it is null. */
+  private void skipCost(JsonInput input, String sourceName, String destinationName) {
+    if (!Float.isNaN(readCost(input.getParser(), sourceName, destinationName))) {
+      checkPids(sourceName, destinationName);
+    }
   }
 
   private void clearRow(int source) {
@@ -73,16 +113,11 @@ final class CostMapReader extends DocumentReader {
     }
   }
 
-  private void setCost(int source, String sourceName, String destinationName, float cost) {
-    int destination = network.findPid(destinationName);
-    if (source >= 0 && destination >= 0) {
-      costs.setCost(source, destination, cost);
-    } else if (!Float.isNaN(cost)) {
-      for (String name : List.of(sourceName, destinationName)) {
-        if (network.findPid(name) < 0 && !isRemovedPid.test(name)) {
-          throw AltoException.forFieldValue(
-              getField(sourceName, destinationName), name, "is not a PID of the network map");
-        }
+  private void checkPids(String sourceName, String destinationName) {
+    for (String name : List.of(sourceName, destinationName)) {
+      if (network.findPid(name) < 0) {
+        throw AltoException.forFieldValue(
+            getField(sourceName, destinationName), name, "is not a PID of the network map");
       }
     }
   }
@@ -147,20 +182,18 @@ final class CostMapReader extends DocumentReader {
           case "move", "copy" -> throw AltoException.forMissingField("from");
           default -> throw AltoException.forFieldValue("op", name, "is not a JSON patch operation");
         };
+    checkPids(sourceName, destinationName);
     int source = network.findPid(sourceName);
     int destination = network.findPid(destinationName);
-    float oldCost =
-        source < 0 || destination < 0 ? CostMatrix.UNDEFINED : costs.getCost(source, destination);
-    if (isRemovedPid.test(sourceName) || isRemovedPid.test(destinationName)) {
-      return;
-    }
+
+    float oldCost = costs.getCost(source, destination);
     if (Float.isNaN(oldCost) && !name.equals("add")) {
       throw createFailure(operation, "the map has no such cost to " + name);
     }
     if (name.equals("test") && oldCost != cost) {
       throw createFailure(operation, "the tested cost is " + oldCost);
     }
-    setCost(source, sourceName, destinationName, cost);
+    costs.setCost(source, destination, cost);
   }
 
   @Override
@@ -174,8 +207,6 @@ final class CostMapReader extends DocumentReader {
       IntStream.range(0, size).forEach(source -> moveRowToTree(source, rows));
     } else if (network.findPid(path.getFirst()) >= 0) {
       moveRowToTree(network.findPid(path.getFirst()), rows);
-    } else if (isRemovedPid.test(path.getFirst())) {
-      rows.withObjectProperty(path.getFirst());
     }
   }
 

@@ -22,6 +22,8 @@ abstract class DocumentReader {
   private final String dataMember;
   private JsonNode meta;
   private boolean hasData;
+  private boolean hasMeta;
+  private boolean hasUnknownMember;
 
   DocumentReader(String dataMember, JsonNode meta) {
     this.dataMember = dataMember;
@@ -54,13 +56,15 @@ abstract class DocumentReader {
           }
           return this;
         });
-    if (!hasData && !isPatch) {
+    // A patch with only unknown members is more likely malformed than meant to change nothing.
+    if (!hasData && (!isPatch || (hasUnknownMember && !hasMeta))) {
       throw AltoException.forMissingField(dataMember);
     }
   }
 
   private void readMember(JsonInput input, String name) {
     if (name.equals("meta")) {
+      hasMeta = true;
       JsonNode statedMeta = input.readTree(name);
       setMeta(applyMergePatch(meta, statedMeta));
       checkStatedMeta(statedMeta);
@@ -70,7 +74,8 @@ abstract class DocumentReader {
     } else if (DATA_MEMBERS.contains(name)) {
       throw AltoException.forSyntax("expected the member " + dataMember + ", but found " + name);
     } else {
-      input.skipValue(name);
+      hasUnknownMember = true;
+      input.getParser().skipChildren();
     }
   }
 

@@ -19,6 +19,11 @@ public final class JsonFields {
     return JsonInput.MAPPER.createObjectNode();
   }
 
+  /** Parses the text of a "meta" member that was validated when it was read. */
+  public static ObjectNode parseMeta(String meta) {
+    return (ObjectNode) JsonInput.MAPPER.readTree(meta);
+  }
+
   private static JsonNode findMember(JsonNode parent, String field) {
     return parent.path(field.substring(field.lastIndexOf('/') + 1));
   }

@@ -5,6 +5,8 @@ import com.sowatch.alto.NetworkMap;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import tools.jackson.core.JacksonException;
@@ -42,7 +44,6 @@ public final class JsonInput {
                           .maxNameLength(1 << 10)
                           .maxNestingDepth(64)
                           .build())
-                  .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                   .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
                   .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
                   // After a failure, the output must not look like a complete document.
@@ -51,6 +52,7 @@ public final class JsonInput {
                   .disable(StreamWriteFeature.FLUSH_PASSED_TO_STREAM)
                   .build())
           .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
           .build();
 
   private final JsonParser parser;
@@ -124,15 +126,22 @@ public final class JsonInput {
     if (!parser.hasToken(JsonToken.START_OBJECT)) {
       throw AltoException.forFieldType(field, "a JSON object");
     }
-    int memberCount = 0;
+    Set<String> names = new HashSet<>();
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-      if (++memberCount > MAX_MEMBER_COUNT) {
+      if (!names.add(name)) {
+        throw createDuplicateError(field, name);
+      }
+      if (names.size() > MAX_MEMBER_COUNT) {
         throw AltoException.forFieldValue(
-            field, memberCount, "members exceed the limit of " + MAX_MEMBER_COUNT);
+            field, names.size(), "members exceed the limit of " + MAX_MEMBER_COUNT);
       }
       parser.nextToken();
       reader.accept(name);
     }
+  }
+
+  static AltoException createDuplicateError(String field, String name) {
+    return AltoException.forFieldValue(field, name, "appears twice");
   }
 
   /** Calls {@code reader} at each element. It must consume the element. */
@@ -150,13 +159,6 @@ public final class JsonInput {
     JsonNode tree = MAPPER.readTree(parser);
     stream.limitValue(field, Long.MAX_VALUE);
     return tree;
-  }
-
-  /** Skips an unknown member. The limit bounds the names that duplicate detection retains. */
-  void skipValue(String field) {
-    stream.limitValue(field, 16L * MAX_TREE_LENGTH);
-    parser.skipChildren();
-    stream.limitValue(field, Long.MAX_VALUE);
   }
 
   /** Enforces a limit to within the size of the parser's buffer. */

@@ -2,8 +2,10 @@ package com.sowatch.alto.json;
 
 import com.sowatch.alto.AltoException;
 import com.sowatch.alto.CostMatrix;
+import com.sowatch.alto.CostType;
 import com.sowatch.alto.MapPair;
 import com.sowatch.alto.NetworkMap;
+import com.sowatch.alto.Pid;
 import com.sowatch.alto.SourceMaps;
 import java.io.IOException;
 import java.io.InputStream;
@@ -30,9 +32,9 @@ public final class MapDraft {
 
   public MapDraft(SourceMaps base) {
     network = base.maps().network();
-    networkMeta = JsonInput.MAPPER.readTree(base.networkMeta());
+    networkMeta = JsonFields.parseMeta(base.networkMeta());
     costMaps = base.maps();
-    costMeta = JsonInput.MAPPER.readTree(base.costMeta());
+    costMeta = JsonFields.parseMeta(base.costMeta());
   }
 
   /** Reads a full network map or, if {@code isPatch}, a patch to the current one. */
@@ -54,20 +56,30 @@ public final class MapDraft {
     if (network.getPidCount() == 0) {
       throw AltoException.forSyntax("a cost map needs a network map, and there is none yet");
     }
+    NetworkMap pids = isPatch ? addRemovedPids() : network;
     CostMapReader reader =
         new CostMapReader(
-            network,
+            pids,
             isPatch
-                ? costMaps.withNetwork(network).costs()
-                : CostMatrix.createUndefined(network.getPidCount()),
+                ? costMaps.withNetwork(pids).costs()
+                : CostMatrix.createUndefined(pids.getPidCount()),
             isPatch ? costMeta : JsonFields.createObject(),
-            name -> isPatch && network.findPid(name) < 0 && costMaps.network().findPid(name) >= 0,
             meta -> checkStatedMeta(meta, isPatch));
     reader.readDocument(stream, isPatch);
     costMeta = reader.getMeta();
-    costMaps =
-        new MapPair(
-            network, JsonFields.getCostType(costMeta, "meta/cost-type"), reader.buildCosts());
+    CostType costType = JsonFields.getCostType(costMeta, "meta/cost-type");
+    costMaps = new MapPair(pids, costType, reader.buildCosts()).withNetwork(network);
+  }
+
+  /** A cost patch applies to the old cost map, so it may name PIDs that have just been removed. */
+  private NetworkMap addRemovedPids() {
+    List<Pid> pids = new ArrayList<>(network.getPids());
+    for (Pid pid : costMaps.network().getPids()) {
+      if (network.findPid(pid.name()) < 0) {
+        pids.add(Pid.of(pid.name(), List.of()));
+      }
+    }
+    return pids.size() == network.getPidCount() ? network : new NetworkMap(pids);
   }
 
   private static void checkPatchBase(boolean isPatch, NetworkMap base) {

@@ -65,7 +65,7 @@ final class NetworkMapReader extends DocumentReader {
           if (type.equals("ipv4") || type.equals("ipv6")) {
             prefixesByType.put(type, readPrefixes(input, field + "/" + type, type.equals("ipv6")));
           } else {
-            input.skipValue(field + "/" + type);
+            input.getParser().skipChildren();
           }
         });
     return new Pid(
@@ -98,7 +98,11 @@ final class NetworkMapReader extends DocumentReader {
     for (String name : path.isEmpty() ? List.copyOf(pidsByName.keySet()) : path.subList(0, 1)) {
       Pid pid = pidsByName.get(name);
       if (pid != null) {
-        tree.set(name, MapWriter.convertToJson(pid));
+        ObjectNode members = MapWriter.convertToJson(pid);
+        // The publisher's document may have an empty array here, which an operation can append to.
+        members.withArrayProperty("ipv4");
+        members.withArrayProperty("ipv6");
+        tree.set(name, members);
         replacePid(name, null);
       }
     }

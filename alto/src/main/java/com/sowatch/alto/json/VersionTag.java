@@ -18,12 +18,6 @@ public record VersionTag(String resourceId, String tag) {
     return new VersionTag(NETWORK_MAP_ID, network.getDigest());
   }
 
-  /** Returns the tag string in the JSON text of a "meta" member, if it has one. */
-  public static @Nullable String findTagInMeta(String meta) {
-    JsonNode tag = JsonInput.MAPPER.readTree(meta).at("/vtag/tag");
-    return tag.isString() ? tag.stringValue() : null;
-  }
-
   static @Nullable VersionTag fromJson(String field, JsonNode node) {
     if (node.isMissingNode() || node.isNull()) {
       return null;

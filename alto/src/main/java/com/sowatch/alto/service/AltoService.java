@@ -26,6 +26,9 @@ import tools.jackson.databind.node.ObjectNode;
 public final class AltoService {
   static final String PID_PROPERTY = VersionTag.NETWORK_MAP_ID + ".pid";
 
+  /** Tags have no order, so the cost map's "meta" also carries the version counter. */
+  static final String VERSION_MEMBER = "sowatch-version";
+
   private static final int MAX_ENDPOINT_PAIR_COUNT = 1_000_000;
   private static final CostType RANK_TYPE =
       new CostType(CostType.ORDINAL, CostType.ROUTING_COST.metric());
@@ -33,10 +36,12 @@ public final class AltoService {
   private final MapPair maps;
   private final NetworkMap network;
   private final CostType costType;
+  private final long version;
   private final String costTag;
 
   /** {@code costTag} must differ between any two versions. */
-  public AltoService(MapPair maps, String costTag) {
+  public AltoService(MapPair maps, long version, String costTag) {
+    this.version = version;
     this.maps = maps;
     this.network = maps.network();
     this.costType = new CostType(maps.costType().mode(), CostType.ROUTING_COST.metric());
@@ -68,6 +73,7 @@ public final class AltoService {
 
   ObjectNode createCostMeta() {
     return MapWriter.createCostMeta(network, costType)
+        .put(VERSION_MEMBER, version)
         .set("vtag", new VersionTag(VersionTag.COST_MAP_ID, costTag).toJson());
   }
 

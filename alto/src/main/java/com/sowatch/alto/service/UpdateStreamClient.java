@@ -5,7 +5,6 @@ import com.sowatch.alto.SourceMaps;
 import com.sowatch.alto.json.JsonFields;
 import com.sowatch.alto.json.JsonInput;
 import com.sowatch.alto.json.MapDraft;
-import com.sowatch.alto.json.VersionTag;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -40,9 +39,9 @@ public final class UpdateStreamClient {
   private static void addSubstream(ObjectNode request, String resourceId, String meta) {
     ObjectNode substream = request.withObjectProperty("add").putObject(resourceId);
     substream.put("resource-id", resourceId);
-    String tag = VersionTag.findTagInMeta(meta);
-    if (tag != null) {
-      substream.put("tag", tag);
+    JsonNode tag = JsonFields.parseMeta(meta).at("/vtag/tag");
+    if (tag.isString()) {
+      substream.set("tag", tag);
     }
   }
 
