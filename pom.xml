@@ -15,6 +15,7 @@
     <module>alto</module>
     <module>core</module>
     <module>replication</module>
+    <module>service</module>
     <module>source</module>
     <module>client</module>
     <module>server</module>
@@ -54,6 +55,11 @@
       <dependency>
         <groupId>com.sowatch</groupId>
         <artifactId>sowatch-replication</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.sowatch</groupId>
+        <artifactId>sowatch-service</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -16,6 +16,10 @@
   <dependencies>
     <dependency>
       <groupId>com.sowatch</groupId>
+      <artifactId>sowatch-service</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.sowatch</groupId>
       <artifactId>sowatch-core</artifactId>
     </dependency>
     <dependency>

@@ -1,21 +1,101 @@
 package com.sowatch.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sowatch.cli.map.MapCommand;
+import com.sowatch.replication.ReplicationException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
 
-/** The entry point of the sowatch command. */
+/**
+ * The entry point of the sowatch command. A command reports bad input or a failed operation by
+ * throwing {@link IOException} or {@link IllegalArgumentException}, which gives one line on
+ * standard error and exit status 1. A usage error gives status 2.
+ */
 @Command(
     name = "sowatch",
     description = "Peer selection for on-demand video.",
     mixinStandardHelpOptions = true,
+    versionProvider = Main.VersionProvider.class,
     scope = ScopeType.INHERIT,
-    subcommands = {MapCommand.class})
+    subcommands = {
+      MapCommand.class,
+    })
 public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new Main()).execute(arguments));
+    String logLevel = System.getenv("SOWATCH_LOG_LEVEL");
+    if (logLevel != null) {
+      System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", logLevel);
+    }
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  /** Returns the command with its error handling. Tests execute it in their own process. */
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new Main())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler(Main::reportUsageError)
+        .setExecutionExceptionHandler(Main::reportFailure);
+  }
+
+  private static int reportUsageError(ParameterException error, String[] arguments) {
+    CommandLine command = error.getCommandLine();
+    if (String.valueOf(error.getMessage()).equals("Missing required subcommand")) {
+      command.usage(command.getErr());
+    } else {
+      command
+          .getErr()
+          .printf(
+              "sowatch: %s (see `%s --help`)%n",
+              error.getMessage(), command.getCommandSpec().qualifiedName());
+      UnmatchedArgumentException.printSuggestions(error, command.getErr());
+    }
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  private static int reportFailure(Exception error, CommandLine command, ParseResult parseResult)
+      throws Exception {
+    String message =
+        switch (error) {
+          case UncheckedIOException e -> describeFailure(requireNonNull(e.getCause()));
+          case IOException _, IllegalArgumentException _, ReplicationException _ ->
+              describeFailure(error);
+          default -> throw error; // A bug, so its stack trace is useful.
+        };
+    command.getErr().println("sowatch: " + message.replaceAll("[\\p{Cntrl}&&[^\\n]]", " "));
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  private static String describeFailure(Exception error) {
+    return switch (error) {
+      case NoSuchFileException e -> e.getFile() + ": no such file";
+      case AccessDeniedException e -> e.getFile() + ": permission denied";
+      case FileAlreadyExistsException e -> e.getFile() + ": already exists";
+      case NotDirectoryException e -> e.getFile() + ": not a directory";
+      default -> Objects.requireNonNullElse(error.getMessage(), error.toString());
+    };
+  }
+
+  /** Reads the version from the jar's manifest. */
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = Main.class.getPackage().getImplementationVersion();
+      return new String[] {"sowatch " + Objects.requireNonNullElse(version, "(unpackaged)")};
+    }
   }
 }

@@ -1,0 +1,21 @@
+package com.sowatch.cli;
+
+import com.sowatch.service.Json;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The output of a command that reports: text for people, or JSON for programs. */
+public final class OutputOptions {
+  @SuppressWarnings("NullAway.Init") // Set by picocli.
+  @Spec
+  CommandSpec spec;
+
+  @Option(names = "--json", description = "Print the result as JSON.")
+  boolean isJson;
+
+  /** Prints {@code result} as JSON if that was asked for, else {@code text}. */
+  public void printResult(Object result, String text) {
+    spec.commandLine().getOut().println(isJson ? Json.toPrettyText(result) : text.stripTrailing());
+  }
+}

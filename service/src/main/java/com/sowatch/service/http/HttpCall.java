@@ -1,0 +1,94 @@
+package com.sowatch.service.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.sowatch.service.Json;
+import com.sun.net.httpserver.HttpExchange;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URLDecoder;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+
+/** One request and its response. The response is sent by exactly one of the methods for it. */
+public final class HttpCall {
+  private static final int MAX_JSON_BYTES = 1 << 20;
+
+  private final HttpExchange exchange;
+  private final Map<String, String> pathParameters;
+
+  HttpCall(HttpExchange exchange, Map<String, String> pathParameters) {
+    this.exchange = exchange;
+    this.pathParameters = pathParameters;
+  }
+
+  /** Returns the exchange, for headers, the client's address and the request's stream. */
+  public HttpExchange getExchange() {
+    return exchange;
+  }
+
+  /** Returns the decoded segment that {@code {name}} in the route's pattern matched. */
+  public String getPathParameter(String name) {
+    return requireNonNull(pathParameters.get(name), name);
+  }
+
+  /** Returns the decoded value of the first query parameter called {@code name}, or null. */
+  public @Nullable String getQueryParameter(String name) {
+    String query = exchange.getRequestURI().getRawQuery();
+    for (String pair : query == null ? new String[0] : query.split("&", -1)) {
+      String[] parts = pair.split("=", 2);
+      if (parts[0].equals(name)) {
+        return parts.length == 1 ? "" : URLDecoder.decode(parts[1], UTF_8);
+      }
+    }
+    return null;
+  }
+
+  /** Parses a request body of up to 1 MiB. */
+  public <T> T readJson(Class<T> type) throws IOException {
+    byte[] body = exchange.getRequestBody().readNBytes(MAX_JSON_BYTES + 1);
+    if (body.length > MAX_JSON_BYTES) {
+      throw new HttpError(413, "the request body exceeds " + MAX_JSON_BYTES + " bytes");
+    }
+    try {
+      T value =
+          Json.MAPPER
+              .readerFor(type)
+              .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+              .readValue(body);
+      if (value == null) {
+        throw new HttpError(400, "the request body is null; expected an object");
+      }
+      return value;
+    } catch (JacksonException e) {
+      throw new HttpError(400, "invalid request body: " + Json.describeError(e));
+    }
+  }
+
+  public void sendJson(Object body) throws IOException {
+    sendJson(200, body);
+  }
+
+  public void sendJson(int status, Object body) throws IOException {
+    sendBytes(status, "application/json", Json.toBytes(body));
+  }
+
+  public void sendBytes(int status, String contentType, byte[] body) throws IOException {
+    exchange.getResponseHeaders().set("Content-Type", contentType);
+    exchange.sendResponseHeaders(status, body.length == 0 ? -1 : body.length);
+    exchange.getResponseBody().write(body);
+  }
+
+  /**
+   * Starts a response of unknown length. It ends when the handler returns. If the handler throws,
+   * the connection is closed, so the client cannot mistake a part for the whole.
+   */
+  public OutputStream startStream(String contentType) throws IOException {
+    exchange.getResponseHeaders().set("Content-Type", contentType);
+    exchange.sendResponseHeaders(200, 0);
+    return exchange.getResponseBody();
+  }
+}
