@@ -103,9 +103,7 @@ public final class KeyRing {
     if (!createDeriver().deriveKey(token).matches(credential.sessionKey())) {
       throw new RejectedException(RejectionCause.FORGED, "session key does not match the token");
     }
-    if (token.isExpired(now.getEpochSecond())) {
-      throw new RejectedException(RejectionCause.EXPIRED, "token expired at " + token.getExpiry());
-    }
+    token.checkExpiry(now.getEpochSecond());
     return credential;
   }
 

@@ -38,6 +38,12 @@ public record Token(
     return nowEpochSecond >= expiryEpochSecond;
   }
 
+  public void checkExpiry(long nowEpochSecond) throws RejectedException {
+    if (isExpired(nowEpochSecond)) {
+      throw new RejectedException(RejectionCause.EXPIRED, "token expired at " + getExpiry());
+    }
+  }
+
   /** Returns the number of bytes that {@link #encode} writes. */
   public int getEncodedLength() {
     return FIXED_BYTES + (attestedAddress == null ? 0 : ADDRESS_BYTES);

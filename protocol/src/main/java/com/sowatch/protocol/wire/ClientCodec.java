@@ -1,0 +1,58 @@
+package com.sowatch.protocol.wire;
+
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.auth.Credential;
+import com.sowatch.protocol.auth.RejectedException;
+import com.sowatch.protocol.auth.RejectionCause;
+import com.sowatch.protocol.auth.SessionKey;
+import java.nio.ByteBuffer;
+import org.agrona.DirectBuffer;
+
+/**
+ * Seals exchanges and opens replies. It keeps nothing about an identity, so one codec serves any
+ * number of them. Not thread-safe. No method consumes its input buffer.
+ */
+public final class ClientCodec {
+  private final DatagramCipher cipher;
+  private final ExchangeFormat exchangeFormat = new ExchangeFormat();
+  private final ReplyFormat replyFormat = new ReplyFormat();
+
+  public ClientCodec() {
+    this(NonceSequence.startAtRandom());
+  }
+
+  ClientCodec(NonceSequence nonces) {
+    cipher = new DatagramCipher(nonces);
+  }
+
+  /** Returns the datagram, in a buffer that the next call overwrites. */
+  public ByteBuffer sealExchange(Credential credential, Exchange exchange) {
+    credential.token().encode(cipher.startHeader(Datagrams.TO_TRACKER));
+    int length = exchangeFormat.encodeExchange(exchange, cipher.startPlaintext());
+    return cipher.sealDatagram(
+        credential.sessionKey(), length, Datagrams.getMinRequestLength(exchange));
+  }
+
+  /** Returns the peer id that selects the key for {@link #openReply}, which authenticates it. */
+  public static long readRecipientId(ByteBuffer datagram) throws RejectedException {
+    Datagrams.checkHeader(datagram, Datagrams.TO_CLIENT);
+    return datagram.getLong(datagram.position() + Datagrams.PEER_ID_OFFSET);
+  }
+
+  /**
+   * Authenticates and decodes a reply.
+   *
+   * @throws RejectedException with {@link RejectionCause#EXPIRED} if the datagram is a tracker's
+   *     authentic notice that the token has expired
+   */
+  public Reply openReply(SessionKey key, ByteBuffer datagram) throws RejectedException {
+    cipher.loadDatagram(datagram, Datagrams.TO_CLIENT).getLong();
+    DirectBuffer plaintext = cipher.openDatagram(key);
+    try {
+      return replyFormat.decodeReply(plaintext);
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw RejectedException.fromParseFailure(e);
+    }
+  }
+}

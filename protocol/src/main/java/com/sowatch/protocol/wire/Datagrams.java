@@ -1,0 +1,61 @@
+package com.sowatch.protocol.wire;
+
+import com.sowatch.protocol.Demand;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.auth.RejectedException;
+import com.sowatch.protocol.auth.RejectionCause;
+import java.nio.ByteBuffer;
+
+/** The clear header of a datagram, and the limits on its size. */
+public final class Datagrams {
+  /** Fits a 1,500-byte MTU with IPv6, UDP and a small tunnel header. */
+  public static final int MAX_BYTES = 1_400;
+
+  /** A reply is at most this many times as long as its request, whose address may be spoofed. */
+  public static final int MAX_AMPLIFICATION = 3;
+
+  static final byte TO_TRACKER = 1;
+  static final byte TO_CLIENT = 2;
+  static final int PEER_ID_OFFSET = 2;
+
+  private static final byte VERSION = 1;
+  private static final int MIN_BYTES = PEER_ID_OFFSET + Long.BYTES + DatagramCipher.OVERHEAD_BYTES;
+  private static final int MIN_REQUEST_BYTES = 100;
+  private static final int REQUEST_BYTES_PER_SLOT = 32;
+  private static final int MIN_AUDIT_BYTES = 320;
+
+  private Datagrams() {}
+
+  /** Returns the length to which a request is padded, so that its largest reply is allowed. */
+  static int getMinRequestLength(Exchange exchange) {
+    if (exchange.purpose() == Purpose.AUDIT) {
+      return MIN_AUDIT_BYTES;
+    }
+    Demand demand = exchange.demand();
+    return MIN_REQUEST_BYTES + (demand == null ? 0 : REQUEST_BYTES_PER_SLOT * demand.slotCount());
+  }
+
+  static ByteBuffer startHeader(ByteBuffer header, byte direction) {
+    return header.clear().put(VERSION).put(direction);
+  }
+
+  /** Checks the length, version and direction of {@code datagram}, without consuming it. */
+  static void checkHeader(ByteBuffer datagram, byte direction) throws RejectedException {
+    int length = datagram.remaining();
+    if (length < MIN_BYTES || length > MAX_BYTES) {
+      throw new RejectedException(
+          RejectionCause.MALFORMED,
+          "datagram length is " + length + "; expected " + MIN_BYTES + " to " + MAX_BYTES);
+    }
+    byte version = datagram.get(datagram.position());
+    if (version != VERSION) {
+      throw new RejectedException(
+          RejectionCause.UNKNOWN_VERSION,
+          "protocol version is " + version + "; expected " + VERSION);
+    }
+    if (datagram.get(datagram.position() + 1) != direction) {
+      throw new RejectedException(RejectionCause.MALFORMED, "datagram has the wrong direction");
+    }
+  }
+}

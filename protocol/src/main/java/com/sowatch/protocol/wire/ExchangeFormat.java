@@ -1,0 +1,176 @@
+package com.sowatch.protocol.wire;
+
+import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Demand;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.HeldLease;
+import com.sowatch.protocol.HoldingsUpdate;
+import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Offer;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.SourceFailure;
+import com.sowatch.protocol.Usage;
+import com.sowatch.protocol.sbe.ExchangeDecoder;
+import com.sowatch.protocol.sbe.ExchangeEncoder;
+import com.sowatch.protocol.sbe.FailureCode;
+import com.sowatch.protocol.sbe.MessageHeaderDecoder;
+import com.sowatch.protocol.sbe.MessageHeaderEncoder;
+import com.sowatch.protocol.sbe.PurposeCode;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between exchanges and their SBE form. Not thread-safe. */
+final class ExchangeFormat {
+  private static final EnumMapping<Purpose, PurposeCode> PURPOSES =
+      new EnumMapping<>(Purpose.class, PurposeCode.class);
+  private static final EnumMapping<FailureKind, FailureCode> FAILURE_KINDS =
+      new EnumMapping<>(FailureKind.class, FailureCode.class);
+
+  private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+  private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
+  private final ExchangeEncoder encoder = new ExchangeEncoder();
+  private final ExchangeDecoder decoder = new ExchangeDecoder();
+  private final ByteBuffer scratch = ByteBuffer.allocate(Limits.MAX_HOLDINGS_BYTES);
+
+  /** Returns the number of bytes written. */
+  int encodeExchange(Exchange exchange, MutableDirectBuffer buffer) {
+    Usage usage = exchange.usage();
+    encoder
+        .wrapAndApplyHeader(buffer, 0, headerEncoder)
+        .shardId(exchange.shardId())
+        .incarnation(exchange.incarnation())
+        .sequence(exchange.sequence())
+        .purpose(PURPOSES.encodeValue(exchange.purpose()))
+        .routingVersion(exchange.routingVersion())
+        .auditFirstScope(exchange.auditFirstScope())
+        .pieceCount(usage.pieceCount())
+        .latePieceCount(usage.latePieceCount())
+        .directKibibytes(usage.directKibibytes());
+    Fields.encodeStamp(encoder.echo(), exchange.echo());
+    encodeOffer(exchange.offer());
+    encodeDemand(exchange.demand());
+    var leases = encoder.leasesCount(usage.leases().size());
+    for (HeldLease lease : usage.leases()) {
+      leases.next().leaseId(lease.leaseId()).deliveredKibibytes(lease.deliveredKibibytes());
+    }
+    var failures = encoder.failuresCount(usage.failures().size());
+    for (SourceFailure failure : usage.failures()) {
+      failures.next().sourceId(failure.sourceId()).kind(FAILURE_KINDS.encodeValue(failure.kind()));
+    }
+    return encoder.limit();
+  }
+
+  /** Ignores trailing bytes, which are padding or fields of a later version. */
+  Exchange decodeExchange(DirectBuffer buffer) {
+    int templateId = Fields.readTemplateId(headerDecoder, buffer);
+    Arguments.checkRange(
+        "templateId", templateId, ExchangeDecoder.TEMPLATE_ID, ExchangeDecoder.TEMPLATE_ID);
+    decoder.wrapAndApplyHeader(buffer, 0, headerDecoder);
+    return new Exchange(
+        decoder.shardId(),
+        decoder.incarnation(),
+        decoder.sequence(),
+        PURPOSES.decodeValue(decoder.purpose()),
+        Fields.decodeStamp(decoder.echo()),
+        decoder.routingVersion(),
+        decodeOffer(),
+        decodeDemand(),
+        decodeUsage(),
+        decoder.auditFirstScope());
+  }
+
+  private void encodeOffer(@Nullable Offer offer) {
+    var group = encoder.offerCount(offer == null ? 0 : 1);
+    if (offer != null) {
+      HoldingsUpdate update = offer.update();
+      group
+          .next()
+          .port(offer.port())
+          .budget(offer.budget())
+          .leaseLimit(offer.leaseLimit())
+          .loadPercent((short) offer.loadPercent())
+          .clockMs(offer.clockMs())
+          .baseSequence(update.baseSequence())
+          .sequence(update.sequence())
+          .isComplete(Fields.encodeBoolean(update.isComplete()))
+          .putHoldings(scratch.array(), 0, Fields.encodeHoldings(update.holdings(), scratch));
+    }
+  }
+
+  private @Nullable Offer decodeOffer() {
+    var group = decoder.offer();
+    if (!Fields.isPresent("offer count", group.count())) {
+      return null;
+    }
+    group.next();
+    int length =
+        group.getHoldings(scratch.array(), 0, Fields.checkHoldingsLength(group.holdingsLength()));
+    return new Offer(
+        group.port(),
+        group.budget(),
+        group.leaseLimit(),
+        group.loadPercent(),
+        group.clockMs(),
+        new HoldingsUpdate(
+            group.baseSequence(),
+            group.sequence(),
+            Fields.decodeBoolean(group.isComplete()),
+            Fields.decodeHoldings(scratch, length)));
+  }
+
+  private void encodeDemand(@Nullable Demand demand) {
+    var group = encoder.demandCount(demand == null ? 0 : 1);
+    if (demand != null) {
+      group
+          .next()
+          .titleId(demand.titleId())
+          .firstPiece(demand.firstPiece())
+          .pieceCount(demand.pieceCount())
+          .slotCount((short) demand.slotCount())
+          .minMapVersion(demand.minMapVersion())
+          .isUrgent(Fields.encodeBoolean(demand.isUrgent()))
+          .isFallback(Fields.encodeBoolean(demand.isFallback()));
+    }
+  }
+
+  private @Nullable Demand decodeDemand() {
+    var group = decoder.demand();
+    if (!Fields.isPresent("demand count", group.count())) {
+      return null;
+    }
+    group.next();
+    return new Demand(
+        group.titleId(),
+        group.firstPiece(),
+        group.pieceCount(),
+        group.slotCount(),
+        group.minMapVersion(),
+        Fields.decodeBoolean(group.isUrgent()),
+        Fields.decodeBoolean(group.isFallback()));
+  }
+
+  private Usage decodeUsage() {
+    var leaseGroup = decoder.leases();
+    List<HeldLease> leases = new ArrayList<>(leaseGroup.count());
+    for (var lease : leaseGroup) {
+      leases.add(new HeldLease(lease.leaseId(), lease.deliveredKibibytes()));
+    }
+    var failureGroup = decoder.failures();
+    List<SourceFailure> failures = new ArrayList<>(failureGroup.count());
+    for (var failure : failureGroup) {
+      failures.add(
+          new SourceFailure(failure.sourceId(), FAILURE_KINDS.decodeValue(failure.kind())));
+    }
+    return new Usage(
+        leases,
+        failures,
+        decoder.pieceCount(),
+        decoder.latePieceCount(),
+        decoder.directKibibytes());
+  }
+}

@@ -1,0 +1,233 @@
+package com.sowatch.protocol.wire;
+
+import com.sowatch.protocol.Acknowledgement;
+import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.RangeExtension;
+import com.sowatch.protocol.Refusal;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Route;
+import com.sowatch.protocol.SourceList;
+import com.sowatch.protocol.Ticket;
+import com.sowatch.protocol.auth.RejectedException;
+import com.sowatch.protocol.auth.RejectionCause;
+import com.sowatch.protocol.sbe.ExpiryNoticeEncoder;
+import com.sowatch.protocol.sbe.MessageHeaderDecoder;
+import com.sowatch.protocol.sbe.MessageHeaderEncoder;
+import com.sowatch.protocol.sbe.RefusalCode;
+import com.sowatch.protocol.sbe.ReplyDecoder;
+import com.sowatch.protocol.sbe.ReplyEncoder;
+import com.sowatch.protocol.sbe.TicketDecoder;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between a tracker's messages and their SBE form. Not thread-safe. */
+final class ReplyFormat {
+  private static final EnumMapping<RefusalReason, RefusalCode> REASONS =
+      new EnumMapping<>(RefusalReason.class, RefusalCode.class);
+
+  private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+  private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
+  private final ReplyEncoder encoder = new ReplyEncoder();
+  private final ReplyDecoder decoder = new ReplyDecoder();
+  private final ByteBuffer scratch = ByteBuffer.allocate(Limits.MAX_HOLDINGS_BYTES);
+
+  /** Returns the number of bytes written. */
+  int encodeReply(Reply reply, MutableDirectBuffer buffer) {
+    encoder
+        .wrapAndApplyHeader(buffer, 0, headerEncoder)
+        .shardId(reply.shardId())
+        .incarnation(reply.incarnation())
+        .sequence(reply.sequence());
+    encodeAcknowledgement(reply.acknowledgement());
+    encodeList(reply.list());
+    encodeRefusal(reply.refusal());
+    encodeRoute(reply.route());
+    return encoder.limit();
+  }
+
+  /** Returns the number of bytes written. */
+  int encodeExpiryNotice(MutableDirectBuffer buffer) {
+    return new ExpiryNoticeEncoder().wrapAndApplyHeader(buffer, 0, headerEncoder).limit();
+  }
+
+  /** Throws {@link RejectionCause#EXPIRED} for an expiry notice. */
+  Reply decodeReply(DirectBuffer buffer) throws RejectedException {
+    int templateId = Fields.readTemplateId(headerDecoder, buffer);
+    if (templateId == ExpiryNoticeEncoder.TEMPLATE_ID) {
+      throw new RejectedException(RejectionCause.EXPIRED, "the tracker reports an expired token");
+    }
+    Arguments.checkRange(
+        "templateId", templateId, ReplyDecoder.TEMPLATE_ID, ReplyDecoder.TEMPLATE_ID);
+    decoder.wrapAndApplyHeader(buffer, 0, headerDecoder);
+    return new Reply(
+        decoder.shardId(),
+        decoder.incarnation(),
+        decoder.sequence(),
+        decodeAcknowledgement(),
+        decodeList(),
+        decodeRefusal(),
+        decodeRoute());
+  }
+
+  private void encodeAcknowledgement(@Nullable Acknowledgement acknowledgement) {
+    var group = encoder.acknowledgementCount(acknowledgement == null ? 0 : 1);
+    if (acknowledgement == null) {
+      return;
+    }
+    group
+        .next()
+        .isEchoFresh(Fields.encodeBoolean(acknowledgement.isEchoFresh()))
+        .intervalMs(acknowledgement.intervalMs())
+        .holdingsSequence(acknowledgement.holdingsSequence())
+        .leaseCount(acknowledgement.leaseCount())
+        .demandWeight(acknowledgement.demandWeight());
+    Fields.encodeStamp(group.stamp(), acknowledgement.stamp());
+    var extensions = group.extensionsCount(acknowledgement.extensions().size());
+    for (RangeExtension extension : acknowledgement.extensions()) {
+      extensions.next().leaseId(extension.leaseId()).endPiece(extension.endPiece());
+    }
+    int length = Fields.encodeHoldings(acknowledgement.storedHoldings(), scratch);
+    group.putStoredHoldings(scratch.array(), 0, length);
+  }
+
+  private @Nullable Acknowledgement decodeAcknowledgement() {
+    var group = decoder.acknowledgement();
+    if (!Fields.isPresent("acknowledgement count", group.count())) {
+      return null;
+    }
+    var extensionGroup = group.next().extensions();
+    List<RangeExtension> extensions = new ArrayList<>(extensionGroup.count());
+    for (var extension : extensionGroup) {
+      extensions.add(new RangeExtension(extension.leaseId(), extension.endPiece()));
+    }
+    int length = Fields.checkHoldingsLength(group.storedHoldingsLength());
+    group.getStoredHoldings(scratch.array(), 0, length);
+    return new Acknowledgement(
+        Fields.decodeStamp(group.stamp()),
+        Fields.decodeBoolean(group.isEchoFresh()),
+        group.intervalMs(),
+        group.holdingsSequence(),
+        group.leaseCount(),
+        group.demandWeight(),
+        extensions,
+        Fields.decodeHoldings(scratch, length));
+  }
+
+  private void encodeList(@Nullable SourceList list) {
+    var group = encoder.sourceListCount(list == null ? 0 : 1);
+    if (list == null) {
+      return;
+    }
+    group
+        .next()
+        .mapVersion(list.mapVersion())
+        .titleId(list.titleId())
+        .firstPiece(list.firstPiece());
+    var assignments = group.assignmentsCount(list.assignments().size());
+    for (Assignment assignment : list.assignments()) {
+      assignments
+          .next()
+          .sourceId(assignment.sourceId())
+          .isServer(Fields.encodeBoolean(assignment.isServer()))
+          .endPiece(assignment.endPiece());
+      Fields.encodeEndpoint(assignments.endpoint(), assignment.endpoint());
+      Ticket ticket = assignment.ticket();
+      assignments
+          .ticket()
+          .leaseId(ticket.leaseId())
+          .viewerId(ticket.viewerId())
+          .titleId(ticket.titleId())
+          .sourceIncarnation(ticket.sourceIncarnation())
+          .expiryMs(ticket.expiryMs())
+          .macHigh(ticket.macHigh())
+          .macLow(ticket.macLow());
+    }
+  }
+
+  private @Nullable SourceList decodeList() {
+    var group = decoder.sourceList();
+    if (!Fields.isPresent("list count", group.count())) {
+      return null;
+    }
+    var assignmentGroup = group.next().assignments();
+    List<Assignment> assignments = new ArrayList<>(assignmentGroup.count());
+    for (var assignment : assignmentGroup) {
+      TicketDecoder ticket = assignment.ticket();
+      assignments.add(
+          new Assignment(
+              assignment.sourceId(),
+              Fields.decodeBoolean(assignment.isServer()),
+              Fields.decodeEndpoint(assignment.endpoint()),
+              assignment.endPiece(),
+              new Ticket(
+                  ticket.leaseId(),
+                  ticket.viewerId(),
+                  ticket.titleId(),
+                  ticket.sourceIncarnation(),
+                  ticket.expiryMs(),
+                  ticket.macHigh(),
+                  ticket.macLow())));
+    }
+    return new SourceList(group.mapVersion(), group.titleId(), group.firstPiece(), assignments);
+  }
+
+  private void encodeRefusal(@Nullable Refusal refusal) {
+    var group = encoder.refusalCount(refusal == null ? 0 : 1);
+    if (refusal != null) {
+      group
+          .next()
+          .reason(REASONS.encodeValue(refusal.reason()))
+          .retryAfterMs(refusal.retryAfterMs());
+      Fields.encodeStamp(group.stamp(), refusal.stamp());
+    }
+  }
+
+  private @Nullable Refusal decodeRefusal() {
+    var group = decoder.refusal();
+    if (!Fields.isPresent("refusal count", group.count())) {
+      return null;
+    }
+    group.next();
+    return new Refusal(
+        REASONS.decodeValue(group.reason()),
+        group.retryAfterMs(),
+        Fields.decodeStamp(group.stamp()));
+  }
+
+  private void encodeRoute(@Nullable Route route) {
+    var group = encoder.routeCount(route == null ? 0 : 1);
+    if (route == null) {
+      return;
+    }
+    group
+        .next()
+        .shardId(route.shardId())
+        .routingVersion(route.routingVersion())
+        .shardCount(route.shardCount());
+    var replicas = group.replicasCount(route.replicas().size());
+    for (Endpoint replica : route.replicas()) {
+      Fields.encodeEndpoint(replicas.next().endpoint(), replica);
+    }
+  }
+
+  private @Nullable Route decodeRoute() {
+    var group = decoder.route();
+    if (!Fields.isPresent("route count", group.count())) {
+      return null;
+    }
+    var replicaGroup = group.next().replicas();
+    List<Endpoint> replicas = new ArrayList<>(replicaGroup.count());
+    for (var replica : replicaGroup) {
+      replicas.add(Fields.decodeEndpoint(replica.endpoint()));
+    }
+    return new Route(group.shardId(), group.routingVersion(), group.shardCount(), replicas);
+  }
+}

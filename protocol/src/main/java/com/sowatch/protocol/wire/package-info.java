@@ -1,0 +1,2 @@
+/** Sealed datagrams, as docs/protocol.md specifies them. */
+package com.sowatch.protocol.wire;

@@ -1,0 +1,159 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!--
+  The plaintext of datagrams; docs/protocol.md specifies the meaning of each field. An optional part
+  is a group of 0 or 1 entries. To stay compatible, only append fields to a block.
+-->
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="com.sowatch.protocol.sbe"
+                   id="1" version="0" byteOrder="bigEndian">
+  <types>
+    <composite name="messageHeader">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="templateId" primitiveType="uint16"/>
+      <type name="schemaId" primitiveType="uint16"/>
+      <type name="version" primitiveType="uint16"/>
+    </composite>
+    <composite name="groupSizeEncoding">
+      <type name="blockLength" primitiveType="uint8"/>
+      <type name="numInGroup" primitiveType="uint8"/>
+    </composite>
+    <composite name="holdingsEncoding">
+      <type name="length" primitiveType="uint16"/>
+      <type name="varData" primitiveType="uint8" length="0"/>
+    </composite>
+    <composite name="Stamp">
+      <type name="term" primitiveType="int64"/>
+      <type name="timeMs" primitiveType="int64"/>
+      <type name="cookie" primitiveType="int64"/>
+    </composite>
+    <composite name="Endpoint">
+      <type name="addressHigh" primitiveType="int64"/>
+      <type name="addressLow" primitiveType="int64"/>
+      <type name="port" primitiveType="uint16"/>
+    </composite>
+    <composite name="Ticket">
+      <type name="leaseId" primitiveType="int64"/>
+      <type name="viewerId" primitiveType="int64"/>
+      <type name="titleId" primitiveType="int32"/>
+      <type name="sourceIncarnation" primitiveType="int64"/>
+      <type name="expiryMs" primitiveType="int64"/>
+      <type name="macHigh" primitiveType="int64"/>
+      <type name="macLow" primitiveType="int64"/>
+    </composite>
+    <enum name="BooleanCode" encodingType="uint8">
+      <validValue name="FALSE">0</validValue>
+      <validValue name="TRUE">1</validValue>
+    </enum>
+    <enum name="PurposeCode" encodingType="uint8">
+      <validValue name="JOIN">0</validValue>
+      <validValue name="AUDIT">1</validValue>
+      <validValue name="REFRESH">2</validValue>
+      <validValue name="REPAIR">3</validValue>
+      <validValue name="HEARTBEAT">4</validValue>
+    </enum>
+    <enum name="FailureCode" encodingType="uint8">
+      <validValue name="UNREACHABLE">0</validValue>
+      <validValue name="SLOW">1</validValue>
+      <validValue name="REFUSED">2</validValue>
+      <validValue name="CORRUPT">3</validValue>
+    </enum>
+    <enum name="RefusalCode" encodingType="uint8">
+      <validValue name="NOT_LEADER">0</validValue>
+      <validValue name="WRONG_SHARD">1</validValue>
+      <validValue name="ECHO_REQUIRED">2</validValue>
+      <validValue name="OVERLOADED">3</validValue>
+      <validValue name="RATE_LIMITED">4</validValue>
+      <validValue name="MAP_BEHIND">5</validValue>
+      <validValue name="DEFERRED">6</validValue>
+      <validValue name="NO_SOURCE">7</validValue>
+      <validValue name="TITLE_WITHDRAWN">8</validValue>
+      <validValue name="INVALID">9</validValue>
+    </enum>
+  </types>
+
+  <sbe:message name="Exchange" id="1">
+    <field id="1" name="shardId" type="uint16"/>
+    <field id="2" name="incarnation" type="int64"/>
+    <field id="3" name="sequence" type="int64"/>
+    <field id="4" name="purpose" type="PurposeCode"/>
+    <field id="5" name="echo" type="Stamp"/>
+    <field id="6" name="routingVersion" type="int64"/>
+    <field id="7" name="auditFirstScope" type="int32"/>
+    <field id="8" name="pieceCount" type="uint16"/>
+    <field id="9" name="latePieceCount" type="uint16"/>
+    <field id="10" name="directKibibytes" type="int32"/>
+    <group id="20" name="offer">
+      <field id="21" name="port" type="uint16"/>
+      <field id="22" name="budget" type="uint16"/>
+      <field id="23" name="leaseLimit" type="uint16"/>
+      <field id="24" name="loadPercent" type="uint8"/>
+      <field id="25" name="clockMs" type="int64"/>
+      <field id="26" name="baseSequence" type="int64"/>
+      <field id="27" name="sequence" type="int64"/>
+      <field id="28" name="isComplete" type="BooleanCode"/>
+      <data id="29" name="holdings" type="holdingsEncoding"/>
+    </group>
+    <group id="40" name="demand">
+      <field id="41" name="titleId" type="int32"/>
+      <field id="42" name="firstPiece" type="int32"/>
+      <field id="43" name="pieceCount" type="int32"/>
+      <field id="44" name="slotCount" type="uint8"/>
+      <field id="45" name="minMapVersion" type="int64"/>
+      <field id="46" name="isUrgent" type="BooleanCode"/>
+      <field id="47" name="isFallback" type="BooleanCode"/>
+    </group>
+    <group id="60" name="leases">
+      <field id="61" name="leaseId" type="int64"/>
+      <field id="62" name="deliveredKibibytes" type="int32"/>
+    </group>
+    <group id="70" name="failures">
+      <field id="71" name="sourceId" type="int64"/>
+      <field id="72" name="kind" type="FailureCode"/>
+    </group>
+  </sbe:message>
+
+  <sbe:message name="Reply" id="2">
+    <field id="1" name="shardId" type="uint16"/>
+    <field id="2" name="incarnation" type="int64"/>
+    <field id="3" name="sequence" type="int64"/>
+    <group id="10" name="acknowledgement">
+      <field id="11" name="stamp" type="Stamp"/>
+      <field id="12" name="isEchoFresh" type="BooleanCode"/>
+      <field id="13" name="intervalMs" type="uint16"/>
+      <field id="14" name="holdingsSequence" type="int64"/>
+      <field id="15" name="leaseCount" type="uint16"/>
+      <field id="16" name="demandWeight" type="uint16"/>
+      <group id="20" name="extensions">
+        <field id="21" name="leaseId" type="int64"/>
+        <field id="22" name="endPiece" type="int32"/>
+      </group>
+      <data id="29" name="storedHoldings" type="holdingsEncoding"/>
+    </group>
+    <group id="30" name="sourceList">
+      <field id="31" name="mapVersion" type="int64"/>
+      <field id="32" name="titleId" type="int32"/>
+      <field id="33" name="firstPiece" type="int32"/>
+      <group id="40" name="assignments">
+        <field id="41" name="sourceId" type="int64"/>
+        <field id="42" name="isServer" type="BooleanCode"/>
+        <field id="43" name="endpoint" type="Endpoint"/>
+        <field id="44" name="endPiece" type="int32"/>
+        <field id="45" name="ticket" type="Ticket"/>
+      </group>
+    </group>
+    <group id="50" name="refusal">
+      <field id="51" name="reason" type="RefusalCode"/>
+      <field id="52" name="retryAfterMs" type="uint16"/>
+      <field id="53" name="stamp" type="Stamp"/>
+    </group>
+    <group id="60" name="route">
+      <field id="61" name="shardId" type="uint16"/>
+      <field id="62" name="routingVersion" type="int64"/>
+      <field id="63" name="shardCount" type="uint16"/>
+      <group id="70" name="replicas">
+        <field id="71" name="endpoint" type="Endpoint"/>
+      </group>
+    </group>
+  </sbe:message>
+
+  <sbe:message name="ExpiryNotice" id="3"/>
+</sbe:messageSchema>
