@@ -26,5 +26,9 @@
       <groupId>com.sowatch</groupId>
       <artifactId>sowatch-replication</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.sowatch</groupId>
+      <artifactId>sowatch-source</artifactId>
+    </dependency>
   </dependencies>
 </project>

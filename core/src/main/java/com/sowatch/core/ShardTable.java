@@ -1,6 +1,7 @@
 package com.sowatch.core;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -69,6 +70,30 @@ public final class ShardTable {
         snapshotBytes += HEADER_BYTES + length;
       }
     }
+  }
+
+  /**
+   * Divides a batch's records into parts of at most {@code maxBytes}, for a log that limits its
+   * entries. Records are independent, so a leader may inherit any prefix of the parts.
+   */
+  public static List<byte[]> splitRecords(byte[] records, int maxBytes) {
+    if (records.length <= maxBytes) {
+      return List.of(records);
+    }
+    List<byte[]> parts = new ArrayList<>();
+    ByteBuffer part = ByteBuffer.allocate(maxBytes).put(FORMAT_VERSION);
+    for (int offset = 1; offset < records.length; ) {
+      int valueLength = ByteBuffer.wrap(records).getInt(offset + HEADER_BYTES - Integer.BYTES);
+      int length = HEADER_BYTES + Math.max(0, valueLength);
+      if (length > part.remaining()) {
+        parts.add(Arrays.copyOf(part.array(), part.position()));
+        part.position(1);
+      }
+      part.put(records, offset, length);
+      offset += length;
+    }
+    parts.add(Arrays.copyOf(part.array(), part.position()));
+    return parts;
   }
 
   /** Returns a copy of the whole table, for {@link #restore}. */

@@ -61,8 +61,13 @@ public final class TrackerCodec {
   }
 
   /** Returns the answer to a request that {@link #openExchange} rejected as expired. */
-  public ByteBuffer sealExpiryNotice(ByteBuffer request) throws RejectedException {
-    Credential credential = loadCredential(request);
+  public ByteBuffer sealExpiryNotice(ByteBuffer request) {
+    Credential credential;
+    try {
+      credential = loadCredential(request);
+    } catch (RejectedException e) {
+      throw new IllegalArgumentException("request was not authentic", e);
+    }
     cipher.startHeader(Datagrams.TO_CLIENT).putLong(credential.token().peerId());
     int length = replyFormat.encodeExpiryNotice(cipher.startPlaintext());
     return cipher.sealDatagram(credential.sessionKey(), length, 0);

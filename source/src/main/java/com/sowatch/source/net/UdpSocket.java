@@ -1,0 +1,202 @@
+package com.sowatch.source.net;
+
+import com.sowatch.protocol.wire.Datagrams;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollDatagramChannel;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.DatagramChannel;
+import io.netty.channel.socket.DatagramChannelConfig;
+import io.netty.channel.socket.DatagramPacket;
+import io.netty.channel.socket.nio.NioDatagramChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A UDP socket on one event loop. On an epoll loop it reads with {@code recvmmsg} and writes with
+ * {@code sendmmsg}. Methods are for the loop's thread unless they say otherwise.
+ */
+public final class UdpSocket implements AutoCloseable {
+  /** Receives datagrams on the event loop. */
+  public interface Receiver {
+    /** {@code datagram} is valid only during the call. */
+    void onDatagram(ByteBuffer datagram, InetSocketAddress sender);
+
+    /** Ends a run of datagrams. Unless {@code isDrained}, more are probably waiting. */
+    default void onReadComplete(boolean isDrained) {}
+  }
+
+  /** Sizes the buffers. The operating system may grant less than is asked. */
+  public enum Capacity {
+    /** For one viewer or server. */
+    SMALL(4, 256 << 10),
+    /** For a tracker or a load generator: covers a garbage collection pause at full load. */
+    LARGE(64, 16 << 20);
+
+    private final int datagramsPerCall;
+    private final int bufferBytes;
+
+    Capacity(int datagramsPerCall, int bufferBytes) {
+      this.datagramsPerCall = datagramsPerCall;
+      this.bufferBytes = bufferBytes;
+    }
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(UdpSocket.class);
+
+  /** An oversized datagram is truncated to this length, which the codecs reject. */
+  private static final int READ_BYTES = Datagrams.MAX_BYTES + 8;
+
+  private static final int CALLS_PER_READ = 16;
+
+  /** Linux's SO_MEMINFO: nine 32-bit counters, the last of which counts dropped datagrams. */
+  private static final RawUnixChannelOption MEMORY_INFO =
+      new RawUnixChannelOption("SO_MEMINFO", 1, 55, 36);
+
+  private final DatagramChannel channel;
+  private final int maxDatagramsPerRead;
+  private final LogThrottle errorThrottle = new LogThrottle();
+
+  private UdpSocket(DatagramChannel channel, Capacity capacity) {
+    this.channel = channel;
+    maxDatagramsPerRead = CALLS_PER_READ * capacity.datagramsPerCall;
+  }
+
+  /** Returns the fastest kind of event loop on this platform. */
+  public static IoHandlerFactory createIoHandlerFactory() {
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  /** Binds a socket, from any thread. It receives nothing until {@link #startReceiving}. */
+  public static UdpSocket bind(EventLoop loop, InetSocketAddress address, Capacity capacity)
+      throws IOException {
+    boolean isEpoll = loop instanceof IoEventLoop ioLoop && ioLoop.isIoType(EpollIoHandler.class);
+    DatagramChannel channel = isEpoll ? new EpollDatagramChannel() : new NioDatagramChannel();
+    UdpSocket socket = new UdpSocket(channel, capacity);
+    var allocator =
+        new FixedRecvByteBufAllocator(READ_BYTES * (isEpoll ? capacity.datagramsPerCall : 1));
+    DatagramChannelConfig config = channel.config();
+    config.setAutoRead(false).setRecvByteBufAllocator(allocator);
+    allocator.maxMessagesPerRead(isEpoll ? CALLS_PER_READ : socket.maxDatagramsPerRead);
+    config.setReceiveBufferSize(capacity.bufferBytes).setSendBufferSize(capacity.bufferBytes);
+    config.setWriteBufferWaterMark(
+        new WriteBufferWaterMark(capacity.bufferBytes / 2, capacity.bufferBytes));
+    if (isEpoll) {
+      config.setOption(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, READ_BYTES);
+    }
+    loop.register(channel).syncUninterruptibly();
+    ChannelFuture binding = channel.bind(address).awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      socket.close();
+      throw new IOException(
+          "cannot bind UDP address " + address + ": " + binding.cause().getMessage(),
+          binding.cause());
+    }
+    return socket;
+  }
+
+  /** Call once, from any thread. */
+  public void startReceiving(Receiver receiver) {
+    channel.pipeline().addLast(new InboundHandler(receiver));
+    setReading(true);
+  }
+
+  /** While reading is off, datagrams wait in the receive buffer and wake no thread. */
+  public void setReading(boolean isReading) {
+    channel.config().setAutoRead(isReading);
+  }
+
+  /** Queues a copy of {@code datagram} until {@link #flush}; returns false if the queue is full. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure reaches exceptionCaught.
+  public boolean write(ByteBuffer datagram, InetSocketAddress recipient) {
+    if (!channel.isWritable()) {
+      return false;
+    }
+    ByteBuf content = channel.alloc().directBuffer(datagram.remaining()).writeBytes(datagram);
+    channel.write(new DatagramPacket(content, recipient), channel.voidPromise());
+    return true;
+  }
+
+  public void flush() {
+    channel.flush();
+  }
+
+  /** May be called from any thread. */
+  public InetSocketAddress getLocalAddress() {
+    return channel.localAddress();
+  }
+
+  /** Returns the size that the operating system granted. May be called from any thread. */
+  public int getReceiveBufferBytes() {
+    return channel.config().getReceiveBufferSize();
+  }
+
+  /** Returns the datagrams that Linux dropped at this socket, modulo 2^32; elsewhere, 0. */
+  public int getDropCount() {
+    if (channel instanceof EpollDatagramChannel && channel.isOpen()) {
+      return channel.config().getOption(MEMORY_INFO).order(ByteOrder.nativeOrder()).getInt(32);
+    }
+    return 0;
+  }
+
+  /** May be called from any thread. */
+  @Override
+  public void close() {
+    if (channel.isOpen()) {
+      channel.close().awaitUninterruptibly();
+    }
+  }
+
+  private final class InboundHandler extends SimpleChannelInboundHandler<DatagramPacket> {
+    private final Receiver receiver;
+    private int datagramCount;
+
+    InboundHandler(Receiver receiver) {
+      super(DatagramPacket.class);
+      this.receiver = receiver;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
+      datagramCount++;
+      ByteBuf content = packet.content();
+      receiver.onDatagram(
+          content.internalNioBuffer(content.readerIndex(), content.readableBytes()),
+          packet.sender());
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      boolean isDrained = datagramCount < maxDatagramsPerRead;
+      datagramCount = 0;
+      receiver.onReadComplete(isDrained);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (!errorThrottle.tryAcquire()) {
+        return;
+      }
+      if (cause instanceof IOException) {
+        LOGGER.warn("UDP socket {}: {}", getLocalAddress(), cause.toString());
+      } else {
+        LOGGER.error("UDP socket {}: a handler failed", getLocalAddress(), cause);
+      }
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Carries exchanges and replies between clients and trackers. */
+package com.sowatch.source.net;

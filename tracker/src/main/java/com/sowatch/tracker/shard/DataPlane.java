@@ -1,0 +1,184 @@
+package com.sowatch.tracker.shard;
+
+import com.sowatch.alto.Topology;
+import com.sowatch.core.RoutingTable;
+import com.sowatch.core.ShardObserver;
+import com.sowatch.core.ShardPolicy;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.wire.AuthorizedExchange;
+import com.sowatch.replication.Replica;
+import com.sowatch.replication.ReplicationHost;
+import com.sowatch.source.net.UdpSocket;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.IntFunction;
+
+/**
+ * Serves viewers and servers from this node's shard replicas. Methods may be called from any
+ * thread. Close the {@link ReplicationHost} first.
+ */
+public final class DataPlane implements AutoCloseable {
+  private final NodeState node;
+  private final IntFunction<ShardObserver> observers;
+  private final EventLoopGroup loops;
+  private final List<ServingThread> threads = new ArrayList<>();
+  private final List<Endpoint> localEndpoints = new ArrayList<>();
+  private final int nodeId;
+
+  private DataPlane(
+      int nodeId,
+      DataPlaneSettings settings,
+      KeyRing keyRing,
+      IntFunction<ShardObserver> observers) {
+    this.nodeId = nodeId;
+    this.observers = observers;
+    node = new NodeState(settings, keyRing);
+    loops =
+        new MultiThreadIoEventLoopGroup(
+            settings.threadCount(),
+            new DefaultThreadFactory("serving"),
+            UdpSocket.createIoHandlerFactory());
+  }
+
+  /**
+   * Binds the UDP ports. Until a shard starts, every exchange is refused with NOT_LEADER.
+   *
+   * @param observers returns the observer of a shard id, which is called on one thread
+   */
+  public static DataPlane start(
+      int nodeId, DataPlaneSettings settings, KeyRing keyRing, IntFunction<ShardObserver> observers)
+      throws IOException {
+    DataPlane dataPlane = new DataPlane(nodeId, settings, keyRing, observers);
+    try {
+      InetSocketAddress base = settings.bindAddress();
+      for (int i = 0; i < settings.threadCount(); i++) {
+        int port = base.getPort() == 0 ? 0 : base.getPort() + i;
+        dataPlane.startThread(new InetSocketAddress(base.getAddress(), port));
+      }
+    } catch (IOException e) {
+      dataPlane.close();
+      throw e;
+    }
+    return dataPlane;
+  }
+
+  /** Returns the endpoint at which the node with {@code nodeEndpoints} serves a shard. */
+  public static Endpoint selectEndpoint(List<Endpoint> nodeEndpoints, int shardId) {
+    return nodeEndpoints.get(shardId % nodeEndpoints.size());
+  }
+
+  /** Returns the id of a shard's Raft group. */
+  public static String getGroupId(int shardId) {
+    return "shard-" + shardId;
+  }
+
+  /** Returns the bound endpoint of each serving thread. */
+  public List<Endpoint> getLocalEndpoints() {
+    return List.copyOf(localEndpoints);
+  }
+
+  /**
+   * Starts this node's replica of a shard, after the first {@link #setRouting}. The arguments are
+   * those of {@link ReplicationHost#startGroup}.
+   */
+  public Replica startShard(ReplicationHost host, int shardId, Set<Integer> initialMemberIds) {
+    if (node.routing == null) {
+      throw new IllegalStateException("shard " + shardId + " was started before setRouting");
+    }
+    var shard =
+        new ShardReplica(shardId, nodeId, node, getThread(shardId), observers.apply(shardId));
+    Replica replica = host.startGroup(getGroupId(shardId), initialMemberIds, shard);
+    shard.setReplica(replica);
+    node.replicas.put(shardId, shard);
+    return replica;
+  }
+
+  /** Stops a replica and deletes its data. Remove this node from the members first. */
+  public void removeShard(ReplicationHost host, int shardId) throws IOException {
+    node.replicas.remove(shardId);
+    host.removeGroup(getGroupId(shardId));
+    getThread(shardId).stopLeadership(shardId);
+  }
+
+  public void setRouting(RoutingTable routing) {
+    node.routing = routing;
+  }
+
+  /** Sets the advertised endpoints of every node, this one included, for leader hints. */
+  public void setNodeEndpoints(Map<Integer, List<Endpoint>> endpointsByNodeId) {
+    node.endpointsByNodeId = Map.copyOf(endpointsByNodeId);
+  }
+
+  /** Shards switch within 100 ms, and only to a higher version. */
+  public void setTopology(Topology topology) {
+    node.topology = topology;
+  }
+
+  public void setPolicy(ShardPolicy policy) {
+    node.policy = policy;
+  }
+
+  public void setKeyRing(KeyRing keyRing) {
+    node.keyRing = keyRing;
+  }
+
+  /** Returns the shards that this node leads, in ascending order. */
+  public List<Integer> getLedShardIds() {
+    return threads.stream().flatMap(thread -> thread.getLedShardIds().stream()).sorted().toList();
+  }
+
+  /**
+   * Runs {@code function}, such as {@code Shard::takeLoad}, on a shard that this node leads. It may
+   * see uncommitted state. The future completes on the serving thread, so dependent stages must not
+   * block; it fails with {@link ShardUnavailableException}.
+   */
+  public <T> CompletableFuture<T> callShard(int shardId, ShardFunction<T> function) {
+    return getThread(shardId).callShard(shardId, function);
+  }
+
+  /**
+   * Handles an exchange that did not arrive as a datagram. The future completes on the serving
+   * thread. Where a datagram would get no reply, it fails with a {@link TimeoutException}.
+   */
+  public CompletableFuture<Reply> submitExchange(AuthorizedExchange request, Endpoint origin) {
+    CompletableFuture<Reply> future = new CompletableFuture<>();
+    getThread(request.getExchange().shardId()).submitExchange(request, origin, future);
+    return future.orTimeout(Timing.REPLY_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+  }
+
+  public DataPlaneMetrics getMetrics() {
+    return node.metrics;
+  }
+
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private void startThread(InetSocketAddress address) throws IOException {
+    EventLoop loop = loops.next();
+    UdpSocket socket = UdpSocket.bind(loop, address, UdpSocket.Capacity.LARGE);
+    ServingThread thread = new ServingThread(node, loop, socket);
+    threads.add(thread);
+    localEndpoints.add(Endpoint.fromSocketAddress(socket.getLocalAddress()));
+    socket.startReceiving(thread);
+  }
+
+  private ServingThread getThread(int shardId) {
+    return threads.get(shardId % threads.size());
+  }
+}

@@ -1,0 +1,323 @@
+package com.sowatch.tracker.shard;
+
+import com.sowatch.core.AdmissionController;
+import com.sowatch.core.Batch;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Refusal;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.auth.RejectedException;
+import com.sowatch.protocol.auth.RejectionCause;
+import com.sowatch.protocol.wire.AuthorizedExchange;
+import com.sowatch.protocol.wire.Datagrams;
+import com.sowatch.protocol.wire.TrackerCodec;
+import com.sowatch.source.net.LogThrottle;
+import com.sowatch.source.net.UdpSocket;
+import com.sowatch.tracker.shard.ClientSender.DatagramSender;
+import com.sowatch.tracker.shard.ClientSender.FutureSender;
+import com.sowatch.tracker.shard.DataPlaneMetrics.DropCause;
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One event loop with its own port, and the shards that it leads. A datagram is read, opened,
+ * handled and answered on this thread; other threads see only whole batches.
+ *
+ * <p>A reply waits for its batch anyway, so the thread does not wake for each datagram. It drains
+ * the socket, proposes a batch, and leaves the socket unread until the next batch is due.
+ */
+final class ServingThread implements UdpSocket.Receiver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServingThread.class);
+
+  private static final int IDLE_CYCLE_MS = 100;
+  private static final int MAX_WAITING_CALL_COUNT = 4_096;
+
+  /** Linux charges about 1 KB for a datagram; this covers 200,000 a second. */
+  private static final int RECEIVED_BYTES_PER_MS = 200_000;
+
+  private static final int MIN_RECEIVE_BUFFER_BYTES = 4 << 20;
+  private static final LogThrottle BUFFER_WARNING_THROTTLE = new LogThrottle();
+
+  private final NodeState node;
+  private final EventLoop loop;
+  private final UdpSocket socket;
+  private final int readPauseMs;
+  private final RandomGenerator random = new SplittableRandom();
+  private final AdmissionController admission;
+  private final Semaphore callPermits = new Semaphore(MAX_WAITING_CALL_COUNT);
+
+  /** Changed only on the loop. */
+  private final Map<Integer, ShardLeader> leaders = new ConcurrentHashMap<>();
+
+  private KeyRing keyRing;
+  private TrackerCodec codec;
+  private long lastCycleMs = MonotonicClock.readMs();
+  private boolean isCycleScheduled;
+  private boolean isIdleTimerRunning;
+  private boolean isReadPaused;
+  private long dropsCountedMs = lastCycleMs;
+  private int countedDrops;
+
+  ServingThread(NodeState node, EventLoop loop, UdpSocket socket) {
+    this.node = node;
+    this.loop = loop;
+    this.socket = socket;
+    keyRing = node.keyRing;
+    codec = new TrackerCodec(keyRing);
+    admission =
+        new AdmissionController(
+            DataPlaneSettings.MAX_THREAD_EXCHANGES_PER_SECOND, random, lastCycleMs);
+    int bufferBytes = socket.getReceiveBufferBytes();
+    readPauseMs =
+        Math.clamp(bufferBytes / RECEIVED_BYTES_PER_MS, 1, node.settings.batchIntervalMs());
+    if (bufferBytes < MIN_RECEIVE_BUFFER_BYTES && BUFFER_WARNING_THROTTLE.tryAcquire()) {
+      LOGGER.info(
+          "The UDP receive buffer has {} bytes; for heavy load, set net.core.rmem_max to 16777216",
+          bufferBytes);
+    }
+  }
+
+  // Called from other threads.
+
+  /** Runs {@code task} on the loop. The caller bounds the number of its waiting tasks. */
+  void execute(Runnable task) {
+    try {
+      loop.execute(task);
+    } catch (RejectedExecutionException e) {
+      LOGGER.debug("Dropped a task, because the data plane has closed", e);
+    }
+  }
+
+  void startLeadership(ShardLeader leader) {
+    execute(() -> {
+      leaders.put(leader.shardId, leader);
+      runCycle(MonotonicClock.readMs());
+      if (!isIdleTimerRunning) {
+        runIdleTimer();
+      }
+    });
+  }
+
+  void stopLeadership(int shardId) {
+    execute(() -> {
+      ShardLeader leader = leaders.remove(shardId);
+      if (leader != null) {
+        leader.endTerm();
+      }
+    });
+  }
+
+  Set<Integer> getLedShardIds() {
+    return leaders.keySet();
+  }
+
+  <T> CompletableFuture<T> callShard(int shardId, ShardFunction<T> function) {
+    if (!callPermits.tryAcquire()) {
+      return CompletableFuture.failedFuture(
+          new ShardUnavailableException("shard " + shardId + " has too many calls waiting"));
+    }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          callPermits.release();
+          ShardLeader leader = findLeader(shardId);
+          if (leader == null) {
+            throw new ShardUnavailableException("this tracker does not lead shard " + shardId);
+          }
+          return leader.callShard(function);
+        },
+        loop);
+  }
+
+  void submitExchange(
+      AuthorizedExchange request, Endpoint origin, CompletableFuture<Reply> future) {
+    Exchange exchange = request.getExchange();
+    FutureSender sender = new FutureSender(request.getCredential(), origin, future);
+    if (!callPermits.tryAcquire()) {
+      node.metrics.exchanges.incrementCount(exchange.purpose());
+      sendReply(sender, refuseAsOverloaded(exchange));
+      return;
+    }
+    execute(() -> {
+      callPermits.release();
+      handleExchange(sender, exchange);
+      requestCycle(0);
+    });
+  }
+
+  // Called on the loop.
+
+  @Override
+  public void onDatagram(ByteBuffer datagram, InetSocketAddress origin) {
+    AuthorizedExchange request;
+    try {
+      request = getCodec().openExchange(datagram, System.currentTimeMillis() / 1_000);
+    } catch (RejectedException e) {
+      node.metrics.getRejections().recordRejection(e, origin);
+      if (e.getRejectionCause() == RejectionCause.EXPIRED) {
+        writeDatagram(codec.sealExpiryNotice(datagram), origin);
+      }
+      return;
+    }
+    var sender =
+        new DatagramSender(
+            request.getCredential(), Endpoint.fromSocketAddress(origin), datagram.remaining());
+    handleExchange(sender, request.getExchange());
+  }
+
+  @Override
+  public void onReadComplete(boolean isDrained) {
+    socket.flush();
+    // Before a pause, this is the last chance to fill the batch.
+    requestCycle(isDrained ? readPauseMs : 0);
+    if (isDrained && !isReadPaused) {
+      isReadPaused = true;
+      socket.setReading(false);
+      scheduleTask(
+          () -> {
+            isReadPaused = false;
+            socket.setReading(true);
+          },
+          readPauseMs);
+    }
+  }
+
+  void sendReplies(List<Batch.AddressedReply> replies) {
+    for (Batch.AddressedReply addressed : replies) {
+      sendReply((ClientSender) addressed.recipient(), addressed.reply());
+    }
+    socket.flush();
+  }
+
+  private void handleExchange(ClientSender sender, Exchange exchange) {
+    node.metrics.exchanges.incrementCount(exchange.purpose());
+    Reply refusal = dispatchExchange(sender, exchange, MonotonicClock.readMs());
+    if (refusal != null) {
+      sendReply(sender, refusal);
+    }
+  }
+
+  private @Nullable Reply dispatchExchange(ClientSender sender, Exchange exchange, long nowMs) {
+    ShardLeader leader = findLeader(exchange.shardId());
+    if (leader == null) {
+      return node.refuseAsNonLeader(exchange);
+    }
+    if (leader.isBacklogged(nowMs)) {
+      return refuseAsOverloaded(exchange);
+    }
+    Refusal refusal = admission.admitExchange(exchange.purpose(), nowMs);
+    if (refusal == null) {
+      refusal = node.admitExchange(exchange.purpose(), nowMs);
+    }
+    return refusal == null
+        ? leader.handleExchange(sender, exchange, nowMs)
+        : Reply.refuse(exchange, refusal, null);
+  }
+
+  private static Reply refuseAsOverloaded(Exchange exchange) {
+    int retryAfterMs = ThreadLocalRandom.current().nextInt(250, 750);
+    return Reply.refuse(exchange, new Refusal(RefusalReason.OVERLOADED, retryAfterMs), null);
+  }
+
+  private void sendReply(ClientSender recipient, Reply reply) {
+    node.metrics.recordReply(reply);
+    switch (recipient) {
+      case FutureSender sender -> sender.completeReply(reply);
+      case DatagramSender sender -> {
+        ByteBuffer datagram = codec.sealReply(sender.getPeerId(), sender.getSessionKey(), reply);
+        if (datagram.remaining() > Datagrams.MAX_AMPLIFICATION * sender.requestLength) {
+          node.metrics.drops.incrementCount(DropCause.OVERSIZED);
+        } else {
+          writeDatagram(datagram, sender.getReplyAddress());
+        }
+      }
+    }
+  }
+
+  private void writeDatagram(ByteBuffer datagram, InetSocketAddress recipient) {
+    if (!socket.write(datagram, recipient)) {
+      node.metrics.drops.incrementCount(DropCause.SEND_QUEUE_FULL);
+    }
+  }
+
+  private @Nullable ShardLeader findLeader(int shardId) {
+    ShardLeader leader = leaders.get(shardId);
+    return leader != null && leader.isServing() ? leader : null;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private TrackerCodec getCodec() {
+    if (keyRing != node.keyRing) {
+      keyRing = node.keyRing;
+      codec = new TrackerCodec(keyRing);
+    }
+    return codec;
+  }
+
+  /** Runs a cycle now if one is due within {@code maxAdvanceMs}, else schedules it. */
+  private void requestCycle(int maxAdvanceMs) {
+    long nowMs = MonotonicClock.readMs();
+    long delayMs = lastCycleMs + node.settings.batchIntervalMs() - nowMs;
+    if (delayMs <= maxAdvanceMs) {
+      runCycle(nowMs);
+    } else if (!isCycleScheduled) {
+      isCycleScheduled = true;
+      scheduleTask(
+          () -> {
+            isCycleScheduled = false;
+            runCycle(MonotonicClock.readMs());
+          },
+          delayMs);
+    }
+  }
+
+  private void runIdleTimer() {
+    isIdleTimerRunning = !leaders.isEmpty();
+    if (isIdleTimerRunning) {
+      long nowMs = MonotonicClock.readMs();
+      if (nowMs - lastCycleMs >= IDLE_CYCLE_MS) {
+        runCycle(nowMs);
+      }
+      scheduleTask(this::runIdleTimer, lastCycleMs + IDLE_CYCLE_MS - nowMs);
+    }
+  }
+
+  private void runCycle(long nowMs) {
+    lastCycleMs = nowMs;
+    for (ShardLeader leader : leaders.values()) {
+      leader.runCycle(nowMs);
+    }
+    if (nowMs - dropsCountedMs >= 1_000) {
+      dropsCountedMs = nowMs;
+      int drops = socket.getDropCount();
+      node.metrics.drops.addCount(
+          DropCause.RECEIVE_BUFFER_FULL, Integer.toUnsignedLong(drops - countedDrops));
+      countedDrops = drops;
+    }
+  }
+
+  private void scheduleTask(Runnable task, long delayMs) {
+    loop.schedule(task, delayMs, TimeUnit.MILLISECONDS)
+        .addListener(result -> {
+          if (!result.isSuccess() && !result.isCancelled()) {
+            LOGGER.error("A timer of a serving thread failed", result.cause());
+          }
+        });
+  }
+}

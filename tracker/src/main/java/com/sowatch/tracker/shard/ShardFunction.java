@@ -1,0 +1,9 @@
+package com.sowatch.tracker.shard;
+
+import com.sowatch.core.Shard;
+
+/** A query of a leading shard. It runs on the serving thread, so it must be short. */
+@FunctionalInterface
+public interface ShardFunction<T> {
+  T apply(Shard shard, long nowMs);
+}

@@ -1,0 +1,97 @@
+package com.sowatch.tracker.shard;
+
+import com.sowatch.core.Shard;
+import com.sowatch.core.ShardObserver;
+import com.sowatch.core.ShardTable;
+import com.sowatch.replication.Replica;
+import com.sowatch.replication.StateMachine;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's replica of one shard. The table belongs to the apply thread; a leadership's working
+ * state is built there and then handed to the serving thread.
+ */
+final class ShardReplica implements StateMachine {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
+
+  final int shardId;
+  private final int nodeId;
+  private final NodeState node;
+  private final ServingThread thread;
+  private final ShardObserver observer;
+  private final ShardTable table = new ShardTable();
+
+  /** Incomplete while the group is starting, during which this node may already be elected. */
+  private final CompletableFuture<Replica> replica = new CompletableFuture<>();
+
+  ShardReplica(
+      int shardId, int nodeId, NodeState node, ServingThread thread, ShardObserver observer) {
+    this.shardId = shardId;
+    this.nodeId = nodeId;
+    this.node = node;
+    this.thread = thread;
+    this.observer = observer;
+  }
+
+  void setReplica(Replica started) {
+    replica.complete(started);
+  }
+
+  /** Returns the leader; or this node if none is known, which tells the client to wait. */
+  int getHintedNodeId() {
+    int leaderId = replica.isDone() ? replica.join().getLeaderId() : Replica.NO_LEADER;
+    return leaderId == Replica.NO_LEADER ? nodeId : leaderId;
+  }
+
+  @Override
+  public void applyEntry(ByteBuffer entry) {
+    table.apply(entry);
+  }
+
+  @Override
+  public Snapshot captureSnapshot() {
+    byte[] snapshot = table.takeSnapshot();
+    return output -> output.write(snapshot);
+  }
+
+  @Override
+  public void restoreSnapshot(InputStream input) throws IOException {
+    table.restore(input.readAllBytes());
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    long startMs = MonotonicClock.readMs();
+    Shard shard =
+        new Shard(
+            shardId,
+            term,
+            table,
+            node.topology,
+            Objects.requireNonNull(node.routing),
+            new ShardAuthenticator(),
+            observer,
+            new SplittableRandom(),
+            startMs);
+    LOGGER.info(
+        "Leading shard {} in term {}; loaded {} records in {} ms",
+        shardId,
+        term,
+        table.getRecordCount(),
+        MonotonicClock.readMs() - startMs);
+    thread.startLeadership(new ShardLeader(shardId, term, shard, replica, node, thread));
+  }
+
+  @Override
+  public void onLeaderStop() {
+    LOGGER.info("No longer leading shard {}", shardId);
+    thread.stopLeadership(shardId);
+  }
+}
