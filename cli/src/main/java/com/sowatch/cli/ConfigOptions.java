@@ -1,5 +1,6 @@
 package com.sowatch.cli;
 
+import com.sowatch.service.Shutdown;
 import com.sowatch.service.config.ConfigLoader;
 import java.nio.file.Path;
 import picocli.CommandLine.Mixin;
