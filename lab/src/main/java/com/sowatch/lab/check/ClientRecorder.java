@@ -1,0 +1,250 @@
+package com.sowatch.lab.check;
+
+import com.sowatch.protocol.Acknowledgement;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.HoldingsUpdate;
+import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Refusal;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Timing;
+import com.sowatch.source.TrackerTransport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sits between a viewer's or a server's logic and the network. It records the client as a source,
+ * and checks its uploads and the durability of its holdings.
+ */
+public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecorder {
+  final PartitionRecorder partition;
+  final Measurements measurements;
+  final long id;
+  int partitionSlot;
+
+  private final TrackerTransport network;
+  private final List<ShardLink> links = new ArrayList<>(1);
+  private int slotCount;
+  private int uploadCount;
+  private int auditRequestCount;
+  private boolean isClosed;
+
+  ClientRecorder(PartitionRecorder partition, long id, TrackerTransport network) {
+    this.partition = partition;
+    this.id = id;
+    this.network = network;
+    measurements = partition.measurements;
+  }
+
+  /** Records an exchange of the client's logic, and sends it unless an audit is running. */
+  public final void sendExchange(Endpoint tracker, Exchange exchange, long nowMs) {
+    ShardLink link = getLink(exchange.shardId());
+    if (link.auditedFaultCount < partition.getTrackerFaultCount()) {
+      link.auditedFaultCount = partition.getTrackerFaultCount();
+      if (link.audit == null
+          && link.hasAcknowledgedHoldings()
+          && partition.settings.isAudited(id)) {
+        link.audit = new Audit(link, tracker, exchange);
+      }
+    }
+    List<Holding> changes = List.of();
+    if (exchange.sequence() > link.latestSequence) {
+      link.latestSequence = exchange.sequence();
+      link.pendingExchange = exchange;
+      link.firstSentMs = nowMs;
+      if (exchange.offer() != null) {
+        changes = link.listChanges(exchange.offer().update());
+        link.onChangesSent(changes);
+      }
+      onExchangeBegun(exchange, nowMs);
+    }
+    if (exchange.offer() != null) {
+      partition.recordObservation(new Observation.MessageSent(nowMs, id, link.shardId, changes));
+    }
+    if (link.audit == null) {
+      transmit(tracker, exchange, nowMs);
+    } else {
+      link.audit.tracker = tracker;
+      link.audit.withheldExchange = exchange;
+      sendAuditRequest(link.audit, nowMs);
+    }
+  }
+
+  /** Records a reply, and returns what the client's logic is to receive, if anything. */
+  public final @Nullable Reply receiveReply(Reply reply, long nowMs) {
+    ShardLink link = getLink(reply.shardId());
+    if (reply.sequence() >= Audit.FIRST_SEQUENCE) {
+      return link.audit != null && link.audit.requestSequence == reply.sequence()
+          ? continueAudit(link, link.audit, reply, nowMs)
+          : null;
+    }
+    Exchange exchange = link.pendingExchange;
+    if (reply.refusal() != null && reply.refusal().reason() == RefusalReason.NOT_LEADER) {
+      return reply;
+    }
+    if (exchange == null
+        || exchange.sequence() != reply.sequence()
+        || exchange.incarnation() != reply.incarnation()) {
+      onStaleReply(reply, nowMs);
+      return reply;
+    }
+    if (reply.acknowledgement() != null && exchange.offer() != null) {
+      onOfferAcknowledged(link, exchange.offer().update(), reply.acknowledgement(), nowMs);
+    }
+    if (nowMs - link.firstSentMs < Timing.REPLY_TIMEOUT_MS) {
+      link.pendingExchange = null;
+      onAnswered(exchange, link.firstSentMs, reply, nowMs);
+    } else {
+      onStaleReply(reply, nowMs);
+    }
+    return reply;
+  }
+
+  /** Call after any uploads beyond {@code newSlotCount} have ended. */
+  public final void onSlotCountChanged(int newSlotCount, long nowMs) {
+    if (newSlotCount > 0 || slotCount > 0) {
+      partition.recordObservation(
+          new Observation.SlotsReported(nowMs, id, this instanceof ServerRecorder, newSlotCount));
+    }
+    slotCount = newSlotCount;
+    for (ShardLink link : links) {
+      link.slotsChangedSequence = link.latestSequence;
+    }
+    onCapacityChanged(nowMs);
+  }
+
+  /** Call after the upload that this one preempts, if any, has ended. */
+  public final void onUploadStarted(int titleId, int piece, long nowMs) {
+    if (++uploadCount > slotCount) {
+      recordViolation(
+          Promise.SLOTS, nowMs, "runs %d uploads with %d slots".formatted(uploadCount, slotCount));
+    }
+    if (!holdsPiece(titleId, piece)) {
+      recordViolation(
+          Promise.HASH,
+          nowMs,
+          "serves piece %d of title %d without a verified copy".formatted(piece, titleId));
+    }
+    onCapacityChanged(nowMs);
+  }
+
+  public final void onUploadEnded(long nowMs) {
+    uploadCount--;
+    onCapacityChanged(nowMs);
+  }
+
+  /** The client left, crashed or failed. Further calls of this method have no effect. */
+  public final void close(long nowMs) {
+    if (!isClosed) {
+      isClosed = true;
+      onClosed(nowMs);
+      partition.removeClient(this);
+    }
+  }
+
+  /** Sets whether a network partition separates servers and viewers on this client's side. */
+  public abstract void setIsolated(boolean isIsolated, long nowMs);
+
+  abstract boolean holdsPiece(int titleId, int piece);
+
+  abstract void onClosed(long nowMs);
+
+  void onCapacityChanged(long nowMs) {}
+
+  /** The client sends {@code exchange} for the first time. */
+  void onExchangeBegun(Exchange exchange, long nowMs) {}
+
+  /** A leader's first reply to the link's latest exchange arrived in time. */
+  void onAnswered(Exchange exchange, long firstSentMs, Reply reply, long nowMs) {}
+
+  /** A reply arrived that the client must ignore. */
+  void onStaleReply(Reply reply, long nowMs) {}
+
+  final boolean hasFreeSlot() {
+    return uploadCount < slotCount;
+  }
+
+  final void recordViolation(Promise promise, long nowMs, String description) {
+    String role = this instanceof ServerRecorder ? "server " : "viewer ";
+    measurements.recordViolation(promise, nowMs, role + id + " " + description);
+  }
+
+  private void onOfferAcknowledged(
+      ShardLink link, HoldingsUpdate update, Acknowledgement acknowledgement, long nowMs) {
+    if (acknowledgement.holdingsSequence() < link.getAcknowledgedSequence()) {
+      recordLoss(link, link.findSequenceLoss(acknowledgement.holdingsSequence(), nowMs), nowMs);
+      link.resetHoldings();
+    }
+    if (acknowledgement.holdingsSequence() == update.sequence()) {
+      List<Holding> changes = link.listChanges(update);
+      link.onUpdateAcknowledged(update, changes);
+      if (!changes.isEmpty()) {
+        partition.recordObservation(
+            new Observation.HoldingsAcknowledged(nowMs, id, link.shardId, changes));
+      }
+    }
+    if (link.latestSequence > link.slotsChangedSequence && acknowledgement.isEchoFresh()) {
+      link.slotsChangedSequence = Long.MAX_VALUE;
+      partition.recordObservation(new Observation.SlotsAcknowledged(nowMs, id, link.shardId));
+    }
+  }
+
+  private @Nullable Reply continueAudit(ShardLink link, Audit audit, Reply reply, long nowMs) {
+    Acknowledgement acknowledgement = reply.acknowledgement();
+    if (acknowledgement == null) {
+      Refusal refusal = Objects.requireNonNull(reply.refusal());
+      if (refusal.reason() == RefusalReason.ECHO_REQUIRED) {
+        audit.echo = refusal.stamp();
+        sendAuditRequest(audit, nowMs);
+      }
+      // After any other refusal, the client's next retransmission repeats the request.
+      return refusal.reason() == RefusalReason.NOT_LEADER
+          ? Reply.refuse(audit.withheldExchange, refusal, reply.route())
+          : null;
+    }
+    List<Holding> page = acknowledgement.storedHoldings();
+    audit.stored.addAll(page);
+    if (!page.isEmpty() && page.getLast().scope() < Limits.MAX_TITLE_ID) {
+      sendAuditRequest(audit, nowMs);
+      return null;
+    }
+    link.audit = null;
+    measurements.add(Metric.AUDITS, nowMs, 1);
+    String loss = audit.expected.findHoldingsLoss(audit.stored, nowMs);
+    if (loss != null) {
+      recordLoss(link, loss, nowMs);
+      link.resetHoldings();
+    }
+    transmit(audit.tracker, audit.withheldExchange, nowMs);
+    return null;
+  }
+
+  private void recordLoss(ShardLink link, @Nullable String loss, long nowMs) {
+    if (loss != null) {
+      recordViolation(Promise.DURABILITY, nowMs, "in shard " + link.shardId + ": " + loss);
+    }
+  }
+
+  private void sendAuditRequest(Audit audit, long nowMs) {
+    transmit(audit.tracker, audit.buildRequest(Audit.FIRST_SEQUENCE + auditRequestCount++), nowMs);
+  }
+
+  private void transmit(Endpoint tracker, Exchange exchange, long nowMs) {
+    partition.countExchange(tracker, nowMs);
+    network.send(tracker, exchange);
+  }
+
+  private ShardLink getLink(int shardId) {
+    for (ShardLink link : links) {
+      if (link.shardId == shardId) {
+        return link;
+      }
+    }
+    links.add(new ShardLink(shardId, partition.getTrackerFaultCount()));
+    return links.getLast();
+  }
+}

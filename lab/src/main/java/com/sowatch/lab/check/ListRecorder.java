@@ -1,0 +1,268 @@
+package com.sowatch.lab.check;
+
+import com.sowatch.protocol.Acknowledgement;
+import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.Demand;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.HeldLease;
+import com.sowatch.protocol.RangeExtension;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.SourceFailure;
+import com.sowatch.protocol.SourceList;
+import com.sowatch.protocol.Ticket;
+import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.Usage;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the lists that one viewer receives and its use of their leases, and times its requests.
+ */
+final class ListRecorder {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private record Lease(Observation.LeaseGranted grant, long mapVersion, boolean isOutdated) {
+    boolean isExpired(long nowMs) {
+      return nowMs >= grant.firstSentMs() + Timing.LEASE_MS;
+    }
+  }
+
+  private final ViewerRecorder viewer;
+  private final PartitionRecorder partition;
+  private final Measurements measurements;
+  private final List<Lease> leases = new ArrayList<>(2);
+  private long mapVersion;
+  private long mapVersionServedMs;
+
+  /** When the viewer first asked for the list that it is still waiting for. */
+  private long requestedMs = NEVER;
+
+  private long latestRequestActivityMs;
+
+  ListRecorder(ViewerRecorder viewer) {
+    this.viewer = viewer;
+    partition = viewer.partition;
+    measurements = viewer.measurements;
+  }
+
+  void onExchangeBegun(Exchange exchange, long nowMs) {
+    if (exchange.purpose().isListRequest()) {
+      requestedMs = Math.min(requestedMs, nowMs);
+      latestRequestActivityMs = nowMs;
+    }
+    for (int i = leases.size() - 1; i >= 0; i--) {
+      Observation.LeaseGranted grant = leases.get(i).grant();
+      if (grant.shardId() == exchange.shardId() && !isHeld(grant.leaseId(), exchange.usage())) {
+        leases.remove(i);
+        long releasedMs =
+            Math.max(grant.timeMs(), nowMs - partition.settings.getClockToleranceMs());
+        partition.recordObservation(
+            new Observation.LeaseReleased(
+                releasedMs, grant.sourceId(), viewer.id, grant.leaseId()));
+      }
+    }
+  }
+
+  void onAnswered(Exchange exchange, long firstSentMs, Reply reply, long nowMs) {
+    Acknowledgement acknowledgement = reply.acknowledgement();
+    if (acknowledgement != null) {
+      recordAcknowledgement(exchange, firstSentMs, acknowledgement, nowMs);
+    }
+    if (reply.list() != null) {
+      checkCoverage(exchange.demand(), reply.list(), reply.shardId(), nowMs);
+      recordList(exchange, firstSentMs, reply.list(), nowMs);
+      measurements.add(Metric.LISTS, nowMs, 1);
+      measurements.add(Metric.LIST_REQUESTS, nowMs, exchange.purpose().isListRequest() ? 1 : 0);
+      endRequest(nowMs);
+    } else if (!exchange.purpose().isListRequest()) {
+      if (acknowledgement != null && !acknowledgement.extensions().isEmpty()) {
+        endRequest(nowMs);
+      }
+    } else if (reply.refusal() != null) {
+      recordRefusal(reply.refusal().reason(), nowMs);
+    } else {
+      viewer.recordViolation(
+          Promise.LIVE_SOURCE,
+          nowMs,
+          "got neither a list nor a refusal from shard %d for %s"
+              .formatted(reply.shardId(), exchange.demand()));
+    }
+  }
+
+  /**
+   * The viewer ignores the list, but a tracker still must not have issued it for a silent source.
+   */
+  void onStaleList(int shardId, SourceList list, long nowMs) {
+    for (Assignment assignment : list.assignments()) {
+      partition.recordObservation(
+          new Observation.SourceListed(
+              nowMs, assignment.sourceId(), shardId, viewer.id, 0, list.titleId(), 0, 0));
+    }
+  }
+
+  /**
+   * A request that the viewer abandons counts with the time for which it is known to have waited.
+   */
+  void abandonRequest() {
+    if (latestRequestActivityMs > requestedMs) {
+      endRequest(latestRequestActivityMs);
+    }
+    requestedMs = NEVER;
+  }
+
+  /** Checks that the viewer may use {@code ticket}, at the start or the end of a transfer. */
+  void checkTicket(Ticket ticket, long sourceId, boolean isStart, long nowMs) {
+    Lease lease = findLease(ticket.leaseId());
+    if (lease == null || lease.grant().sourceId() != sourceId || lease.isExpired(nowMs)) {
+      // A transfer that is cancelled at the expiry ends a moment after it.
+      if (isStart || lease == null) {
+        viewer.recordViolation(
+            Promise.SLOTS,
+            nowMs,
+            "uses lease %d of source %d, which it does not hold"
+                .formatted(ticket.leaseId(), sourceId));
+      }
+    } else if (isStart && lease.isOutdated()) {
+      viewer.recordViolation(
+          Promise.MAP_VERSION,
+          nowMs,
+          "uses a list of map version %d that arrived after one of version %d"
+              .formatted(lease.mapVersion(), mapVersion));
+    }
+  }
+
+  private void recordAcknowledgement(
+      Exchange exchange, long firstSentMs, Acknowledgement acknowledgement, long nowMs) {
+    Demand demand = exchange.demand();
+    for (RangeExtension extension : acknowledgement.extensions()) {
+      Lease lease = findLease(extension.leaseId());
+      if (lease != null && demand != null) {
+        partition.recordObservation(
+            new Observation.SourceListed(
+                nowMs,
+                lease.grant().sourceId(),
+                exchange.shardId(),
+                viewer.id,
+                firstSentMs,
+                demand.titleId(),
+                demand.firstPiece(),
+                extension.endPiece()));
+      }
+    }
+    for (SourceFailure failure : exchange.usage().failures()) {
+      if (failure.kind() == FailureKind.CORRUPT) {
+        partition.recordObservation(
+            new Observation.CorruptionReported(
+                nowMs,
+                failure.sourceId(),
+                exchange.shardId(),
+                acknowledgement.stamp().term(),
+                viewer.id));
+      }
+    }
+  }
+
+  private void checkCoverage(@Nullable Demand demand, SourceList list, int shardId, long nowMs) {
+    boolean isCovered =
+        demand != null
+            && list.titleId() == demand.titleId()
+            && list.firstPiece() <= demand.firstPiece();
+    for (Assignment assignment : list.assignments()) {
+      isCovered = isCovered && demand != null && assignment.endPiece() >= demand.getEndPiece();
+    }
+    if (!isCovered) {
+      viewer.recordViolation(
+          Promise.LIVE_SOURCE,
+          nowMs,
+          "got from shard %d a list of title %d from piece %d to %s, which does not cover %s"
+              .formatted(
+                  shardId,
+                  list.titleId(),
+                  list.firstPiece(),
+                  list.assignments().stream().map(Assignment::endPiece).toList(),
+                  demand));
+    }
+  }
+
+  private void recordList(Exchange exchange, long firstSentMs, SourceList list, long nowMs) {
+    boolean isOutdated = list.mapVersion() < mapVersion;
+    if (list.mapVersion() > mapVersion) {
+      mapVersion = list.mapVersion();
+      mapVersionServedMs = nowMs;
+    } else if (isOutdated && firstSentMs > mapVersionServedMs) {
+      // If the exchanges overlapped, the shard could not know, and the viewer must drop the list.
+      viewer.recordViolation(
+          Promise.MAP_VERSION,
+          nowMs,
+          "got map version %d from shard %d, after version %d at %d ms"
+              .formatted(list.mapVersion(), exchange.shardId(), mapVersion, mapVersionServedMs));
+    }
+    for (Assignment assignment : list.assignments()) {
+      long leaseId = assignment.ticket().leaseId();
+      var grant =
+          new Observation.LeaseGranted(
+              nowMs, assignment.sourceId(), exchange.shardId(), viewer.id, leaseId, firstSentMs);
+      Lease previous = findLease(leaseId);
+      // Dropping an outdated renewal leaves the viewer with the lease of its earlier list.
+      if (previous == null || !isOutdated) {
+        leases.remove(previous);
+        leases.add(new Lease(grant, list.mapVersion(), isOutdated));
+        partition.recordObservation(grant);
+      }
+      partition.recordObservation(
+          new Observation.SourceListed(
+              nowMs,
+              assignment.sourceId(),
+              exchange.shardId(),
+              viewer.id,
+              firstSentMs,
+              list.titleId(),
+              list.firstPiece(),
+              assignment.endPiece()));
+    }
+  }
+
+  /** A redirect or a request for an echo costs latency, but is a step toward a list. */
+  private void recordRefusal(RefusalReason reason, long nowMs) {
+    latestRequestActivityMs = nowMs;
+    if (reason == RefusalReason.WRONG_SHARD || reason == RefusalReason.ECHO_REQUIRED) {
+      return;
+    }
+    measurements.add(Metric.LIST_REQUESTS, nowMs, 1);
+    if (reason == RefusalReason.DEFERRED && leases.stream().anyMatch(l -> !l.isExpired(nowMs))) {
+      measurements.add(Metric.DEFERRED_LIST_REQUESTS, nowMs, 1);
+      requestedMs = NEVER;
+    } else {
+      measurements.add(Metric.REFUSED_LIST_REQUESTS, nowMs, 1);
+      measurements.add(measurements.getSeries(Measurements.REFUSAL_PREFIX + reason), nowMs, 1);
+    }
+  }
+
+  private void endRequest(long nowMs) {
+    if (requestedMs != NEVER) {
+      measurements.recordListLatency(requestedMs, nowMs);
+      requestedMs = NEVER;
+    }
+  }
+
+  private @Nullable Lease findLease(long leaseId) {
+    for (Lease lease : leases) {
+      if (lease.grant().leaseId() == leaseId) {
+        return lease;
+      }
+    }
+    return null;
+  }
+
+  private static boolean isHeld(long leaseId, Usage usage) {
+    for (HeldLease held : usage.leases()) {
+      if (held.leaseId() == leaseId) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

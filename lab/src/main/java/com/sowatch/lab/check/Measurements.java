@@ -1,0 +1,184 @@
+package com.sowatch.lab.check;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+
+/** What a part of a run, or all of it, measured. Merging is exact, and its order is irrelevant. */
+public final class Measurements {
+  /** List latency has one histogram for each interval of this length. */
+  public static final int LATENCY_INTERVAL_SECONDS = 5;
+
+  /** Starts the name of a series of exchanges sent to one tracker. */
+  public static final String TRACKER_PREFIX = "tracker:";
+
+  /** Starts the name of a series of list requests refused for one reason. */
+  public static final String REFUSAL_PREFIX = "refusal:";
+
+  /** Starts the name of the list latency histogram of one interval. */
+  public static final String LIST_LATENCY_PREFIX = "list:";
+
+  /** The histogram of the time from a piece's first attempt to its acceptance. */
+  public static final String FETCH_TIME = "fetch";
+
+  private static final int MAX_EXAMPLES_PER_PROMISE = 5;
+
+  final RecorderSettings settings;
+  final Map<String, long[]> series = new TreeMap<>();
+  final Map<String, Histogram> histograms = new TreeMap<>();
+  final Map<Promise, Long> violationCounts = new EnumMap<>(Promise.class);
+  final List<Violation> examples = new ArrayList<>();
+
+  // Evidence that can be judged only once every part of the run has been merged.
+  final List<Observation> observations = new ArrayList<>();
+  final List<StarvationChecker.Starvation> starvations = new ArrayList<>();
+  final List<StarvationChecker.Availability> availabilities = new ArrayList<>();
+
+  private final Map<Metric, long[]> metricSeries = new EnumMap<>(Metric.class);
+  private final Histogram fetchTimes;
+  private final Histogram[] listLatencies;
+
+  public Measurements(RecorderSettings settings) {
+    this.settings = settings;
+    for (Metric metric : Metric.values()) {
+      metricSeries.put(metric, getSeries(metric.name()));
+    }
+    fetchTimes = getHistogram(FETCH_TIME);
+    listLatencies =
+        IntStream.range(0, Math.ceilDiv(settings.countSeconds(), LATENCY_INTERVAL_SECONDS))
+            .mapToObj(interval -> getHistogram(LIST_LATENCY_PREFIX + interval))
+            .toArray(Histogram[]::new);
+  }
+
+  public RecorderSettings getSettings() {
+    return settings;
+  }
+
+  /** Returns the live array of the metric's value in each second of scoring. */
+  public long[] getSeries(Metric metric) {
+    return Objects.requireNonNull(metricSeries.get(metric));
+  }
+
+  /** Returns the live array of the named series, which is created if absent. */
+  public long[] getSeries(String name) {
+    return series.computeIfAbsent(name, _ -> new long[settings.countSeconds()]);
+  }
+
+  /** Returns the series whose names start with {@code prefix}, by the rest of the name. */
+  public Map<String, long[]> findSeries(String prefix) {
+    Map<String, long[]> matches = new TreeMap<>();
+    series.forEach((name, values) -> {
+      if (name.startsWith(prefix)) {
+        matches.put(name.substring(prefix.length()), values);
+      }
+    });
+    return matches;
+  }
+
+  public long getTotal(Metric metric) {
+    return Arrays.stream(getSeries(metric)).sum();
+  }
+
+  /** Returns the named histogram, which is created if absent. It is exact up to 255, then to 1%. */
+  public Histogram getHistogram(String name) {
+    return histograms.computeIfAbsent(name, _ -> new Histogram(2));
+  }
+
+  /** Returns the list latencies of each interval. */
+  public List<Histogram> getListLatencies() {
+    return List.of(listLatencies);
+  }
+
+  public long getViolationCount(Promise promise) {
+    return violationCounts.getOrDefault(promise, 0L);
+  }
+
+  /** Returns the earliest violations of each promise, in order of time. */
+  public List<Violation> getViolationExamples() {
+    return List.copyOf(examples);
+  }
+
+  /** Adds {@code other}, which must have the same settings. */
+  public void merge(Measurements other) {
+    if (!settings.equals(other.settings)) {
+      throw new IllegalArgumentException("settings differ: " + settings + " and " + other.settings);
+    }
+    other.series.forEach((name, values) -> {
+      long[] sums = getSeries(name);
+      Arrays.setAll(sums, second -> sums[second] + values[second]);
+    });
+    other.histograms.forEach((name, histogram) -> getHistogram(name).add(histogram));
+    other.violationCounts.forEach(
+        (promise, count) -> violationCounts.merge(promise, count, Long::sum));
+    other.examples.forEach(this::addExample);
+    observations.addAll(other.observations);
+    starvations.addAll(other.starvations);
+    availabilities.addAll(other.availabilities);
+  }
+
+  /** Runs the checks that need every part of the run. Call after the last merge. */
+  public void completeChecks() {
+    var checker = new SourceChecker(this);
+    checker.checkObservations(observations);
+    observations.clear();
+    StarvationChecker.checkStarvations(this);
+    starvations.clear();
+    availabilities.clear();
+  }
+
+  void add(Metric metric, long timeMs, long amount) {
+    add(getSeries(metric), timeMs, amount);
+  }
+
+  /** Adds {@code amount} to the second of {@code timeMs}, if it is scored. */
+  public void add(long[] values, long timeMs, long amount) {
+    if (isScored(timeMs)) {
+      values[getSecond(timeMs)] += amount;
+    }
+  }
+
+  void recordListLatency(long firstSentMs, long receivedMs) {
+    if (isScored(receivedMs)) {
+      listLatencies[getSecond(receivedMs) / LATENCY_INTERVAL_SECONDS].recordValue(
+          Math.max(0, receivedMs - firstSentMs - settings.trackerRoundTripMs()));
+    }
+  }
+
+  void recordFetchTime(long firstAttemptMs, long acceptedMs) {
+    if (isScored(acceptedMs)) {
+      fetchTimes.recordValue(acceptedMs - firstAttemptMs);
+    }
+  }
+
+  /** Violations count during warm-up too. */
+  void recordViolation(Promise promise, long timeMs, String description) {
+    violationCounts.merge(promise, 1L, Long::sum);
+    addExample(new Violation(promise, timeMs, description));
+  }
+
+  public boolean isScored(long timeMs) {
+    return settings.scoreStartMs() <= timeMs && timeMs < settings.scoreEndMs();
+  }
+
+  private int getSecond(long timeMs) {
+    return (int) ((timeMs - settings.scoreStartMs()) / 1_000);
+  }
+
+  private void addExample(Violation violation) {
+    examples.add(violation);
+    examples.sort(
+        Comparator.comparingLong(Violation::timeMs).thenComparing(Violation::description));
+    List<Violation> similar =
+        examples.stream().filter(example -> example.promise() == violation.promise()).toList();
+    if (similar.size() > MAX_EXAMPLES_PER_PROMISE) {
+      examples.remove(similar.getLast());
+    }
+  }
+}

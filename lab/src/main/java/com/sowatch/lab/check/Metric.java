@@ -1,0 +1,35 @@
+package com.sowatch.lab.check;
+
+/** The quantities that are summed for each second of scoring. */
+public enum Metric {
+  /** Viewers that started playing minus viewers that stopped. Warm-up counts in second 0. */
+  VIEWER_DELTA,
+  /** Pieces due, in the second of their deadline. */
+  PIECES,
+  LATE_PIECES,
+  /** The part of {@link #PIECES} of the viewers that the gate applies to. */
+  GATED_PIECES,
+  GATED_LATE_PIECES,
+  DIRECT_PIECES,
+  STALL_MS,
+  PLAYED_BYTES,
+  // Received bytes, wasted ones included, in the second in which their transfer ended.
+  LOCAL_PEER_BYTES,
+  CROSS_ISP_PEER_BYTES,
+  LOCAL_SERVER_BYTES,
+  CROSS_ISP_SERVER_BYTES,
+  TRANSFERS,
+  REFUSED_TRANSFERS,
+  /** Transfers that failed for another reason, or were cancelled. */
+  INCOMPLETE_TRANSFERS,
+  CORRUPT_TRANSFERS,
+  /** Lists received, amendments included. */
+  LISTS,
+  /** List requests that ended with a list, a refusal or a deferral. */
+  LIST_REQUESTS,
+  REFUSED_LIST_REQUESTS,
+  DEFERRED_LIST_REQUESTS,
+  /** Assignments and range extensions that were checked against their source's record. */
+  CHECKED_LISTINGS,
+  AUDITS
+}

@@ -1,0 +1,124 @@
+package com.sowatch.lab.check;
+
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.source.TrackerTransport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Records the viewers and servers that one thread at a time runs. Its time must never fall. */
+public final class PartitionRecorder {
+  final RecorderSettings settings;
+  final Measurements measurements;
+
+  private final ObservationRouter router;
+  private final int index;
+  private final SourceChecker checker;
+  private final List<ClientRecorder> clients = new ArrayList<>();
+  private final Map<Endpoint, long[]> trackerSeries = new HashMap<>();
+  private final List<Observation> observations = new ArrayList<>();
+  private long secondEndMs = 1_000;
+  private int trackerFaultCount;
+
+  PartitionRecorder(RecorderSettings settings, ObservationRouter router, int index) {
+    this.settings = settings;
+    this.router = router;
+    this.index = index;
+    measurements = new Measurements(settings);
+    checker = new SourceChecker(measurements);
+  }
+
+  /**
+   * Starts recording a viewer.
+   *
+   * @param isGated whether the gate on late pieces applies to it
+   * @param network carries what the recorder lets through, and its audits
+   */
+  public ViewerRecorder addViewer(
+      long peerId, int slotCount, boolean isGated, TrackerTransport network, long nowMs) {
+    return addClient(new ViewerRecorder(this, peerId, isGated, network), slotCount, nowMs);
+  }
+
+  /** Starts recording a server that holds no title yet. */
+  public ServerRecorder addServer(long id, int slotCount, TrackerTransport network, long nowMs) {
+    return addClient(new ServerRecorder(this, id, network), slotCount, nowMs);
+  }
+
+  /** Checks what all partitions have recorded so far. Call at least once a second. */
+  public void advance(long nowMs) {
+    if (nowMs >= secondEndMs) {
+      publishObservations(nowMs);
+    }
+    checkPublishedObservations();
+  }
+
+  /** Makes the sampled sources audit their holdings before they send anything else. */
+  public void onTrackerFault(long nowMs) {
+    advance(nowMs);
+    trackerFaultCount++;
+  }
+
+  /** Returns this partition's measurements so far, for its own thread. */
+  public Measurements getMeasurements() {
+    return measurements;
+  }
+
+  int getTrackerFaultCount() {
+    return trackerFaultCount;
+  }
+
+  void recordObservation(Observation observation) {
+    if (settings.export() == null) {
+      publishObservations(observation.timeMs());
+      observations.add(observation);
+    } else if (settings.isChecked(observation.sourceId())) {
+      measurements.observations.add(observation);
+    }
+  }
+
+  void countExchange(Endpoint tracker, long nowMs) {
+    long[] counts = trackerSeries.get(tracker);
+    if (counts == null) {
+      counts = measurements.getSeries(Measurements.TRACKER_PREFIX + tracker);
+      trackerSeries.put(tracker, counts);
+    }
+    measurements.add(counts, nowMs, 1);
+  }
+
+  void removeClient(ClientRecorder client) {
+    ClientRecorder last = clients.removeLast();
+    if (client.partitionSlot < clients.size()) {
+      last.partitionSlot = client.partitionSlot;
+      clients.set(last.partitionSlot, last);
+    }
+  }
+
+  void closeClients() {
+    while (!clients.isEmpty()) {
+      clients.getLast().close(settings.scoreEndMs());
+    }
+    // Far enough for every partition to publish the same number of seconds.
+    publishObservations(settings.scoreEndMs() + 10_000);
+  }
+
+  void checkPublishedObservations() {
+    for (var second = router.takeSecond(index); second != null; second = router.takeSecond(index)) {
+      checker.checkObservations(second);
+    }
+  }
+
+  private void publishObservations(long nowMs) {
+    for (; nowMs >= secondEndMs; secondEndMs += 1_000) {
+      router.publishSecond(index, observations);
+      observations.clear();
+    }
+  }
+
+  private <T extends ClientRecorder> T addClient(T client, int slotCount, long nowMs) {
+    client.partitionSlot = clients.size();
+    clients.add(client);
+    client.onSlotCountChanged(slotCount, nowMs);
+    return client;
+  }
+}

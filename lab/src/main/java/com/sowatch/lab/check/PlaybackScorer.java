@@ -1,0 +1,165 @@
+package com.sowatch.lab.check;
+
+import com.sowatch.client.logic.Transfer;
+import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.Title;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Scores the pieces of one join or seek. It derives turns, deadlines and stalls from the times of
+ * attempts and acceptances alone.
+ *
+ * <p>A piece is due once its turn has come and it is held, or once its deadline has passed without
+ * it. A piece that a seek or a departure makes unnecessary before then is not due.
+ */
+final class PlaybackScorer {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** A piece that has been attempted, and not yet played. */
+  static final class Fetch {
+    final int piece;
+    final long firstAttemptMs;
+    long latestAttemptMs;
+
+    /** When the first transfer that delivered any byte started. */
+    long firstDeliveryMs = NEVER;
+
+    long acceptedMs = NEVER;
+    boolean isDirect;
+    boolean isRunning;
+    @Nullable Transfer completedTransfer;
+    List<Transfer> corruptTransfers = List.of();
+
+    /** The latest peer that sent the whole piece, corrupt. */
+    @Nullable Long corruptPeerId;
+
+    Fetch(int piece, long firstAttemptMs) {
+      this.piece = piece;
+      this.firstAttemptMs = firstAttemptMs;
+    }
+  }
+
+  private final ViewerRecorder viewer;
+  private final Measurements measurements;
+  private final Title title;
+  private final int pieceCount;
+  private final List<Fetch> fetches = new ArrayList<>(3);
+
+  /** The first piece that has not been played, and its turn. */
+  private int nextPiece;
+
+  private long turnMs;
+
+  PlaybackScorer(ViewerRecorder viewer, Title title, int piece, long nowMs) {
+    this.viewer = viewer;
+    this.title = title;
+    measurements = viewer.measurements;
+    pieceCount = title.getPieceCount();
+    nextPiece = piece;
+    turnMs = nowMs;
+  }
+
+  /** Returns the fetch of the transfer's piece, or null if it has none. */
+  @Nullable Fetch findFetch(Transfer transfer) {
+    return transfer.getTitle().id() == title.id() ? findFetch(transfer.getPiece()) : null;
+  }
+
+  Fetch onAttempt(int piece, long nowMs) {
+    playPieces(nowMs);
+    Fetch fetch = findFetch(piece);
+    if (fetch == null) {
+      fetch = new Fetch(piece, nowMs);
+      fetches.add(fetch);
+    }
+    fetch.latestAttemptMs = nowMs;
+    fetch.isRunning = true;
+    return fetch;
+  }
+
+  /** Plays the held pieces whose turns have come. Call before the cache changes. */
+  void playPieces(long nowMs) {
+    while (nextPiece < pieceCount && turnMs <= nowMs) {
+      Fetch fetch = findFetch(nextPiece);
+      if (fetch == null ? !viewer.holdsPiece(title.id(), nextPiece) : fetch.acceptedMs == NEVER) {
+        return;
+      }
+      scorePiece(nextPiece, fetch, turnMs, fetch == null ? turnMs : fetch.acceptedMs);
+      long stallMs = 0;
+      if (fetch != null) {
+        fetches.remove(fetch);
+        stallMs = Math.max(0, fetch.acceptedMs - turnMs - Timing.PIECE_DEADLINE_MS);
+        measurements.add(Metric.STALL_MS, fetch.acceptedMs, stallMs);
+      }
+      measurements.add(Metric.PLAYED_BYTES, turnMs + stallMs, title.getPieceLength(nextPiece));
+      turnMs += title.pieceDurationMs() + stallMs;
+      nextPiece++;
+    }
+  }
+
+  /**
+   * Scores the pieces that have not been played.
+   *
+   * @param isEndOfRun whether playback would have continued, so that prefetched pieces are due
+   */
+  void finish(long nowMs, boolean isEndOfRun) {
+    playPieces(nowMs);
+    if (nextPiece < pieceCount && findFetch(nextPiece) == null && turnMs <= nowMs) {
+      fetches.add(new Fetch(nextPiece, NEVER));
+    }
+    long stallMs =
+        nextPiece < pieceCount ? Math.max(0, nowMs - turnMs - Timing.PIECE_DEADLINE_MS) : 0;
+    measurements.add(Metric.STALL_MS, nowMs - 1, stallMs);
+    for (Fetch fetch : fetches) {
+      long fetchTurnMs =
+          fetch.piece == nextPiece
+              ? turnMs
+              : turnMs + stallMs + (long) (fetch.piece - nextPiece) * title.pieceDurationMs();
+      boolean isLate = Math.min(fetch.acceptedMs, nowMs) > getDeadlineMs(fetch, fetchTurnMs);
+      if (fetch.piece >= nextPiece && (isLate || (isEndOfRun && fetch.acceptedMs != NEVER))) {
+        if (fetch.isRunning) {
+          // Its bytes are unknown until it ends.
+          fetch.firstDeliveryMs = Math.min(fetch.firstDeliveryMs, fetch.latestAttemptMs);
+        }
+        scorePiece(fetch.piece, fetch, fetchTurnMs, Math.min(fetch.acceptedMs, nowMs));
+      }
+    }
+  }
+
+  /** {@code endMs} is when the piece arrived, or when the viewer stopped waiting for it. */
+  private void scorePiece(int piece, @Nullable Fetch fetch, long pieceTurnMs, long endMs) {
+    long deadlineMs = getDeadlineMs(fetch, pieceTurnMs);
+    int lateCount = endMs > deadlineMs ? 1 : 0;
+    measurements.add(Metric.PIECES, deadlineMs, 1);
+    measurements.add(Metric.LATE_PIECES, deadlineMs, lateCount);
+    if (viewer.isGated) {
+      measurements.add(Metric.GATED_PIECES, deadlineMs, 1);
+      measurements.add(Metric.GATED_LATE_PIECES, deadlineMs, lateCount);
+    }
+    if (fetch != null) {
+      measurements.add(Metric.DIRECT_PIECES, deadlineMs, fetch.isDirect ? 1 : 0);
+      long startMs = Math.max(deadlineMs, viewer.getConnectedSinceMs());
+      long starvedUntilMs = Math.min(fetch.firstDeliveryMs, endMs);
+      if (starvedUntilMs - StarvationChecker.STARVATION_MS >= startMs) {
+        measurements.starvations.add(
+            new StarvationChecker.Starvation(
+                viewer.id, title.id(), piece, startMs, starvedUntilMs));
+      }
+    }
+  }
+
+  private static long getDeadlineMs(@Nullable Fetch fetch, long pieceTurnMs) {
+    return Math.min(pieceTurnMs, fetch == null ? NEVER : fetch.firstAttemptMs)
+        + Timing.PIECE_DEADLINE_MS;
+  }
+
+  private @Nullable Fetch findFetch(int piece) {
+    for (Fetch fetch : fetches) {
+      if (fetch.piece == piece) {
+        return fetch;
+      }
+    }
+    return null;
+  }
+}

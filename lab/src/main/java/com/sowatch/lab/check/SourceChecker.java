@@ -1,0 +1,154 @@
+package com.sowatch.lab.check;
+
+import com.sowatch.protocol.Limits;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** Checks every list against the record of the sources that it names. */
+final class SourceChecker {
+  /** No list may name a source this long after its last message. */
+  private static final int SILENCE_MS = 20_000;
+
+  /** A peer is a repeat offender once a leader has acknowledged this many distinct accusers. */
+  private static final int OFFENDER_ACCUSER_COUNT = 4;
+
+  private static final class SourceRecord {
+    final LeaseCounter leases = new LeaseCounter();
+    final HoldingsHistory holdings = new HoldingsHistory();
+    List<Observation.CorruptionReported> accusations = List.of();
+    boolean isServer;
+    long lastMessageMs = -1;
+  }
+
+  private final Measurements measurements;
+  private final int toleranceMs;
+  private final Long2ObjectHashMap<SourceRecord> sources = new Long2ObjectHashMap<>();
+
+  SourceChecker(Measurements measurements) {
+    this.measurements = measurements;
+    toleranceMs = measurements.settings.getClockToleranceMs();
+  }
+
+  /** Checks observations that are later than all earlier ones. Equal times keep their order. */
+  void checkObservations(List<Observation> observations) {
+    long[] keys = new long[observations.size()];
+    Arrays.setAll(keys, i -> getOrderMs(observations.get(i)) << Integer.SIZE | i);
+    Arrays.sort(keys);
+    for (long key : keys) {
+      checkObservation(observations.get((int) key));
+    }
+  }
+
+  /** A listing waits for the messages that a host with a fast clock may have sent before it. */
+  private long getOrderMs(Observation observation) {
+    return observation.timeMs()
+        + (observation instanceof Observation.SourceListed ? toleranceMs : 0);
+  }
+
+  private void checkObservation(Observation observation) {
+    long nowMs = observation.timeMs();
+    SourceRecord source = sources.computeIfAbsent(observation.sourceId(), _ -> new SourceRecord());
+    switch (observation) {
+      case Observation.SlotsReported report -> {
+        source.isServer = report.isServer();
+        source.leases.onSlotsReported(report.slotCount(), nowMs);
+      }
+      case Observation.MessageSent message -> {
+        source.lastMessageMs = nowMs;
+        source.holdings.onSent(message.shardId(), message.holdings());
+      }
+      case Observation.HoldingsAcknowledged acknowledged ->
+          source.holdings.onAcknowledged(
+              acknowledged.shardId(), acknowledged.holdings(), nowMs + toleranceMs);
+      case Observation.SlotsAcknowledged acknowledged ->
+          source.leases.onSlotsAcknowledged(acknowledged.shardId(), nowMs + toleranceMs);
+      case Observation.LeaseGranted grant -> {
+        String excess = source.leases.addLease(grant, nowMs + toleranceMs);
+        if (excess != null) {
+          measurements.recordViolation(
+              Promise.SLOTS, nowMs, "source " + grant.sourceId() + " " + excess);
+        }
+      }
+      case Observation.LeaseReleased release ->
+          source.leases.removeLease(release.viewerId(), release.leaseId());
+      case Observation.CorruptionReported report -> {
+        if (source.accusations.stream().noneMatch(other -> isSameAccusation(other, report))) {
+          source.accusations = new ArrayList<>(source.accusations);
+          source.accusations.add(report);
+        }
+      }
+      case Observation.SourceListed listing -> checkListing(source, listing);
+    }
+  }
+
+  private void checkListing(SourceRecord source, Observation.SourceListed listing) {
+    measurements.add(Metric.CHECKED_LISTINGS, listing.timeMs(), 1);
+    if (source.lastMessageMs < 0
+        || listing.timeMs() - toleranceMs - source.lastMessageMs >= SILENCE_MS) {
+      recordViolation(
+          Promise.SILENCE,
+          listing,
+          source.lastMessageMs < 0
+              ? "which has sent no message"
+              : "whose last message was at " + source.lastMessageMs + " ms");
+    } else if (listing.firstPiece() < listing.endPiece() && !hasReported(source, listing)) {
+      recordViolation(
+          Promise.LIVE_SOURCE,
+          listing,
+          "which had not reported pieces %d..%d of title %d there"
+              .formatted(listing.firstPiece(), listing.endPiece(), listing.titleId()));
+    }
+    if (!source.isServer && isRepeatOffender(source, listing)) {
+      recordViolation(
+          Promise.HASH,
+          listing,
+          "after " + OFFENDER_ACCUSER_COUNT + " viewers reported corruption");
+    }
+  }
+
+  private static boolean hasReported(SourceRecord source, Observation.SourceListed listing) {
+    int item = listing.titleId() % Limits.TITLES_PER_SCOPE;
+    return source.isServer
+        ? source.holdings.mayContain(
+            listing.shardId(),
+            listing.titleId() / Limits.TITLES_PER_SCOPE,
+            item,
+            item + 1,
+            listing.firstSentMs())
+        : source.holdings.mayContain(
+            listing.shardId(),
+            listing.titleId(),
+            listing.firstPiece(),
+            listing.endPiece(),
+            listing.firstSentMs());
+  }
+
+  private boolean isRepeatOffender(SourceRecord source, Observation.SourceListed listing) {
+    return source.accusations.size() >= OFFENDER_ACCUSER_COUNT
+        && source.accusations.stream()
+            .filter(report -> report.shardId() == listing.shardId())
+            .filter(report -> report.timeMs() + toleranceMs < listing.firstSentMs())
+            .collect(Collectors.groupingBy(report -> report.term(), Collectors.counting()))
+            .values()
+            .stream()
+            .anyMatch(count -> count >= OFFENDER_ACCUSER_COUNT);
+  }
+
+  private static boolean isSameAccusation(
+      Observation.CorruptionReported first, Observation.CorruptionReported second) {
+    return first.viewerId() == second.viewerId()
+        && first.shardId() == second.shardId()
+        && first.term() == second.term();
+  }
+
+  private void recordViolation(Promise promise, Observation.SourceListed listing, String detail) {
+    measurements.recordViolation(
+        promise,
+        listing.timeMs(),
+        "shard %d named source %d to viewer %d, %s"
+            .formatted(listing.shardId(), listing.sourceId(), listing.viewerId(), detail));
+  }
+}

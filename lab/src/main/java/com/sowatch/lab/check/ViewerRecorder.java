@@ -1,0 +1,236 @@
+package com.sowatch.lab.check;
+
+import com.sowatch.client.logic.Source;
+import com.sowatch.client.logic.Transfer;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Title;
+import com.sowatch.source.TrackerTransport;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Records a viewer: its playback, its transfers, its cache and its lists. */
+public final class ViewerRecorder extends ClientRecorder {
+  final boolean isGated;
+
+  private final ListRecorder lists = new ListRecorder(this);
+
+  /** The pieces that passed verification and are still cached, by title. */
+  private final List<Holding> cache = new ArrayList<>(1);
+
+  private @Nullable PlaybackScorer playback;
+  private long connectedSinceMs;
+
+  ViewerRecorder(PartitionRecorder partition, long id, boolean isGated, TrackerTransport network) {
+    super(partition, id, network);
+    this.isGated = isGated;
+  }
+
+  /** Adds verified pieces from {@code start} to {@code end}, exclusive, such as a warm cache. */
+  public void addCachedPieces(int titleId, int start, int end) {
+    setCachedPieces(titleId, getCachedPieces(titleId).addRange(start, end));
+  }
+
+  /** The viewer joins a title or seeks: the turn of {@code piece} is now. */
+  public void onPlay(Title title, int piece, long nowMs) {
+    if (playback == null) {
+      countViewer(1, nowMs);
+    } else {
+      playback.finish(nowMs, false);
+    }
+    playback = new PlaybackScorer(this, title, piece, nowMs);
+  }
+
+  public void onStop(long nowMs) {
+    if (playback != null) {
+      playback.finish(nowMs, nowMs >= partition.settings.scoreEndMs());
+      playback = null;
+      countViewer(-1, nowMs);
+      lists.abandonRequest();
+    }
+  }
+
+  public void onTransferStarted(Transfer transfer, long nowMs) {
+    Source source = transfer.getSource();
+    if (transfer.getTicket() != null) {
+      lists.checkTicket(transfer.getTicket(), source.getSourceId(), true, nowMs);
+    }
+    Long corruptPeerId =
+        playback == null ? null : playback.onAttempt(transfer.getPiece(), nowMs).corruptPeerId;
+    if (corruptPeerId != null && corruptPeerId == source.getSourceId()) {
+      recordHashViolation(transfer, "refetches from the peer that corrupted it", nowMs);
+    }
+  }
+
+  /**
+   * A transfer finished, failed or was cancelled. Call before the viewer's logic hears of it.
+   *
+   * @param isCorrupt whether the received bytes really differ from the published ones
+   * @param failure null if it finished or was cancelled
+   */
+  public void onTransferEnded(
+      Transfer transfer,
+      int receivedBytes,
+      boolean isCorrupt,
+      boolean isCrossIsp,
+      @Nullable FailureKind failure,
+      long nowMs) {
+    Metric bytesMetric =
+        transfer.getSource().isServer()
+            ? (isCrossIsp ? Metric.CROSS_ISP_SERVER_BYTES : Metric.LOCAL_SERVER_BYTES)
+            : (isCrossIsp ? Metric.CROSS_ISP_PEER_BYTES : Metric.LOCAL_PEER_BYTES);
+    measurements.add(bytesMetric, nowMs, receivedBytes);
+    measurements.add(Metric.TRANSFERS, nowMs, 1);
+    boolean isComplete = receivedBytes == transfer.getLength();
+    if (!isComplete) {
+      measurements.add(
+          failure == FailureKind.REFUSED ? Metric.REFUSED_TRANSFERS : Metric.INCOMPLETE_TRANSFERS,
+          nowMs,
+          1);
+    } else if (transfer.getTicket() != null) {
+      lists.checkTicket(transfer.getTicket(), transfer.getSource().getSourceId(), false, nowMs);
+    }
+    PlaybackScorer.Fetch fetch = playback == null ? null : playback.findFetch(transfer);
+    if (fetch == null) {
+      return;
+    }
+    fetch.isRunning = false;
+    fetch.completedTransfer = isComplete ? transfer : null;
+    if (receivedBytes > 0) {
+      fetch.firstDeliveryMs = Math.min(fetch.firstDeliveryMs, fetch.latestAttemptMs);
+      fetch.isDirect |= transfer.isDirect();
+      if (isCorrupt) {
+        measurements.add(Metric.CORRUPT_TRANSFERS, nowMs, 1);
+        fetch.corruptTransfers = new ArrayList<>(fetch.corruptTransfers);
+        fetch.corruptTransfers.add(transfer);
+        if (isComplete && transfer.getOffset() == 0 && !transfer.getSource().isServer()) {
+          fetch.corruptPeerId = transfer.getSource().getSourceId();
+        }
+      }
+    }
+  }
+
+  /** The viewer accepted the piece that {@code transfer} completed. */
+  public void onPieceAccepted(Transfer transfer, long nowMs) {
+    PlaybackScorer.Fetch fetch = playback == null ? null : playback.findFetch(transfer);
+    if (fetch == null || !transfer.equals(fetch.completedTransfer)) {
+      recordHashViolation(transfer, "accepts it before its last byte", nowMs);
+      return;
+    }
+    for (Transfer segment = transfer; segment != null; segment = segment.getPrevious()) {
+      if (fetch.corruptTransfers.contains(segment)) {
+        recordHashViolation(segment, "accepts corrupt bytes", nowMs);
+        return;
+      }
+    }
+    fetch.completedTransfer = null;
+    fetch.acceptedMs = nowMs;
+    measurements.recordFetchTime(fetch.firstAttemptMs, nowMs);
+    addCachedPieces(transfer.getTitle().id(), transfer.getPiece(), transfer.getPiece() + 1);
+  }
+
+  public void onPieceEvicted(int titleId, int piece, long nowMs) {
+    if (playback != null) {
+      playback.playPieces(nowMs);
+    }
+    setCachedPieces(titleId, getCachedPieces(titleId).removeRange(piece, piece + 1));
+  }
+
+  /** A baseline policy, which sends no {@link Exchange}, received a list. */
+  public void onBaselineList(long firstSentMs, long nowMs) {
+    measurements.add(Metric.LISTS, nowMs, 1);
+    measurements.add(Metric.LIST_REQUESTS, nowMs, 1);
+    measurements.recordListLatency(firstSentMs, nowMs);
+  }
+
+  @Override
+  public void setIsolated(boolean isIsolated, long nowMs) {
+    if (isIsolated || connectedSinceMs == Long.MAX_VALUE) {
+      connectedSinceMs = isIsolated ? Long.MAX_VALUE : nowMs;
+    }
+  }
+
+  long getConnectedSinceMs() {
+    return connectedSinceMs;
+  }
+
+  @Override
+  boolean holdsPiece(int titleId, int piece) {
+    return getCachedPieces(titleId).contains(piece);
+  }
+
+  @Override
+  void onClosed(long nowMs) {
+    onStop(nowMs);
+  }
+
+  @Override
+  void onExchangeBegun(Exchange exchange, long nowMs) {
+    lists.onExchangeBegun(exchange, nowMs);
+    if (exchange.offer() == null) {
+      return;
+    }
+    for (Holding holding : exchange.offer().update().holdings()) {
+      RangeSet cached = getCachedPieces(holding.scope());
+      RangeSet reported = holding.items();
+      for (int range = 0; range < reported.getRangeCount(); range++) {
+        if (cached.findNextAbsent(reported.getStart(range)) < reported.getEnd(range)) {
+          recordViolation(
+              Promise.HASH,
+              nowMs,
+              "reports %s, but has verified only %s".formatted(holding, cached));
+          break;
+        }
+      }
+    }
+  }
+
+  @Override
+  void onAnswered(Exchange exchange, long firstSentMs, Reply reply, long nowMs) {
+    lists.onAnswered(exchange, firstSentMs, reply, nowMs);
+  }
+
+  @Override
+  void onStaleReply(Reply reply, long nowMs) {
+    if (reply.list() != null) {
+      lists.onStaleList(reply.shardId(), reply.list(), nowMs);
+    }
+  }
+
+  private void countViewer(int delta, long nowMs) {
+    measurements.add(
+        Metric.VIEWER_DELTA, Math.max(nowMs, partition.settings.scoreStartMs()), delta);
+  }
+
+  private void recordHashViolation(Transfer transfer, String description, long nowMs) {
+    recordViolation(
+        Promise.HASH,
+        nowMs,
+        "%s: piece %d of title %d, source %d"
+            .formatted(
+                description,
+                transfer.getPiece(),
+                transfer.getTitle().id(),
+                transfer.getSource().getSourceId()));
+  }
+
+  private RangeSet getCachedPieces(int titleId) {
+    for (Holding holding : cache) {
+      if (holding.scope() == titleId) {
+        return holding.items();
+      }
+    }
+    return RangeSet.EMPTY;
+  }
+
+  private void setCachedPieces(int titleId, RangeSet pieces) {
+    cache.removeIf(holding -> holding.scope() == titleId);
+    if (!pieces.isEmpty()) {
+      cache.add(new Holding(titleId, pieces));
+    }
+  }
+}
