@@ -18,5 +18,10 @@
       <groupId>com.sowatch</groupId>
       <artifactId>sowatch-source</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.sowatch</groupId>
+      <artifactId>sowatch-core</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

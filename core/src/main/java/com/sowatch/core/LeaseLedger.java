@@ -106,6 +106,7 @@ final class LeaseLedger {
       if (lease.isOfCurrentIncarnation()
           && lease.grantedSequence < viewer.lastSequence
           && findHeldLease(heldLeases, lease) == null) {
+        viewer.lastReleasedSourceId = lease.source.peerId;
         releaseLease(lease, nowMs);
       }
     }

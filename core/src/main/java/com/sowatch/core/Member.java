@@ -64,6 +64,10 @@ final class Member {
   // As a viewer.
   Lease[] leases = NO_LEASES;
   int watchedTitleId = -1;
+
+  /** The source of the lease that the viewer gave up last. It can still be accused. */
+  long lastReleasedSourceId = NEVER;
+
   @Nullable AvoidedSources avoidedSources;
 
   Member(long peerId, long nowMs) {

@@ -59,6 +59,7 @@ final class UsageProcessor {
   /** A source that was abandoned earlier can still turn out to have sent corrupt bytes. */
   private static boolean wasAssigned(Member viewer, Member source, long nowMs) {
     return viewer.isAvoiding(source, nowMs)
+        || viewer.lastReleasedSourceId == source.peerId
         || Arrays.stream(viewer.leases).anyMatch(lease -> lease.source == source);
   }
 

@@ -19,6 +19,13 @@ final class SlotAllocator {
   /** One shard's part of the slots. */
   static final class Share {
     private int reservedCount;
+
+    /**
+     * The reserved slots that no other shard may use. A shard can report leases beyond these: ones
+     * that it inherited after their slots were reclaimed. They must not be renewed.
+     */
+    private int ownedCount;
+
     private int leaseCount;
     private int budget;
     private int leaseLimit;
@@ -56,6 +63,7 @@ final class SlotAllocator {
       leaseCount = acknowledgement.leaseCount();
       demandWeight = acknowledgement.demandWeight();
       reservedCount = Math.max(budget, leaseCount);
+      ownedCount = Math.min(ownedCount, reservedCount);
     }
 
     private long getWeight() {
@@ -105,6 +113,7 @@ final class SlotAllocator {
     for (Share share : shares) {
       if (nowMs >= share.reclaimMs) {
         share.reservedCount = 0;
+        share.ownedCount = 0;
         share.leaseCount = 0;
         share.budget = 0;
         share.isResponsive = false;
@@ -126,7 +135,9 @@ final class SlotAllocator {
             : slotCount;
     share.budget = Math.min(computeBudget(share, nowMs), renewableCount);
     share.reservedCount = Math.max(share.reservedCount, share.budget);
-    share.leaseLimit = nowMs < holdUntilMs ? 0 : Math.min(share.reservedCount, renewableCount);
+    share.ownedCount =
+        Math.clamp(countAvailableSlots(share), share.ownedCount, share.reservedCount);
+    share.leaseLimit = nowMs < holdUntilMs ? 0 : Math.min(share.ownedCount, renewableCount);
   }
 
   /** Returns whether an exchange now would give a shard that has no free slot at least one. */
@@ -141,12 +152,12 @@ final class SlotAllocator {
       return 0;
     }
     int idleCount = slotCount;
-    int unreservedCount = slotCount + share.reservedCount;
+
     long totalWeight = 0;
     Share heaviest = null;
     for (Share other : shares) {
       idleCount -= other.isResponsive ? other.leaseCount : other.reservedCount;
-      unreservedCount -= other.reservedCount;
+
       totalWeight += other.getWeight();
       heaviest = heaviest == null || other.getWeight() > heaviest.getWeight() ? other : heaviest;
     }
@@ -158,6 +169,15 @@ final class SlotAllocator {
         idleShare -= idleCount * other.getWeight() / totalWeight;
       }
     }
-    return Math.clamp(share.leaseCount + idleShare, 0, Math.max(0, unreservedCount));
+    return Math.clamp(share.leaseCount + idleShare, 0, countAvailableSlots(share));
+  }
+
+  /** Returns the slots that are not reserved for any other shard. */
+  private int countAvailableSlots(Share share) {
+    int availableCount = slotCount + share.reservedCount;
+    for (Share other : shares) {
+      availableCount -= other.reservedCount;
+    }
+    return Math.max(0, availableCount);
   }
 }

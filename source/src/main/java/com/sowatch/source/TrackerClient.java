@@ -129,6 +129,10 @@ public final class TrackerClient {
   }
 
   public void setSlotCount(int slotCount, long nowMs) {
+    if (slotCount > 0 && port == 0) {
+      throw new IllegalArgumentException(
+          "slotCount is " + slotCount + ", but the upload port is 0");
+    }
     allocator.setSlotCount(slotCount);
     isSource |= slotCount > 0;
     links.forEach(link -> link.requestExchange(nowMs));
@@ -149,7 +153,7 @@ public final class TrackerClient {
     long nextMs = Long.MAX_VALUE;
     for (int i = links.size() - 1; i >= 0; i--) {
       TrackerLink link = links.get(i);
-      if (nowMs >= link.dueMs) {
+      if (nowMs >= link.dueMs && !(link.isClosing && link.isUnknownToShard())) {
         sendExchange(link, nowMs);
       }
       if (!removeIfClosed(link, link.isUnreachable(nowMs) || !link.hasStamp())) {
@@ -212,7 +216,8 @@ public final class TrackerClient {
     link.setStamp(acknowledgement.stamp(), nowMs);
     link.isEchoFresh = acknowledgement.isEchoFresh();
     link.intervalMs = acknowledgement.intervalMs();
-    link.dueMs = link.firstSentMs + link.intervalMs;
+    link.heartbeatDueMs = link.firstSentMs + link.intervalMs;
+    link.dueMs = link.heartbeatDueMs;
     Offer offer = exchange.offer();
     if (offer == null) {
       link.isEchoFresh = true;
@@ -236,14 +241,14 @@ public final class TrackerClient {
     if (refusal.reason() == RefusalReason.ECHO_REQUIRED) {
       link.setStamp(refusal.stamp(), nowMs);
     }
-    // After a refused list request, the reports can still get through in a heartbeat.
-    if (!exchange.purpose().isListRequest()) {
-      link.notBeforeMs = nowMs + refusal.retryAfterMs();
+    link.dueMs = nowMs + refusal.retryAfterMs();
+    if (exchange.purpose().isListRequest()) {
+      // The reports can still get through in a heartbeat, but an extra one would add to an
+      // overload.
+      link.dueMs = Math.clamp(link.heartbeatDueMs, nowMs, link.dueMs);
+    } else {
+      link.notBeforeMs = link.dueMs;
     }
-    link.dueMs =
-        Math.min(
-            nowMs + refusal.retryAfterMs(),
-            exchange.purpose().isListRequest() && link.hasStamp() ? nowMs : Long.MAX_VALUE);
   }
 
   private void sendExchange(TrackerLink link, long nowMs) {

@@ -41,6 +41,9 @@ public final class TrackerLink {
   /** When the pending exchange is retransmitted, or else the next one is sent. */
   long dueMs;
 
+  /** When the shard next expects a heartbeat, by its last acknowledgement. */
+  long heartbeatDueMs = Long.MAX_VALUE;
+
   /** No exchange is sent before this time, because the tracker refused a heartbeat. */
   long notBeforeMs = Long.MIN_VALUE;
 
@@ -99,6 +102,10 @@ public final class TrackerLink {
   /** Sends a new exchange at the next poll, superseding any pending one. */
   public void requestExchange(long nowMs) {
     if (!isUnreachable(nowMs)) {
+      // The search for the leader continues, but the interrupted send has not timed out.
+      if (pendingExchange != null && nowMs < dueMs) {
+        sendCount = Math.max(0, sendCount - 1);
+      }
       pendingExchange = null;
       dueMs = Math.max(nowMs, notBeforeMs);
     }
@@ -114,14 +121,18 @@ public final class TrackerLink {
     }
   }
 
+  /** Returns whether the shard can have stored nothing: it has at most refused exchanges. */
+  boolean isUnknownToShard() {
+    return !hasStamp() && unansweredSinceMs == NEVER;
+  }
+
   /** Returns whether the due send repeats the pending exchange. */
   boolean isRetransmissionDue(long nowMs) {
     return pendingExchange != null && nowMs - firstSentMs < MAX_EXCHANGE_AGE_MS;
   }
 
   void beginExchange(Exchange exchange, long nowMs) {
-    sendCount = pendingExchange == null ? 0 : sendCount;
-    hasFollowedHint &= pendingExchange != null;
+
     pendingExchange = exchange;
     firstSentMs = nowMs;
     unansweredSinceMs = Math.min(unansweredSinceMs, nowMs);
@@ -141,12 +152,12 @@ public final class TrackerLink {
       target =
           replicas.get(replicas.get(index).equals(target) ? (index + 1) % replicas.size() : index);
     }
-    dueMs =
-        nowMs
-            + (isUnreachable(nowMs)
-                ? random.nextInt(1_000, 3_000)
-                : Math.clamp(2L * smoothedRoundTripMs, MIN_TIMEOUT_MS, MAX_TIMEOUT_MS));
+    dueMs = nowMs + (isUnreachable(nowMs) ? random.nextInt(1_000, 3_000) : getTimeoutMs());
     return target;
+  }
+
+  private int getTimeoutMs() {
+    return Math.clamp(2L * smoothedRoundTripMs, MIN_TIMEOUT_MS, MAX_TIMEOUT_MS);
   }
 
   /** Follows the first hint at once. Later ones wait, because an election is probably running. */
@@ -164,9 +175,11 @@ public final class TrackerLink {
   }
 
   void onAnswered(long nowMs) {
-    if (sendCount <= 2 && !hasFollowedHint) {
-      smoothedRoundTripMs += (int) (nowMs - firstSentMs - smoothedRoundTripMs) / 4;
-    }
+    // The cap keeps a failover from inflating the estimate, yet lets it grow to fit a long path.
+    int sampleMs = (int) Math.min(nowMs - firstSentMs, 2L * getTimeoutMs());
+    smoothedRoundTripMs += (sampleMs - smoothedRoundTripMs) / 4;
+    sendCount = 0;
+    hasFollowedHint = false;
     pendingExchange = null;
     unansweredSinceMs = NEVER;
     dueMs = firstSentMs + intervalMs;

@@ -85,6 +85,9 @@ final class LeaseBook implements SourceSelector {
 
   private int discardCount;
 
+  /** A source was discarded, and no list has replaced it yet. */
+  private boolean isReplacementNeeded;
+
   @Override
   public @Nullable Source acquireSource(int titleId, int piece, Urgency urgency, long nowMs) {
     LeasedSource best = null;
@@ -101,7 +104,7 @@ final class LeaseBook implements SourceSelector {
       best.isBusy = true;
     } else if (urgency != Urgency.OPTIONAL
         && blockedPiece < 0
-        && (!isCovered || !failures.isEmpty())) {
+        && (!isCovered || isReplacementNeeded)) {
       blockedPiece = piece;
       isBlockedPieceCritical = urgency == Urgency.CRITICAL;
     }
@@ -119,6 +122,7 @@ final class LeaseBook implements SourceSelector {
   @Override
   public void discardSource(Source source, @Nullable FailureKind failure, long nowMs) {
     discardCount++;
+    isReplacementNeeded = true;
     dropLeases(lease -> lease.getSourceId() == source.getSourceId());
     if (failure != null) {
       if (failures.size() == Limits.MAX_FAILURE_COUNT) {
@@ -152,9 +156,11 @@ final class LeaseBook implements SourceSelector {
   /** Adopts a list. Its leases count from {@code firstSentMs}, which precedes their grant. */
   void applyList(int shardId, SourceList list, long firstSentMs) {
     boolean hasPeer = false;
+    isReplacementNeeded = false;
     List<LeasedSource> listed = new ArrayList<>(list.assignments().size());
     for (Assignment assignment : list.assignments()) {
-      if (hasPendingFailure(assignment.sourceId())) {
+      if (hasPendingFailure(shardId, assignment.sourceId())) {
+        isReplacementNeeded = true;
         continue;
       }
       LeasedSource lease = findLease(shardId, assignment.ticket().leaseId());
@@ -175,6 +181,14 @@ final class LeaseBook implements SourceSelector {
     dropLeases(lease ->
         !listed.contains(lease)
             && (lease.shardId == shardId || lease.isServer() || !keepsFormerPeers));
+    // Transfers under replaced leases can leave no room in an exchange for all the new ones.
+    if (leases.size() > Limits.MAX_HELD_LEASE_COUNT) {
+      long excessCount =
+          leases.stream().filter(lease -> lease.shardId == shardId).count()
+              - Limits.MAX_HELD_LEASE_COUNT;
+      leases.removeAll(
+          listed.stream().filter(lease -> !lease.isBusy).limit(Math.max(0, excessCount)).toList());
+    }
   }
 
   void applyAcknowledgement(int shardId, Exchange exchange, Acknowledgement acknowledgement) {
@@ -239,9 +253,10 @@ final class LeaseBook implements SourceSelector {
             .toList();
   }
 
-  private boolean hasPendingFailure(long sourceId) {
+  /** Another shard would never learn of the failure, and would list the source again and again. */
+  private boolean hasPendingFailure(int shardId, long sourceId) {
     return !failures.isEmpty()
-        && failures.stream().anyMatch(pending -> pending.failure().sourceId() == sourceId);
+        && getFailures(shardId).stream().anyMatch(failure -> failure.sourceId() == sourceId);
   }
 
   private void dropLeases(Predicate<LeasedSource> isDropped) {

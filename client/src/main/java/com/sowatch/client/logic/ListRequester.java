@@ -108,6 +108,12 @@ final class ListRequester implements TrackerClient.Delegate {
     }
   }
 
+  /** Withdraws from every shard, until the next title is set. */
+  void leave(long nowMs) {
+    title = null;
+    membership.leave(nowMs);
+  }
+
   /** Call after the fetcher's poll. Returns when to poll next at the latest. */
   long poll(long nowMs) {
     if (membership.poll(nowMs)) {
@@ -140,6 +146,9 @@ final class ListRequester implements TrackerClient.Delegate {
     int blockedPiece = leaseBook.getBlockedPiece();
     int firstPiece =
         blockedPiece >= 0 ? blockedPiece : fetcher.findNextPiece(nowMs + IDLE_HORIZON_MS);
+    if (firstPiece < 0) {
+      firstPiece = fetcher.findPieceBeyondWindow(nowMs - IDLE_HORIZON_MS, nowMs + IDLE_HORIZON_MS);
+    }
     boolean isPrimary = link == membership.getPrimary();
     Purpose purpose = Purpose.HEARTBEAT;
     Demand demand = null;

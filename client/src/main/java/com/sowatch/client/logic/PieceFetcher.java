@@ -146,6 +146,18 @@ public final class PieceFetcher {
   }
 
   /**
+   * Returns the next missing piece beyond the reader's window if its turn is between {@code
+   * startMs} and {@code endMs}, or else -1. A reader that keeps its pace is about to ask for it.
+   */
+  int findPieceBeyondWindow(long startMs, long endMs) {
+    if (playback == null || playback.nextPiece >= playback.title.getPieceCount()) {
+      return -1;
+    }
+    long turnMs = playback.getTurnMs(playback.nextPiece);
+    return startMs < turnMs && turnMs < endMs ? playback.nextPiece : -1;
+  }
+
+  /**
    * Returns how many consecutive missing pieces from {@code firstPiece} have a turn before {@code
    * timeMs}.
    */

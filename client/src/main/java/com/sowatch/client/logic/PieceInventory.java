@@ -1,6 +1,7 @@
 package com.sowatch.client.logic;
 
 import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.RangeSet;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -88,6 +89,9 @@ public final class PieceInventory {
 
   /** Adds the verified pieces from {@code start} to {@code end}, exclusive, as the newest. */
   public void addPieces(int titleId, int start, int end) {
+    Arguments.checkRange("titleId", titleId, 0, Limits.MAX_TITLE_ID);
+    Arguments.checkRange("start", start, 0, Limits.MAX_PIECE_COUNT - 1);
+    Arguments.checkRange("end", end, start + 1L, Limits.MAX_PIECE_COUNT);
     expiringPieces.removeIf(run -> run.titleId == titleId && start <= run.start && run.start < end);
     RangeSet pieces = getReportedPieces(titleId);
     for (int piece = start; piece < end; piece++) {

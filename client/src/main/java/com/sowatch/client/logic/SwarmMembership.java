@@ -20,6 +20,9 @@ final class SwarmMembership {
   /** Each link costs the trackers a heartbeat stream. */
   private static final int MAX_CACHE_LINK_COUNT = 3;
 
+  /** Keeps even the most fragmented holdings within what a shard accepts from one peer. */
+  private static final int MAX_SHARED_TITLE_COUNT = 128;
+
   /** The former shard's viewers keep their leases this long, while they move too. */
   private static final int DRAIN_MS = 45_000;
 
@@ -189,7 +192,7 @@ final class SwarmMembership {
     Set<TrackerLink> cacheLinks = new HashSet<>();
     for (int cachedTitleId :
         sharesCachedTitles && client.getSlotCount() > 0
-            ? inventory.getTitleIds()
+            ? inventory.getTitleIds().stream().limit(MAX_SHARED_TITLE_COUNT).toList()
             : List.<Integer>of()) {
       TrackerLink link = findLinkWithTitle(cachedTitleId);
       link =

@@ -90,7 +90,7 @@ public final class ViewerAgent {
   /** Stops playing and serving. The next poll tells the trackers; polling further is optional. */
   public void leave(long nowMs) {
     fetcher.stop(nowMs);
-    requester.getMembership().leave(nowMs);
+    requester.leave(nowMs);
   }
 
   /** Changes the slots that are offered. The caller also updates its {@code UploadGate}. */

@@ -1,0 +1,103 @@
+package com.sowatch.client.logic;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.HeldLease;
+import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.SourceList;
+import com.sowatch.protocol.Ticket;
+import com.sowatch.protocol.Timing;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class LeaseBookTest {
+  private static final int TITLE_ID = 1;
+
+  private final LeaseBook book = new LeaseBook();
+
+  @Test
+  void leaseCountsFromFirstSendAndStartsNoTransferThatCouldOutliveIt() {
+    book.applyList(0, createList(1, 1), 1_000);
+    long expiryMs = 1_000 + Timing.LEASE_MS;
+
+    assertThat(acquireSource(expiryMs - Timing.PIECE_DEADLINE_MS + 1)).isNull();
+    assertThat(book.takeHeldLeases(0, expiryMs - 1)).hasSize(1);
+    assertThat(book.takeHeldLeases(0, expiryMs)).isEmpty();
+  }
+
+  @Test
+  void renewalIsOneLeaseWithOneTransferAtATime() {
+    book.applyList(0, createList(1, 1), 0);
+    assertThat(acquireSource(0)).isNotNull();
+
+    book.applyList(0, createList(1, 1), 0);
+
+    assertThat(acquireSource(0)).isNull();
+    assertThat(book.takeHeldLeases(0, 0)).hasSize(1);
+  }
+
+  @Test
+  void replacedLeaseIsHeldUntilItsTransferEnds() {
+    book.applyList(0, createList(1, 1), 0);
+    Source source = requireNonNull(acquireSource(0));
+    book.applyList(0, createList(2, 1), 0);
+    assertThat(book.takeHeldLeases(0, 0)).extracting(HeldLease::leaseId).containsExactly(1L, 2L);
+
+    book.releaseSource(source, 0, 0);
+
+    assertThat(book.takeHeldLeases(0, 0)).extracting(HeldLease::leaseId).containsExactly(2L);
+  }
+
+  @Test
+  void heldLeasesFitInOneExchange() {
+    for (int round = 0; round < 3; round++) {
+      book.applyList(0, createList(10 * round, Limits.MAX_LIST_SIZE), 0);
+      IntStream.range(0, Limits.MAX_LIST_SIZE - 1).forEach(_ -> acquireSource(0));
+    }
+
+    assertThat(book.takeHeldLeases(0, 0)).hasSize(Limits.MAX_HELD_LEASE_COUNT);
+  }
+
+  @Test
+  void unreportedFailureExcludesSourceOnlyFromListsOfItsShard() {
+    book.applyList(0, createList(1, 1), 0);
+    Source source = requireNonNull(acquireSource(0));
+    book.discardSource(source, FailureKind.SLOW, 0);
+    book.releaseSource(source, 0, 0);
+
+    book.applyList(0, createList(1, 1), 0);
+    assertThat(acquireSource(0)).isNull();
+    book.applyList(1, createList(1, 1), 0);
+    assertThat(acquireSource(0)).isNotNull();
+
+    book.clearBlockedPiece();
+    assertThat(acquireSource(0)).isNull();
+    assertThat(book.getBlockedPiece()).as("a busy lease calls for no repair").isNegative();
+  }
+
+  private @Nullable Source acquireSource(long nowMs) {
+    return book.acquireSource(TITLE_ID, 0, SourceSelector.Urgency.DUE, nowMs);
+  }
+
+  /** Each lease has the id of its source. */
+  private static SourceList createList(int firstSourceId, int sourceCount) {
+    return new SourceList(
+        1,
+        TITLE_ID,
+        0,
+        IntStream.range(firstSourceId, firstSourceId + sourceCount)
+            .mapToObj(id ->
+                new Assignment(
+                    id,
+                    false,
+                    Endpoint.fromIpv4(id, 1),
+                    100,
+                    new Ticket(id, 0, TITLE_ID, 0, 0, 0, 0)))
+            .toList());
+  }
+}

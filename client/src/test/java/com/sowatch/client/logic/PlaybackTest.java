@@ -1,0 +1,119 @@
+package com.sowatch.client.logic;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PlaybackTest extends ClusterFixture {
+  @Test
+  void playsFromPeerWithAboutOneExchangePerPiece() {
+    TestViewer seeder = cluster.addSeeder(TITLE, 1);
+    viewer.play(TITLE, 0);
+
+    assertAssignedSource(viewer.fetchPieces(25), seeder);
+
+    assertThat(viewer.latePieceCount).isZero();
+    assertThat(viewer.sentExchanges)
+        .hasSizeLessThan(30)
+        .filteredOn(exchange -> exchange.purpose().isListRequest())
+        .hasSizeBetween(4, 6);
+  }
+
+  @Test
+  void followsPeerThatIsPlayingAhead() {
+    TestViewer peer = cluster.addViewer(1);
+    peer.play(TITLE, 0);
+    peer.fetchPieces(4);
+    viewer.play(TITLE, 0);
+
+    assertAssignedSource(viewer.fetchPieces(25), peer);
+  }
+
+  @Test
+  void seekCancelsTransferAndFetchesNewPieceOnTime() {
+    viewer.play(TITLE, 0);
+    cluster.runFor(500);
+
+    viewer.play(TITLE, 500);
+
+    assertThat(viewer.fetchPieces(2)).extracting(Transfer::getPiece).containsExactly(500, 501);
+    assertThat(viewer.latePieceCount).isZero();
+  }
+
+  @Test
+  void skipsCachedPieces() {
+    viewer.inventory.addPieces(TITLE.id(), 1, 10);
+    viewer.play(TITLE, 0);
+
+    assertThat(viewer.fetchPieces(2)).extracting(Transfer::getPiece).containsExactly(0, 10);
+    assertThat(viewer.latePieceCount).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {16_000, 2_000, 800})
+  void playsEveryBitrateOnTime(int pieceDurationMs) {
+    viewer.play(createTitle(2, pieceDurationMs), 0);
+
+    cluster.runFor(60_000);
+
+    assertAssignedSource(viewer.acceptedTransfers, server);
+    assertThat(viewer.acceptedTransfers).hasSizeGreaterThan(56_000 / pieceDurationMs);
+    assertThat(viewer.latePieceCount).isZero();
+  }
+
+  @Test
+  void releasesLeaseAtEndOfTitle() {
+    viewer.play(TITLE, TITLE.getPieceCount() - 2);
+    viewer.fetchPieces(2);
+
+    cluster.runFor(6_000);
+
+    assertThat(cluster.countLeases()).isZero();
+  }
+
+  @Test
+  void pausedReaderStopsFetchingAndReleasesLease() {
+    viewer.play(TITLE, 0);
+    viewer.followReader(0, 3);
+
+    cluster.runFor(45_000);
+
+    assertThat(viewer.acceptedTransfers).hasSize(3);
+    assertThat(cluster.countLeases()).isZero();
+    viewer.followReader(3, 6);
+    assertAssignedSource(viewer.fetchPieces(3), server);
+    assertThat(viewer.latePieceCount).isZero();
+  }
+
+  @Test
+  void readerWithShortWindowKeepsItsLease() {
+    cluster.addSeeder(TITLE, 1);
+    viewer.play(TITLE, 0);
+
+    for (int piece = 0; piece < 10; piece++) {
+      viewer.followReader(piece, piece + 2);
+      cluster.runFor(TITLE.pieceDurationMs());
+    }
+
+    assertThat(viewer.acceptedTransfers).hasSize(11);
+    assertThat(
+            viewer.acceptedTransfers.stream()
+                .map(transfer -> requireNonNull(transfer.getTicket()).leaseId())
+                .distinct())
+        .hasSize(1);
+  }
+
+  @Test
+  void readerThatJumpsBackIntoCacheGetsGapFilled() {
+    viewer.inventory.addPieces(TITLE.id(), 0, 2);
+    viewer.play(TITLE, 10);
+    viewer.fetchPieces(2);
+
+    viewer.followReader(0, 4);
+
+    assertThat(viewer.fetchPieces(2)).extracting(Transfer::getPiece).containsExactly(2, 3);
+  }
+}

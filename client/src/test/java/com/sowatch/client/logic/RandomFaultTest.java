@@ -1,0 +1,104 @@
+package com.sowatch.client.logic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.protocol.Title;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+
+class RandomFaultTest {
+  private static final List<Title> TITLES =
+      List.of(
+          ClusterFixture.createTitle(1, 4_000),
+          ClusterFixture.createTitle(2, 4_000),
+          ClusterFixture.createTitle(3, 1_000));
+
+  /** The cluster checks the promises throughout; the end checks that nothing is stuck or leaked. */
+  @Property(tries = 50, seed = "1", shrinking = ShrinkingMode.OFF)
+  void keepsPromisesUnderFaultsAndRecovers(@ForAll long seed) {
+    TestCluster cluster = new TestCluster(3, seed);
+    TestServer server = cluster.addServer(40);
+    List<TestViewer> viewers =
+        IntStream.range(0, 8).mapToObj(index -> cluster.addViewer(index % 3)).toList();
+    viewers.forEach(viewer -> viewer.inventory.setCapacity(40));
+    cluster.lossProbability = cluster.random.nextDouble(0.3);
+    cluster.duplicationProbability = 0.1;
+    cluster.maxJitterMs = cluster.random.nextInt(1_000);
+    for (int step = 0; step < 100; step++) {
+      injectEvent(cluster, server, viewers.get(cluster.random.nextInt(viewers.size())));
+      cluster.runFor(cluster.random.nextInt(4_000));
+    }
+
+    endFaults(cluster);
+    viewers.forEach(viewer ->
+        viewer.play(TITLES.get(cluster.random.nextInt(2)), 200 + cluster.random.nextInt(50)));
+    cluster.runFor(130_000);
+    for (TestViewer viewer : viewers) {
+      viewer.startedTransfers.clear();
+      viewer.sentExchanges.clear();
+      viewer.latePieceCount = 0;
+    }
+    cluster.runFor(40_000);
+    for (TestViewer viewer : viewers) {
+      assertThat(viewer.startedTransfers).hasSizeBetween(8, 14).noneMatch(Transfer::isDirect);
+      assertThat(viewer.latePieceCount).isZero();
+      assertThat(viewer.sentExchanges).hasSizeLessThan(60);
+    }
+
+    viewers.forEach(TestViewer::leave);
+    cluster.runFor(15_000);
+    viewers.forEach(viewer -> viewer.sentExchanges.clear());
+    cluster.runFor(10_000);
+    assertThat(cluster.countLeases()).isZero();
+    assertThat(viewers).allMatch(viewer -> viewer.sentExchanges.isEmpty());
+  }
+
+  private static void injectEvent(TestCluster cluster, TestServer server, TestViewer viewer) {
+    Random random = cluster.random;
+    TestCluster.TestShard shard = cluster.shards.get(random.nextInt(3));
+    Title title = TITLES.get(random.nextInt(TITLES.size()));
+    switch (random.nextInt(16)) {
+      case 0 -> shard.electLeader();
+      case 1 -> shard.isReachable = !shard.isReachable;
+      case 2 -> cluster.moveTitle(title, random.nextInt(3));
+      case 3 -> (random.nextInt(4) == 0 ? server : viewer).restart();
+      case 4 -> viewer.isCrashed = true;
+      case 5 -> resumeNode(viewer);
+      case 6 -> viewer.uploadBytesPerMs = random.nextInt(1, 1_500);
+      case 7 -> viewer.isCorrupt = random.nextInt(3) == 0;
+      case 8 -> viewer.stop();
+      case 9 -> viewer.leave();
+      case 10 -> {
+        viewer.agent.setSlotCount(random.nextInt(viewer.slotCount + 1), cluster.nowMs);
+        viewer.poll();
+      }
+      case 11 -> {
+        int piece = random.nextInt(30);
+        viewer.play(title, random.nextInt(30));
+        viewer.followReader(piece, piece + random.nextInt(1, 6));
+      }
+      default -> viewer.play(title, random.nextInt(20));
+    }
+  }
+
+  private static void endFaults(TestCluster cluster) {
+    cluster.lossProbability = 0;
+    cluster.duplicationProbability = 0;
+    cluster.maxJitterMs = 0;
+    cluster.shards.forEach(shard -> shard.isReachable = true);
+    for (TestNode node : cluster.nodes.values()) {
+      node.isCorrupt = false;
+      node.uploadBytesPerMs = 1_000;
+      resumeNode(node);
+    }
+  }
+
+  private static void resumeNode(TestNode node) {
+    node.isCrashed = false;
+    node.poll();
+  }
+}

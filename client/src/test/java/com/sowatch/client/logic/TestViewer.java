@@ -1,0 +1,221 @@
+package com.sowatch.client.logic;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Role;
+import com.sowatch.protocol.SourceFailure;
+import com.sowatch.protocol.Ticket;
+import com.sowatch.protocol.Title;
+import com.sowatch.source.UploadGate;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A viewer whose transfers advance at their source's upload rate. */
+final class TestViewer extends TestNode implements ViewerEnvironment {
+  private static final int STEP_MS = 50;
+
+  /** One transfer, as both of its ends see it. */
+  private final class Download implements UploadGate.Upload {
+    final Transfer transfer;
+    final TestNode source;
+    final long viewerIncarnation = incarnation;
+    int receivedBytes;
+    boolean isCorrupt;
+    boolean isCancelled;
+    boolean isRefused;
+
+    Download(Transfer transfer) {
+      this.transfer = transfer;
+      source = requireNonNull(cluster.nodes.get(transfer.getSource().getSourceId()));
+    }
+
+    @Override
+    public void abort() {
+      isRefused = true;
+    }
+
+    void requestPiece() {
+      int titleId = transfer.getTitle().id();
+      Ticket ticket = transfer.getTicket();
+      isRefused =
+          !source.containsPiece(titleId, transfer.getPiece())
+              || UploadGate.Verdict.ADMITTED
+                  != (ticket == null
+                      ? source.gate.admitDirect(this)
+                      : source.gate.admitTicketed(this, ticket, titleId, cluster.nowMs));
+      cluster.scheduleEvent(cluster.nowMs + STEP_MS, this::receiveBytes);
+    }
+
+    void receiveBytes() {
+      if (isCancelled || isCrashed || viewerIncarnation != incarnation) {
+        source.gate.releaseSlot(this);
+        return;
+      }
+      if (transfer.getTicket() != null) {
+        cluster.checker.checkTicket(transfer.getTicket(), cluster.nowMs - 1);
+      }
+      if (isRefused && !source.isCrashed) {
+        agent.onTransferFailed(transfer, FailureKind.REFUSED, cluster.nowMs);
+        poll();
+        return;
+      }
+      if (!source.isCrashed) {
+        receivedBytes =
+            Math.min(transfer.getLength(), receivedBytes + STEP_MS * source.uploadBytesPerMs);
+        isCorrupt |= source.isCorrupt;
+      }
+      if (receivedBytes < transfer.getLength()) {
+        cluster.scheduleEvent(cluster.nowMs + STEP_MS, this::receiveBytes);
+      } else {
+        source.gate.releaseSlot(this);
+        agent.onTransferFinished(transfer, isVerified(transfer), cluster.nowMs);
+        poll();
+      }
+    }
+  }
+
+  final PieceInventory inventory = new PieceInventory(1_000_000);
+  final List<Transfer> startedTransfers = new ArrayList<>();
+  final List<Transfer> acceptedTransfers = new ArrayList<>();
+  ViewerAgent agent;
+  int latePieceCount;
+  long persistedMapVersion;
+
+  TestViewer(TestCluster cluster, long peerId, int slotCount) {
+    super(cluster, peerId, slotCount);
+    agent = createAgent(false);
+  }
+
+  void play(Title title, int piece) {
+    agent.play(title, piece, cluster.nowMs);
+    poll();
+  }
+
+  void followReader(int piece, int endPiece) {
+    agent.followReader(piece, endPiece, cluster.nowMs);
+    poll();
+  }
+
+  void stop() {
+    agent.stop(cluster.nowMs);
+    poll();
+  }
+
+  void leave() {
+    agent.leave(cluster.nowMs);
+    poll();
+  }
+
+  /**
+   * Runs the cluster until {@code pieceCount} more pieces are accepted, and returns their last
+   * transfers.
+   */
+  List<Transfer> fetchPieces(int pieceCount) {
+    int firstIndex = acceptedTransfers.size();
+    cluster.runUntil(() -> acceptedTransfers.size() >= firstIndex + pieceCount);
+    return List.copyOf(acceptedTransfers.subList(firstIndex, acceptedTransfers.size()));
+  }
+
+  List<SourceFailure> getReportedFailures() {
+    return sentExchanges.stream()
+        .flatMap(exchange -> exchange.usage().failures().stream())
+        .distinct()
+        .toList();
+  }
+
+  @Override
+  public Role getRole() {
+    return Role.VIEWER;
+  }
+
+  @Override
+  public void startTransfer(Transfer transfer) {
+    Download download = new Download(transfer);
+    transfer.setAttachment(download);
+    startedTransfers.add(transfer);
+    download.requestPiece();
+  }
+
+  @Override
+  public void cancelTransfer(Transfer transfer) {
+    Download download = getDownload(transfer);
+    download.isCancelled = true;
+    download.source.gate.releaseSlot(download);
+  }
+
+  @Override
+  public int getReceivedBytes(Transfer transfer) {
+    return getDownload(transfer).receivedBytes;
+  }
+
+  @Override
+  public boolean isSegmentCorrupt(Transfer segment, int endOffset, Transfer verified) {
+    return getDownload(segment).isCorrupt;
+  }
+
+  @Override
+  public void onPieceAccepted(Transfer transfer, boolean isLate) {
+    assertThat(isVerified(transfer)).as("accepted piece matches the manifest").isTrue();
+    acceptedTransfers.add(transfer);
+    latePieceCount += isLate ? 1 : 0;
+  }
+
+  @Override
+  public void persistMapVersion(long mapVersion) {
+    assertThat(mapVersion).isGreaterThan(persistedMapVersion);
+    persistedMapVersion = mapVersion;
+  }
+
+  @Override
+  public void onPieceEvicted(int titleId, int piece) {
+    assertThat(inventory.containsPiece(titleId, piece)).isFalse();
+  }
+
+  @Override
+  boolean containsPiece(int titleId, int piece) {
+    return inventory.containsPiece(titleId, piece);
+  }
+
+  @Override
+  void handleReply(Reply reply) {
+    agent.onReply(reply, cluster.nowMs);
+  }
+
+  @Override
+  void restartAgent() {
+    agent = createAgent(true);
+  }
+
+  @Override
+  long pollAgent() {
+    return agent.poll(cluster.nowMs);
+  }
+
+  private ViewerAgent createAgent(boolean isRestart) {
+    ViewerAgent newAgent =
+        new ViewerAgent(
+            new ViewerSettings(
+                UPLOAD_PORT, slotCount, ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND, true),
+            new ViewerAgent.Start(incarnation, isRestart, persistedMapVersion),
+            cluster.directory,
+            inventory,
+            this,
+            cluster.random,
+            cluster.nowMs);
+    newAgent.applyDescriptor(cluster.directory, List.copyOf(cluster.servers));
+    return newAgent;
+  }
+
+  private static boolean isVerified(@Nullable Transfer segment) {
+    return segment == null
+        || (!getDownload(segment).isCorrupt && isVerified(segment.getPrevious()));
+  }
+
+  private static Download getDownload(Transfer transfer) {
+    return (Download) requireNonNull(transfer.getAttachment());
+  }
+}

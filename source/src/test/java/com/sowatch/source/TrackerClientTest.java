@@ -1,0 +1,284 @@
+package com.sowatch.source;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.sowatch.protocol.Acknowledgement;
+import com.sowatch.protocol.Demand;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Refusal;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Route;
+import com.sowatch.protocol.Stamp;
+import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.protocol.Usage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class TrackerClientTest {
+  private static final List<Endpoint> REPLICAS =
+      List.of(Endpoint.fromIpv4(1, 1), Endpoint.fromIpv4(2, 1), Endpoint.fromIpv4(3, 1));
+  private static final TrackerDirectory DIRECTORY = new TrackerDirectory(1, List.of(REPLICAS));
+  private static final int INTERVAL_MS = 4_000;
+  private static final TrackerClient.Request REPAIR =
+      new TrackerClient.Request(
+          Purpose.REPAIR, new Demand(1, 0, 1, 1, 0, false, false), Usage.NONE);
+
+  private record Datagram(Endpoint target, Exchange exchange) {}
+
+  private final class RecordingDelegate implements TrackerClient.Delegate {
+    @Override
+    public TrackerClient.Request buildRequest(TrackerLink requestLink, long timeMs) {
+      return request;
+    }
+
+    @Override
+    public void onReply(
+        TrackerLink replyLink, Exchange exchange, long firstSentMs, Reply reply, long timeMs) {
+      acceptedReplyCount++;
+    }
+  }
+
+  private final List<Datagram> sent = new ArrayList<>();
+  private final TrackerClient client = createClient(8_000, 2);
+  private final TrackerLink link = client.openLink(DIRECTORY.getRoute(0), 0);
+  private TrackerClient.Request request = TrackerClient.Request.HEARTBEAT;
+  private int acceptedReplyCount;
+  private long nowMs;
+
+  @Test
+  void retransmitsEqualExchangeThenTriesAnotherReplica() {
+    runFor(500);
+
+    assertThat(sent).hasSize(3).extracting(Datagram::exchange).containsOnly(getLastExchange());
+    assertThat(sent.get(1).target()).isEqualTo(REPLICAS.getFirst());
+    assertThat(sent.get(2).target()).isNotEqualTo(REPLICAS.getFirst());
+  }
+
+  @Test
+  void searchForLeaderContinuesAcrossSupersededExchanges() {
+    for (int i = 0; i < 4; i++) {
+      runFor(400);
+      link.requestExchange(nowMs);
+    }
+
+    assertThat(sent).anyMatch(datagram -> !datagram.target().equals(REPLICAS.getFirst()));
+  }
+
+  @Test
+  void supersededExchangesAloneDoNotAbandonLeader() {
+    for (int i = 0; i < 4; i++) {
+      runFor(10);
+      link.requestExchange(nowMs);
+    }
+
+    assertThat(sent).extracting(Datagram::target).containsOnly(REPLICAS.getFirst());
+  }
+
+  @Test
+  void followsLeaderHintAtOnce() {
+    runFor(0);
+    Route hint = new Route(0, 1, 1, REPLICAS.reversed());
+
+    deliverReply(Reply.refuse(getLastExchange(), new Refusal(RefusalReason.NOT_LEADER, 150), hint));
+
+    assertThat(sent.getLast().target()).isEqualTo(REPLICAS.getLast());
+  }
+
+  @Test
+  void timeoutAdaptsToLongRoundTrip() {
+    for (int i = 0; i < 8; i++) {
+      sent.clear();
+      link.requestExchange(nowMs);
+      runFor(700);
+      deliverReply(createAcknowledgement(getLastExchange(), 0));
+    }
+
+    assertThat(sent).hasSize(1);
+  }
+
+  @Test
+  void backsOffWhileShardIsUnreachable() {
+    runFor(10_000);
+    sent.clear();
+
+    runFor(60_000);
+
+    assertThat(link.isUnreachable(nowMs)).isTrue();
+    assertThat(sent).hasSizeBetween(20, 60);
+  }
+
+  @Test
+  void ignoresSupersededDuplicateAndLateReplies() {
+    runFor(0);
+    Reply superseded = createAcknowledgement(getLastExchange(), 0);
+    link.requestExchange(nowMs);
+    runFor(0);
+    Reply current = createAcknowledgement(getLastExchange(), 0);
+    deliverReply(superseded);
+    assertThat(acceptedReplyCount).isZero();
+
+    deliverReply(current);
+    deliverReply(current);
+    runFor(INTERVAL_MS);
+    nowMs += Timing.REPLY_TIMEOUT_MS;
+    deliverReply(createAcknowledgement(getLastExchange(), 0));
+
+    assertThat(acceptedReplyCount).isEqualTo(1);
+  }
+
+  @Test
+  void echoesFirstStampAtOnceWithBudget() {
+    link.putHolding(1, RangeSet.of(0, 5));
+    runFor(0);
+    assertThat(requireNonNull(getLastExchange().offer()).budget()).isZero();
+
+    deliverReply(createAcknowledgement(getLastExchange(), 0));
+
+    assertThat(getLastExchange().echo().term()).isEqualTo(1);
+    assertThat(requireNonNull(getLastExchange().offer()).budget()).isEqualTo(2);
+  }
+
+  @Test
+  void refusedHeartbeatIsNotRetriedEarly() {
+    registerLink();
+    runFor(INTERVAL_MS);
+    refuseLastExchange(RefusalReason.OVERLOADED, 1_000);
+    link.requestExchange(nowMs);
+
+    runFor(999);
+    assertThat(sent).isEmpty();
+    runFor(1);
+    assertThat(sent).hasSize(1);
+  }
+
+  @Test
+  void refusedListRequestAddsNoExchangeBeforeHeartbeatIsDue() {
+    registerLink();
+    request = REPAIR;
+    link.requestExchange(nowMs);
+    runFor(0);
+
+    refuseLastExchange(RefusalReason.OVERLOADED, 10_000);
+
+    runFor(INTERVAL_MS - 1);
+    assertThat(sent).isEmpty();
+    runFor(1);
+    assertThat(sent).hasSize(1);
+  }
+
+  @Test
+  void linkWhoseJoinWasRefusedClosesWithoutExchange() {
+    request = REPAIR;
+    runFor(0);
+    refuseLastExchange(RefusalReason.OVERLOADED, 1_000);
+
+    client.closeLink(link, nowMs);
+    runFor(0);
+
+    assertThat(sent).isEmpty();
+    assertThat(client.getLinks()).isEmpty();
+  }
+
+  @Test
+  void closingLinkRemainsUntilItsLeasesEnd() {
+    registerLink();
+    client.closeLink(link, nowMs);
+    runFor(0);
+    deliverReply(createAcknowledgement(getLastExchange(), 1));
+    assertThat(client.getLinks()).hasSize(1);
+
+    runFor(INTERVAL_MS);
+    deliverReply(createAcknowledgement(getLastExchange(), 0));
+
+    assertThat(client.getLinks()).isEmpty();
+  }
+
+  @Test
+  void closingLinkToDeadShardEndsWhenItsBudgetExpires() {
+    registerLink();
+    client.closeLink(link, nowMs);
+
+    runFor(Timing.BUDGET_RECLAIM_MS - 1);
+    assertThat(client.getLinks()).hasSize(1);
+    runFor(6_000);
+    assertThat(client.getLinks()).isEmpty();
+  }
+
+  @Test
+  void rejectsSlotsWithoutUploadPort() {
+    TrackerClient portless = createClient(0, 0);
+
+    assertThatIllegalArgumentException().isThrownBy(() -> portless.setSlotCount(1, 0));
+
+    assertThat(portless.getSlotCount()).isZero();
+  }
+
+  private TrackerClient createClient(int port, int slotCount) {
+    return new TrackerClient(
+        7,
+        port,
+        slotCount,
+        false,
+        DIRECTORY,
+        (target, exchange) -> sent.add(new Datagram(target, exchange)),
+        new RecordingDelegate(),
+        new Random(1),
+        0);
+  }
+
+  private void registerLink() {
+    link.putHolding(1, RangeSet.of(0, 5));
+    runFor(0);
+    deliverReply(createAcknowledgement(getLastExchange(), 0));
+    deliverReply(createAcknowledgement(getLastExchange(), 0));
+  }
+
+  private Reply createAcknowledgement(Exchange exchange, int leaseCount) {
+    var acknowledgement =
+        new Acknowledgement(
+            new Stamp(1, nowMs, 0),
+            exchange.echo().term() == 1,
+            INTERVAL_MS,
+            requireNonNull(exchange.offer()).update().sequence(),
+            leaseCount,
+            1,
+            List.of(),
+            List.of());
+    return new Reply(
+        0, exchange.incarnation(), exchange.sequence(), acknowledgement, null, null, null);
+  }
+
+  /** Also clears the record of sent datagrams. */
+  private void refuseLastExchange(RefusalReason reason, int retryAfterMs) {
+    Exchange exchange = getLastExchange();
+    sent.clear();
+    deliverReply(Reply.refuse(exchange, new Refusal(reason, retryAfterMs), null));
+  }
+
+  private void deliverReply(Reply reply) {
+    client.onReply(reply, nowMs);
+    runFor(0);
+  }
+
+  private Exchange getLastExchange() {
+    return sent.getLast().exchange();
+  }
+
+  private void runFor(long durationMs) {
+    long endMs = nowMs + durationMs;
+    for (long nextMs = client.poll(nowMs); nextMs <= endMs; nextMs = client.poll(nowMs)) {
+      assertThat(nextMs).as("next poll time").isGreaterThan(nowMs);
+      nowMs = nextMs;
+    }
+    nowMs = endMs;
+  }
+}
