@@ -66,7 +66,10 @@ class SourceLifecycleTest extends ClusterFixture {
   void peerWithHugeCacheRegistersAndPlays() {
     TestViewer peer = cluster.addViewer(3);
     for (int titleId = 10_000; titleId > TITLE.id(); titleId--) {
-for (int start = 0; start < 1_000; start += 200) { peer.inventory.addPieces(titleId, start, start + 10); } }
+      for (int start = 0; start < 1_000; start += 200) {
+        peer.inventory.addPieces(titleId, start, start + 10);
+      }
+    }
     peer.play(TITLE, 0);
     assertAssignedSource(peer.fetchPieces(5), server);
 
