@@ -30,5 +30,10 @@
       <groupId>com.sowatch</groupId>
       <artifactId>sowatch-source</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,209 @@
+package com.sowatch.protocol.wire;
+
+import com.sowatch.protocol.Acknowledgement;
+import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.Demand;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.HeldLease;
+import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.HoldingsUpdate;
+import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Offer;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.RangeExtension;
+import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Refusal;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Route;
+import com.sowatch.protocol.SourceFailure;
+import com.sowatch.protocol.SourceList;
+import com.sowatch.protocol.Stamp;
+import com.sowatch.protocol.Ticket;
+import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.Usage;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Generates legal messages from a seed, favouring the ends of every range. */
+final class MessageGenerator {
+  private final RandomGenerator random;
+
+  /** Whether every optional part is present and every list is full. */
+  private final boolean isMaximal;
+
+  MessageGenerator(long seed, boolean isMaximal) {
+    random = new SplittableRandom(seed);
+    this.isMaximal = isMaximal;
+  }
+
+  Exchange generateExchange() {
+    Purpose purpose = pickValue(Purpose.values());
+    int pieceCount = pickInt(0, 65_535);
+    var usage =
+        new Usage(
+            generateList(
+                0,
+                Limits.MAX_HELD_LEASE_COUNT,
+                () -> new HeldLease(random.nextLong(), pickInt(0, Integer.MAX_VALUE))),
+            generateList(
+                0,
+                Limits.MAX_FAILURE_COUNT,
+                () -> new SourceFailure(random.nextLong(), pickValue(FailureKind.values()))),
+            pieceCount,
+            pickInt(0, pieceCount),
+            pickInt(0, Integer.MAX_VALUE));
+    return new Exchange(
+        pickInt(0, Limits.MAX_SHARD_COUNT - 1),
+        random.nextLong(),
+        pickLong(1, Long.MAX_VALUE),
+        purpose,
+        generateStamp(),
+        random.nextLong(),
+        isPresent() ? generateOffer() : null,
+        purpose.isListRequest() || isPresent() ? generateDemand() : null,
+        usage,
+        pickInt(0, Limits.MAX_TITLE_ID));
+  }
+
+  /** Returns a reply with no more assignments and extensions than {@code slotCount}. */
+  Reply generateReply(boolean isAudit, int slotCount) {
+    boolean isAcknowledged = isPresent();
+    return new Reply(
+        pickInt(0, Limits.MAX_SHARD_COUNT - 1),
+        random.nextLong(),
+        random.nextLong(),
+        isAcknowledged ? generateAcknowledgement(isAudit, isAudit ? 0 : slotCount) : null,
+        isAcknowledged && !isAudit && slotCount > 0 && isPresent()
+            ? generateSources(slotCount)
+            : null,
+        !isAcknowledged || isPresent()
+            ? new Refusal(pickValue(RefusalReason.values()), pickInt(0, 65_535), generateStamp())
+            : null,
+        isPresent() ? generateRoute() : null);
+  }
+
+  private Offer generateOffer() {
+    int leaseLimit = pickInt(0, Limits.MAX_SLOT_COUNT);
+    long sequence = pickLong(0, Long.MAX_VALUE);
+    return new Offer(
+        pickInt(1, 65_535),
+        pickInt(0, leaseLimit),
+        leaseLimit,
+        pickInt(0, 100),
+        random.nextLong(),
+        new HoldingsUpdate(
+            pickLong(0, sequence), sequence, random.nextBoolean(), generateHoldings()));
+  }
+
+  private Demand generateDemand() {
+    int firstPiece = pickInt(0, Limits.MAX_PIECE_COUNT - 1);
+    return new Demand(
+        pickInt(0, Limits.MAX_TITLE_ID),
+        firstPiece,
+        pickInt(0, Limits.MAX_PIECE_COUNT - firstPiece),
+        pickInt(1, Limits.MAX_LIST_SIZE),
+        pickLong(0, Long.MAX_VALUE),
+        random.nextBoolean(),
+        random.nextBoolean());
+  }
+
+  private Acknowledgement generateAcknowledgement(boolean isAudit, int maxExtensionCount) {
+    return new Acknowledgement(
+        generateStamp(),
+        random.nextBoolean(),
+        pickInt(100, Timing.STAMP_VALIDITY_MS),
+        random.nextLong(),
+        pickInt(0, Limits.MAX_SLOT_COUNT),
+        pickInt(0, 65_535),
+        generateList(
+            0, maxExtensionCount, () -> new RangeExtension(random.nextLong(), random.nextInt())),
+        isAudit ? generateHoldings() : List.of());
+  }
+
+  private SourceList generateSources(int slotCount) {
+    return new SourceList(
+        random.nextLong(),
+        random.nextInt(),
+        random.nextInt(),
+        generateList(1, slotCount, this::generateAssignment));
+  }
+
+  private Assignment generateAssignment() {
+    long[] values = random.longs(6).toArray();
+    return new Assignment(
+        random.nextLong(),
+        random.nextBoolean(),
+        generateEndpoint(),
+        random.nextInt(),
+        new Ticket(
+            values[0], values[1], random.nextInt(), values[2], values[3], values[4], values[5]));
+  }
+
+  private Route generateRoute() {
+    int shardCount = pickInt(1, Limits.MAX_SHARD_COUNT);
+    return new Route(
+        pickInt(0, shardCount - 1),
+        random.nextLong(),
+        shardCount,
+        generateList(1, Limits.MAX_REPLICA_COUNT, this::generateEndpoint));
+  }
+
+  private List<Holding> generateHoldings() {
+    if (isMaximal) {
+      return Collections.nCopies(Limits.MAX_HOLDINGS_BYTES / 4, new Holding(1, RangeSet.of(0, 1)));
+    }
+    return generateList(
+        0,
+        8,
+        () -> {
+          IntStream bounds = random.ints(0, Limits.MAX_PIECE_COUNT + 1).distinct();
+          return new Holding(
+              pickInt(0, Limits.MAX_TITLE_ID),
+              RangeSet.of(bounds.limit(2L * pickInt(0, 10)).sorted().toArray()));
+        });
+  }
+
+  private Endpoint generateEndpoint() {
+    return random.nextBoolean()
+        ? Endpoint.fromIpv4(random.nextInt(), pickInt(0, 65_535))
+        : new Endpoint(random.nextLong(), random.nextLong(), pickInt(0, 65_535));
+  }
+
+  private Stamp generateStamp() {
+    return new Stamp(random.nextLong(), random.nextLong(), random.nextLong());
+  }
+
+  private <T> List<T> generateList(int minSize, int maxSize, Supplier<T> generator) {
+    return Stream.generate(generator)
+        .limit(isMaximal ? maxSize : pickInt(minSize, maxSize))
+        .toList();
+  }
+
+  private boolean isPresent() {
+    return isMaximal || random.nextBoolean();
+  }
+
+  private <T> T pickValue(T[] values) {
+    return values[random.nextInt(values.length)];
+  }
+
+  private int pickInt(int min, int max) {
+    return (int) pickLong(min, max);
+  }
+
+  private long pickLong(long min, long max) {
+    return switch (min == max ? 0 : random.nextInt(3)) {
+      case 0 -> min;
+      case 1 -> max;
+      default -> random.nextLong(min, max);
+    };
+  }
+}

@@ -1,0 +1,154 @@
+package com.sowatch.tracker.shard;
+
+import com.sowatch.core.RoutingTable;
+import com.sowatch.core.ShardObserver;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Role;
+import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.protocol.Usage;
+import com.sowatch.protocol.auth.Credential;
+import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.replication.ClusterIdentity;
+import com.sowatch.replication.HostSettings;
+import com.sowatch.replication.ReplicationHost;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Three data planes in this JVM, with real Raft and sockets. Each has a replica of shard 0. */
+final class DataPlaneCluster implements ShardObserver, AutoCloseable {
+  static final InetSocketAddress ANY_LOOPBACK_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  static final Set<Integer> NODE_IDS = Set.of(1, 2, 3);
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(60);
+
+  record Node(int id, ReplicationHost host, DataPlane dataPlane) {
+    Endpoint getEndpoint() {
+      return DataPlane.selectEndpoint(dataPlane.getLocalEndpoints(), 0);
+    }
+  }
+
+  final KeyRing keyRing = KeyRing.generate();
+  private final Path directory;
+  private final DataPlaneSettings settings;
+  private final ClusterIdentity identity =
+      ClusterIdentity.deriveFromSecrets(keyRing.deriveSecrets("cluster"));
+  private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
+
+  private final AtomicBoolean isFailureArmed = new AtomicBoolean();
+
+  DataPlaneCluster(Path directory, double maxExchangesPerSecond) throws IOException {
+    this.directory = directory;
+    settings = new DataPlaneSettings(ANY_LOOPBACK_PORT, 2, maxExchangesPerSecond, 10);
+    startNodes();
+  }
+
+  /** Starts every node from its disk, on new ports. */
+  void startNodes() throws IOException {
+    for (int nodeId : NODE_IDS) {
+      var hostSettings =
+          new HostSettings(
+              "test",
+              nodeId,
+              directory.resolve("node-" + nodeId),
+              ANY_LOOPBACK_PORT,
+              identity,
+              this::resolveAddress);
+      DataPlane dataPlane = DataPlane.start(nodeId, settings, keyRing, _ -> this);
+      nodes.put(nodeId, new Node(nodeId, ReplicationHost.start(hostSettings), dataPlane));
+    }
+    Map<Integer, List<Endpoint>> endpoints =
+        getNodes().stream()
+            .collect(Collectors.toMap(Node::id, node -> node.dataPlane().getLocalEndpoints()));
+    for (Node node : getNodes()) {
+      node.dataPlane().setRouting(new RoutingTable(getDirectory(), Map.of()));
+      node.dataPlane().setNodeEndpoints(endpoints);
+      node.dataPlane().startShard(node.host(), 0, NODE_IDS);
+    }
+    waitForLeader();
+  }
+
+  TrackerDirectory getDirectory() {
+    return new TrackerDirectory(1, List.of(getNodes().stream().map(Node::getEndpoint).toList()));
+  }
+
+  List<Node> getNodes() {
+    return List.copyOf(nodes.values());
+  }
+
+  List<Node> getFollowers() {
+    Node leader = waitForLeader();
+    return getNodes().stream().filter(node -> node.id() != leader.id()).toList();
+  }
+
+  Node waitForLeader() {
+    return waitForValue(
+        "a leader",
+        () ->
+            getNodes().stream()
+                .filter(node -> !node.dataPlane().getLedShardIds().isEmpty())
+                .findAny()
+                .orElse(null));
+  }
+
+  Credential issueCredential(Role role, long peerId) {
+    return keyRing.issueCredential(role, peerId, Instant.now().plusSeconds(3_600), null);
+  }
+
+  /** Makes the leading shard throw in the middle of the next exchange. */
+  void failNextUsageReport() {
+    isFailureArmed.set(true);
+  }
+
+  @Override
+  public void onUsage(Usage usage) {
+    if (isFailureArmed.getAndSet(false)) {
+      throw new IllegalStateException("injected failure");
+    }
+  }
+
+  void stopNode(Node node) {
+    nodes.remove(node.id());
+    node.host().close();
+    node.dataPlane().close();
+  }
+
+  @Override
+  public void close() {
+    getNodes().forEach(this::stopNode);
+  }
+
+  static <T> T waitForValue(String description, Supplier<@Nullable T> supplier) {
+    long deadlineNs = System.nanoTime() + WAIT_TIMEOUT.toNanos();
+    while (System.nanoTime() - deadlineNs < 0) {
+      T value = supplier.get();
+      if (value != null) {
+        return value;
+      }
+      LockSupport.parkNanos(10_000_000);
+    }
+    throw new AssertionError("timed out waiting for " + description);
+  }
+
+  static void waitUntil(String description, BooleanSupplier condition) {
+    waitForValue(description, () -> condition.getAsBoolean() ? true : null);
+  }
+
+  private @Nullable InetSocketAddress resolveAddress(int nodeId) {
+    Node node = nodes.get(nodeId);
+    return node == null ? null : node.host().getLocalAddress();
+  }
+}

@@ -1,0 +1,205 @@
+package com.sowatch.tracker.shard;
+
+import static com.sowatch.tracker.shard.DataPlaneCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sowatch.core.Shard;
+import com.sowatch.core.ShardStatistics;
+import com.sowatch.protocol.Acknowledgement;
+import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Role;
+import com.sowatch.protocol.auth.Credential;
+import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.auth.RejectionCause;
+import com.sowatch.protocol.auth.TicketText;
+import com.sowatch.protocol.auth.TicketVerifier;
+import com.sowatch.source.net.RejectionLog;
+import com.sowatch.tracker.shard.DataPlaneCluster.Node;
+import com.sowatch.tracker.shard.DataPlaneMetrics.DropCause;
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataPlaneTest {
+  private final List<AutoCloseable> resources = new ArrayList<>();
+  private DataPlaneCluster cluster;
+  @TempDir private Path directory;
+
+  @AfterEach
+  void closeResources() throws Exception {
+    for (AutoCloseable resource : resources.reversed()) {
+      resource.close();
+    }
+  }
+
+  @Test
+  void holdingsAndLeasesSurviveFailoverAndRestartOfEveryNode() throws Exception {
+    startCluster(10_000);
+    TestClient peer = startClient(1);
+    peer.callLeader(cluster, Purpose.HEARTBEAT, TestClient.OFFER);
+
+    Assignment assignment =
+        startClient(2).callLeader(cluster, Purpose.JOIN, null).list().assignments().getFirst();
+
+    assertThat(assignment.endpoint()).hasToString("127.0.0.1:8080");
+    var verifier = new TicketVerifier(peer.credential.sessionKey());
+    assertThat(verifier.verifyTicket(TicketText.formatTicket(assignment.ticket())).viewerId())
+        .isEqualTo(2);
+    for (Node follower : cluster.getFollowers()) {
+      Reply reply =
+          peer.callTracker(follower.getEndpoint(), peer.createExchange(Purpose.AUDIT, null));
+      assertThat(reply.refusal().reason()).isEqualTo(RefusalReason.NOT_LEADER);
+      assertThat(reply.route().replicas())
+          .hasSize(3)
+          .startsWith(cluster.waitForLeader().getEndpoint());
+    }
+
+    cluster.stopNode(cluster.waitForLeader());
+    assertStateIsIntact(peer);
+    cluster.close();
+    cluster.startNodes();
+    assertStateIsIntact(peer);
+  }
+
+  @Test
+  void leaderWithoutQuorumAcknowledgesNothing() throws Exception {
+    startCluster(10_000);
+    TestClient peer = startClient(1);
+    peer.callLeader(cluster, Purpose.HEARTBEAT, null);
+    Node leader = cluster.waitForLeader();
+    cluster.getFollowers().parallelStream().forEach(cluster::stopNode);
+
+    Exchange exchange = peer.createExchange(Purpose.HEARTBEAT, TestClient.OFFER);
+    Reply reply = peer.callTracker(leader.getEndpoint(), exchange);
+
+    assertThat(reply.acknowledgement()).isNull();
+    assertThat(reply.refusal().reason()).isIn(RefusalReason.NOT_LEADER, RefusalReason.OVERLOADED);
+    waitUntil("the end of leadership", () -> leader.dataPlane().getLedShardIds().isEmpty());
+    assertThatThrownBy(() -> leader.dataPlane().callShard(0, Shard::takeLoad).join())
+        .hasCauseInstanceOf(ShardUnavailableException.class);
+  }
+
+  @Test
+  void badDatagramsAreCountedAndChangeNothing() throws Exception {
+    startCluster(10_000);
+    Node leader = cluster.waitForLeader();
+    Instant future = Instant.now().plusSeconds(3_600);
+    KeyRing rotated = cluster.keyRing.addKey().activateKey(2);
+    TestClient expired =
+        startClient(cluster.keyRing.issueCredential(Role.VIEWER, 1, Instant.EPOCH, null));
+    TestClient renewed = startClient(rotated.issueCredential(Role.VIEWER, 2, future, null));
+    List<TestClient> clients =
+        List.of(
+            expired,
+            renewed,
+            startClient(KeyRing.generate().issueCredential(Role.VIEWER, 3, future, null)),
+            startClient(cluster.issueCredential(Role.OPERATOR, 4)));
+
+    for (TestClient client : clients) {
+      client.send(leader.getEndpoint(), client.createExchange(Purpose.JOIN, TestClient.OFFER));
+    }
+    try (var socket = new DatagramSocket(DataPlaneCluster.ANY_LOOPBACK_PORT)) {
+      for (int length : new int[] {100, 1, 9_000}) {
+        socket.send(
+            new DatagramPacket(new byte[length], length, leader.getEndpoint().toSocketAddress()));
+      }
+    }
+
+    RejectionLog rejections = leader.dataPlane().getMetrics().getRejections();
+    for (RejectionCause cause : RejectionCause.values()) {
+      int expectedCount = cause == RejectionCause.MALFORMED ? 2 : 1;
+      waitUntil(cause + " rejections", () -> rejections.getCount(cause) == expectedCount);
+    }
+    waitUntil("the expiry notice", () -> expired.credentialRejectionCount.get() == 1);
+    assertThat(getStatistics().memberCount()).isZero();
+    assertThat(clients).allSatisfy(client -> assertThat(client.getUnreadReplies()).isEmpty());
+
+    cluster.getNodes().forEach(node -> node.dataPlane().setKeyRing(rotated));
+    renewed.callLeader(cluster, Purpose.HEARTBEAT, null);
+    assertThat(getStatistics().memberCount()).isOne();
+  }
+
+  @Test
+  void overloadRefusesJoinsExplicitlyAndAdmitsHeartbeats() throws Exception {
+    startCluster(10);
+    TestClient viewer = startClient(1);
+    Node leader = cluster.waitForLeader();
+
+    for (int i = 0; i < 50; i++) {
+      viewer.send(leader.getEndpoint(), viewer.createExchange(Purpose.JOIN, null));
+    }
+    Reply heartbeatReply =
+        viewer.callTracker(leader.getEndpoint(), viewer.createExchange(Purpose.HEARTBEAT, null));
+
+    assertThat(heartbeatReply.acknowledgement()).isNotNull();
+    waitUntil("a reply to every join", () -> viewer.getUnreadReplies().size() == 50);
+    DataPlaneMetrics metrics = leader.dataPlane().getMetrics();
+    assertThat(viewer.getUnreadReplies())
+        .filteredOn(reply -> reply.refusal().reason() == RefusalReason.OVERLOADED)
+        .hasSize((int) metrics.getRefusalCount(RefusalReason.OVERLOADED))
+        .hasSizeGreaterThan(25)
+        .allMatch(reply -> reply.refusal().retryAfterMs() > 0);
+    assertThat(metrics.getExchangeCount(Purpose.JOIN)).isEqualTo(50);
+    assertThat(metrics.getDropCount(DropCause.RECEIVE_BUFFER_FULL)).isZero();
+  }
+
+  @Test
+  void failingShardIsRebuiltFromCommittedRecords() throws Exception {
+    startCluster(10_000);
+    TestClient peer = startClient(1);
+    long firstTerm =
+        peer.callLeader(cluster, Purpose.HEARTBEAT, TestClient.OFFER)
+            .acknowledgement()
+            .stamp()
+            .term();
+    cluster.failNextUsageReport();
+
+    peer.send(cluster.waitForLeader().getEndpoint(), peer.createExchange(Purpose.HEARTBEAT, null));
+    waitUntil("the refusal", () -> !peer.getUnreadReplies().isEmpty());
+    Acknowledgement audit = peer.callLeader(cluster, Purpose.AUDIT, null).acknowledgement();
+
+    assertThat(audit.stamp().term()).isGreaterThan(firstTerm);
+    assertThat(audit.storedHoldings()).containsExactly(TestClient.HOLDING);
+  }
+
+  private void assertStateIsIntact(TestClient peer) {
+    Acknowledgement audit = peer.callLeader(cluster, Purpose.AUDIT, null).acknowledgement();
+    assertThat(audit.storedHoldings()).containsExactly(TestClient.HOLDING);
+    assertThat(audit.leaseCount()).isOne();
+  }
+
+  private ShardStatistics getStatistics() {
+    return cluster
+        .waitForLeader()
+        .dataPlane()
+        .callShard(0, (shard, _) -> shard.getStatistics())
+        .join();
+  }
+
+  private void startCluster(double maxExchangesPerSecond) throws IOException {
+    cluster = new DataPlaneCluster(directory, maxExchangesPerSecond);
+    resources.add(cluster);
+  }
+
+  private TestClient startClient(long viewerId) throws IOException {
+    return startClient(cluster.issueCredential(Role.VIEWER, viewerId));
+  }
+
+  private TestClient startClient(Credential credential) throws IOException {
+    TestClient client = new TestClient(credential);
+    resources.add(client);
+    return client;
+  }
+}
