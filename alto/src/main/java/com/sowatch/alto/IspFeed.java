@@ -55,9 +55,7 @@ final class IspFeed {
   }
 
   void checkCoverage() {
-    if (ispGroups.length == 0) {
-      throw AltoException.forFieldValue("isp", ispName, "has no PID in the operator's map");
-    }
+
     if (Arrays.stream(feedGroups).allMatch(group -> group < 0)) {
       throw AltoException.forFieldValue(
           "isp", ispName, "has no prefix in the operator's map that this feed covers");

@@ -43,10 +43,18 @@ public record MapSources(SortedMap<String, SourceMaps> sourcesByName) {
     sources.put(name, source);
     MapSources result = new MapSources(sources);
     if (!name.equals(OPERATOR)) {
+      checkIspName(name);
       new IspFeed(getSource(OPERATOR).maps(), name, source.maps()).checkCoverage();
       result.checkFeedSizes(name);
     }
     return result;
+  }
+
+  public void checkIspName(String ispName) {
+    var pids = getSource(OPERATOR).maps().network().getPids();
+    if (pids.stream().map(Pid::getIspName).noneMatch(ispName::equals)) {
+      throw AltoException.forFieldValue("isp", ispName, "has no PID in the operator's map");
+    }
   }
 
   private void checkFeedSizes(String ispName) {

@@ -6,5 +6,15 @@ import picocli.CommandLine.Command;
 @Command(
     name = "map",
     description = "Create, check, publish and inspect ALTO network and cost maps.",
-    subcommands = {GenerateCommand.class, ImportCommand.class, CheckCommand.class})
+    subcommands = {
+      GenerateCommand.class,
+      ImportCommand.class,
+      CheckCommand.class,
+      PushCommand.class,
+      ShowCommand.class,
+      DiffCommand.class,
+      HistoryCommand.class,
+      RevertCommand.class,
+      FollowCommand.class
+    })
 public final class MapCommand {}

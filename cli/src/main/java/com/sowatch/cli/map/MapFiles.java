@@ -7,11 +7,15 @@ import com.sowatch.alto.json.JsonInput;
 import com.sowatch.alto.json.MapDraft;
 import com.sowatch.alto.json.MapWriter;
 import com.sowatch.alto.service.ResponseBody;
+import com.sowatch.tracker.map.MapClient.Document;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -34,14 +38,32 @@ record MapFiles(PrintWriter progressWriter) {
   }
 
   void readFile(Path file, DocumentConsumer consumer) throws IOException {
-    try (InputStream input = openFile(file)) {
+    checkFile(file);
+    try (InputStream input = new ProgressStream(file, progressWriter)) {
       consumer.readDocument(input);
     } catch (AltoException e) {
       throw e.withContext(file.toString());
     }
   }
 
-  InputStream openFile(Path file) throws IOException {
+  /** Returns a document to upload. The tracker parses it as it arrives, which sets the pace. */
+  Document createDocument(Path file, boolean isPatch) throws IOException {
+    checkFile(file);
+    if (!Files.isRegularFile(file) || Files.size(file) == 0) {
+      throw new IOException(file + ": expected a regular file that is not empty");
+    }
+    BodyPublisher content =
+        BodyPublishers.ofInputStream(() -> {
+          try {
+            return new ProgressStream(file, progressWriter);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+    return new Document(BodyPublishers.fromPublisher(content, Files.size(file)), isPatch);
+  }
+
+  private static void checkFile(Path file) throws IOException {
     if (Files.isDirectory(file)) {
       throw new IOException(file + ": expected a file, but found a directory");
     }
@@ -49,7 +71,6 @@ record MapFiles(PrintWriter progressWriter) {
       throw new IOException(
           file + ": the size exceeds the limit of " + JsonInput.MAX_DOCUMENT_LENGTH + " bytes");
     }
-    return new ProgressStream(file, progressWriter);
   }
 
   /** Writes both maps into {@code directory} and returns a line that names the files. */

@@ -1,0 +1,31 @@
+package com.sowatch.cli.map;
+
+import com.sowatch.cli.AdminOptions;
+import com.sowatch.service.admin.AdminClient;
+import com.sowatch.tracker.map.MapClient;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** Publishes old content. */
+@Command(
+    name = "revert",
+    description = "Publish the maps and feeds of an earlier version as a new, higher version.")
+@SuppressWarnings("NullAway.Init") // Fields are set by picocli.
+final class RevertCommand extends MapSubcommand {
+  @Parameters(paramLabel = "VERSION", description = "A version from `map history`.")
+  long version;
+
+  @Mixin VersionOptions versionOptions;
+  @Mixin AdminOptions admin;
+
+  @Override
+  List<String> runCommand() throws IOException {
+    try (AdminClient client = admin.createClient()) {
+      return VersionOptions.describeResult(
+          new MapClient(client).revertMaps(version, versionOptions.getChangeOptions()));
+    }
+  }
+}

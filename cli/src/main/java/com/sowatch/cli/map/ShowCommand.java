@@ -1,0 +1,40 @@
+package com.sowatch.cli.map;
+
+import com.sowatch.cli.AdminOptions;
+import com.sowatch.cli.OutputOptions;
+import com.sowatch.service.admin.AdminClient;
+import com.sowatch.tracker.map.MapClient;
+import com.sowatch.tracker.map.MapStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Prints the active version. */
+@Command(
+    name = "show",
+    description = "Show the active version, its feeds and the servers that are followed.")
+@SuppressWarnings("NullAway.Init") // Fields are set by picocli.
+final class ShowCommand implements Callable<Integer> {
+  @Mixin AdminOptions admin;
+  @Mixin OutputOptions output;
+
+  @Override
+  public Integer call() throws IOException {
+    try (AdminClient client = admin.createClient()) {
+      MapStatus status = new MapClient(client).getStatus();
+      List<String> lines = new ArrayList<>();
+      lines.add("version " + HistoryCommand.formatVersion(status.active()));
+      lines.addAll(status.summary());
+      status.feeds().forEach((name, summary) -> lines.add("feed " + name + ": " + summary));
+      status
+          .upstreams()
+          .forEach((name, upstream) ->
+              lines.add(name + " follows " + upstream.directoryUrl() + ": " + upstream.status()));
+      output.printResult(status, String.join("\n", lines));
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,27 @@
+package com.sowatch.cli.map;
+
+import com.sowatch.tracker.map.MapClient.ChangeOptions;
+import com.sowatch.tracker.map.VersionInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of commands that publish a version. */
+final class VersionOptions {
+  @Option(
+      names = "--if-version",
+      paramLabel = "VERSION",
+      description = "Publish only if this version is still the current one.")
+  @Nullable Long expectedVersion;
+
+  @Option(names = "--message", paramLabel = "TEXT", description = "A note for the history.")
+  @Nullable String message;
+
+  ChangeOptions getChangeOptions() {
+    return new ChangeOptions(expectedVersion, message);
+  }
+
+  static List<String> describeResult(VersionInfo info) {
+    return List.of("published map version " + info.version());
+  }
+}

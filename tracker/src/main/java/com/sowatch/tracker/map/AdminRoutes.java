@@ -1,0 +1,200 @@
+package com.sowatch.tracker.map;
+
+import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Longs;
+import com.sowatch.alto.AltoException;
+import com.sowatch.alto.MapDiff;
+import com.sowatch.alto.MapReport;
+import com.sowatch.alto.MapSources;
+import com.sowatch.alto.Pid;
+import com.sowatch.alto.json.JsonInput;
+import com.sowatch.alto.json.MapDraft;
+import com.sowatch.service.http.Access;
+import com.sowatch.service.http.HttpCall;
+import com.sowatch.service.http.HttpError;
+import com.sowatch.service.http.HttpService;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The operator's routes under /v1/maps; docs/maps.md lists their parameters. */
+record AdminRoutes(
+    MapStore store,
+    MapReplica replica,
+    MapPublisher publisher,
+    MapUpdater updater,
+    Subscriptions subscriptions,
+    IdleWatchdog watchdog) {
+  static final String PATH = "/v1/maps";
+
+  private static final int MAX_DETAIL_COUNT = 100_000;
+
+  void addRoutes(HttpService http, HandlerPool pool) {
+    Access access = Access.OPERATOR;
+    http.addRoute("GET", PATH, access, pool.wrapHandler(this::sendStatus));
+    http.addRoute("POST", PATH, access, pool.wrapHandler(this::handlePush));
+    http.addRoute(
+        "GET", PATH + "/version", access, call -> call.sendJson(replica.getActive().info()));
+    http.addRoute("GET", PATH + "/history", access, call -> call.sendJson(store.listVersions()));
+    http.addRoute("GET", PATH + "/diff", access, pool.wrapHandler(this::sendDiff));
+    http.addRoute("POST", PATH + "/revert", access, pool.wrapHandler(this::handleRevert));
+    http.addRoute("DELETE", PATH + "/feed", access, pool.wrapHandler(this::handleFeedRemoval));
+    http.addRoute("PUT", PATH + "/subscription", access, pool.wrapHandler(this::handleFollow));
+    http.addRoute("DELETE", PATH + "/subscription", access, this::handleUnfollow);
+  }
+
+  private void sendStatus(HttpCall call) throws IOException {
+    MapVersion version = replica.getActive();
+    Map<String, String> feeds = new TreeMap<>();
+    version
+        .sources()
+        .getFeeds()
+        .forEach((name, feed) -> feeds.put(name, MapReport.describeMaps(feed.maps()).getFirst()));
+    Map<String, MapStatus.Upstream> upstreams = new TreeMap<>();
+    for (var entry : subscriptions.listLocalSubscriptions().entrySet()) {
+      String status = subscriptions.getLocalStatus(entry.getKey());
+      upstreams.put(
+          entry.getKey(), new MapStatus.Upstream(entry.getValue().directoryUrl(), status));
+    }
+    var summary = MapReport.describeMaps(version.topology().getMaps());
+    call.sendJson(new MapStatus(version.info(), summary, feeds, upstreams));
+  }
+
+  /** Synchronized, because each call may load two full-size versions. */
+  private synchronized void sendDiff(HttpCall call) throws IOException {
+    long to = Objects.requireNonNullElse(findNumber(call, "to"), replica.getActive().getVersion());
+    long from = Objects.requireNonNullElse(findNumber(call, "from"), Math.max(0, to - 1));
+    long limit = Objects.requireNonNullElse(findNumber(call, "limit"), 0L);
+    MapSources oldSources = from == 0 ? MapSources.EMPTY : replica.loadSources(from);
+    MapDiff diff =
+        new MapDiff(
+            oldSources.computeEffectiveMaps(), replica.loadSources(to).computeEffectiveMaps());
+    call.sendJson(MapReport.describeDiff(diff, Math.clamp(limit, 0, MAX_DETAIL_COUNT)));
+  }
+
+  private void handlePush(HttpCall call) throws IOException, InterruptedException {
+    String length = call.getExchange().getRequestHeaders().getFirst("Content-Length");
+    if (length != null && Long.parseLong(length) > JsonInput.MAX_DOCUMENT_LENGTH) {
+      throw new HttpError(
+          413, "the body exceeds the limit of " + JsonInput.MAX_DOCUMENT_LENGTH + " bytes");
+    }
+    InputStream body =
+        watchdog.guardInput(call.getExchange().getRequestBody(), IdleWatchdog.DEFAULT_TIMEOUT);
+    try {
+      String sourceName = getSourceName(call);
+      call.sendJson(
+          updater.pushMaps(
+              readRequest(call, "push " + sourceName),
+              sourceName,
+              draft -> readDocuments(call, body, draft)));
+    } catch (IllegalArgumentException | HttpError e) {
+      int status = e instanceof HttpError error ? error.getStatus() : 400;
+      call.sendJson(status, new HttpError.Body(String.valueOf(e.getMessage())));
+    }
+    // Many clients read the response only once they have sent the whole body.
+    call.getExchange().getResponseBody().flush();
+    ByteStreams.limit(body, JsonInput.MAX_DOCUMENT_LENGTH)
+        .transferTo(OutputStream.nullOutputStream());
+  }
+
+  private static void readDocuments(HttpCall call, InputStream body, MapDraft draft)
+      throws IOException {
+    String networkKind = findDocumentKind(call, "network");
+    String costKind = findDocumentKind(call, "costs");
+    if (networkKind == null && costKind == null) {
+      throw new HttpError(400, "the parameters network and costs are both missing");
+    }
+    String documentName = "network map";
+    try {
+      if (networkKind != null) {
+        draft.readNetworkMap(
+            costKind == null ? body : ByteStreams.limit(body, getNumber(call, "network_length")),
+            networkKind.equals("patch"));
+      }
+      documentName = "cost map";
+      if (costKind != null) {
+        draft.readCostMap(body, costKind.equals("patch"));
+      }
+    } catch (AltoException e) {
+      throw e.withContext(documentName);
+    }
+  }
+
+  private static @Nullable String findDocumentKind(HttpCall call, String name) {
+    String kind = call.getQueryParameter(name);
+    if (kind != null && !kind.equals("full") && !kind.equals("patch")) {
+      throw AltoException.forFieldValue(name, kind, "is neither full nor patch");
+    }
+    return kind;
+  }
+
+  private void handleRevert(HttpCall call) throws IOException, InterruptedException {
+    long version = getNumber(call, "to");
+    call.sendJson(updater.revertMaps(readRequest(call, "revert to " + version), version));
+  }
+
+  private void handleFeedRemoval(HttpCall call) throws IOException, InterruptedException {
+    String ispName = getSourceName(call);
+    call.sendJson(updater.removeFeed(readRequest(call, "remove feed " + ispName), ispName));
+  }
+
+  private void handleFollow(HttpCall call) throws IOException, InterruptedException {
+    String sourceName = getSourceName(call);
+    Subscription subscription = call.readJson(Subscription.class);
+    if (!sourceName.equals(MapSources.OPERATOR)) {
+      publisher.readLatestVersion().sources().checkIspName(sourceName);
+    }
+    try (UpstreamConnection connection = new UpstreamConnection(subscription, watchdog)) {
+      connection.readDirectory();
+    } catch (IOException e) {
+      throw new HttpError(502, String.valueOf(e.getMessage()));
+    }
+    subscriptions.writeSubscription(sourceName, subscription);
+    call.sendJson(Map.of());
+  }
+
+  private void handleUnfollow(HttpCall call) throws IOException {
+    subscriptions.writeSubscription(getSourceName(call), null);
+    call.sendJson(Map.of());
+  }
+
+  private static String getSourceName(HttpCall call) {
+    String ispName = call.getQueryParameter("isp");
+    if (ispName == null) {
+      return MapSources.OPERATOR;
+    }
+    Pid.checkName("isp", ispName);
+    return ispName;
+  }
+
+  private static MapUpdater.Request readRequest(HttpCall call, String action) {
+    String message = call.getQueryParameter("message");
+    return new MapUpdater.Request(
+        Objects.requireNonNullElse(
+            findNumber(call, "request_id"), ThreadLocalRandom.current().nextLong()),
+        findNumber(call, "if_version"),
+        message == null ? action : action + ": " + AltoException.sanitizeText(message));
+  }
+
+  static long getNumber(HttpCall call, String name) {
+    Long number = findNumber(call, name);
+    if (number == null) {
+      throw AltoException.forMissingField(name);
+    }
+    return number;
+  }
+
+  private static @Nullable Long findNumber(HttpCall call, String name) {
+    String text = call.getQueryParameter(name);
+    Long number = text == null ? null : Longs.tryParse(text);
+    if (text != null && (number == null || number < 0)) {
+      throw AltoException.forFieldValue(name, text, "is not a non-negative integer");
+    }
+    return number;
+  }
+}

@@ -1,0 +1,153 @@
+package com.sowatch.tracker.map;
+
+import com.sowatch.service.Json;
+import com.sowatch.service.admin.AdminClient;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/**
+ * The operator's client of the map routes. A change that is retried on another tracker takes effect
+ * once. A null {@code ispName} selects the operator's maps instead of an ISP's feed.
+ */
+public record MapClient(AdminClient client) {
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+  private static final long MIN_UPLOAD_BYTES_PER_SECOND = 100_000;
+
+  /** A full map or a patch. {@code body} must have a known length and be repeatable. */
+  public record Document(BodyPublisher body, boolean isPatch) {
+    public static Document fromFile(Path file, boolean isPatch) throws IOException {
+      return new Document(BodyPublishers.ofFile(file), isPatch);
+    }
+  }
+
+  /**
+   * The options of a change.
+   *
+   * @param expectedVersion if not null, the change applies only while this version is current
+   * @param message text for the history
+   */
+  public record ChangeOptions(@Nullable Long expectedVersion, @Nullable String message) {
+    public static final ChangeOptions NONE = new ChangeOptions(null, null);
+  }
+
+  /** Publishes the documents that are not null as one version. */
+  public VersionInfo pushMaps(
+      @Nullable Document network,
+      @Nullable Document costs,
+      @Nullable String ispName,
+      ChangeOptions options)
+      throws IOException {
+    BodyPublisher networkBody = network == null ? BodyPublishers.noBody() : network.body();
+    BodyPublisher costBody = costs == null ? BodyPublishers.noBody() : costs.body();
+    Query query =
+        new Query("")
+            .addParameter("network", getKind(network))
+            .addParameter("network_length", networkBody.contentLength())
+            .addParameter("costs", getKind(costs))
+            .addParameter("isp", ispName)
+            .addOptions(options);
+    return sendRequest(
+        "POST", query, BodyPublishers.concat(networkBody, costBody), VersionInfo.class);
+  }
+
+  private static @Nullable String getKind(@Nullable Document document) {
+    if (document == null) {
+      return null;
+    }
+    return document.isPatch() ? "patch" : "full";
+  }
+
+  /** Publishes the content of {@code version} as a new version. */
+  public VersionInfo revertMaps(long version, ChangeOptions options) throws IOException {
+    Query query = new Query("/revert").addParameter("to", version).addOptions(options);
+    return sendRequest("POST", query, BodyPublishers.noBody(), VersionInfo.class);
+  }
+
+  public VersionInfo removeFeed(String ispName, ChangeOptions options) throws IOException {
+    Query query = new Query("/feed").addParameter("isp", ispName).addOptions(options);
+    return sendRequest("DELETE", query, BodyPublishers.noBody(), VersionInfo.class);
+  }
+
+  /** Starts or replaces a subscription, or ends it if {@code subscription} is null. */
+  public void setSubscription(@Nullable String ispName, @Nullable Subscription subscription)
+      throws IOException {
+    Query query = new Query("/subscription").addParameter("isp", ispName);
+    if (subscription == null) {
+      sendRequest("DELETE", query, BodyPublishers.noBody(), Object.class);
+    } else {
+      sendRequest("PUT", query, BodyPublishers.ofString(Json.toText(subscription)), Object.class);
+    }
+  }
+
+  public VersionInfo getActiveVersion() throws IOException {
+    return client.getJson(AdminRoutes.PATH + "/version", VersionInfo.class);
+  }
+
+  public MapStatus getStatus() throws IOException {
+    return client.getJson(AdminRoutes.PATH, MapStatus.class);
+  }
+
+  /** Returns the versions that the answering tracker retains, oldest first. */
+  public List<VersionInfo> listVersions() throws IOException {
+    return List.of(client.getJson(AdminRoutes.PATH + "/history", VersionInfo[].class));
+  }
+
+  /** By default {@code to} is the active version, and {@code from} the one before {@code to}. */
+  public List<String> describeDiff(@Nullable Long from, @Nullable Long to, int maxDetailCount)
+      throws IOException {
+    Query query =
+        new Query("/diff")
+            .addParameter("from", from)
+            .addParameter("to", to)
+            .addParameter("limit", maxDetailCount);
+    return List.of(sendRequest("GET", query, BodyPublishers.noBody(), String[].class));
+  }
+
+  private <T> T sendRequest(String method, Query query, BodyPublisher body, Class<T> type)
+      throws IOException {
+    Duration timeout = TIMEOUT.plusSeconds(body.contentLength() / MIN_UPLOAD_BYTES_PER_SECOND);
+    try (InputStream response =
+        client
+            .sendRequest(
+                query.formatPath(), request -> request.method(method, body).timeout(timeout))
+            .body()) {
+      return Json.MAPPER.readValue(response, type);
+    } catch (JacksonException e) {
+      throw new IOException("invalid response: " + Json.describeError(e), e);
+    }
+  }
+
+  private static final class Query {
+    private final StringJoiner text;
+
+    Query(String route) {
+      text = new StringJoiner("&", AdminRoutes.PATH + route + "?", "");
+    }
+
+    Query addParameter(String name, @Nullable Object value) {
+      if (value != null) {
+        text.add(name + "=" + AdminClient.encodeText(value.toString()));
+      }
+      return this;
+    }
+
+    Query addOptions(ChangeOptions options) {
+      return addParameter("request_id", ThreadLocalRandom.current().nextLong(Long.MAX_VALUE))
+          .addParameter("if_version", options.expectedVersion())
+          .addParameter("message", options.message());
+    }
+
+    String formatPath() {
+      return text.toString();
+    }
+  }
+}

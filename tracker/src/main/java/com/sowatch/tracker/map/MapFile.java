@@ -1,0 +1,119 @@
+package com.sowatch.tracker.map;
+
+import com.google.common.io.ByteStreams;
+import com.sowatch.alto.MapDeltaCodec;
+import com.sowatch.alto.MapSources;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CheckedOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A version as it is stored and sent between trackers: a header, a {@link MapDeltaCodec} body and a
+ * CRC-32C. The body of a snapshot applies to no maps, and that of a delta to the parent version.
+ */
+record MapFile(Path path, VersionInfo info, boolean isSnapshot) {
+  private static final int MAGIC = 0x53574d50; // "SWMP"
+  private static final int FORMAT_VERSION = 1;
+  private static final int BUFFER_SIZE = 1 << 16;
+
+  /** Above the encoding of any maps within the size limits. */
+  private static final long MAX_FILE_LENGTH = 1L << 30;
+
+  /** The file was written by a release with another format; unlike corruption, this is fatal. */
+  static final class UnknownFormatException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    UnknownFormatException(Path path, int formatVersion) {
+      super(path + " has map format " + formatVersion + "; this release reads " + FORMAT_VERSION);
+    }
+  }
+
+  /** Writes a delta from {@code parent}, or a snapshot if it is null. */
+  static void writeVersion(
+      VersionInfo info, @Nullable MapSources parent, MapSources sources, OutputStream stream)
+      throws IOException {
+    CheckedOutputStream checked = new CheckedOutputStream(stream, new CRC32C());
+    DataOutputStream output = new DataOutputStream(new BufferedOutputStream(checked, BUFFER_SIZE));
+    output.writeInt(MAGIC);
+    output.writeInt(FORMAT_VERSION);
+    output.writeLong(info.version());
+    output.writeLong(info.id());
+    output.writeLong(info.parentId());
+    output.writeLong(info.requestId());
+    output.writeLong(info.timeMs());
+    output.writeUTF(info.description());
+    output.writeBoolean(parent == null);
+    MapDeltaCodec.writeDelta(parent == null ? MapSources.EMPTY : parent, sources, output);
+    output.flush();
+    output.writeInt((int) checked.getChecksum().getValue());
+    output.flush();
+  }
+
+  /** Copies {@code input} to {@code path} and reads its header. */
+  static MapFile receiveFile(InputStream input, Path path) throws IOException {
+    Files.copy(
+        ByteStreams.limit(input, MAX_FILE_LENGTH), path, StandardCopyOption.REPLACE_EXISTING);
+    return openFile(path);
+  }
+
+  /** Reads only the header of {@code path}. */
+  static MapFile openFile(Path path) throws IOException {
+    try (InputStream stream = new BufferedInputStream(Files.newInputStream(path))) {
+      return readHeader(path, new DataInputStream(stream));
+    }
+  }
+
+  private static MapFile readHeader(Path path, DataInputStream input) throws IOException {
+    if (input.readInt() != MAGIC) {
+      throw new IOException(path + " is not a map file");
+    }
+    int formatVersion = input.readInt();
+    if (formatVersion != FORMAT_VERSION) {
+      throw new UnknownFormatException(path, formatVersion);
+    }
+    VersionInfo info =
+        new VersionInfo(
+            input.readLong(),
+            input.readLong(),
+            input.readLong(),
+            input.readLong(),
+            input.readLong(),
+            input.readUTF());
+    return new MapFile(path, info, input.readBoolean());
+  }
+
+  /** Returns whether this file yields a later version when applied to {@code current}. */
+  boolean isApplicableTo(VersionInfo current) {
+    return isSnapshot
+        ? info.version() > current.version()
+        : info.version() == current.version() + 1 && info.parentId() == current.id();
+  }
+
+  /** Reads and verifies the body. A snapshot ignores {@code parent}. */
+  MapSources readSources(MapSources parent) throws IOException {
+    try (CheckedInputStream checked =
+        new CheckedInputStream(
+            new BufferedInputStream(Files.newInputStream(path), BUFFER_SIZE), new CRC32C())) {
+      DataInputStream input = new DataInputStream(checked);
+      readHeader(path, input);
+      MapSources sources = MapDeltaCodec.readDelta(isSnapshot ? MapSources.EMPTY : parent, input);
+      if ((int) checked.getChecksum().getValue() != input.readInt()) {
+        throw new IOException(path + " has a wrong checksum");
+      }
+      return sources;
+    } catch (IllegalArgumentException e) {
+      throw new IOException(path + " is corrupt: " + e.getMessage(), e);
+    }
+  }
+}

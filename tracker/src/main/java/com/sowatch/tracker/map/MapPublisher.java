@@ -1,0 +1,185 @@
+package com.sowatch.tracker.map;
+
+import com.sowatch.alto.MapSources;
+import com.sowatch.service.http.HttpError;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Publishes versions from any tracker. A candidate's delta is stored on a majority of the trackers,
+ * and then committed by a compare-and-set of one small value in the control group. Maps never enter
+ * a Raft log, so their size cannot delay its heartbeats.
+ */
+final class MapPublisher {
+  static final String HEAD_KEY = "maps/head";
+
+  private static final int MAX_ATTEMPT_COUNT = 5;
+
+  /** Computes the sources of the next version. It is called again after a lost race. */
+  @FunctionalInterface
+  interface Change {
+    MapSources applyChange(MapVersion base) throws IOException;
+  }
+
+  private final MapStore store;
+  private final MapReplica replica;
+  private final MapCluster cluster;
+  private final ReplicaClient peerClient;
+  private final Executor executor;
+  private final SecureRandom random = new SecureRandom();
+  private final Lock publishLock = new ReentrantLock(true);
+
+  MapPublisher(
+      MapStore store,
+      MapReplica replica,
+      MapCluster cluster,
+      ReplicaClient peerClient,
+      Executor executor) {
+    this.peerClient = peerClient;
+    this.store = store;
+    this.replica = replica;
+    this.cluster = cluster;
+    this.executor = executor;
+  }
+
+  /** Returns a version at least as new as any that was committed before the call. */
+  MapVersion readLatestVersion() throws IOException, InterruptedException {
+    return replica.awaitHead(cluster.readLatestValue(HEAD_KEY));
+  }
+
+  /** Returns the version that the request {@code requestId} has already published, if any. */
+  @Nullable VersionInfo findResult(long requestId) {
+    return store.listVersions().stream()
+        .filter(info -> info.requestId() == requestId)
+        .findAny()
+        .orElse(null);
+  }
+
+  VersionInfo publishVersion(long requestId, String description, Change change)
+      throws IOException, InterruptedException {
+    publishLock.lockInterruptibly();
+    try {
+      for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+        String head = cluster.readLatestValue(HEAD_KEY);
+        MapVersion base = replica.awaitHead(head);
+        VersionInfo result = findResult(requestId);
+        if (result != null) {
+          return result;
+        }
+        VersionInfo info =
+            new VersionInfo(
+                base.getVersion() + 1,
+                random.nextLong(),
+                base.info().id(),
+                requestId,
+                System.currentTimeMillis(),
+                description);
+        if (proposeVersion(head, info, base.sources(), change.applyChange(base))) {
+          return info;
+        }
+      }
+      throw new HttpError(409, "concurrent updates took each version number; try again");
+    } finally {
+      publishLock.unlock();
+    }
+  }
+
+  /** Returns false if another version was committed first. */
+  private boolean proposeVersion(
+      @Nullable String head, VersionInfo info, MapSources base, MapSources sources)
+      throws IOException, InterruptedException {
+    try {
+      stageOnMajority(info, base, sources);
+    } catch (IOException e) {
+      if (!Objects.equals(head, cluster.readLatestValue(HEAD_KEY))) {
+        return false;
+      }
+      throw e;
+    }
+    try {
+      boolean isCommitted = cluster.compareAndSet(HEAD_KEY, head, info.formatTag());
+      if (isCommitted) {
+        replica.activateStagedVersion(info.formatTag());
+      }
+      return isCommitted;
+    } catch (IOException e) {
+      throw new HttpError(
+          503,
+          "version %d may or may not be committed; see 'sowatch map history': %s"
+              .formatted(info.version(), e.getMessage()));
+    }
+  }
+
+  private void stageOnMajority(VersionInfo info, MapSources base, MapSources sources)
+      throws IOException, InterruptedException {
+    Path path = store.createTemporaryFile();
+    try {
+      try (OutputStream output = Files.newOutputStream(path)) {
+        MapFile.writeVersion(info, base, sources, output);
+      }
+      List<URI> peers = cluster.getPeerUrls();
+      CompletionService<Boolean> results = new ExecutorCompletionService<>(executor);
+      for (URI peer : peers) {
+        // A transfer may outlast this call and the renames of the file, so it has its own link.
+        Path link = Files.createLink(Path.of(path + "." + random.nextLong() + ".tmp"), path);
+        Future<Boolean> _ = results.submit(() -> sendFile(peer, link));
+      }
+      // Decoding the delta here too verifies it, and shares unchanged columns with the base.
+      replica.stageVersion(new MapFile(path, info, false));
+      awaitMajority(results, peers.size());
+    } finally {
+      Files.deleteIfExists(path);
+    }
+  }
+
+  private boolean sendFile(URI peer, Path link) throws IOException {
+    try {
+      peerClient.stageVersion(peer, link);
+      return true;
+    } finally {
+      Files.deleteIfExists(link);
+    }
+  }
+
+  private static void awaitMajority(CompletionService<Boolean> results, int peerCount)
+      throws IOException, InterruptedException {
+    int requiredCount = (peerCount + 1) / 2;
+    int storedCount = 0;
+    List<String> causes = new ArrayList<>();
+    long deadlineNs = System.nanoTime() + ReplicaClient.STAGE_TIMEOUT.toNanos();
+    while (storedCount < requiredCount) {
+      Future<Boolean> result =
+          causes.size() > peerCount - requiredCount
+              ? null
+              : results.poll(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+      if (result == null) {
+        throw new HttpError(
+            503,
+            "only %d of %d trackers stored the update, so the map is unchanged: %s"
+                .formatted(storedCount + 1, peerCount + 1, causes.isEmpty() ? "timeout" : causes));
+      }
+      try {
+        result.get();
+        storedCount++;
+      } catch (ExecutionException e) {
+        causes.add(String.valueOf(e.getCause()));
+      }
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package com.sowatch.tracker.map;
+
+import com.sowatch.alto.MapSources;
+import com.sowatch.alto.Topology;
+import com.sowatch.service.http.HttpError;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The active version of one tracker. A version becomes active only when it is both committed and on
+ * the local disk, so the active version never decreases, even across a restart. Thread-safe; no
+ * lock is held while decoding or during network I/O.
+ */
+final class MapReplica {
+  private static final Logger LOG = LoggerFactory.getLogger(MapReplica.class);
+
+  /** Each delta costs the receiver a pass over the matrix, so beyond this a snapshot is faster. */
+  private static final int MAX_DELTA_LAG = 16;
+
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
+
+  private final MapStore store;
+  private final Consumer<Topology> listener;
+  private volatile MapVersion active;
+
+  /** The latest candidate, kept decoded so that its commit takes only a rename. */
+  private volatile @Nullable MapVersion candidate;
+
+  MapReplica(MapStore store, Consumer<Topology> listener) throws IOException {
+    this.store = store;
+    this.listener = listener;
+    this.active = store.recoverLatestVersion();
+    listener.accept(active.topology());
+  }
+
+  MapVersion getActive() {
+    return active;
+  }
+
+  /** Returns the active version once it is at least {@code version}, or after {@code timeout}. */
+  synchronized MapVersion awaitVersion(long version, Duration timeout) throws InterruptedException {
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    while (active.getVersion() < version && deadlineNs - System.nanoTime() > 0) {
+      wait(1 + (deadlineNs - System.nanoTime()) / 1_000_000);
+    }
+    return active;
+  }
+
+  /** Returns the active version once it is at least the one tagged {@code head}. */
+  MapVersion awaitHead(@Nullable String head) throws IOException, InterruptedException {
+    long headVersion = head == null ? 0 : VersionInfo.parseVersion(head);
+    MapVersion version = awaitVersion(headVersion, CATCH_UP_TIMEOUT);
+    if (version.getVersion() < headVersion) {
+      throw new HttpError(503, "this tracker has not yet obtained map version " + headVersion);
+    }
+    return version;
+  }
+
+  /** Verifies and durably stores a candidate for the version after the active one. */
+  void stageVersion(MapFile file) throws IOException {
+    MapVersion base = active;
+    if (base.info().equals(file.info())) {
+      return;
+    }
+    if (!file.isApplicableTo(base.info())) {
+      throw new HttpError(
+          409,
+          "candidate %s does not follow the active version %s"
+              .formatted(file.info().formatTag(), base.info().formatTag()));
+    }
+    MapVersion version = MapVersion.createVersion(file.info(), file.readSources(base.sources()));
+    candidate = version;
+    store.stageFile(file);
+  }
+
+  /** Returns whether the version {@code tag} is active, superseded or ready to be activated. */
+  boolean hasVersion(String tag) {
+    MapFile file = store.findStagedFile(tag);
+    return (file != null && file.isApplicableTo(active.info()))
+        || VersionInfo.parseVersion(tag) <= active.getVersion();
+  }
+
+  /** Activates the version {@code tag}, which must be committed, if it is staged here. */
+  void activateStagedVersion(String tag) throws IOException {
+    MapFile file = store.findStagedFile(tag);
+    if (file != null) {
+      activateFile(file);
+    }
+  }
+
+  /** Activates a committed version that another tracker sent. Returns whether it was applicable. */
+  boolean receiveUpdate(InputStream input) throws IOException {
+    Path path = store.createTemporaryFile();
+    try {
+      return activateFile(MapFile.receiveFile(input, path));
+    } finally {
+      Files.deleteIfExists(path);
+    }
+  }
+
+  private boolean activateFile(MapFile file) throws IOException {
+    MapVersion base = active;
+    if (!file.isApplicableTo(base.info())) {
+      return false;
+    }
+    MapVersion version = candidate;
+    if (version == null || !version.info().equals(file.info())) {
+      version = MapVersion.createVersion(file.info(), file.readSources(base.sources()));
+    }
+    synchronized (this) {
+      if (file.isApplicableTo(active.info())) {
+        store.commitFile(file);
+        candidate = null;
+        listener.accept(version.topology());
+        active = version;
+        notifyAll();
+        LOG.info("Map version {} is active: {}", version.getVersion(), file.info().description());
+      }
+    }
+    return true;
+  }
+
+  /** Writes the delta or snapshot for a tracker at {@code version}, which is below the active. */
+  void writeUpdate(long version, OutputStream output) throws IOException {
+    MapVersion current = active;
+    MapFile delta = store.findDelta(version + 1);
+    if (delta != null && current.getVersion() - version <= MAX_DELTA_LAG) {
+      Files.copy(delta.path(), output);
+    } else {
+      MapFile.writeVersion(current.info(), null, current.sources(), output);
+    }
+  }
+
+  /** Returns the sources of a version in this tracker's history. */
+  MapSources loadSources(long version) throws IOException {
+    MapVersion current = active;
+    if (version == current.getVersion()) {
+      return current.sources();
+    }
+    List<MapFile> chain = version < 1 ? List.of() : store.findChain(version);
+    if (chain.isEmpty()) {
+      throw new IllegalArgumentException(
+          "version " + version + " is not in this tracker's history; see 'sowatch map history'");
+    }
+    MapSources sources = MapSources.EMPTY;
+    for (MapFile file : chain) {
+      sources = file.readSources(sources);
+    }
+    return sources;
+  }
+}

@@ -1,0 +1,130 @@
+package com.sowatch.tracker.map;
+
+import com.sowatch.alto.Topology;
+import com.sowatch.service.admin.AdminClient;
+import com.sowatch.service.http.HttpService;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The map subsystem of one tracker. All its work runs on its own threads. */
+public final class MapService implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(MapService.class);
+  private static final long FAILURE_DELAY_MS = 5_000;
+
+  @FunctionalInterface
+  private interface Task {
+    void runTask() throws IOException;
+  }
+
+  private record RunningFollower(
+      Subscription subscription, UpstreamFollower follower, Future<?> task) {}
+
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("map-", 0).daemon().factory());
+  private final IdleWatchdog watchdog = new IdleWatchdog();
+  private final Map<String, RunningFollower> followers = new HashMap<>();
+  private final MapCluster cluster;
+  private final MapStore store;
+  private final MapReplica replica;
+  private final MapSynchronizer synchronizer;
+  private final MapPublisher publisher;
+  private final Subscriptions subscriptions;
+
+  /**
+   * Recovers the latest version in {@code directory}.
+   *
+   * @param client an operator's client, for calls to other trackers
+   * @param listener receives the recovered version before this returns, then later ones in order
+   */
+  public MapService(
+      Path directory, MapCluster cluster, AdminClient client, Consumer<Topology> listener)
+      throws IOException {
+    ReplicaClient peerClient = new ReplicaClient(client, watchdog);
+    this.cluster = cluster;
+    store = new MapStore(directory);
+    replica = new MapReplica(store, listener);
+    synchronizer = new MapSynchronizer(replica, cluster, peerClient);
+    publisher = new MapPublisher(store, replica, cluster, peerClient, executor);
+    subscriptions = new Subscriptions(cluster);
+  }
+
+  /** Adds the routes to {@code http}, and starts replicating and following. */
+  public void start(HttpService http) {
+    MapUpdater updater = new MapUpdater(publisher, replica, subscriptions);
+    // Separate pools, so that no kind of request can starve another.
+    new AdminRoutes(store, replica, publisher, updater, subscriptions, watchdog)
+        .addRoutes(http, new HandlerPool(executor, 16));
+    new ReplicaRoutes(store, replica, watchdog)
+        .addRoutes(http, new HandlerPool(executor, 4), new HandlerPool(executor, 4));
+    new AltoRoutes(replica, synchronizer, watchdog)
+        .addRoutes(http, new HandlerPool(executor, 16), new HandlerPool(executor, 16));
+    repeatTask("activation", 20, synchronizer::activateHead);
+    repeatTask("catch-up", 100, synchronizer::fetchUpdates);
+    repeatTask("subscriptions", 200, this::updateFollowers);
+    repeatTask("idle timeouts", 500, watchdog::interruptExpiredCalls);
+    repeatTask("compaction", 2_000, () -> store.compactHistory(replica.getActive()));
+  }
+
+  public Topology getTopology() {
+    return replica.getActive().topology();
+  }
+
+  private void repeatTask(String name, long intervalMs, Task task) {
+    Future<?> _ =
+        executor.submit(() -> {
+          while (!executor.isShutdown()) {
+            Thread.sleep(tryTask(name, task) ? intervalMs : FAILURE_DELAY_MS);
+          }
+          return name;
+        });
+  }
+
+  private boolean tryTask(String name, Task task) {
+    try {
+      task.runTask();
+      return true;
+    } catch (IOException | RuntimeException e) {
+      if (!executor.isShutdown()) {
+        LOG.error("The map task '{}' failed and will be retried", name, e);
+      }
+      return false;
+    }
+  }
+
+  /** Only the control leader follows, so that an upstream server has one client. */
+  private void updateFollowers() {
+    Map<String, Subscription> required =
+        cluster.isControlLeader() ? subscriptions.listLocalSubscriptions() : Map.of();
+    for (String name : Map.copyOf(followers).keySet()) {
+      RunningFollower running = followers.get(name);
+      if (running != null && !running.subscription().equals(required.get(name))) {
+        running.follower().stopFollowing();
+        running.task().cancel(true);
+        followers.remove(name);
+      }
+    }
+    required.forEach((name, subscription) ->
+        followers.computeIfAbsent(name, _ -> startFollower(name, subscription)));
+  }
+
+  private RunningFollower startFollower(String sourceName, Subscription subscription) {
+    UpstreamFollower follower =
+        new UpstreamFollower(sourceName, subscription, subscriptions, publisher, watchdog);
+    return new RunningFollower(subscription, follower, executor.submit(follower::followUpstream));
+  }
+
+  /** Interrupts all work and waits for it to end. */
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    executor.close();
+  }
+}

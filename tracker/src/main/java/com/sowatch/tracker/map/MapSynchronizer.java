@@ -1,0 +1,73 @@
+package com.sowatch.tracker.map;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings the replica to the latest committed version. Activation and fetching are called from
+ * separate threads, so an unresponsive peer cannot delay a version that is already staged.
+ */
+final class MapSynchronizer {
+  private static final Logger LOG = LoggerFactory.getLogger(MapSynchronizer.class);
+  private static final long PROBE_INTERVAL_NS = Duration.ofSeconds(1).toNanos();
+
+  private final MapReplica replica;
+  private final MapCluster cluster;
+  private final ReplicaClient peerClient;
+  private long lastProbeNs = System.nanoTime() - PROBE_INTERVAL_NS;
+
+  MapSynchronizer(MapReplica replica, MapCluster cluster, ReplicaClient peerClient) {
+    this.peerClient = peerClient;
+    this.replica = replica;
+    this.cluster = cluster;
+  }
+
+  /** Returns the active version once it is the latest that this tracker knows of. */
+  MapVersion awaitLocalHead() throws IOException, InterruptedException {
+    return replica.awaitHead(readLocalHead());
+  }
+
+  private @Nullable String readLocalHead() {
+    return cluster.readLocalValues(MapPublisher.HEAD_KEY).get(MapPublisher.HEAD_KEY);
+  }
+
+  void activateHead() throws IOException {
+    String head = readLocalHead();
+    if (head != null) {
+      replica.activateStagedVersion(head);
+    }
+  }
+
+  /**
+   * Asks one random peer for later versions, at once if the head is missing here and otherwise at
+   * intervals. A peer's active version is committed, so this also works without the control group.
+   */
+  void fetchUpdates() {
+    String head = readLocalHead();
+    boolean isHeadMissing = head != null && !replica.hasVersion(head);
+    List<URI> peers = cluster.getPeerUrls();
+    if (peers.isEmpty()
+        || (!isHeadMissing && System.nanoTime() - lastProbeNs < PROBE_INTERVAL_NS)) {
+      return;
+    }
+    lastProbeNs = System.nanoTime();
+    URI peer = peers.get(ThreadLocalRandom.current().nextInt(peers.size()));
+    try {
+      boolean hasAdvanced = true;
+      while (hasAdvanced) {
+        try (InputStream update = peerClient.fetchUpdate(peer, replica.getActive().getVersion())) {
+          hasAdvanced = update != null && replica.receiveUpdate(update);
+        }
+      }
+    } catch (IOException e) {
+      LOG.debug("Cannot fetch a map update from {}: {}", peer, e.toString());
+    }
+  }
+}

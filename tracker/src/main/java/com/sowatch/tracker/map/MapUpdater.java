@@ -1,0 +1,137 @@
+package com.sowatch.tracker.map;
+
+import com.google.common.collect.Sets;
+import com.sowatch.alto.MapSources;
+import com.sowatch.alto.SourceMaps;
+import com.sowatch.alto.json.MapDraft;
+import com.sowatch.service.http.HttpError;
+import java.io.IOException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/** An operator's changes to the maps. They run one at a time, which bounds their memory. */
+final class MapUpdater {
+  /** Applies the documents of a push. */
+  @FunctionalInterface
+  interface DraftEditor {
+    void editDraft(MapDraft draft) throws IOException;
+  }
+
+  /** Reads the input of an update once, and returns the change to publish. */
+  @FunctionalInterface
+  private interface Preparation {
+    MapPublisher.Change prepareChange(MapVersion base) throws IOException;
+  }
+
+  /**
+   * What all updates have in common.
+   *
+   * @param expectedVersion if not null, the update applies only while this version is current
+   */
+  record Request(long id, @Nullable Long expectedVersion, String description) {}
+
+  private final MapPublisher publisher;
+  private final MapReplica replica;
+  private final Subscriptions subscriptions;
+  private final Lock updateLock = new ReentrantLock(true);
+
+  MapUpdater(MapPublisher publisher, MapReplica replica, Subscriptions subscriptions) {
+    this.publisher = publisher;
+    this.replica = replica;
+    this.subscriptions = subscriptions;
+  }
+
+  VersionInfo pushMaps(Request request, String sourceName, DraftEditor editor)
+      throws IOException, InterruptedException {
+    return publishUpdate(
+        request,
+        start -> {
+          checkNotFollowed(sourceName);
+          SourceMaps original = start.sources().getSource(sourceName);
+          MapDraft draft = new MapDraft(original);
+          editor.editDraft(draft);
+          SourceMaps maps = draft.buildMaps();
+          return base -> {
+            if (!base.sources().getSource(sourceName).equals(original)) {
+              throw new HttpError(
+                  409, "version " + base.getVersion() + " was published during the upload");
+            }
+            return base.sources().withSource(sourceName, maps);
+          };
+        });
+  }
+
+  VersionInfo removeFeed(Request request, String ispName) throws IOException, InterruptedException {
+    return publishUpdate(
+        request,
+        start -> {
+          if (!start.sources().getFeeds().containsKey(ispName)) {
+            throw new HttpError(404, "the ISP " + ispName + " has no feed");
+          }
+          return base -> base.sources().withSource(ispName, SourceMaps.EMPTY);
+        });
+  }
+
+  VersionInfo revertMaps(Request request, long version) throws IOException, InterruptedException {
+    return publishUpdate(
+        request,
+        _ -> {
+          MapSources sources = replica.loadSources(version);
+          return _ -> sources;
+        });
+  }
+
+  private VersionInfo publishUpdate(Request request, Preparation preparation)
+      throws IOException, InterruptedException {
+    updateLock.lockInterruptibly();
+    try {
+      MapVersion start = publisher.readLatestVersion();
+      VersionInfo result = publisher.findResult(request.id());
+      if (result != null) {
+        return result;
+      }
+      checkExpectedVersion(request, start);
+      MapPublisher.Change change = preparation.prepareChange(start);
+      return publisher.publishVersion(
+          request.id(),
+          request.description(),
+          base -> {
+            checkExpectedVersion(request, base);
+            MapSources sources = change.applyChange(base);
+            for (String name :
+                Sets.union(
+                    sources.sourcesByName().keySet(), base.sources().sourcesByName().keySet())) {
+              if (!sources.getSource(name).equals(base.sources().getSource(name))) {
+                checkNotFollowed(name);
+              }
+            }
+            return sources;
+          });
+    } finally {
+      updateLock.unlock();
+    }
+  }
+
+  private static void checkExpectedVersion(Request request, MapVersion base) throws HttpError {
+    if (request.expectedVersion() != null && request.expectedVersion() != base.getVersion()) {
+      throw new HttpError(
+          412,
+          "the current map version is " + base.getVersion() + ", not " + request.expectedVersion());
+    }
+  }
+
+  /** The next update from the upstream server would silently undo the operator's. */
+  private void checkNotFollowed(String sourceName) throws IOException {
+    Subscription subscription = subscriptions.readSubscription(sourceName);
+    if (subscription != null) {
+      throw new HttpError(
+          409,
+          "the source %s follows %s; end that first with 'sowatch map follow --stop%s'"
+              .formatted(
+                  sourceName,
+                  subscription,
+                  sourceName.equals(MapSources.OPERATOR) ? "" : " --isp " + sourceName));
+    }
+  }
+}

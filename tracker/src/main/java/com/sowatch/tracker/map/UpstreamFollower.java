@@ -1,0 +1,130 @@
+package com.sowatch.tracker.map;
+
+import com.sowatch.alto.AltoException;
+import com.sowatch.alto.SourceMaps;
+import com.sowatch.alto.service.FollowedMaps;
+import com.sowatch.alto.service.UpdateStreamClient;
+import com.sowatch.alto.service.UpstreamResources;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Publishes each version of one upstream server, reconnecting until it is stopped. */
+final class UpstreamFollower {
+  private static final Logger LOG = LoggerFactory.getLogger(UpstreamFollower.class);
+  private static final long MIN_RETRY_DELAY_MS = 500;
+  private static final long MAX_RETRY_DELAY_MS = 30_000;
+
+  private final String sourceName;
+  private final Subscription subscription;
+  private final Subscriptions subscriptions;
+  private final MapPublisher publisher;
+  private final IdleWatchdog watchdog;
+  private volatile boolean isStopped;
+  private long retryDelayMs = MIN_RETRY_DELAY_MS;
+  private boolean needsFullMaps;
+  private String status = "";
+
+  /** The source as this follower last read or published it. */
+  private SourceMaps current = SourceMaps.EMPTY;
+
+  UpstreamFollower(
+      String sourceName,
+      Subscription subscription,
+      Subscriptions subscriptions,
+      MapPublisher publisher,
+      IdleWatchdog watchdog) {
+    this.sourceName = sourceName;
+    this.subscription = subscription;
+    this.subscriptions = subscriptions;
+    this.publisher = publisher;
+    this.watchdog = watchdog;
+  }
+
+  /** The caller also interrupts the thread. */
+  void stopFollowing() {
+    isStopped = true;
+  }
+
+  void followUpstream() {
+    try {
+      while (!isStopped) {
+        try (UpstreamConnection connection = new UpstreamConnection(subscription, watchdog)) {
+          runSession(connection);
+        } catch (IOException | RuntimeException e) {
+          // Resuming from the stored tags could bring the same invalid patch again.
+          needsFullMaps |= e instanceof AltoException;
+          reportStatus(
+              "retrying after: " + AltoException.sanitizeText(String.valueOf(e.getMessage())));
+        }
+        Thread.sleep(retryDelayMs);
+        retryDelayMs = Math.min(2 * retryDelayMs, MAX_RETRY_DELAY_MS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void runSession(UpstreamConnection connection) throws IOException, InterruptedException {
+    current = publisher.readLatestVersion().sources().getSource(sourceName);
+    UpstreamResources resources = connection.readDirectory();
+    URI streamUrl = resources.updateStreamUri();
+    if (streamUrl == null) {
+      while (!isStopped) {
+        publishMaps(connection.fetchMaps(resources));
+        reportStatus("polling");
+        Thread.sleep(Duration.ofSeconds(subscription.pollIntervalSeconds()));
+      }
+      return;
+    }
+    SourceMaps base =
+        needsFullMaps
+            ? SourceMaps.EMPTY
+            : FollowedMaps.selectResumeBase(current, subscription.id());
+    try (InputStream stream = connection.openUpdateStream(streamUrl, resources, base)) {
+      reportStatus("streaming");
+      UpdateStreamClient client = new UpdateStreamClient(resources, base, stream);
+      for (SourceMaps maps = client.readNextMaps(); maps != null; maps = client.readNextMaps()) {
+        publishMaps(maps);
+      }
+    }
+    throw new IOException("the server closed the update stream");
+  }
+
+  private void publishMaps(SourceMaps received) throws IOException, InterruptedException {
+    SourceMaps maps = FollowedMaps.markMaps(received, current, subscription.id());
+    if (!maps.equals(current)) {
+      publisher.publishVersion(
+          ThreadLocalRandom.current().nextLong(),
+          "follow " + sourceName + " from " + AltoException.sanitizeText(subscription.toString()),
+          base -> {
+            // A follower on a deposed control leader must not overwrite its successor's maps.
+            if (!base.sources().getSource(sourceName).equals(current)
+                || !subscription.equals(subscriptions.readSubscription(sourceName))) {
+              throw new IOException(
+                  "the source or its subscription was changed by another tracker");
+            }
+            return base.sources().withSource(sourceName, maps);
+          });
+      current = maps;
+    }
+    needsFullMaps = false;
+    retryDelayMs = MIN_RETRY_DELAY_MS;
+  }
+
+  private void reportStatus(String newStatus) {
+    if (!isStopped && !newStatus.equals(status)) {
+      LOG.info("Following {} for {}: {}", subscription, sourceName, newStatus);
+      try {
+        subscriptions.writeStatus(sourceName, newStatus);
+        status = newStatus;
+      } catch (IOException e) {
+        LOG.debug("Cannot record the subscription's status: {}", e.toString());
+      }
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package com.sowatch.tracker.map;
+
+/**
+ * The identity and origin of a version. Several candidates may be proposed for one {@code version};
+ * the random {@code id} tells which of them was committed. {@code requestId} makes a retried
+ * request idempotent.
+ */
+public record VersionInfo(
+    long version, long id, long parentId, long requestId, long timeMs, String description) {
+  static final VersionInfo EMPTY = new VersionInfo(0, 0, 0, 0, 0, "no map");
+
+  /** Returns "version-id", which is the value in the control table and the cost map's tag. */
+  String formatTag() {
+    return version + "-" + Long.toHexString(id);
+  }
+
+  static long parseVersion(String tag) {
+    return Long.parseLong(tag.substring(0, tag.indexOf('-')));
+  }
+}

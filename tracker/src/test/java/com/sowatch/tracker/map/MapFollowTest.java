@@ -1,0 +1,130 @@
+package com.sowatch.tracker.map;
+
+import static com.sowatch.tracker.map.TestCluster.CREDENTIAL;
+import static com.sowatch.tracker.map.TestCluster.NETWORK;
+import static com.sowatch.tracker.map.TestCluster.createDocument;
+import static com.sowatch.tracker.map.TestCluster.formatCosts;
+import static com.sowatch.tracker.map.TestCluster.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sowatch.alto.MapSources;
+import com.sowatch.service.http.Access;
+import com.sowatch.service.http.HttpService;
+import com.sowatch.tracker.map.MapClient.ChangeOptions;
+import com.sowatch.tracker.map.TestCluster.Node;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MapFollowTest {
+  @TempDir Path directory;
+  private TestCluster cluster;
+  private Node node;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = new TestCluster(directory.resolve("follower"), 3);
+    node = cluster.nodes.get(2);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  private String getFollowStatus() throws IOException {
+    return node.client.getStatus().upstreams().get(MapSources.OPERATOR).status();
+  }
+
+  @Test
+  void clusterFollowsAnotherOverAnUpdateStreamAcrossFailover() throws Exception {
+    try (TestCluster upstreamCluster = new TestCluster(directory.resolve("upstream"), 1)) {
+      Node upstream = upstreamCluster.nodes.getFirst();
+      upstream.pushFullMaps(3);
+      URI url = upstream.url.resolve("/alto/directory");
+
+      assertThatThrownBy(
+              () -> node.client.setSubscription(null, new Subscription("s", url, 1, null, null)))
+          .hasMessageContaining("HTTP status 401");
+      node.client.setSubscription(null, new Subscription("s", url, 1, CREDENTIAL, null));
+      cluster.assertConverges(1, 3);
+      upstream.client.pushMaps(
+          createDocument("{'network-map':{'b':null,'c':{'ipv6':['::/0']}}}", true),
+          createDocument("{'cost-map':{'a:1':{'a:2':4},'c':{'c':2}}}", true),
+          null,
+          ChangeOptions.NONE);
+      cluster.assertConverges(2, 4);
+      assertThatThrownBy(() -> node.pushCostPatch(9)).hasMessageContaining("follow --stop");
+
+      cluster.nodes.getFirst().stopNode();
+      upstream.pushCostPatch(5);
+      cluster.leaderIndex = 1;
+
+      cluster.assertConverges(3, 5);
+      assertThat(node.getTopology().getMaps()).isEqualTo(upstream.getTopology().getMaps());
+      assertThat(getFollowStatus()).isEqualTo("streaming");
+      node.client.setSubscription(null, null);
+      assertThat(node.pushCostPatch(9)).isEqualTo(4);
+    }
+  }
+
+  @Test
+  void pollingKeepsTheLastGoodMapsWhileTheUpstreamIsInvalid() throws Exception {
+    Map<String, String> documents = new ConcurrentHashMap<>();
+    documents.put(
+        "directory",
+        "{'resources':{'n':{'uri':'n','media-type':'application/alto-networkmap+json'},"
+            + "'c':{'uri':'c','media-type':'application/alto-costmap+json'}}}");
+    documents.put("n", NETWORK);
+    documents.put("c", formatCosts(3));
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    try (HttpService upstream = new HttpService(address, null, _ -> null)) {
+      upstream.addRoute(
+          "GET",
+          "/{name}",
+          Access.PUBLIC,
+          call -> {
+            String json = documents.get(call.getPathParameter("name")).replace('\'', '"');
+            call.sendBytes(200, "application/json", json.getBytes(UTF_8));
+          });
+      upstream.start();
+      URI url =
+          URI.create("http://127.0.0.1:" + upstream.getLocalAddress().getPort() + "/directory");
+      node.client.setSubscription(null, new Subscription("s", url, 1, null, null));
+      cluster.assertConverges(1, 3);
+
+      documents.put("c", formatCosts(4).substring(0, 110));
+      waitUntil(() -> getFollowStatus().contains("truncated"));
+      cluster.assertConverges(1, 3);
+
+      documents.put("c", formatCosts(5));
+      cluster.assertConverges(2, 5);
+    }
+  }
+
+  @Test
+  void altoRoutesUseTheStandardMediaTypesAndErrors() throws Exception {
+    node.pushFullMaps(3);
+
+    var response = node.admin.sendRequest("/alto/cost-map", _ -> {});
+
+    assertThat(response.headers().allValues("Content-Type"))
+        .containsExactly("application/alto-costmap+json");
+    assertThat(new String(response.body().readAllBytes(), UTF_8)).contains("\"a:2\":3");
+    assertThatThrownBy(() ->
+            node.admin.sendRequest(
+                "/alto/updates", request -> request.POST(BodyPublishers.ofString("{}"))))
+        .hasMessage("{\"meta\":{\"code\":\"E_MISSING_FIELD\",\"field\":\"add\"}}\n");
+  }
+}

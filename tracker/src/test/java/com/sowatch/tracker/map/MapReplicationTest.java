@@ -1,0 +1,209 @@
+package com.sowatch.tracker.map;
+
+import static com.sowatch.tracker.map.TestCluster.NETWORK;
+import static com.sowatch.tracker.map.TestCluster.createDocument;
+import static com.sowatch.tracker.map.TestCluster.formatCosts;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import com.sowatch.service.admin.AdminClient;
+import com.sowatch.service.admin.AdminSettings;
+import com.sowatch.service.http.HttpError;
+import com.sowatch.tracker.map.MapClient.ChangeOptions;
+import com.sowatch.tracker.map.TestCluster.Node;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MapReplicationTest {
+  private TestCluster cluster;
+  private Node first;
+  private Node second;
+  private Node third;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws Exception {
+    cluster = new TestCluster(directory, 3);
+    first = cluster.nodes.get(0);
+    second = cluster.nodes.get(1);
+    third = cluster.nodes.get(2);
+    first.pushFullMaps(3);
+    cluster.assertConverges(1, 3);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void patchesAndRevertsOnAnyTrackerReachAllAndSurviveRestart() throws Exception {
+    second.pushCostPatch(4);
+    cluster.assertConverges(2, 4);
+    third.client.revertMaps(1, new ChangeOptions(2L, "bad costs"));
+    cluster.assertConverges(3, 3);
+
+    cluster.nodes.forEach(Node::stopNode);
+    first.startNode();
+
+    cluster.assertConverges(3, 3);
+    assertThat(first.client.listVersions())
+        .extracting(VersionInfo::description)
+        .containsExactly("push (operator)", "push (operator)", "revert to 1: bad costs");
+    assertThat(first.client.describeDiff(null, null, 5)).endsWith("  a:1 to a:2: 4 -> 3");
+  }
+
+  @Test
+  void rejectedUpdatesLeaveTheVersionInForce() throws Exception {
+    // The error must reach a client that is still sending.
+    var invalid = createDocument(formatCosts(-1) + " ".repeat(8 << 20), false);
+    var valid = createDocument(formatCosts(5), false);
+
+    assertThatThrownBy(() -> first.client.pushMaps(null, invalid, null, ChangeOptions.NONE))
+        .hasMessage("cost map: cost-map/a:1/a:2: '-1' is a negative cost");
+    assertThatThrownBy(() -> first.client.pushMaps(null, valid, null, new ChangeOptions(0L, null)))
+        .hasMessage("the current map version is 1, not 0");
+    assertThatThrownBy(() -> first.client.revertMaps(9, ChangeOptions.NONE))
+        .hasMessageContaining("version 9 is not in");
+    cluster.assertConverges(1, 3);
+  }
+
+  @Test
+  void updateWithoutAMajorityIsNeverActivated() throws Exception {
+    second.stopNode();
+    third.stopNode();
+
+    assertThatThrownBy(() -> first.pushCostPatch(4)).hasMessageContaining("only 1 of 3 trackers");
+
+    second.startNode();
+    second.pushCostPatch(5);
+    third.startNode();
+    cluster.assertConverges(2, 5);
+  }
+
+  @Test
+  void retryAfterALostCommitResponseAppliesThePatchOnce() throws Exception {
+    cluster.afterCommit =
+        () -> {
+          throw new IOException("the response was lost");
+        };
+    var patch = createDocument("[{'op':'remove','path':'/cost-map/a:1/b'}]", true);
+    var settings = new AdminSettings(List.of(first.url, second.url), null);
+
+    try (AdminClient admin = new AdminClient(settings, () -> TestCluster.CREDENTIAL)) {
+      assertThat(new MapClient(admin).pushMaps(null, patch, null, ChangeOptions.NONE).version())
+          .isEqualTo(2);
+    }
+
+    assertThat(cluster.afterCommit).isNull();
+    cluster.assertConverges(2, 3);
+  }
+
+  @Test
+  void committedVersionSurvivesTheLossOfItsPublisher() throws Exception {
+    third.stopNode();
+    second.isControlUnreachable = true;
+    cluster.afterCommit =
+        () -> {
+          second.stopNode();
+          return null;
+        };
+    first.pushCostPatch(4);
+    first.stopNode();
+
+    second.isControlUnreachable = false;
+    second.startNode();
+    third.startNode();
+
+    cluster.assertConverges(2, 4);
+  }
+
+  @Test
+  void trackerCatchesUpBySnapshotWithoutTheControlGroup() throws Exception {
+    third.stopNode();
+    MoreFiles.deleteRecursively(third.directory);
+    third.topologies.clear();
+    for (int cost = 4; cost <= 22; cost++) {
+      first.pushCostPatch(cost);
+    }
+    cluster.assertConverges(20, 22);
+
+    third.isControlUnreachable = true;
+    third.startNode();
+
+    cluster.assertConverges(20, 22);
+    assertThat(third.directory.resolve("20.snapshot")).exists();
+  }
+
+  @Test
+  void corruptFileIsReplacedFromAPeerAndAnUnknownFormatIsRefused() throws Exception {
+    third.stopNode();
+    third.topologies.clear();
+    Path file = third.directory.resolve("1.delta");
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length - 10] ^= 1;
+    Files.write(file, bytes);
+
+    third.startNode();
+    cluster.assertConverges(1, 3);
+    assertThat(third.getTopology().getMaps()).isEqualTo(first.getTopology().getMaps());
+
+    third.stopNode();
+    bytes[7] = 2;
+    Files.write(file, bytes);
+    assertThatThrownBy(third::startNode).hasMessageContaining("1.delta has map format 2");
+  }
+
+  @Test
+  void concurrentPushesGiveOneHistory() throws Exception {
+    List<Callable<Integer>> writers =
+        cluster.nodes.stream().<Callable<Integer>>map(node -> () -> pushRepeatedly(node)).toList();
+    int successCount = 0;
+    try (var executor = Executors.newCachedThreadPool()) {
+      for (Future<Integer> result : executor.invokeAll(writers)) {
+        successCount += result.get();
+      }
+    }
+    first.pushCostPatch(99);
+
+    cluster.assertConverges(successCount + 2, 99);
+    assertThat(successCount).isGreaterThanOrEqualTo(4);
+    assertThat(second.client.listVersions()).isEqualTo(first.client.listVersions());
+  }
+
+  private static int pushRepeatedly(Node node) throws IOException {
+    int successCount = 0;
+    for (int index = 0; index < 4; index++) {
+      try {
+        node.pushCostPatch(10 * node.index + index);
+        successCount++;
+      } catch (HttpError e) {
+        assertThat(e.getStatus()).isEqualTo(409);
+      }
+    }
+    return successCount;
+  }
+
+  @Test
+  void feedOutlastsAPushOfTheOperatorsMaps() throws Exception {
+    var feedCosts = createDocument(formatCosts(17), false);
+    second.client.pushMaps(createDocument(NETWORK, false), feedCosts, "a", ChangeOptions.NONE);
+    cluster.assertConverges(2, 9);
+
+    third.pushFullMaps(12);
+    cluster.assertConverges(3, 12);
+    assertThat(first.getTopology().getCost(1, 0)).isEqualTo(6.5f);
+
+    first.client.removeFeed("a", ChangeOptions.NONE);
+    assertThat(first.getTopology().getCost(1, 0)).isEqualTo(9);
+  }
+}

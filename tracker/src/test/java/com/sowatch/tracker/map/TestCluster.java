@@ -1,0 +1,191 @@
+package com.sowatch.tracker.map;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.alto.MapTopology;
+import com.sowatch.alto.Topology;
+import com.sowatch.protocol.Role;
+import com.sowatch.service.admin.AdminClient;
+import com.sowatch.service.admin.AdminSettings;
+import com.sowatch.service.http.HttpService;
+import com.sowatch.tracker.map.MapClient.ChangeOptions;
+import com.sowatch.tracker.map.MapClient.Document;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+
+/** Map services with real HTTP and disks, and a control table in memory. */
+final class TestCluster implements AutoCloseable {
+  static final String CREDENTIAL = "secret";
+  static final String NETWORK =
+      "{'network-map':{'a:1':{'ipv4':['192.0.2.0/25']},'a:2':{'ipv4':['192.0.2.128/25']},'b':{}}}";
+
+  final Map<String, String> table = new ConcurrentHashMap<>();
+  final List<Node> nodes = new ArrayList<>();
+  volatile int leaderIndex;
+
+  /** Runs once, after the next write of the head is applied. */
+  volatile Callable<?> afterCommit;
+
+  TestCluster(Path directory, int nodeCount) throws IOException {
+    for (int index = 0; index < nodeCount; index++) {
+      nodes.add(new Node(index, directory.resolve("node" + index)));
+    }
+    for (Node node : nodes) {
+      node.startNode();
+    }
+  }
+
+  static String formatCosts(int cost) {
+    return "{'meta':{'cost-type':{'cost-mode':'numerical','cost-metric':'routingcost'}},"
+        + "'cost-map':{'a:1':{'a:1':1,'a:2':%d,'b':50},'a:2':{'a:1':9}}}".formatted(cost);
+  }
+
+  static Document createDocument(String json, boolean isPatch) {
+    return new Document(BodyPublishers.ofString(json.replace('\'', '"')), isPatch);
+  }
+
+  static void waitUntil(Callable<Boolean> condition) throws Exception {
+    long deadlineNs = System.nanoTime() + Duration.ofSeconds(60).toNanos();
+    while (!condition.call()) {
+      assertThat(deadlineNs - System.nanoTime()).as("remaining timeout").isPositive();
+      Thread.sleep(10);
+    }
+  }
+
+  /** Waits until every running node has {@code version}, and checks its first cost. */
+  void assertConverges(long version, float cost) throws Exception {
+    for (Node node : nodes) {
+      if (node.service != null) {
+        waitUntil(() -> node.service.getTopology().getVersion() >= version);
+        assertThat(node.service.getTopology().getVersion()).isEqualTo(version);
+        assertThat(node.service.getTopology().getCost(0, 1)).isEqualTo(cost);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    nodes.forEach(Node::stopNode);
+    for (Node node : nodes) {
+      assertThat(node.topologies).extracting(Topology::getVersion).isSorted();
+    }
+  }
+
+  final class Node implements MapCluster {
+    final int index;
+    final Path directory;
+    final List<Topology> topologies = new CopyOnWriteArrayList<>();
+    volatile URI url;
+    volatile boolean isControlUnreachable;
+    MapService service;
+    AdminClient admin;
+    MapClient client;
+    private HttpService http;
+
+    Node(int index, Path directory) {
+      this.index = index;
+      this.directory = directory;
+    }
+
+    void startNode() throws IOException {
+      http =
+          new HttpService(
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+              null,
+              credential -> credential.equals(CREDENTIAL) ? Role.OPERATOR : null);
+      url = URI.create("http://127.0.0.1:" + http.getLocalAddress().getPort());
+      admin = new AdminClient(new AdminSettings(List.of(url), null), () -> CREDENTIAL);
+      client = new MapClient(admin);
+      http.start();
+      service = new MapService(directory, this, admin, topologies::add);
+      service.start(http);
+    }
+
+    void stopNode() {
+      http.close();
+      if (service != null) {
+        service.close();
+        service = null;
+      }
+      admin.close();
+    }
+
+    long pushFullMaps(int cost) throws IOException {
+      Document costs = createDocument(formatCosts(cost), false);
+      return client
+          .pushMaps(createDocument(NETWORK, false), costs, null, ChangeOptions.NONE)
+          .version();
+    }
+
+    long pushCostPatch(int cost) throws IOException {
+      Document patch = createDocument("{'cost-map':{'a:1':{'a:2':" + cost + "}}}", true);
+      return client.pushMaps(null, patch, null, ChangeOptions.NONE).version();
+    }
+
+    MapTopology getTopology() {
+      return (MapTopology) service.getTopology();
+    }
+
+    @Override
+    public List<URI> getPeerUrls() {
+      return nodes.stream()
+          .filter(node -> node != this)
+          .map(node -> node.url)
+          .filter(Objects::nonNull)
+          .toList();
+    }
+
+    @Override
+    public boolean isControlLeader() {
+      return index == leaderIndex;
+    }
+
+    @Override
+    public Map<String, String> readLocalValues(String prefix) {
+      return table.entrySet().stream()
+          .filter(entry -> !isControlUnreachable && entry.getKey().startsWith(prefix))
+          .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
+
+    @Override
+    public String readLatestValue(String key) throws IOException {
+      if (isControlUnreachable) {
+        throw new IOException("the control group is unreachable");
+      }
+      return table.get(key);
+    }
+
+    @Override
+    public boolean compareAndSet(String key, String expected, String value) throws IOException {
+      synchronized (table) {
+        if (!Objects.equals(readLatestValue(key), expected)) {
+          return false;
+        }
+        table.compute(key, (_, _) -> value);
+      }
+      Callable<?> action = afterCommit;
+      if (action != null && key.equals(MapPublisher.HEAD_KEY)) {
+        afterCommit = null;
+        try {
+          action.call();
+        } catch (Exception e) {
+          throw new IOException(e);
+        }
+      }
+      return true;
+    }
+  }
+}
