@@ -30,6 +30,17 @@ public record Endpoint(long addressHigh, long addressLow, int port) {
     return fromAddress(address.getAddress(), address.getPort());
   }
 
+  /** Reads what {@link #toString} wrote; throws {@link IllegalArgumentException} if malformed. */
+  public static Endpoint parse(String text) {
+    int colonIndex = text.lastIndexOf(':');
+    if (colonIndex < 0) {
+      throw new IllegalArgumentException("endpoint is " + text + "; expected ADDRESS:PORT");
+    }
+    return fromAddress(
+        InetAddress.ofLiteral(text.substring(0, colonIndex)),
+        Integer.parseInt(text.substring(colonIndex + 1)));
+  }
+
   public InetSocketAddress toSocketAddress() {
     byte[] bytes = ByteBuffer.allocate(16).putLong(addressHigh).putLong(addressLow).array();
     try {

@@ -1,0 +1,53 @@
+package com.sowatch.protocol.content;
+
+import com.sowatch.protocol.ServerAddress;
+import com.sowatch.protocol.Title;
+import com.sowatch.protocol.TrackerDirectory;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * All that a viewer needs to start a title. The account service issues it.
+ *
+ * @param manifestDigest the root of trust for every byte of the title
+ * @param servers servers that hold the title and its manifest, in several clusters, best first
+ * @param accessPass admits this viewer on the servers' direct path; a secret
+ */
+public record TitleDescriptor(
+    String name,
+    Title title,
+    String manifestDigest,
+    TrackerDirectory trackers,
+    List<ServerAddress> servers,
+    String accessPass) {
+  private static final Pattern PASS_PATTERN = Pattern.compile("[A-Za-z0-9_-]{1,256}");
+
+  public TitleDescriptor {
+    Manifest.checkDigest(manifestDigest);
+    servers = List.copyOf(servers);
+    if (!PASS_PATTERN.matcher(accessPass).matches()) {
+      throw new IllegalArgumentException("accessPass is not 1 to 256 base64url characters");
+    }
+  }
+
+  /** Throws {@link IllegalArgumentException} if {@code json} is malformed. */
+  public static TitleDescriptor fromJson(byte[] json) {
+    return DocumentCodec.decodeDocument(json, TitleDescriptor.class);
+  }
+
+  public byte[] toJson() {
+    return DocumentCodec.encodeDocument(this);
+  }
+
+  /** Returns whether {@code manifest} is this title's. */
+  public boolean matchesManifest(Manifest manifest) {
+    return manifest.getDigest().equals(manifestDigest)
+        && manifest.getByteCount() == title.byteCount()
+        && manifest.getPieceBytes() == title.pieceBytes();
+  }
+
+  @Override
+  public String toString() {
+    return "TitleDescriptor[" + title + ", " + manifestDigest + "]";
+  }
+}

@@ -1,0 +1,93 @@
+package com.sowatch.server.content;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.content.Manifest;
+import com.sowatch.source.storage.FileIo;
+import com.sowatch.source.storage.StoredPiece;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.OptionalInt;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * One title in a content directory, the file {@code ID.title}: the magic {@code SWTF}, a 32-bit
+ * version, a 64-bit seal, the manifest, then the content. The seal is the modification time, in
+ * epoch seconds, that the file was given after its content was hashed. Any later write changes that
+ * time, so a server can trust a sealed file at startup without reading it.
+ */
+record TitleFile(Path path, Manifest manifest, boolean isSealed) {
+  private static final byte[] MAGIC = "SWTF".getBytes(US_ASCII);
+  private static final int VERSION = 1;
+  private static final int HEADER_BYTES = 16;
+  private static final Pattern NAME_PATTERN = Pattern.compile("(0|[1-9][0-9]{0,6})\\.title");
+
+  static Path resolvePath(Path contentDirectory, int titleId) {
+    return contentDirectory.resolve(titleId + ".title");
+  }
+
+  static OptionalInt parseTitleId(Path path) {
+    Matcher matcher = NAME_PATTERN.matcher(path.getFileName().toString());
+    int titleId = matcher.matches() ? Integer.parseInt(matcher.group(1)) : -1;
+    return titleId >= 0 && titleId <= Limits.MAX_TITLE_ID
+        ? OptionalInt.of(titleId)
+        : OptionalInt.empty();
+  }
+
+  static long getContentOffset(long byteCount, int pieceBytes) {
+    return HEADER_BYTES + (long) Manifest.getEncodedLength(byteCount, pieceBytes);
+  }
+
+  /** Reads and validates everything but the content. */
+  static TitleFile readHeader(Path path) throws IOException {
+    try (FileChannel file = FileChannel.open(path)) {
+      ByteBuffer header = FileIo.readFully(file, 0, ByteBuffer.allocate(HEADER_BYTES));
+      if (!header.slice(0, MAGIC.length).equals(ByteBuffer.wrap(MAGIC))) {
+        throw new IOException("not a title file: the SWTF header is missing");
+      }
+      if (header.getInt(4) != VERSION) {
+        throw new IOException(
+            "unsupported title file version " + header.getInt(4) + "; expected " + VERSION);
+      }
+      int manifestLength =
+          Manifest.readEncodedLength(
+              FileIo.readFully(file, HEADER_BYTES, ByteBuffer.allocate(Manifest.HEADER_BYTES)));
+      Manifest manifest =
+          Manifest.decode(
+              FileIo.readFully(file, HEADER_BYTES, ByteBuffer.allocate(manifestLength)).array());
+      boolean isSealed =
+          Files.getLastModifiedTime(path).toInstant().getEpochSecond() == header.getLong(8)
+              && file.size() == HEADER_BYTES + manifestLength + manifest.getByteCount();
+      return new TitleFile(path, manifest, isSealed);
+    } catch (IllegalArgumentException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /** Completes a file whose content is written, and makes it durable. */
+  static void sealFile(Path path, Manifest manifest) throws IOException {
+    // In the past, so that a write within the current second also breaks the seal.
+    long sealSeconds = Instant.now().getEpochSecond() - 2;
+    try (FileChannel file = FileChannel.open(path, WRITE)) {
+      ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+      FileIo.writeFully(file, 0, header.put(MAGIC).putInt(VERSION).putLong(sealSeconds).flip());
+      FileIo.writeFully(file, HEADER_BYTES, manifest.getEncoding());
+      Files.setLastModifiedTime(path, FileTime.from(Instant.ofEpochSecond(sealSeconds)));
+      file.force(true);
+    }
+  }
+
+  StoredPiece locatePiece(int piece) {
+    long contentOffset = getContentOffset(manifest.getByteCount(), manifest.getPieceBytes());
+    return new StoredPiece(
+        manifest, piece, path, contentOffset + (long) piece * manifest.getPieceBytes());
+  }
+}

@@ -1,0 +1,52 @@
+package com.sowatch.source.http;
+
+import io.netty.channel.Channel;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+
+/**
+ * Bounds a server's connections. At the limit it closes the one that has been idle longest, so
+ * connections that send nothing cannot lock viewers out. Thread-safe.
+ */
+final class ConnectionLimiter {
+  private final Set<Channel> channels = new HashSet<>();
+  private final SequencedSet<Channel> idleChannels = new LinkedHashSet<>();
+  private final int maxConnectionCount;
+  private boolean isClosed;
+
+  ConnectionLimiter(int maxConnectionCount) {
+    this.maxConnectionCount = maxConnectionCount;
+  }
+
+  synchronized void addConnection(Channel channel) {
+    channels.add(channel);
+    idleChannels.add(channel);
+    if (isClosed || channels.size() > maxConnectionCount) {
+      Channel oldest = idleChannels.removeFirst();
+      channels.remove(oldest);
+      var _ = oldest.close();
+    }
+  }
+
+  synchronized void removeConnection(Channel channel) {
+    channels.remove(channel);
+    idleChannels.remove(channel);
+  }
+
+  synchronized void setIdle(Channel channel, boolean isIdle) {
+    idleChannels.remove(channel);
+    if (isIdle && channels.contains(channel)) {
+      idleChannels.add(channel);
+    }
+  }
+
+  synchronized void closeConnections() {
+    isClosed = true;
+    for (Channel channel : List.copyOf(channels)) {
+      var _ = channel.close();
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package com.sowatch.source.http;
+
+import java.util.regex.Pattern;
+
+/** The paths and header values that both ends of a piece request use. */
+public final class PieceProtocol {
+  /** A source closes a connection that has been without a request for this long. */
+  public static final int IDLE_TIMEOUT_MS = 20_000;
+
+  public static final String TICKET_PREFIX = "Sowatch-Ticket ";
+  public static final String PASS_PREFIX = "Sowatch-Pass ";
+
+  /** Group 1 is the title id; group 2 is the piece index, or null for the manifest. */
+  static final Pattern PATH_PATTERN =
+      Pattern.compile("/v1/titles/([0-9]{1,7})/(?:manifest|pieces/([0-9]{1,7}))");
+
+  private PieceProtocol() {}
+
+  public static String formatPiecePath(int titleId, int piece) {
+    return "/v1/titles/" + titleId + "/pieces/" + piece;
+  }
+
+  public static String formatManifestPath(int titleId) {
+    return "/v1/titles/" + titleId + "/manifest";
+  }
+}

@@ -1,0 +1,16 @@
+package com.sowatch.source.http;
+
+import com.sowatch.protocol.content.Manifest;
+import com.sowatch.source.storage.StoredPiece;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link PieceServer} serves. Methods are called on any thread, and must not block. */
+public interface PieceStore {
+  @Nullable Manifest findManifest(int titleId);
+
+  /** Returns where the piece is stored, or null if it is not held. */
+  @Nullable StoredPiece findPiece(int titleId, int piece);
+
+  /** The stored bytes of a held piece are missing or do not match the manifest. */
+  void onPieceDamaged(int titleId, int piece);
+}

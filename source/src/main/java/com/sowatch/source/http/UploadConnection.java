@@ -1,0 +1,281 @@
+package com.sowatch.source.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sowatch.protocol.Ticket;
+import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.content.Manifest;
+import com.sowatch.source.UploadGate;
+import com.sowatch.source.runtime.MonotonicClock;
+import com.sowatch.source.storage.StoredPiece;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.DefaultFileRegion;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One connection to a {@link PieceServer}. It answers one request at a time, on its event loop. */
+final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(UploadConnection.class);
+
+  /** An upload that sends nothing for this long can no longer meet any deadline. */
+  private static final int STALL_TIMEOUT_MS = Timing.PIECE_DEADLINE_MS;
+
+  private final PieceServer.Context server;
+  private final Channel channel;
+  private @Nullable ScheduledFuture<?> timer;
+  private @Nullable Upload upload;
+  private boolean isResponding;
+  private boolean isKeepAlive;
+
+  UploadConnection(PieceServer.Context server, Channel channel) {
+    this.server = server;
+    this.channel = channel;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    setTimer(this::closeChannel, PieceProtocol.IDLE_TIMEOUT_MS);
+    server.limiter().addConnection(channel);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    server.limiter().removeConnection(channel);
+    endUpload(false);
+    cancelTimer();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOGGER.debug("Closing the connection from {}", channel.remoteAddress(), cause);
+    closeChannel();
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+    if (isResponding) {
+      // Pipelined requests would need a queue.
+      closeChannel();
+      return;
+    }
+    isResponding = true;
+    isKeepAlive = request.decoderResult().isSuccess() && HttpUtil.isKeepAlive(request);
+    try {
+      handleRequest(request);
+    } catch (RefusedException e) {
+      sendError(e.status, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void handleRequest(FullHttpRequest request) throws RefusedException {
+    if (request.decoderResult().isFailure()) {
+      throw new RefusedException(400, "the request is malformed or too large");
+    }
+    Matcher path = PieceProtocol.PATH_PATTERN.matcher(request.uri());
+    if (!path.matches()) {
+      throw new RefusedException(404, "the path names no piece or manifest");
+    }
+    if (!request.method().equals(HttpMethod.GET)) {
+      throw new RefusedException(405, "the method is not GET");
+    }
+    int titleId = Integer.parseInt(path.group(1));
+    String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    Ticket ticket = server.admission().authenticateRequest(authorization, titleId);
+    if (path.group(2) == null) {
+      sendManifest(titleId, ticket);
+      return;
+    }
+    StoredPiece piece = server.store().findPiece(titleId, Integer.parseInt(path.group(2)));
+    if (piece == null) {
+      throw new RefusedException(404, "the piece is not held");
+    }
+    ByteRange range =
+        ByteRange.parseHeader(request.headers().get(HttpHeaderNames.RANGE), piece.getLength());
+    if (!range.isSatisfiable()) {
+      var _ = channel.write(buildRangeResponse(range));
+      finishResponse(LastHttpContent.EMPTY_LAST_CONTENT);
+      return;
+    }
+    Upload admitted = new Upload(titleId, piece, range);
+    admitted.expiryMs = server.admission().admitUpload(admitted, ticket, titleId);
+    upload = admitted;
+    server.limiter().setIdle(channel, false);
+    admitted.checkProgress();
+    server.diskExecutor().execute(admitted::openFile);
+  }
+
+  private void sendManifest(int titleId, @Nullable Ticket ticket) throws RefusedException {
+    if (ticket != null) {
+      throw server.admission().refuseUnauthorized("a manifest needs an access pass");
+    }
+    Manifest manifest = server.store().findManifest(titleId);
+    if (manifest == null) {
+      throw new RefusedException(404, "the title is not held");
+    }
+    setTimer(this::closeChannel, Timing.LEASE_MS);
+    sendBody(200, "application/octet-stream", Unpooled.wrappedBuffer(manifest.getEncoding()));
+  }
+
+  private void sendError(int status, String message) {
+    sendBody(status, "text/plain; charset=utf-8", Unpooled.copiedBuffer(message + "\n", UTF_8));
+  }
+
+  private void sendBody(int status, String contentType, ByteBuf body) {
+    var response =
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), body);
+    response.headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
+    if (status == 405) {
+      response.headers().set(HttpHeaderNames.ALLOW, "GET");
+    }
+    HttpUtil.setContentLength(response, body.readableBytes());
+    HttpUtil.setKeepAlive(response, isKeepAlive);
+    finishResponse(response);
+  }
+
+  private HttpResponse buildRangeResponse(ByteRange range) {
+    var response =
+        new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(range.status()));
+    response.headers().set(HttpHeaderNames.CONTENT_TYPE, "application/octet-stream");
+    range.writeHeaders(response.headers()::set);
+    HttpUtil.setKeepAlive(response, isKeepAlive);
+    return response;
+  }
+
+  private void finishResponse(LastHttpContent lastPart) {
+    var _ = channel.writeAndFlush(lastPart).addListener(write -> onResponseSent(write.isSuccess()));
+  }
+
+  private void onResponseSent(boolean isSuccess) {
+    endUpload(isSuccess);
+    if (isSuccess && isKeepAlive) {
+      isResponding = false;
+      server.limiter().setIdle(channel, true);
+      setTimer(this::closeChannel, PieceProtocol.IDLE_TIMEOUT_MS);
+    } else {
+      closeChannel();
+    }
+  }
+
+  private void endUpload(boolean isComplete) {
+    if (upload != null) {
+      upload.isEnded = true;
+      server.admission().endUpload(upload, upload.getSentBytes(), isComplete);
+      upload = null;
+    }
+  }
+
+  private void closeChannel() {
+    var _ = channel.close();
+  }
+
+  private void setTimer(Runnable action, long delayMs) {
+    cancelTimer();
+    timer = channel.eventLoop().schedule(action, delayMs, TimeUnit.MILLISECONDS);
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel(false);
+    }
+  }
+
+  /** An admitted request for a piece. */
+  private final class Upload implements UploadGate.Upload {
+    private final int titleId;
+    private final StoredPiece piece;
+    private final ByteRange range;
+    private volatile boolean isEnded;
+    private @Nullable DefaultFileRegion region;
+    private long expiryMs;
+    private long checkedBytes = -1;
+
+    Upload(int titleId, StoredPiece piece, ByteRange range) {
+      this.titleId = titleId;
+      this.piece = piece;
+      this.range = range;
+    }
+
+    @Override
+    public void abort() {
+      channel
+          .eventLoop()
+          .execute(() -> {
+            if (!isEnded) {
+              closeChannel();
+            }
+          });
+    }
+
+    long getSentBytes() {
+      return region == null ? 0 : region.transferred();
+    }
+
+    void checkProgress() {
+      long remainingMs = expiryMs - MonotonicClock.readMs();
+      if (remainingMs <= 0 || getSentBytes() == checkedBytes) {
+        closeChannel();
+      } else {
+        checkedBytes = getSentBytes();
+        setTimer(this::checkProgress, Math.min(remainingMs, STALL_TIMEOUT_MS));
+      }
+    }
+
+    /** Runs on the disk executor. */
+    void openFile() {
+      if (isEnded) {
+        return;
+      }
+      try {
+        FileChannel file = server.verifier().openVerifiedFile(piece);
+        var opened = new DefaultFileRegion(file, piece.offset() + range.offset(), range.length());
+        channel.eventLoop().execute(() -> sendFile(opened));
+      } catch (StoredPiece.DamagedException | NoSuchFileException e) {
+        server.store().onPieceDamaged(titleId, piece.index());
+        channel.eventLoop().execute(() -> failUpload(404, "the piece is missing or damaged"));
+      } catch (IOException e) {
+        // Possibly transient, such as a lack of file descriptors, so the piece stays held.
+        LOGGER.debug("Cannot read {}", piece.path(), e);
+        channel.eventLoop().execute(() -> failUpload(500, "the piece cannot be read"));
+      }
+    }
+
+    private void sendFile(DefaultFileRegion opened) {
+      if (isEnded) {
+        opened.release();
+        return;
+      }
+      region = opened;
+      var _ = channel.write(buildRangeResponse(range));
+      var _ = channel.write(opened, channel.voidPromise());
+      finishResponse(LastHttpContent.EMPTY_LAST_CONTENT);
+    }
+
+    private void failUpload(int status, String message) {
+      if (!isEnded) {
+        endUpload(false);
+        sendError(status, message);
+      }
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package com.sowatch.source.storage;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+
+/** Complete positional reads and writes, and durable renames. */
+public final class FileIo {
+  private FileIo() {}
+
+  /** Fills {@code buffer}, whose position is 0, and returns it flipped. */
+  public static ByteBuffer readFully(FileChannel file, long offset, ByteBuffer buffer)
+      throws IOException {
+    while (buffer.hasRemaining()) {
+      if (file.read(buffer, offset + buffer.position()) < 0) {
+        throw new EOFException("the file ends before offset " + (offset + buffer.limit()));
+      }
+    }
+    return buffer.flip();
+  }
+
+  /** Writes all of {@code buffer}, whose position is 0. */
+  public static void writeFully(FileChannel file, long offset, ByteBuffer buffer)
+      throws IOException {
+    while (buffer.hasRemaining()) {
+      file.write(buffer, offset + buffer.position());
+    }
+  }
+
+  /** Atomically renames a file that has been synced, then syncs the directory of {@code target}. */
+  public static void moveDurably(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    try (FileChannel directory = FileChannel.open(target.toAbsolutePath().getParent())) {
+      directory.force(true);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Pieces on disk, as servers and peers both store them. */
+package com.sowatch.source.storage;
