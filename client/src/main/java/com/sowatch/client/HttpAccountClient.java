@@ -1,0 +1,89 @@
+package com.sowatch.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sowatch.protocol.auth.Credential;
+import com.sowatch.protocol.content.CredentialGrant;
+import com.sowatch.protocol.content.TitleDescriptor;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The client of the reference account service. */
+public final class HttpAccountClient implements AccountClient {
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+  private static final int MAX_RESPONSE_BYTES = 4 << 20;
+
+  private final URI serviceUri;
+  private final HttpClient httpClient;
+
+  /** Uses the JDK's default trust store. */
+  public HttpAccountClient(URI serviceUri) {
+    this(serviceUri, HttpClient.newHttpClient());
+  }
+
+  /** Uses the TLS settings of {@code httpClient}, which many viewers may share. */
+  public HttpAccountClient(URI serviceUri, HttpClient httpClient) {
+    if (serviceUri.getHost() == null || !String.valueOf(serviceUri.getScheme()).matches("https?")) {
+      throw new IllegalArgumentException(
+          "account service URI is " + serviceUri + "; expected http(s)://HOST:PORT");
+    }
+    this.serviceUri = serviceUri;
+    this.httpClient = httpClient;
+  }
+
+  @Override
+  public CredentialGrant fetchCredential(@Nullable Credential previous) throws IOException {
+    return sendRequest("POST", "/v1/credentials", previous, CredentialGrant::fromJson);
+  }
+
+  @Override
+  public TitleDescriptor fetchDescriptor(String titleName, Credential credential)
+      throws IOException {
+    String path = "/v1/descriptor?title=" + URLEncoder.encode(titleName, UTF_8);
+    return sendRequest("GET", path, credential, TitleDescriptor::fromJson);
+  }
+
+  private <T> T sendRequest(
+      String method, String path, @Nullable Credential credential, Function<byte[], T> parser)
+      throws IOException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(serviceUri.resolve(path))
+            .version(HttpClient.Version.HTTP_1_1)
+            .method(method, HttpRequest.BodyPublishers.noBody());
+    if (credential != null) {
+      request.header("Authorization", "Bearer " + credential.toText());
+    }
+    String prefix = "account service " + serviceUri + ": ";
+    HttpResponse<byte[]> response;
+    try {
+      var handler =
+          HttpResponse.BodyHandlers.limiting(
+              HttpResponse.BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES);
+      response = Futures.awaitResult(httpClient.sendAsync(request.build(), handler), TIMEOUT);
+    } catch (IOException e) {
+      throw new IOException(
+          prefix + "no response (" + Objects.requireNonNullElse(e.getCause(), e) + ")", e);
+    }
+    if (response.statusCode() != 200) {
+      throw new IOException(
+          prefix
+              + "status "
+              + response.statusCode()
+              + ": "
+              + new String(response.body(), UTF_8).strip());
+    }
+    try {
+      return parser.apply(response.body());
+    } catch (IllegalArgumentException e) {
+      throw new IOException(prefix + e.getMessage(), e);
+    }
+  }
+}

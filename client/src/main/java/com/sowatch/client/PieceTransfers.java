@@ -1,0 +1,134 @@
+package com.sowatch.client;
+
+import com.sowatch.client.ViewerListener.Outcome;
+import com.sowatch.client.logic.Source;
+import com.sowatch.client.logic.Transfer;
+import com.sowatch.client.storage.PieceCache.PieceId;
+import com.sowatch.client.transfer.Download;
+import com.sowatch.client.transfer.Downloader;
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Ticket;
+import com.sowatch.protocol.auth.TicketText;
+import com.sowatch.protocol.content.Manifest;
+import com.sowatch.source.http.PieceProtocol;
+import com.sowatch.source.runtime.AgentDriver;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the agent's transfers: download, then stitch, hash and store. Call it on the event loop. */
+final class PieceTransfers {
+  /** Receives the ends of transfers, each as an event of the agent's driver. */
+  interface Receiver {
+    void onTransferFailed(Transfer transfer, FailureKind failure, long nowMs);
+
+    void onTransferFinished(Transfer transfer, boolean isVerified, long nowMs);
+
+    void onStoreFailed(Throwable cause, long nowMs);
+  }
+
+  private final AgentDriver driver;
+  private final Downloader downloader;
+  private final CacheWriter cacheWriter;
+  private final ViewerListener listener;
+  private final Receiver receiver;
+  private final Set<Transfer> activeTransfers = new HashSet<>();
+
+  PieceTransfers(
+      AgentDriver driver,
+      Downloader downloader,
+      CacheWriter cacheWriter,
+      ViewerListener listener,
+      Receiver receiver) {
+    this.driver = driver;
+    this.downloader = downloader;
+    this.cacheWriter = cacheWriter;
+    this.listener = listener;
+    this.receiver = receiver;
+  }
+
+  static Download getDownload(Transfer transfer) {
+    return (Download) Objects.requireNonNull(transfer.getAttachment());
+  }
+
+  void startTransfer(Transfer transfer, Manifest manifest, String accessPass) {
+    Ticket ticket = transfer.getTicket();
+    Download download =
+        new Download(
+            transfer.getSource().getEndpoint(),
+            PieceProtocol.formatPiecePath(transfer.getTitle().id(), transfer.getPiece()),
+            ticket == null
+                ? PieceProtocol.PASS_PREFIX + accessPass
+                : PieceProtocol.TICKET_PREFIX + TicketText.formatTicket(ticket),
+            transfer.getOffset(),
+            transfer.getTitle().getPieceLength(transfer.getPiece()),
+            failure ->
+                driver.postEvent(nowMs -> onDownloadEnded(transfer, manifest, failure, nowMs)));
+    transfer.setAttachment(download);
+    activeTransfers.add(transfer);
+    downloader.startDownload(download);
+  }
+
+  void cancelTransfer(Transfer transfer) {
+    getDownload(transfer).cancel();
+    endTransfer(transfer, Outcome.CANCELLED);
+  }
+
+  private void onDownloadEnded(
+      Transfer transfer, Manifest manifest, @Nullable FailureKind failure, long nowMs) {
+    if (!activeTransfers.contains(transfer)) {
+      return;
+    }
+    if (failure != null) {
+      endTransfer(transfer, Outcome.FAILED);
+      receiver.onTransferFailed(transfer, failure, nowMs);
+      return;
+    }
+    PieceId id = new PieceId(transfer.getTitle().id(), transfer.getPiece());
+    var _ =
+        cacheWriter
+            .verifyAndStore(id, manifest, stitchSegments(transfer))
+            .whenComplete((isVerified, error) ->
+                driver.postEvent(storedMs -> {
+                  if (error != null) {
+                    receiver.onStoreFailed(error, storedMs);
+                  } else if (endTransfer(
+                      transfer, isVerified ? Outcome.VERIFIED : Outcome.REJECTED)) {
+                    receiver.onTransferFinished(transfer, isVerified, storedMs);
+                  }
+                  cacheWriter.endStore(id);
+                }));
+  }
+
+  /** Copies the earlier segments into the array of the last one, and returns that whole piece. */
+  private static byte[] stitchSegments(Transfer last) {
+    byte[] piece = getDownload(last).getBytes();
+    int endOffset = last.getOffset();
+    for (Transfer segment = last.getPrevious(); segment != null; segment = segment.getPrevious()) {
+      int offset = segment.getOffset();
+      System.arraycopy(getDownload(segment).getBytes(), offset, piece, offset, endOffset - offset);
+      endOffset = offset;
+    }
+    return piece;
+  }
+
+  /** Returns false if the transfer had already ended. */
+  private boolean endTransfer(Transfer transfer, Outcome outcome) {
+    if (!activeTransfers.remove(transfer)) {
+      return false;
+    }
+    Source source = transfer.getSource();
+    listener.onTransferEnded(
+        new ViewerListener.TransferReport(
+            transfer.getTitle().id(),
+            transfer.getPiece(),
+            source.getSourceId(),
+            source.getEndpoint(),
+            source.isServer(),
+            transfer.isDirect(),
+            getDownload(transfer).getReceivedBytes(),
+            outcome));
+    return true;
+  }
+}

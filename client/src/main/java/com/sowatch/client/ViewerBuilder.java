@@ -1,0 +1,84 @@
+package com.sowatch.client;
+
+import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Limits;
+import com.sowatch.source.runtime.IoThreads;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** The options of a {@link Viewer}. */
+public final class ViewerBuilder {
+  public static final int DEFAULT_SLOT_COUNT = 2;
+  public static final long DEFAULT_CACHE_BYTES = 1_000_000_000;
+
+  final AccountClient account;
+  final Path stateDirectory;
+  @Nullable InetAddress localAddress;
+  int uploadPort;
+  int slotCount = DEFAULT_SLOT_COUNT;
+  long cacheBytes = DEFAULT_CACHE_BYTES;
+  Duration readTimeout = Duration.ofSeconds(60);
+  @Nullable IoThreads threads;
+  ViewerListener listener = new ViewerListener() {};
+
+  ViewerBuilder(AccountClient account, Path stateDirectory) {
+    this.account = account;
+    this.stateDirectory = stateDirectory;
+  }
+
+  /**
+   * Sends from, and serves peers on, {@code address}, which may be the wildcard. Without it the
+   * viewer listens on loopback only, so it offers no slots to trackers on other machines.
+   */
+  public ViewerBuilder setLocalAddress(InetAddress address) {
+    localAddress = address;
+    return this;
+  }
+
+  /** Sets the TCP port for peers; by default the kernel chooses. */
+  public ViewerBuilder setUploadPort(int port) {
+    Arguments.checkRange("uploadPort", port, 0, 65_535);
+    uploadPort = port;
+    return this;
+  }
+
+  /** Sets the concurrent uploads. The uplink must carry 8 Mbit/s for each. */
+  public ViewerBuilder setSlotCount(int count) {
+    Arguments.checkRange("slotCount", count, 0, Limits.MAX_SLOT_COUNT);
+    slotCount = count;
+    return this;
+  }
+
+  /** Bounds the cached pieces of all titles. The cache always has room for one piece. */
+  public ViewerBuilder setCacheBytes(long byteCount) {
+    Arguments.checkRange("cacheBytes", byteCount, 1, Long.MAX_VALUE);
+    cacheBytes = byteCount;
+    return this;
+  }
+
+  /** Sets how long a read waits for a piece before it throws; 60 s by default. */
+  public ViewerBuilder setReadTimeout(Duration timeout) {
+    Arguments.checkRange("readTimeout in ms", timeout.toMillis(), 1, Long.MAX_VALUE);
+    readTimeout = timeout;
+    return this;
+  }
+
+  /** Runs on shared threads, which the caller closes after its viewers. */
+  public ViewerBuilder setThreads(IoThreads sharedThreads) {
+    threads = sharedThreads;
+    return this;
+  }
+
+  public ViewerBuilder setListener(ViewerListener newListener) {
+    listener = newListener;
+    return this;
+  }
+
+  /** Locks the state directory, gets a credential and verifies the cache. */
+  public Viewer start() throws IOException {
+    return Viewer.start(this);
+  }
+}

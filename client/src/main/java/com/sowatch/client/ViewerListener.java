@@ -1,0 +1,39 @@
+package com.sowatch.client;
+
+import com.sowatch.protocol.Endpoint;
+
+/** Observes a viewer. Methods are called on its event loop, and must not block. */
+public interface ViewerListener {
+  /** How a transfer ended. */
+  enum Outcome {
+    /** It completed a piece that matches the manifest. */
+    VERIFIED,
+    /** It completed a piece that does not match the manifest. */
+    REJECTED,
+    /** The source refused it or could not be reached. */
+    FAILED,
+    /** The viewer moved it to another source, or no longer needs it. */
+    CANCELLED
+  }
+
+  /**
+   * One request for a piece, or for the rest of one.
+   *
+   * @param isDirect whether a server was asked without an assignment
+   * @param byteCount the bytes received, whether or not they were used
+   */
+  record TransferReport(
+      int titleId,
+      int piece,
+      long sourceId,
+      Endpoint sourceEndpoint,
+      boolean isServer,
+      boolean isDirect,
+      int byteCount,
+      Outcome outcome) {}
+
+  default void onTransferEnded(TransferReport transfer) {}
+
+  /** A piece is verified and stored; {@code isLate} if it missed its 4 s deadline. */
+  default void onPieceAccepted(int titleId, int piece, boolean isLate) {}
+}

@@ -1,0 +1,317 @@
+package com.sowatch.client;
+
+import com.sowatch.client.logic.PieceInventory;
+import com.sowatch.client.logic.Transfer;
+import com.sowatch.client.logic.ViewerAgent;
+import com.sowatch.client.logic.ViewerEnvironment;
+import com.sowatch.client.logic.ViewerSettings;
+import com.sowatch.client.storage.PieceCache;
+import com.sowatch.client.storage.PieceCache.PieceId;
+import com.sowatch.client.storage.StateDirectory;
+import com.sowatch.client.transfer.Downloader;
+import com.sowatch.client.transfer.ManifestFetcher;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.auth.Credential;
+import com.sowatch.protocol.content.Manifest;
+import com.sowatch.protocol.content.TitleDescriptor;
+import com.sowatch.source.http.PieceStore;
+import com.sowatch.source.net.LogThrottle;
+import com.sowatch.source.net.ReplyListener;
+import com.sowatch.source.net.UdpTrackerTransport;
+import com.sowatch.source.runtime.AgentDriver;
+import com.sowatch.source.runtime.IoThreads;
+import com.sowatch.source.storage.StoredPiece;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.ClosedChannelException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Connects a {@link ViewerAgent} to the network and the disk. Its state belongs to one event loop;
+ * its package-private methods are for all other threads.
+ */
+final class ViewerSession
+    implements ViewerEnvironment, PieceTransfers.Receiver, PieceStore, ReplyListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ViewerSession.class);
+
+  private record Playing(OpenTitle title, ReadScheduler reads) {}
+
+  private final ViewerBuilder options;
+  private final StateDirectory state;
+  private final PieceCache cache;
+  private final CredentialKeeper credentials;
+  private final ViewerListener listener;
+  private final EventLoop eventLoop;
+  private final AgentDriver driver;
+  private final PieceInventory inventory = new PieceInventory(Integer.MAX_VALUE);
+  private final CacheWriter cacheWriter;
+  private final Downloader downloader;
+  private final PieceTransfers transfers;
+  private final UdpTrackerTransport transport;
+  private final LogThrottle damageThrottle = new LogThrottle();
+
+  /** Null until the first descriptor names the trackers. */
+  private @Nullable ViewerAgent agent;
+
+  private @Nullable Playing playing;
+
+  ViewerSession(
+      ViewerBuilder options,
+      IoThreads threads,
+      StateDirectory state,
+      PieceCache cache,
+      CredentialKeeper credentials,
+      ViewerListener listener)
+      throws IOException {
+    this.options = options;
+    this.state = state;
+    this.cache = cache;
+    this.credentials = credentials;
+    this.listener = listener;
+    for (PieceId id : cache.loadPieces()) {
+      inventory.addPieces(id.titleId(), id.piece(), id.piece() + 1);
+    }
+    eventLoop = threads.getEventLoops().next();
+    driver = new AgentDriver(eventLoop, this::pollAgent);
+    cacheWriter = new CacheWriter(cache, inventory, threads.getDiskExecutor());
+    downloader = new Downloader(eventLoop, options.localAddress);
+    transfers = new PieceTransfers(driver, downloader, cacheWriter, listener, this);
+    var localAddress = new InetSocketAddress(options.localAddress, 0);
+    transport = new UdpTrackerTransport(eventLoop, localAddress, credentials.getCredential(), this);
+  }
+
+  /** Returns the descriptor's manifest from the cache, or fetches and stores it. */
+  Manifest loadManifest(TitleDescriptor descriptor) throws IOException {
+    int titleId = descriptor.title().id();
+    Manifest cached = cache.findManifest(titleId);
+    if (cached != null && descriptor.matchesManifest(cached)) {
+      return cached;
+    }
+    CompletableFuture<Manifest> stored =
+        new ManifestFetcher(eventLoop, downloader, descriptor)
+            .fetchManifest()
+            .thenComposeAsync(
+                manifest -> cacheWriter.replaceManifest(titleId, manifest), eventLoop);
+    return Futures.awaitResult(stored, Duration.ofMinutes(1));
+  }
+
+  /** Joins the swarm of {@code title}. The previous title must have been closed. */
+  void joinTitle(OpenTitle title, ViewerSettings settings, ViewerAgent.Start start) {
+    driver.postEvent(nowMs -> {
+      TitleDescriptor descriptor = title.getDescriptor();
+      if (agent == null) {
+        var random = new SplittableRandom(start.incarnation());
+        agent =
+            new ViewerAgent(settings, start, descriptor.trackers(), inventory, this, random, nowMs);
+      }
+      agent.applyDescriptor(descriptor.trackers(), descriptor.servers());
+      int capacity =
+          Math.clamp(options.cacheBytes / cache.findMaxPieceBytes(), 1, Integer.MAX_VALUE);
+      inventory.setCapacity(capacity);
+      playing =
+          new Playing(title, new ReadScheduler(agent, inventory, descriptor.title(), capacity));
+      playing.reads().joinSwarm(nowMs);
+    });
+  }
+
+  void closeTitle(OpenTitle title) {
+    driver.postEvent(nowMs -> {
+      if (playing != null && playing.title() == title) {
+        playing.reads().stop(new ClosedChannelException(), nowMs);
+        playing = null;
+      }
+    });
+  }
+
+  void playByClock(OpenTitle title, int piece) {
+    driver.postEvent(nowMs -> {
+      if (playing != null && playing.title() == title) {
+        playing.reads().playByClock(piece, nowMs);
+      }
+    });
+  }
+
+  /** See {@link ReadScheduler#requestPiece}. */
+  CompletableFuture<Optional<byte[]>> requestPiece(OpenTitle title, int piece) {
+    CompletableFuture<Optional<byte[]>> result = new CompletableFuture<>();
+    var _ =
+        driver
+            .submitEvent(nowMs -> {
+              if (playing != null && playing.title() == title) {
+                playing.reads().requestPiece(piece, result, nowMs);
+              } else {
+                result.completeExceptionally(new ClosedChannelException());
+              }
+            })
+            .exceptionally(error -> {
+              result.completeExceptionally(error);
+              return null;
+            });
+    return result;
+  }
+
+  /** Returns nothing if the piece is gone or damaged; the next request then fetches it again. */
+  Optional<byte[]> readCachedPiece(int titleId, int piece) {
+    StoredPiece stored = cache.findPiece(titleId, piece);
+    try {
+      if (stored != null) {
+        return Optional.of(stored.readVerifiedBytes());
+      }
+    } catch (IOException e) {
+      if (Thread.currentThread().isInterrupted()) {
+        return Optional.empty();
+      }
+      if (damageThrottle.tryAcquire()) {
+        LOGGER.warn("Fetching a cached piece again: {}", e.toString());
+      }
+    }
+    onPieceDamaged(titleId, piece);
+    return Optional.empty();
+  }
+
+  void applyCredential(Credential credential) {
+    transport.setCredential(credential);
+  }
+
+  void applyDescriptor(OpenTitle title, TitleDescriptor descriptor) {
+    title.setDescriptor(descriptor);
+    driver.postEvent(_ -> {
+      if (playing != null && playing.title() == title) {
+        getAgent().applyDescriptor(descriptor.trackers(), descriptor.servers());
+      }
+    });
+  }
+
+  /** Tells the trackers that the viewer is leaving, and waits for its disk writes. */
+  void leave() {
+    driver.stop(nowMs -> {
+      if (agent != null) {
+        agent.leave(nowMs);
+      }
+      downloader.closeIdleConnections();
+    });
+    transport.close();
+    cacheWriter.awaitTasks();
+  }
+
+  @Override
+  public void send(Endpoint tracker, Exchange exchange) {
+    transport.send(tracker, exchange);
+  }
+
+  @Override
+  public void onReply(Reply reply) {
+    driver.postEvent(nowMs -> getAgent().onReply(reply, nowMs));
+  }
+
+  @Override
+  public void onCredentialRejected() {
+    credentials.requestRenewal();
+  }
+
+  /** Blocks the event loop for one sync in each map version; the list is not used if it fails. */
+  @Override
+  public void persistMapVersion(long mapVersion) {
+    try {
+      state.writeMapVersion(mapVersion);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot store map version " + mapVersion, e);
+    }
+  }
+
+  @Override
+  public void startTransfer(Transfer transfer) {
+    OpenTitle title = Objects.requireNonNull(playing).title();
+    transfers.startTransfer(transfer, title.getManifest(), title.getDescriptor().accessPass());
+  }
+
+  @Override
+  public void cancelTransfer(Transfer transfer) {
+    transfers.cancelTransfer(transfer);
+  }
+
+  @Override
+  public int getReceivedBytes(Transfer transfer) {
+    return PieceTransfers.getDownload(transfer).getReceivedBytes();
+  }
+
+  @Override
+  public boolean isSegmentCorrupt(Transfer segment, int endOffset, Transfer verified) {
+    byte[] actual = PieceTransfers.getDownload(segment).getBytes();
+    byte[] expected = PieceTransfers.getDownload(verified).getBytes();
+    int offset = segment.getOffset();
+    return !Arrays.equals(actual, offset, endOffset, expected, offset, endOffset);
+  }
+
+  @Override
+  public void onTransferFailed(Transfer transfer, FailureKind failure, long nowMs) {
+    getAgent().onTransferFailed(transfer, failure, nowMs);
+  }
+
+  @Override
+  public void onTransferFinished(Transfer transfer, boolean isVerified, long nowMs) {
+    getAgent().onTransferFinished(transfer, isVerified, nowMs);
+  }
+
+  @Override
+  public void onStoreFailed(Throwable cause, long nowMs) {
+    LOGGER.error("Fetching stops until the next read: {}", cause.getMessage());
+    if (playing != null) {
+      playing.reads().stop(cause, nowMs);
+    }
+  }
+
+  @Override
+  public void onPieceAccepted(Transfer transfer, boolean isLate) {
+    listener.onPieceAccepted(transfer.getTitle().id(), transfer.getPiece(), isLate);
+    byte[] bytes = PieceTransfers.getDownload(transfer).getBytes();
+    Objects.requireNonNull(playing).reads().onPieceAccepted(transfer.getPiece(), bytes);
+  }
+
+  @Override
+  public void onPieceEvicted(int titleId, int piece) {
+    cacheWriter.deleteIfUnused(new PieceId(titleId, piece));
+  }
+
+  @Override
+  public @Nullable Manifest findManifest(int titleId) {
+    return cache.findManifest(titleId);
+  }
+
+  @Override
+  public @Nullable StoredPiece findPiece(int titleId, int piece) {
+    return cache.findPiece(titleId, piece);
+  }
+
+  @Override
+  public void onPieceDamaged(int titleId, int piece) {
+    driver.postEvent(_ -> {
+      inventory.removePiece(titleId, piece);
+      cacheWriter.deleteIfUnused(new PieceId(titleId, piece));
+    });
+  }
+
+  private ViewerAgent getAgent() {
+    return Objects.requireNonNull(agent);
+  }
+
+  private long pollAgent(long nowMs) {
+    if (playing != null) {
+      playing.reads().followOldestWaiter(nowMs);
+    }
+    return agent == null ? Long.MAX_VALUE : agent.poll(nowMs);
+  }
+}

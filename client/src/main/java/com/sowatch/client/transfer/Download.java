@@ -1,0 +1,87 @@
+package com.sowatch.client.transfer;
+
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.FailureKind;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One GET of a resource whose length is known, from an offset to its end. */
+public final class Download {
+  final Endpoint source;
+  final String path;
+  final String authorization;
+  final int offset;
+  final int resourceLength;
+  private final Consumer<@Nullable FailureKind> callback;
+  private byte[] bytes = new byte[0];
+  private int receivedBytes;
+  private boolean isEnded;
+  @Nullable Channel channel;
+
+  /**
+   * Describes a download; {@link Downloader#startDownload} starts it.
+   *
+   * @param callback gets the failure, or null after the last byte; not called after {@link #cancel}
+   */
+  public Download(
+      Endpoint source,
+      String path,
+      String authorization,
+      int offset,
+      int resourceLength,
+      Consumer<@Nullable FailureKind> callback) {
+    this.source = source;
+    this.path = path;
+    this.authorization = authorization;
+    this.offset = offset;
+    this.resourceLength = resourceLength;
+    this.callback = callback;
+  }
+
+  public int getReceivedBytes() {
+    return receivedBytes;
+  }
+
+  /**
+   * Returns an array of the resource's length that has the received bytes at their own offsets. It
+   * is empty until the first byte arrives.
+   */
+  public byte[] getBytes() {
+    return bytes;
+  }
+
+  public void cancel() {
+    if (!isEnded) {
+      isEnded = true;
+      if (channel != null) {
+        var _ = channel.close();
+      }
+    }
+  }
+
+  boolean isEnded() {
+    return isEnded;
+  }
+
+  int getRemainingBytes() {
+    return resourceLength - offset - receivedBytes;
+  }
+
+  void appendBytes(ByteBuf content) {
+    int length = content.readableBytes();
+    if (bytes.length == 0) {
+      bytes = new byte[resourceLength];
+    }
+    content.readBytes(bytes, offset + receivedBytes, length);
+    receivedBytes += length;
+  }
+
+  void end(@Nullable FailureKind failure) {
+    if (!isEnded) {
+      isEnded = true;
+      callback.accept(failure);
+    }
+  }
+}
