@@ -19,6 +19,9 @@ public final class Measurements {
   /** Starts the name of a series of exchanges sent to one tracker. */
   public static final String TRACKER_PREFIX = "tracker:";
 
+  /** Starts the name of a series of one tracker process's CPU milliseconds. */
+  public static final String TRACKER_CPU_PREFIX = "cpu:";
+
   /** Starts the name of a series of list requests refused for one reason. */
   public static final String REFUSAL_PREFIX = "refusal:";
 
@@ -84,6 +87,17 @@ public final class Measurements {
 
   public long getTotal(Metric metric) {
     return Arrays.stream(getSeries(metric)).sum();
+  }
+
+  /** Returns the viewers that are playing at the end of each second. */
+  public long[] getViewerCounts() {
+    long[] counts = getSeries(Metric.VIEWER_DELTA).clone();
+    Arrays.parallelPrefix(counts, Long::sum);
+    return counts;
+  }
+
+  public double getMeanViewerCount() {
+    return Arrays.stream(getViewerCounts()).average().orElseThrow();
   }
 
   /** Returns the named histogram, which is created if absent. It is exact up to 255, then to 1%. */

@@ -1,5 +1,7 @@
 package com.sowatch.lab.check;
 
+import java.util.Locale;
+
 /** The quantities that are summed for each second of scoring. */
 public enum Metric {
   /** Viewers that started playing minus viewers that stopped. Warm-up counts in second 0. */
@@ -31,5 +33,9 @@ public enum Metric {
   DEFERRED_LIST_REQUESTS,
   /** Assignments and range extensions that were checked against their source's record. */
   CHECKED_LISTINGS,
-  AUDITS
+  AUDITS;
+
+  public String getKey() {
+    return name().toLowerCase(Locale.ROOT);
+  }
 }

@@ -40,7 +40,7 @@ public record RecorderSettings(
     return (int) Math.ceilDiv(scoreEndMs - scoreStartMs, 1_000);
   }
 
-  int getClockToleranceMs() {
+  public int getClockToleranceMs() {
     return export == null ? 0 : export.clockToleranceMs();
   }
 

@@ -1,0 +1,62 @@
+package com.sowatch.lab.report;
+
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.DoubleFunction;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** One line of the summary and of the HTML table. */
+record Figure(String label, String pointer, DoubleFunction<String> formatter) {
+  static final List<Figure> ALL =
+      List.of(
+          new Figure("Mean viewers", "/viewer_count", Figure::formatCount),
+          new Figure("Pieces due", "/piece_count", Figure::formatCount),
+          new Figure("Late pieces", "/late_share", Figure::formatShare),
+          new Figure("Late pieces, worst 10 s", "/late_share_worst_10s", Figure::formatShare),
+          new Figure(
+              "Late pieces of gated viewers", "/gated_viewers/late_share", Figure::formatShare),
+          new Figure("Server share", "/server_share", Figure::formatShare),
+          new Figure("Server share bound", "/server_share_bound", Figure::formatShare),
+          new Figure("Cross-ISP share", "/cross_isp_share", Figure::formatShare),
+          new Figure("Delivery cost", "/delivery_cost", Figure::formatShare),
+          new Figure("Pieces by direct admission", "/direct_share", Figure::formatShare),
+          new Figure(
+              "Transfers refused by sources", "/refused_transfer_share", Figure::formatShare),
+          new Figure("Fetch time p50", "/fetch_p50_ms", Figure::formatMs),
+          new Figure("Fetch time p99", "/fetch_p99_ms", Figure::formatMs),
+          new Figure("Lists", "/list_count", Figure::formatCount),
+          new Figure("List requests refused", "/refused_share", Figure::formatShare),
+          new Figure("List latency p99", "/list_p99_ms", Figure::formatMs),
+          new Figure("List latency p99.9", "/list_p999_ms", Figure::formatMs),
+          new Figure("Viewers per tracker core", "/viewers_per_tracker_core", Figure::formatCount),
+          new Figure("Generator lag p99", "/generator/lag_p99_ms", Figure::formatMs),
+          new Figure("Listings checked", "/totals/checked_listings", Figure::formatCount),
+          new Figure("Holdings audits", "/totals/audits", Figure::formatCount),
+          new Figure("Violations", "/violation_count", Figure::formatCount));
+
+  /** Returns null if the report lacks the figure. */
+  @Nullable String formatValue(JsonNode report) {
+    JsonNode value = report.at(pointer);
+    return value.isNumber() ? formatter.apply(value.asDouble()) : null;
+  }
+
+  static String formatShare(double share) {
+    return formatNumber(100 * share) + "%";
+  }
+
+  /** Returns three significant digits, without an exponent. */
+  static String formatNumber(double value) {
+    return BigDecimal.valueOf(value).round(new MathContext(3)).stripTrailingZeros().toPlainString();
+  }
+
+  static String formatCount(double count) {
+    return String.format(Locale.ROOT, "%,.0f", count);
+  }
+
+  private static String formatMs(double ms) {
+    return formatCount(ms) + " ms";
+  }
+}

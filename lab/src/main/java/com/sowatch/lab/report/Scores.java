@@ -1,0 +1,121 @@
+package com.sowatch.lab.report;
+
+import com.sowatch.lab.check.Measurements;
+import com.sowatch.lab.check.Metric;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Computes a report's figures. A figure that was not measured is left out. */
+final class Scores {
+  private static final int WINDOW_SECONDS = 10;
+
+  private Scores() {}
+
+  static void putScores(ObjectNode report, Measurements measurements) {
+    report.put("viewer_count", Math.round(measurements.getMeanViewerCount()));
+    report.put("piece_count", measurements.getTotal(Metric.PIECES));
+    report.put("list_count", measurements.getTotal(Metric.LISTS));
+    putLateShares(report, measurements, Metric.LATE_PIECES, Metric.PIECES);
+    if (measurements.getTotal(Metric.GATED_PIECES) < measurements.getTotal(Metric.PIECES)) {
+      ObjectNode gated = report.putObject("gated_viewers");
+      gated.put("piece_count", measurements.getTotal(Metric.GATED_PIECES));
+      putLateShares(gated, measurements, Metric.GATED_LATE_PIECES, Metric.GATED_PIECES);
+    }
+    long playedBytes = measurements.getTotal(Metric.PLAYED_BYTES);
+    long remoteServerBytes = measurements.getTotal(Metric.CROSS_ISP_SERVER_BYTES);
+    long serverBytes = measurements.getTotal(Metric.LOCAL_SERVER_BYTES) + remoteServerBytes;
+    long crossIspBytes = measurements.getTotal(Metric.CROSS_ISP_PEER_BYTES) + remoteServerBytes;
+    putShare(report, "server_share", serverBytes, playedBytes);
+    putShare(report, "cross_isp_share", crossIspBytes, playedBytes);
+    putShare(report, "delivery_cost", serverBytes + crossIspBytes, playedBytes);
+    putShare(
+        report,
+        "refused_share",
+        measurements.getTotal(Metric.REFUSED_LIST_REQUESTS),
+        measurements.getTotal(Metric.LIST_REQUESTS));
+    putShare(
+        report,
+        "direct_share",
+        measurements.getTotal(Metric.DIRECT_PIECES),
+        measurements.getTotal(Metric.PIECES));
+    putShare(
+        report,
+        "refused_transfer_share",
+        measurements.getTotal(Metric.REFUSED_TRANSFERS),
+        measurements.getTotal(Metric.TRANSFERS));
+    var listLatency = new Histogram(2);
+    measurements.getListLatencies().forEach(listLatency::add);
+    putPercentiles(report, "list", listLatency);
+    putPercentiles(report, "fetch", measurements.getHistogram(Measurements.FETCH_TIME));
+    report.put("deferred_count", measurements.getTotal(Metric.DEFERRED_LIST_REQUESTS));
+    ObjectNode refusals = report.putObject("refusals");
+    measurements
+        .findSeries(Measurements.REFUSAL_PREFIX)
+        .forEach((reason, counts) ->
+            refusals.put(reason.toLowerCase(Locale.ROOT), Arrays.stream(counts).sum()));
+    ObjectNode totals = report.putObject("totals");
+    for (Metric metric : Metric.values()) {
+      if (metric != Metric.VIEWER_DELTA) {
+        totals.put(metric.getKey(), measurements.getTotal(metric));
+      }
+    }
+  }
+
+  /** Adds the series for charts. Each has one value a second, or one for each latency interval. */
+  static void putSeries(ObjectNode series, Measurements measurements) {
+    series.putPOJO("viewers", measurements.getViewerCounts());
+    for (Metric metric : Metric.values()) {
+      if (metric != Metric.VIEWER_DELTA) {
+        series.putPOJO(metric.getKey(), measurements.getSeries(metric));
+      }
+    }
+    series.putPOJO("tracker_exchanges", measurements.findSeries(Measurements.TRACKER_PREFIX));
+    series.putPOJO("tracker_cpu_ms", measurements.findSeries(Measurements.TRACKER_CPU_PREFIX));
+    series.put("latency_interval_seconds", Measurements.LATENCY_INTERVAL_SECONDS);
+    for (int percentile : new int[] {50, 99}) {
+      ArrayNode values = series.putArray("list_p" + percentile + "_ms");
+      for (Histogram interval : measurements.getListLatencies()) {
+        if (interval.getTotalCount() == 0) {
+          values.addNull();
+        } else {
+          values.add(interval.getValueAtPercentile(percentile));
+        }
+      }
+    }
+  }
+
+  private static void putLateShares(
+      ObjectNode parent, Measurements measurements, Metric lateMetric, Metric dueMetric) {
+    long[] late = measurements.getSeries(lateMetric);
+    long[] due = measurements.getSeries(dueMetric);
+    putShare(
+        parent, "late_share", measurements.getTotal(lateMetric), measurements.getTotal(dueMetric));
+    IntStream.rangeClosed(0, due.length - WINDOW_SECONDS)
+        .filter(start -> sumWindow(due, start) > 0)
+        .mapToDouble(start -> (double) sumWindow(late, start) / sumWindow(due, start))
+        .max()
+        .ifPresent(share -> parent.put("late_share_worst_10s", share));
+  }
+
+  private static long sumWindow(long[] values, int start) {
+    return Arrays.stream(values, start, start + WINDOW_SECONDS).sum();
+  }
+
+  private static void putShare(ObjectNode parent, String key, long part, long whole) {
+    if (whole > 0) {
+      parent.put(key, (double) part / whole);
+    }
+  }
+
+  private static void putPercentiles(ObjectNode parent, String prefix, Histogram histogram) {
+    if (histogram.getTotalCount() > 0) {
+      parent.put(prefix + "_p50_ms", histogram.getValueAtPercentile(50));
+      parent.put(prefix + "_p99_ms", histogram.getValueAtPercentile(99));
+      parent.put(prefix + "_p999_ms", histogram.getValueAtPercentile(99.9));
+    }
+  }
+}
