@@ -5,33 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.replication.ReplicaStatus.Role;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Set;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Restarts with a replaced disk. Without the recovery gate, JRaft loses entries in these cases. */
-class RecoveryTest {
-  private TestCluster cluster;
-
+class RecoveryTest extends ClusterFixture {
   enum Disk {
     EMPTY,
     OLD_COPY
-  }
-
-  @BeforeEach
-  void createCluster(@TempDir Path directory) {
-    cluster = new TestCluster(directory);
-  }
-
-  @AfterEach
-  void closeCluster() {
-    cluster.close();
   }
 
   @Test
@@ -83,6 +67,25 @@ class RecoveryTest {
     cluster.waitForConvergence(1, 2, 3);
   }
 
+  @Test
+  void emptiedDiskSupportsNoLeaderUntilAllMembersAnswer() throws Exception {
+    commitAndBackUpNode2();
+    cluster.stopNodes(2);
+    cluster.eraseDisk(2);
+    cluster.blockTraffic(2, 3);
+
+    // Node 1 leads, but for all that node 2 knows, node 3 has seen a later term.
+    cluster.startNodes(2);
+    cluster.commitEntries(10);
+    cluster.blockTraffic(1, 3);
+
+    cluster.waitUntil("the leader has lost its quorum", () -> cluster.findLeaders().isEmpty());
+    assertThat(cluster.getStatus(2).lastLogIndex()).isZero();
+    cluster.unblockTraffic();
+    cluster.commitEntries(1);
+    cluster.waitForConvergence(1, 2, 3);
+  }
+
   @ParameterizedTest
   @CsvSource({"EMPTY,false", "EMPTY,true", "OLD_COPY,false", "OLD_COPY,true"})
   void leaderRepairsReplacedDisk(Disk disk, boolean isLogCompacted) throws Exception {
@@ -90,7 +93,10 @@ class RecoveryTest {
       cluster.useFrequentSnapshots();
     }
     commitAndBackUpNode2();
-    cluster.commitEntries(300);
+    cluster.commitEntries(100);
+    if (isLogCompacted) {
+      cluster.commitUntilCompacted(1, 2, 3);
+    }
     cluster.stopNodes(2);
     replaceDisk(2, disk);
 

@@ -3,6 +3,7 @@ package com.sowatch.replication;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -19,6 +20,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 
 /** Hosts of one group in this JVM. The entries that it writes are 0, 1, 2 and so on. */
@@ -43,9 +45,14 @@ final class TestCluster implements AutoCloseable {
   private final Set<List<Integer>> blockedPairs = ConcurrentHashMap.newKeySet();
   private long snapshotThresholdBytes = HostSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES;
   private int committedCount;
+  private long lastCommitTerm;
 
   TestCluster(Path directory) {
     this.directory = directory;
+  }
+
+  void useRareSnapshots() {
+    snapshotThresholdBytes = HostSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES;
   }
 
   /** Makes nodes started from now on take a snapshot about every 20 entries. */
@@ -121,6 +128,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   void backUpDisk(int nodeId) throws IOException {
+    FileUtils.deleteDirectory(directory.resolve("copy").toFile());
     FileUtils.copyDirectory(getDataDirectory(nodeId).toFile(), directory.resolve("copy").toFile());
   }
 
@@ -145,6 +153,34 @@ final class TestCluster implements AutoCloseable {
   void commitEntries(int count) {
     int targetCount = committedCount + count;
     waitUntil(targetCount + " entries are committed", () -> proposeEntries(targetCount));
+  }
+
+  /** Leaves up to {@code count} values in flight, which may or may not commit. */
+  void proposeWithoutWaiting(int count) {
+    Node leader = waitForLeader();
+    long term = leader.state().getLeaderTerm();
+    if (term == lastCommitTerm) {
+      IntStream.range(committedCount, committedCount + count)
+          .forEach(value -> proposeValue(leader, term, value));
+    }
+  }
+
+  /** Commits values until each node has deleted every log segment that it has now. */
+  void commitUntilCompacted(int... nodeIds) {
+    commitEntries(1);
+    waitForConvergence(nodeIds);
+    List<File> segments =
+        IntStream.of(nodeIds).boxed().flatMap(nodeId -> Stream.of(listSegments(nodeId))).toList();
+    waitUntil(
+        "the logs are compacted",
+        () -> {
+          commitEntries(10);
+          return segments.stream().noneMatch(File::exists);
+        });
+  }
+
+  File[] listSegments(int nodeId) {
+    return getGroupDirectory(nodeId).resolve("log").toFile().listFiles();
   }
 
   /** Waits until the nodes have recovered and hold exactly the committed values. */
@@ -216,11 +252,12 @@ final class TestCluster implements AutoCloseable {
     int appliedCount = leader.state().getValues().size();
     assertThat(appliedCount).as("values on the leader").isGreaterThanOrEqualTo(committedCount);
     committedCount = appliedCount;
+    lastCommitTerm = term;
     IntStream.range(appliedCount, Math.min(targetCount, appliedCount + MAX_ENTRIES_IN_FLIGHT))
         .mapToObj(value -> proposeValue(leader, term, value))
         .toList()
         .forEach(result -> committedCount += result.join() ? 1 : 0);
-    return committedCount == targetCount;
+    return committedCount >= targetCount;
   }
 
   private TcpProxy getProxy(int sourceId, int targetId) {

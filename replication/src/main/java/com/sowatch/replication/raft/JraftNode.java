@@ -77,12 +77,16 @@ final class JraftNode {
     raftOptions.setMaxReplicatorInflightMsgs(32);
     raftOptions.setMaxByteCountPerRpc(1 << 20);
 
-    NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
-    if (!node.init(options)) {
-      return false;
+    // RaftRequestRouter does the routing. JRaft's JVM-wide registry would only forbid two clusters
+    // in one JVM, so the node leaves it at once.
+    NodeManager registry = NodeManager.getInstance();
+    synchronized (registry) {
+      registry.addAddress(node.getServerId().getEndpoint());
+      if (!node.init(options)) {
+        return false;
+      }
+      registry.remove(node);
     }
-    // RaftRequestRouter does the routing. This JVM-wide registry would only forbid a second host.
-    NodeManager.getInstance().remove(node);
     // JRaft looks for a silent leader once per timeout, which can double the time to notice one.
     // The first call shortens that period; the second restores the timeout and leaves the period.
     node.resetElectionTimeoutMs(timeoutMillis / 5);

@@ -11,6 +11,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 
 /** What both ends of a connection share: TLS, framing and detection of a dead peer. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
@@ -35,6 +36,13 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     engine.setEnabledProtocols(new String[] {"TLSv1.3"});
     var tls = new SslHandler(engine);
     tls.setCloseNotifyFlushTimeoutMillis(100);
+    tls.handshakeFuture()
+        .addListener(result -> {
+          // Netty closes the channel before it reports the cause to the pipeline.
+          if (result.cause() instanceof SSLException failure) {
+            handleFailure(channel, Transport.describeFailure(failure));
+          }
+        });
     var idleTimer = new IdleStateHandler(READ_TIMEOUT_SECONDS, KEEPALIVE_INTERVAL_SECONDS, 0);
     channel.pipeline().addLast(idleTimer, tls, Frame.createSplitter(), this);
   }

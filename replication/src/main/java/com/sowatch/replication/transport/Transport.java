@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 
 /** Named requests between the nodes of a cluster. No method waits for the network. */
@@ -160,8 +161,11 @@ public final class Transport implements AutoCloseable {
     return InboundConnection.invokeHandler(handlers, settings.nodeId(), name, request)
         .orTimeout(timeout.toMillis(), MILLISECONDS)
         .exceptionally(failure -> {
-          throw new ReplicationException(
-              "node " + settings.nodeId() + " refused the request: " + describeFailure(failure));
+          String problem =
+              failure instanceof TimeoutException
+                  ? "did not respond within the timeout"
+                  : "refused the request: " + describeFailure(failure);
+          throw new ReplicationException("node " + settings.nodeId() + " " + problem);
         });
   }
 

@@ -1,0 +1,158 @@
+package com.sowatch.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sowatch.replication.ReplicaStatus.Role;
+import com.sowatch.replication.TestCluster.Node;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DiskFaultTest extends ClusterFixture {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"vote", "log/\\d+", "snapshot/snapshot_.*/data", "snapshot/snapshot_.*/.*_meta"})
+  void corruptReplicaIsSetAsideAndRebuilt(String filePattern) throws Exception {
+    startWithSnapshots();
+    cluster.stopNodes(2);
+    corruptFiles(2, filePattern);
+
+    cluster.startNodes(2);
+
+    cluster.waitForConvergence(2);
+    assertThat(cluster.getGroupDirectory(2).resolveSibling("shard.corrupt")).isDirectory();
+  }
+
+  @Test
+  void groupWhoseDisksAreAllCorruptDoesNotStartOver() throws Exception {
+    startWithSnapshots();
+    cluster.stopNodes(1, 2, 3);
+    for (int nodeId : TestCluster.FOUNDER_IDS) {
+      corruptFiles(nodeId, "vote");
+    }
+
+    cluster.startNodes(1, 2, 3);
+
+    cluster.assertNoLeaderIsElected();
+  }
+
+  @Test
+  void leaderQuarantinesItselfInsteadOfSendingCorruptSnapshot() throws Exception {
+    startWithSnapshots();
+    cluster.stopNodes(1, 2, 3);
+    cluster.useRareSnapshots();
+    cluster.startNodes(1, 2);
+    cluster.eraseDisk(3);
+    corruptFiles(1, "snapshot/snapshot_.*/data");
+    corruptFiles(2, "snapshot/snapshot_.*/data");
+
+    cluster.startNodes(3);
+
+    cluster.waitUntil(
+        "the leader is quarantined",
+        () -> Stream.of(1, 2).anyMatch(id -> cluster.getStatus(id).detail().contains("corrupt")));
+    assertThat(cluster.getStatus(3).role()).isEqualTo(Role.RECOVERING);
+  }
+
+  @Test
+  void writeFailureQuarantinesLeaderAndOthersContinue() throws Exception {
+    startWithSnapshots();
+    cluster.moveLeadership(1);
+    Path logDirectory = cluster.getGroupDirectory(1).resolve("log");
+
+    Files.move(logDirectory, logDirectory.resolveSibling("unavailable"));
+    cluster.commitEntries(100);
+
+    cluster.waitUntil("node 1 fails", () -> cluster.getStatus(1).role() == Role.QUARANTINED);
+    assertThat(cluster.getStatus(1).detail()).contains("storage failure", logDirectory.toString());
+    cluster.commitEntries(1);
+    cluster.waitForConvergence(2, 3);
+  }
+
+  @Test
+  void stateMachineFailureQuarantinesReplica() throws Exception {
+    var state =
+        new RecordingStateMachine() {
+          @Override
+          public void applyEntry(ByteBuffer entry) {
+            throw new IllegalStateException("unknown record type");
+          }
+        };
+    cluster.startNode(1, Set.of(1), state);
+    Node node = cluster.waitForLeader();
+
+    assertThat(TestCluster.proposeValue(node, state.getLeaderTerm(), 0).join()).isFalse();
+
+    assertThat(cluster.getStatus(1).detail()).contains("unknown record type");
+    assertThat(cluster.findLeaders()).isEmpty();
+  }
+
+  @Test
+  void snapshotThatStateMachineRefusesIsKept() throws Exception {
+    startWithSnapshots();
+    cluster.stopNodes(1);
+    var state =
+        new RecordingStateMachine() {
+          @Override
+          public void restoreSnapshot(InputStream input) throws IOException {
+            throw new IOException("unknown table format 9");
+          }
+        };
+
+    assertThatThrownBy(() -> cluster.startNode(1, TestCluster.FOUNDER_IDS, state))
+        .hasMessageContaining("unknown table format 9");
+
+    assertThat(findFiles(1, "snapshot/snapshot_.*/data")).isNotEmpty();
+  }
+
+  @Test
+  void diskUseLevelsOff() throws Exception {
+    startWithSnapshots();
+
+    cluster.commitEntries(1000);
+
+    // Entries of 1 MB in all. Each step gives a snapshot that was skipped another chance.
+    cluster.waitUntil(
+        "the log is compacted",
+        () -> {
+          cluster.commitEntries(10);
+          return Stream.of(cluster.listSegments(1)).mapToLong(File::length).sum() < 250_000;
+        });
+  }
+
+  private void startWithSnapshots() throws IOException {
+    cluster.useFrequentSnapshots();
+    cluster.startNodes(1, 2, 3);
+    cluster.commitUntilCompacted(1, 2, 3);
+    cluster.waitForConvergence(1, 2, 3);
+  }
+
+  private void corruptFiles(int nodeId, String filePattern) throws IOException {
+    List<Path> files = findFiles(nodeId, filePattern);
+    assertThat(files).isNotEmpty();
+    for (Path file : files) {
+      byte[] content = Files.readAllBytes(file);
+      content[Math.min(content.length / 2, 100)] ^= 1;
+      Files.write(file, content);
+    }
+  }
+
+  private List<Path> findFiles(int nodeId, String filePattern) throws IOException {
+    Path directory = cluster.getGroupDirectory(nodeId);
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files
+          .filter(file -> directory.relativize(file).toString().matches(filePattern))
+          .toList();
+    }
+  }
+}

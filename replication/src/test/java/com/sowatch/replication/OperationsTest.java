@@ -1,0 +1,109 @@
+package com.sowatch.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.sowatch.replication.TestCluster.Node;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+class OperationsTest extends ClusterFixture {
+  @Test
+  void deadMemberIsReplacedThroughSnapshot() throws Exception {
+    cluster.useFrequentSnapshots();
+    cluster.startNodes(1, 2, 3);
+    cluster.commitUntilCompacted(1, 2, 3);
+    cluster.waitForConvergence(1, 2, 3);
+    cluster.stopNodes(3);
+
+    cluster.startNode(4, Set.of(), new RecordingStateMachine());
+    cluster.runOnLeader(leader -> leader.changeMembers(Set.of(1, 2, 4)));
+
+    cluster.waitForConvergence(4);
+    assertThat(cluster.getNode(4).state().getRestoreCount()).isPositive();
+    cluster.stopNodes(1);
+    cluster.commitEntries(10);
+    cluster.waitForConvergence(2, 4);
+  }
+
+  @Test
+  void leaderIsRemovedAndJoinsAgain() throws Exception {
+    cluster.startNodes(1, 2, 3);
+    cluster.commitEntries(10);
+    cluster.waitForConvergence(1, 2, 3);
+    cluster.moveLeadership(1);
+
+    cluster.runOnLeader(leader -> leader.changeMembers(Set.of(2, 3)));
+    cluster.getNode(1).host().removeGroup(TestCluster.GROUP_ID);
+
+    assertThat(cluster.getGroupDirectory(1)).doesNotExist();
+    assertThat(cluster.getNode(1).host().getStatuses()).isEmpty();
+    cluster.commitEntries(10);
+    cluster.stopNodes(1);
+    cluster.startNodes(1);
+    cluster.runOnLeader(leader -> leader.changeMembers(Set.of(1, 2, 3)));
+    cluster.waitForConvergence(1, 2, 3);
+  }
+
+  @Test
+  void operationsThatNeedUnreachableNodeAreRefused() throws Exception {
+    cluster.startNodes(1, 2, 3);
+    cluster.waitForConvergence(1, 2, 3);
+    cluster.moveLeadership(1);
+    cluster.stopNodes(3);
+
+    assertRefused(leader -> leader.transferLeadership(3), "node 3 is unreachable");
+    assertRefused(leader -> leader.changeMembers(Set.of(1, 2, 4)), "node 4 is unreachable");
+    assertRefused(leader -> leader.changeMembers(Set.of(1, 3)), "would have no quorum");
+
+    cluster.commitEntries(1);
+    assertThat(cluster.getStatus(1).memberIds()).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void groupOfOneKeepsItsDataAndItsMember() throws Exception {
+    cluster.useFrequentSnapshots();
+    cluster.startNode(1, Set.of(1), new RecordingStateMachine());
+    cluster.commitEntries(100);
+    cluster.stopNodes(1);
+
+    Node node = cluster.startNode(1, Set.of(1), new RecordingStateMachine());
+
+    cluster.commitEntries(1);
+    cluster.waitForConvergence(1);
+    assertThatThrownBy(node.replica().changeMembers(Set.of(1, 2))::join)
+        .hasMessageContaining("created with one member");
+  }
+
+  @Test
+  void removedGroupIsNotCreatedAgain() throws Exception {
+    Node node = cluster.startNode(1, Set.of(1), new RecordingStateMachine());
+    cluster.commitEntries(1);
+    node.host().removeGroup(TestCluster.GROUP_ID);
+    cluster.stopNodes(1);
+
+    cluster.startNode(1, Set.of(1), new RecordingStateMachine());
+
+    cluster.assertNoLeaderIsElected();
+  }
+
+  @Test
+  void groupIdCannotLeaveDataDirectory() throws Exception {
+    ReplicationHost host = cluster.startNode(1, Set.of(1), new RecordingStateMachine()).host();
+
+    assertThatIllegalArgumentException().isThrownBy(() -> host.removeGroup("../groups"));
+  }
+
+  private void assertRefused(Function<Replica, CompletableFuture<Void>> operation, String reason) {
+    cluster.waitUntil(
+        "the leader answers that " + reason,
+        () ->
+            catchThrowable(operation.apply(cluster.waitForLeader().replica())::join)
+                .getMessage()
+                .contains(reason));
+  }
+}

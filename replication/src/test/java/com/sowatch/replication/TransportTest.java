@@ -1,0 +1,177 @@
+package com.sowatch.replication;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TransportTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final byte[] REQUEST = {1, 2, 3};
+
+  @TempDir Path directory;
+  private final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
+  private final List<ReplicationHost> hosts = new ArrayList<>();
+
+  @AfterEach
+  void closeHosts() {
+    hosts.forEach(ReplicationHost::close);
+  }
+
+  @Test
+  void largestMessageMakesRoundTripAndLargerOneIsRefused() throws IOException {
+    Messenger client = startNode("test", 1, 'a');
+    startNode("test", 2, 'a');
+    byte[] largest = new byte[Messenger.MAX_MESSAGE_BYTES];
+    new Random(1).nextBytes(largest);
+
+    assertThat(Arrays.equals(client.sendRequest(2, "echo", largest, TIMEOUT).join(), largest))
+        .isTrue();
+    assertFails(client.sendRequest(2, "echo", new byte[largest.length + 1], TIMEOUT), "exceeds");
+  }
+
+  @Test
+  void localAndRemoteRequestsBehaveAlike() throws IOException {
+    Messenger client = startNode("test", 1, 'a');
+    for (Messenger server : List.of(client, startNode("test", 2, 'a'))) {
+      server.registerHandler("sender", (id, _) -> completedFuture(new byte[] {(byte) id}));
+      server.registerHandler("hang", (_, _) -> new CompletableFuture<>());
+      server.registerHandler(
+          "throw",
+          (_, _) -> {
+            throw new IllegalStateException("not the leader");
+          });
+    }
+
+    for (int nodeId : List.of(1, 2)) {
+      assertThat(client.sendRequest(nodeId, "sender", REQUEST, TIMEOUT).join()).containsExactly(1);
+      assertFails(client.sendRequest(nodeId, "throw", REQUEST, TIMEOUT), "not the leader");
+      assertFails(client.sendRequest(nodeId, "other", REQUEST, TIMEOUT), "no handler");
+      assertFails(client.sendRequest(nodeId, "hang", REQUEST, Duration.ofMillis(50)), "timeout");
+    }
+    assertFails(client.sendRequest(3, "echo", REQUEST, TIMEOUT), "no known address");
+  }
+
+  @Test
+  void eachEndMustTrustSecretOfOther() throws IOException {
+    Messenger rotated = startNode("test", 1, 'b', 'a');
+    Messenger prepared = startNode("test", 2, 'a', 'b');
+    Messenger outdated = startNode("test", 3, 'a');
+
+    assertThat(rotated.sendRequest(2, "echo", REQUEST, TIMEOUT).join()).isEqualTo(REQUEST);
+    assertThat(prepared.sendRequest(3, "echo", REQUEST, TIMEOUT).join()).isEqualTo(REQUEST);
+    assertFails(rotated.sendRequest(3, "echo", REQUEST, TIMEOUT), "unreachable");
+    assertFails(outdated.sendRequest(1, "echo", REQUEST, TIMEOUT), "different cluster secret");
+  }
+
+  @Test
+  void shortSecretIsRefused() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ClusterIdentity.deriveFromSecrets(List.of(new byte[31])));
+  }
+
+  @Test
+  void addressOfAnotherNodeOrClusterIsDetected() throws IOException {
+    Messenger client = startNode("test", 1, 'a');
+    startNode("test", 2, 'a');
+    startNode("staging", 4, 'a');
+    addresses.put(3, addresses.get(2));
+
+    assertFails(
+        client.sendRequest(3, "echo", REQUEST, TIMEOUT), "found protocol 1, cluster test, node 2");
+    assertFails(
+        client.sendRequest(4, "echo", REQUEST, TIMEOUT), "found protocol 1, cluster staging");
+  }
+
+  @Test
+  void silentNodeFillsBoundedQueueWithoutBlockingSender() throws IOException {
+    Messenger client = startNode("test", 1, 'a');
+    try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      addresses.put(2, (InetSocketAddress) silent.getLocalSocketAddress());
+      byte[] largest = new byte[Messenger.MAX_MESSAGE_BYTES];
+
+      var results =
+          Stream.generate(() -> client.sendRequest(2, "echo", largest, TIMEOUT)).limit(4).toList();
+
+      assertFails(results.getLast(), "queue to node 2 is full");
+      assertFails(results.getFirst(), "nothing received");
+    }
+  }
+
+  @Test
+  void clientWithoutTlsIsDisconnected() throws IOException {
+    startNode("test", 1, 'a');
+    InetSocketAddress address = addresses.get(1);
+    try (var socket = new Socket(address.getAddress(), address.getPort())) {
+      socket.setSoTimeout((int) TIMEOUT.toMillis());
+      socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
+
+      assertThat(socket.getInputStream().readAllBytes()).hasSizeLessThan(16); // At most an alert.
+    }
+  }
+
+  @Test
+  void addressInUseIsReportedAndReleasesDataDirectory() throws IOException {
+    startNode("test", 1, 'a');
+    HostSettings conflicting = createSettings("test", 2, addresses.get(1), 'a');
+
+    assertThatIOException()
+        .isThrownBy(() -> ReplicationHost.start(conflicting))
+        .withMessageContaining("cannot listen");
+
+    startNode("test", 2, 'a');
+  }
+
+  private Messenger startNode(String clusterId, int nodeId, char... secretLetters)
+      throws IOException {
+    var host =
+        ReplicationHost.start(
+            createSettings(clusterId, nodeId, TestCluster.ANY_LOOPBACK_PORT, secretLetters));
+    hosts.add(host);
+    addresses.put(nodeId, host.getLocalAddress());
+    host.getMessenger().registerHandler("echo", (_, request) -> completedFuture(request));
+    return host.getMessenger();
+  }
+
+  private HostSettings createSettings(
+      String clusterId, int nodeId, InetSocketAddress address, char... secretLetters) {
+    List<byte[]> secrets = new ArrayList<>();
+    for (char letter : secretLetters) {
+      secrets.add(String.valueOf(letter).repeat(32).getBytes(US_ASCII));
+    }
+    return new HostSettings(
+        clusterId,
+        nodeId,
+        directory.resolve("node-" + nodeId),
+        address,
+        ClusterIdentity.deriveFromSecrets(secrets),
+        addresses::get);
+  }
+
+  private static void assertFails(CompletableFuture<byte[]> result, String message) {
+    assertThatThrownBy(result::join)
+        .hasCauseInstanceOf(ReplicationException.class)
+        .hasMessageContaining(message);
+  }
+}
