@@ -22,9 +22,11 @@ final class Assigner {
 
   private final Ranker ranker;
   private final LeaseLedger ledger;
+  private final ClaimBroker claims;
   private final Authenticator authenticator;
 
-  Assigner(Ranker ranker, LeaseLedger ledger, Authenticator authenticator) {
+  Assigner(Ranker ranker, LeaseLedger ledger, ClaimBroker claims, Authenticator authenticator) {
+    this.claims = claims;
     this.ranker = ranker;
     this.ledger = ledger;
     this.authenticator = authenticator;
@@ -34,13 +36,14 @@ final class Assigner {
    * Returns the ranges of the viewer's current leases if they still meet its demand, or null if it
    * needs a new list. This is the whole cost of most heartbeats.
    */
-  @Nullable List<RangeExtension> extendLeases(Member viewer, Demand demand) {
+  @Nullable List<RangeExtension> extendLeases(Member viewer, Demand demand, long nowMs) {
     List<RangeExtension> extensions = new ArrayList<>(demand.slotCount());
     for (Lease lease : viewer.leases) {
       if (lease.isOfCurrentIncarnation() && !lease.isRetired) {
         // A lease from this very exchange means that its reply was lost.
         if (lease.source.isServer
             || !isUsable(lease)
+            || ClaimBroker.isRerankingDue(lease, nowMs)
             || lease.grantedSequence == viewer.lastSequence) {
           return null;
         }
@@ -77,12 +80,10 @@ final class Assigner {
     }
     for (int i = selected.size() - 1; i >= 0 && !demand.isUrgent(); i--) {
       Lease lease = selected.get(i);
-      if ((isReranking || lease.source.isServer) && lease.grantedSequence < viewer.lastSequence) {
-        float scoreLimit = ranker.scoreSource(lease.source) - SWITCH_MARGIN;
-        Member better = isReranking ? ranker.findSource(scoreLimit) : ranker.findPeer(scoreLimit);
-        if (better != null && viewer.leases.length < MAX_LEASES_PER_VIEWER) {
-          selected.set(i, grantLease(better, viewer, nowMs));
-        }
+      if ((isReranking || lease.source.isServer || ClaimBroker.isRerankingDue(lease, nowMs))
+          && lease.grantedSequence < viewer.lastSequence
+          && viewer.leases.length < MAX_LEASES_PER_VIEWER) {
+        selected.set(i, improveLease(lease, isReranking, nowMs));
       }
     }
     while (selected.size() < demand.slotCount() && viewer.leases.length < MAX_LEASES_PER_VIEWER) {
@@ -136,7 +137,30 @@ final class Assigner {
     return new SourceList(mapVersion, demand.titleId(), demand.firstPiece(), assignments);
   }
 
+  /** Returns a new lease on a better source; or else {@code lease}, after trying to claim one. */
+  private Lease improveLease(Lease lease, boolean isReranking, long nowMs) {
+    Member source = lease.source;
+    float score = ranker.scoreSource(source);
+    Member alternative =
+        source.isServer && isReranking
+            ? ranker.findSource(score)
+            : ranker.findPeer(Float.POSITIVE_INFINITY);
+    float loss =
+        alternative == null || alternative == source
+            ? Float.POSITIVE_INFINITY
+            : ranker.scoreSource(alternative) - score;
+    if (alternative != null && loss < ClaimBroker.getBid(lease, nowMs) - SWITCH_MARGIN) {
+      return grantLease(alternative, lease.viewer, nowMs);
+    }
+    if (!source.isServer) {
+      claims.setPrice(lease, loss, nowMs);
+    }
+    claims.placeClaim(lease.viewer, score, nowMs);
+    return lease;
+  }
+
   private Lease grantLease(Member source, Member viewer, long nowMs) {
+    ClaimBroker.withdrawClaim(viewer);
     source.recentDemand++;
     return ledger.grantLease(source, viewer, nowMs);
   }

@@ -6,8 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The piece ranges of one title at peers that have a free slot, in a binary trie on {@link
- * LocalityKey}.
+ * The piece ranges of one title at a set of peers, in a binary trie on {@link LocalityKey}.
  *
  * <p>A search descends toward the viewer's key first, so it meets the viewer's group, then its
  * metro, then its ISP, then the rest. It stops after a bounded number of ranges, so its cost does
@@ -21,7 +20,7 @@ final class HolderIndex {
   private static final int MAX_LEAF_SIZE = 64;
 
   /** A search that has found a candidate stops after this many ranges. */
-  private static final int SCAN_TARGET = 192;
+  private static final int SCAN_TARGET = 64;
 
   private static final int SCAN_LIMIT = 2_048;
 

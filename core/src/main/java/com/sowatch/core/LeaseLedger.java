@@ -159,6 +159,9 @@ final class LeaseLedger {
     lease.viewer.leases = remaining;
     setRetired(lease, false);
     lease.isReleased = true;
+    if (lease.source.claimableLease == lease) {
+      lease.source.claimableLease = null;
+    }
     lease.source.leaseCount--;
     leaseCount--;
     writer.deleteRecord(ShardTable.Kind.LEASE, lease.id);

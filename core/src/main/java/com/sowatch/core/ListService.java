@@ -79,7 +79,8 @@ final class ListService {
     }
     ranker.beginRequest(viewer, demand, swarm, nowMs);
     boolean isHeartbeat = !purpose.isListRequest();
-    List<RangeExtension> extensions = isHeartbeat ? assigner.extendLeases(viewer, demand) : null;
+    List<RangeExtension> extensions =
+        isHeartbeat ? assigner.extendLeases(viewer, demand, nowMs) : null;
     if (extensions != null) {
       return new Answer(null, extensions, null);
     }

@@ -59,6 +59,17 @@ final class Member {
   /** One entry for each range of {@code holdings}, in order, while the peer can take a lease. */
   HolderIndex.Entry @Nullable [] indexEntries;
 
+  /** Whether those entries are in the index of claimable peers, instead of that of free ones. */
+  boolean isIndexedAsClaimable;
+
+  /**
+   * The lease on this peer that its viewer could give up most cheaply, and what that would cost.
+   */
+  @Nullable Lease claimableLease;
+
+  float claimPrice;
+  ClaimBroker.@Nullable Claim claim;
+
   ServerIndex.@Nullable Site site;
 
   // As a viewer.
@@ -68,6 +79,7 @@ final class Member {
   /** The source of the lease that the viewer gave up last. It can still be accused. */
   long lastReleasedSourceId = NEVER;
 
+  ClaimBroker.@Nullable Claim ownClaim;
   @Nullable AvoidedSources avoidedSources;
 
   Member(long peerId, long nowMs) {
@@ -97,6 +109,22 @@ final class Member {
   boolean hasFreeSlot() {
     boolean isOnProbation = !isServer && reputation != null && reputation.isOnProbation();
     return leaseCount < (isOnProbation ? Math.min(1, budget) : budget);
+  }
+
+  boolean isClaimable(long nowMs) {
+    return claimableLease != null
+        && !claimableLease.isRetired
+        && (claim == null || !claim.isActive(nowMs));
+  }
+
+  /**
+   * Returns whether the peer's last free slot is being kept for a viewer other than {@code viewer}.
+   */
+  boolean isKeptFrom(Member viewer, long nowMs) {
+    return claim != null
+        && claim.isActive(nowMs)
+        && claim.claimant() != viewer
+        && leaseCount + 1 >= budget;
   }
 
   /** Returns the exclusive end of the reported pieces from {@code piece} on. */

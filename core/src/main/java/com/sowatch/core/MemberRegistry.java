@@ -149,6 +149,7 @@ final class MemberRegistry {
     }
     members.remove(member.peerId);
     servers.removeServer(member);
+    ClaimBroker.withdrawClaim(member);
     if (member.hasRecord) {
       writer.deleteRecord(ShardTable.Kind.SOURCE, member.peerId);
     }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Ranker implements HolderIndex.Visitor {
   private static final float LOAD_WEIGHT = 0.4f;
-  private static final float LEAD_WEIGHT = 0.6f;
+  private static final float LEAD_WEIGHT = 0.3f;
 
   /** The lead, in pieces, that costs half of {@link #LEAD_WEIGHT}. */
   private static final float HALF_WEIGHT_LEAD = 100;
@@ -104,11 +104,20 @@ final class Ranker implements HolderIndex.Visitor {
   }
 
   @Nullable Member findPeer(float scoreLimit) {
+    return searchHolders(false, scoreLimit);
+  }
+
+  /** Returns the best busy peer whose score plus claim price is below {@code scoreLimit}. */
+  @Nullable Member findClaimablePeer(float scoreLimit) {
+    return searchHolders(true, scoreLimit);
+  }
+
+  private @Nullable Member searchHolders(boolean isClaimable, float scoreLimit) {
     bestPeer = null;
     bestScore = scoreLimit;
     if (!isServerOnly(viewer)) {
       swarm
-          .getHolders(locator)
+          .getHolders(locator, isClaimable)
           .search(viewer.localityKey, demand.firstPiece(), demand.getEndPiece(), this);
     }
     // Silence is noticed here, not by a timer for each peer.
@@ -122,15 +131,16 @@ final class Ranker implements HolderIndex.Visitor {
     float score = scoreRange(group, endPiece);
     if (score < bestScore) {
       Member holder = entry.holder;
-      score += scoreLoad(holder);
-      if (!holder.isListable(nowMs)) {
+      score += scoreLoad(holder) + (holder.isIndexedAsClaimable ? holder.claimPrice : 0);
+      if (!holder.isListable(nowMs)
+          || (holder.isIndexedAsClaimable && !holder.isClaimable(nowMs))) {
         staleHolders.add(holder);
-      } else if (score < bestScore && isEligible(holder)) {
+      } else if (score < bestScore && isEligible(holder) && !holder.isKeptFrom(viewer, nowMs)) {
         bestPeer = holder;
         bestScore = score;
       }
     }
-    return true;
+    return bestScore < Float.POSITIVE_INFINITY;
   }
 
   @Nullable Member findServer(float scoreLimit) {
@@ -163,7 +173,7 @@ final class Ranker implements HolderIndex.Visitor {
   List<Member> listCandidates() {
     List<Member> candidates = new ArrayList<>();
     swarm
-        .getHolders(locator)
+        .getHolders(locator, false)
         .search(
             viewer.localityKey,
             demand.firstPiece(),

@@ -96,7 +96,11 @@ public final class Shard {
     ranker = new Ranker(locator, servers, swarms);
     listService =
         new ListService(
-            table, writer, locator, ranker, new Assigner(ranker, ledger, authenticator));
+            table,
+            writer,
+            locator,
+            ranker,
+            new Assigner(ranker, ledger, new ClaimBroker(ranker, swarms), authenticator));
     listService.startWarmUp(nowMs + WARM_UP_MS);
     lastActiveMs = nowMs;
   }
@@ -228,7 +232,7 @@ public final class Shard {
     return new Explanation(
         topology.getVersion(),
         viewerGroup,
-        swarms.getSwarm(titleId).getHolders(locator).countRanges(),
+        swarms.getSwarm(titleId).getHolders(locator, false).countRanges(),
         candidates);
   }
 

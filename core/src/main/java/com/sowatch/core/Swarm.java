@@ -26,7 +26,8 @@ final class Swarm {
   int joinCount;
   long lastDemandMs = Member.NEVER;
 
-  private final HolderIndex holders = new HolderIndex();
+  private final HolderIndex freeHolders = new HolderIndex();
+  private final HolderIndex claimableHolders = new HolderIndex();
   private int locationsVersion;
   private long @Nullable [] sampleKeys;
   private final int[] shortagePieces = new int[SHORTAGE_COUNT];
@@ -39,16 +40,17 @@ final class Swarm {
   }
 
   /** Each swarm is relocated on its first use after a map change, which spreads the work. */
-  HolderIndex getHolders(Locator locator) {
+  HolderIndex getHolders(Locator locator, boolean isClaimable) {
     if (locationsVersion != locator.getLocationsVersion()) {
       locationsVersion = locator.getLocationsVersion();
-      holders.relocateHolders(locator);
+      freeHolders.relocateHolders(locator);
+      claimableHolders.relocateHolders(locator);
     }
-    return holders;
+    return isClaimable ? claimableHolders : freeHolders;
   }
 
-  boolean hasFreeHolders() {
-    return !holders.isEmpty();
+  boolean hasHolders() {
+    return !freeHolders.isEmpty() || !claimableHolders.isEmpty();
   }
 
   void recordExchange(long localityKey, boolean isJoin, long nowMs) {

@@ -35,15 +35,20 @@ final class SwarmRegistry {
     return swarms.size();
   }
 
-  /** Keeps a peer in the indexes exactly while it can take a lease. */
+  /** Keeps a peer in the indexes exactly while it has a free or a claimable slot. */
   void updateIndexes(Member source, long nowMs) {
-    if (source.isServer || !source.hasFreeSlot() || !source.isListable(nowMs)) {
+    boolean isBusy = !source.hasFreeSlot();
+    boolean isIndexed =
+        !source.isServer && source.isListable(nowMs) && (!isBusy || source.isClaimable(nowMs));
+    if (!isIndexed || isBusy != source.isIndexedAsClaimable) {
       removeFromIndexes(source);
-    } else if (source.indexEntries == null) {
+    }
+    if (isIndexed && source.indexEntries == null) {
+      source.isIndexedAsClaimable = isBusy;
       locator.locateMember(source);
       List<HolderIndex.Entry> entries = new ArrayList<>(2);
       for (Holding holding : source.holdings) {
-        HolderIndex index = getSwarm(holding.scope()).getHolders(locator);
+        HolderIndex index = getSwarm(holding.scope()).getHolders(locator, isBusy);
         for (int i = 0; i < holding.items().getRangeCount(); i++) {
           entries.add(
               index.addRange(source, holding.items().getStart(i), holding.items().getEnd(i)));
@@ -126,7 +131,7 @@ final class SwarmRegistry {
       Swarm swarm = iterator.next();
       swarm.exchangeCount = 0;
       swarm.joinCount = 0;
-      if (!swarm.hasFreeHolders() && swarm.lastDemandMs < nowMs - IDLE_RETENTION_MS) {
+      if (!swarm.hasHolders() && swarm.lastDemandMs < nowMs - IDLE_RETENTION_MS) {
         iterator.remove();
       }
     }

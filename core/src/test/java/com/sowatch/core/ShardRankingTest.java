@@ -37,6 +37,29 @@ class ShardRankingTest {
   }
 
   @Test
+  void viewerOnAServerClaimsItsOnlyPeerFromAViewerThatHasAChoice() {
+    long farAheadId = fixture.addPeer(0, 1, 0, 400).peerId;
+    fixture.addServer(0, 5);
+    ScriptedClient occupant = fixture.addViewer(0);
+    occupant.requestList(Purpose.JOIN, 5);
+    long alternativeId = fixture.addPeer(1, 1, 0, 200).peerId;
+    ScriptedClient claimant = fixture.addViewer(0);
+
+    claimant.requestList(Purpose.JOIN, 300);
+
+    assertThat(ScriptedClient.getSourceIds(occupant.requestList(Purpose.REFRESH, 6)))
+        .containsExactly(farAheadId);
+
+    assertThat(claimant.requestList(Purpose.HEARTBEAT, 301).list()).isNull();
+    assertThat(ScriptedClient.getSourceIds(occupant.requestList(Purpose.HEARTBEAT, 7)))
+        .containsExactly(alternativeId);
+    occupant.requestList(Purpose.HEARTBEAT, 8);
+    assertThat(fixture.findSourceId(0, 5)).as("kept for the claimant").isNotEqualTo(farAheadId);
+    assertThat(ScriptedClient.getSourceIds(claimant.requestList(Purpose.HEARTBEAT, 302)))
+        .containsExactly(farAheadId);
+  }
+
+  @Test
   void prefersAnIdleSourceToALoadedOne() {
     ScriptedClient loaded = fixture.addPeer(0, 5, 0, 50);
     loaded.loadPercent = 90;

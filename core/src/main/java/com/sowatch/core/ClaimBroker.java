@@ -1,0 +1,103 @@
+package com.sowatch.core;
+
+/**
+ * Lets a viewer with a costly source claim a busy peer from a viewer that has a choice.
+ *
+ * <p>Greedy matching goes wrong when one viewer's only good source was given to another, for which
+ * a second source is nearly as good. As in an auction, each lease has a price: what its viewer
+ * would lose by moving. A viewer that gains more than that places a claim. Nothing is revoked: the
+ * occupant moves at its next heartbeat if it still can, and the slot is then kept for the claimant.
+ * Claims are advice, so they are not logged. See journal/matching.md.
+ */
+final class ClaimBroker {
+  /** A claim moves two viewers, so it must gain more than a plain switch. */
+  private static final float CLAIM_MARGIN = 0.25f;
+
+  /** The occupant moves, then confirms it, then the claimant asks: three heartbeats. */
+  private static final int CLAIM_DURATION_MS = 14_000;
+
+  /** A claim on {@code lease}, by which {@code claimant} would improve its score by {@code bid}. */
+  record Claim(Member claimant, Lease lease, float bid, long expiryMs) {
+    boolean isActive(long nowMs) {
+      return nowMs < expiryMs;
+    }
+  }
+
+  private final Ranker ranker;
+  private final SwarmRegistry swarms;
+
+  ClaimBroker(Ranker ranker, SwarmRegistry swarms) {
+    this.ranker = ranker;
+    this.swarms = swarms;
+  }
+
+  /** Returns the bid of the active claim on {@code lease}, or 0. */
+  static float getBid(Lease lease, long nowMs) {
+    Claim claim = lease.source.claim;
+    return claim != null && claim.lease() == lease && claim.isActive(nowMs) ? claim.bid() : 0;
+  }
+
+  /**
+   * Returns whether {@code lease} has been claimed, or the slot that its viewer claimed is free.
+   */
+  static boolean isRerankingDue(Lease lease, long nowMs) {
+    Claim ownClaim = lease.viewer.ownClaim;
+    return getBid(lease, nowMs) > 0 || (ownClaim != null && ownClaim.lease().isReleased);
+  }
+
+  /**
+   * Declines any claim on a lease that its viewer keeps, and publishes the lease's price.
+   *
+   * @param price infinite if the viewer has no other peer
+   */
+  void setPrice(Lease lease, float price, long nowMs) {
+    Member source = lease.source;
+    if (source.claim != null && source.claim.lease() == lease) {
+      endClaim(source.claim);
+    }
+    if (source.claimableLease == lease || !source.isClaimable(nowMs) || price < source.claimPrice) {
+      source.claimableLease = Float.isFinite(price) ? lease : null;
+      source.claimPrice = Math.max(0, price);
+      swarms.updateIndexes(source, nowMs);
+    }
+  }
+
+  /** Claims the best busy peer, if that beats the {@code score} of the viewer's current source. */
+  void placeClaim(Member viewer, float score, long nowMs) {
+    Claim previous = viewer.ownClaim;
+    if (previous != null) {
+      if (previous.isActive(nowMs) && !previous.lease().isReleased) {
+        return;
+      }
+      endClaim(previous);
+    }
+    Member peer = score > CLAIM_MARGIN ? ranker.findClaimablePeer(score - CLAIM_MARGIN) : null;
+    if (peer != null && peer.claimableLease != null && peer.claimableLease.viewer != viewer) {
+      peer.claim =
+          new Claim(
+              viewer,
+              peer.claimableLease,
+              score - ranker.scoreSource(peer),
+              nowMs + CLAIM_DURATION_MS);
+      viewer.ownClaim = peer.claim;
+      swarms.updateIndexes(peer, nowMs);
+    }
+  }
+
+  /** Ends the viewer's claim, if any, because it has taken a new source. */
+  static void withdrawClaim(Member viewer) {
+    if (viewer.ownClaim != null) {
+      endClaim(viewer.ownClaim);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static void endClaim(Claim claim) {
+    if (claim.lease().source.claim == claim) {
+      claim.lease().source.claim = null;
+    }
+    if (claim.claimant().ownClaim == claim) {
+      claim.claimant().ownClaim = null;
+    }
+  }
+}
