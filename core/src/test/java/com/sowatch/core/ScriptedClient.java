@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A client whose every exchange the test chooses. It holds the leases of its latest list. */
 final class ScriptedClient {
-  private record FixedSender(long getPeerId, Role getRole, Endpoint getAddress) implements Sender {}
+  record FixedSender(long getPeerId, Role getRole, Endpoint getAddress) implements Sender {}
 
   final long peerId;
   long incarnation = 1;

@@ -26,7 +26,7 @@ final class ShardFixture {
   static final TrackerDirectory DIRECTORY =
       new TrackerDirectory(1, List.of(List.of(Endpoint.fromIpv4(1, 1))));
 
-  private static final Authenticator AUTHENTICATOR =
+  static final Authenticator AUTHENTICATOR =
       new Authenticator() {
         @Override
         public long computeCookie(Sender sender) {
