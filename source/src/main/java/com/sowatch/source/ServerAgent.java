@@ -43,6 +43,7 @@ public final class ServerAgent implements TrackerClient.Delegate {
     client =
         new TrackerClient(
             incarnation, port, slotCount, true, directory, transport, this, random, nowMs);
+    client.keepMinimumBudgets();
     for (int shardId = 0; shardId < directory.getShardCount(); shardId++) {
       client.openLink(directory.getRoute(shardId), nowMs);
     }

@@ -77,6 +77,8 @@ final class SlotAllocator {
   /** Until then, an earlier process's budgets may be in use in shards that have not confirmed. */
   private long holdUntilMs;
 
+  private boolean keepsMinimumBudgets;
+
   SlotAllocator(int slotCount, long holdUntilMs) {
     this.holdUntilMs = holdUntilMs;
     setSlotCount(slotCount);
@@ -89,6 +91,14 @@ final class SlotAllocator {
   void setSlotCount(int newSlotCount) {
     Arguments.checkRange("slotCount", newSlotCount, 0, Limits.MAX_SLOT_COUNT);
     slotCount = newSlotCount;
+  }
+
+  /**
+   * Gives each shard one idle slot before demand counts, if there are enough. A shard without any
+   * could grant no lease, and so could never show its demand.
+   */
+  void keepMinimumBudgets() {
+    keepsMinimumBudgets = true;
   }
 
   void endHold() {
@@ -135,9 +145,12 @@ final class SlotAllocator {
             : slotCount;
     share.budget = Math.min(computeBudget(share, nowMs), renewableCount);
     share.reservedCount = Math.max(share.reservedCount, share.budget);
-    share.ownedCount =
-        Math.clamp(countAvailableSlots(share), share.ownedCount, share.reservedCount);
-    share.leaseLimit = nowMs < holdUntilMs ? 0 : Math.min(share.ownedCount, renewableCount);
+    // During the hold, slots that seem available may be in use under an earlier process's budget.
+    if (nowMs >= holdUntilMs) {
+      share.ownedCount =
+          Math.clamp(countAvailableSlots(share), share.ownedCount, share.reservedCount);
+    }
+    share.leaseLimit = Math.min(share.ownedCount, renewableCount);
   }
 
   /** Returns whether an exchange now would give a shard that has no free slot at least one. */
@@ -154,15 +167,18 @@ final class SlotAllocator {
     int idleCount = slotCount;
 
     long totalWeight = 0;
+    int candidateCount = 0;
     Share heaviest = null;
     for (Share other : shares) {
       idleCount -= other.isResponsive ? other.leaseCount : other.reservedCount;
 
       totalWeight += other.getWeight();
+      candidateCount += other.getWeight() > 0 ? 1 : 0;
       heaviest = heaviest == null || other.getWeight() > heaviest.getWeight() ? other : heaviest;
     }
-    idleCount = Math.max(0, idleCount);
-    long idleShare = idleCount * share.getWeight() / totalWeight;
+    int minimumCount = keepsMinimumBudgets && idleCount >= candidateCount ? 1 : 0;
+    idleCount = Math.max(0, idleCount - minimumCount * candidateCount);
+    long idleShare = minimumCount + idleCount * share.getWeight() / totalWeight;
     if (share == heaviest) {
       idleShare += idleCount;
       for (Share other : shares) {

@@ -143,6 +143,11 @@ public final class TrackerClient {
     loadPercent = newLoadPercent;
   }
 
+  /** See {@link SlotAllocator#keepMinimumBudgets}. */
+  void keepMinimumBudgets() {
+    allocator.keepMinimumBudgets();
+  }
+
   /** Call once every shard that an earlier process could have used has confirmed its leases. */
   void endRestartHold() {
     allocator.endHold();

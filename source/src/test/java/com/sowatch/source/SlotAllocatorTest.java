@@ -90,6 +90,21 @@ class SlotAllocatorTest {
     assertThat(share.getBudget()).isEqualTo(4);
   }
 
+  @Test
+  void forbidsRenewalOfLeasesThatExceedSlotsAfterRestart() {
+    SlotAllocator restarted = new SlotAllocator(1, Timing.BUDGET_RECLAIM_MS);
+    List<SlotAllocator.Share> shares = List.of(restarted.addShare(), restarted.addShare());
+    for (SlotAllocator.Share share : shares) {
+      confirmOffer(share, 1, 1, 0);
+      restarted.offerSlots(share, 0);
+    }
+
+    restarted.endHold();
+    shares.forEach(share -> restarted.offerSlots(share, 0));
+
+    assertThat(shares).extracting(SlotAllocator.Share::getLeaseLimit).containsOnly(0);
+  }
+
   private void leaseAllSlots(SlotAllocator.Share share) {
     confirmOffer(share, 0, 1, 0);
     assertThat(offerBudget(share, 0)).isEqualTo(4);

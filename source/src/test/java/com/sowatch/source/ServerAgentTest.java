@@ -1,0 +1,119 @@
+package com.sowatch.source;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.protocol.Acknowledgement;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Offer;
+import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Route;
+import com.sowatch.protocol.Stamp;
+import com.sowatch.protocol.TrackerDirectory;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ServerAgentTest {
+  private static final List<Endpoint> REPLICAS = List.of(Endpoint.fromIpv4(1, 1));
+  private static final int SLOT_COUNT = 10;
+
+  private final List<Exchange> unanswered = new ArrayList<>();
+  private final Map<Integer, Offer> latestOffers = new HashMap<>();
+  private final Map<Integer, RangeSet> storedHoldings = new HashMap<>();
+  private final ServerAgent agent =
+      new ServerAgent(
+          7,
+          8_000,
+          SLOT_COUNT,
+          new TrackerDirectory(1, List.of(REPLICAS, REPLICAS)),
+          (_, exchange) -> unanswered.add(exchange),
+          new Random(1),
+          0);
+  private int shardCount = 2;
+  private int firstShardWeight = 2;
+  private long nowMs;
+
+  @Test
+  void registersWithShardThatItsDirectoryLacks() {
+    shardCount = 3;
+
+    answerExchanges(50);
+
+    assertThat(agent.isRegistered()).isTrue();
+    assertThat(latestOffers).containsOnlyKeys(0, 1, 2);
+    assertThat(latestOffers.values().stream().mapToInt(Offer::budget).sum()).isEqualTo(SLOT_COUNT);
+  }
+
+  @Test
+  void idleShardKeepsOneSlotBesideBusyShard() {
+    firstShardWeight = 1_000;
+
+    answerExchanges(50);
+
+    assertThat(latestOffers.values()).extracting(Offer::budget).containsExactly(SLOT_COUNT - 1, 1);
+  }
+
+  @Test
+  void registersMostFragmentedTitleSetAndItsRemoval() {
+    BitSet titleIds = new BitSet();
+    IntStream.range(0, 5 * Limits.TITLES_PER_SCOPE).forEach(index -> titleIds.set(2 * index));
+    agent.setTitles(titleIds, nowMs);
+    answerExchanges(15);
+    assertThat(storedHoldings.values())
+        .hasSize(10)
+        .allMatch(items -> items.getRangeCount() == Limits.TITLES_PER_SCOPE / 2);
+
+    agent.setTitles(new BitSet(), nowMs);
+    answerExchanges(1);
+
+    assertThat(storedHoldings.values()).containsOnly(RangeSet.EMPTY);
+  }
+
+  /** Each round takes 100 ms. Only the second shard's holdings are recorded. */
+  private void answerExchanges(int roundCount) {
+    for (int round = 0; round < roundCount; round++, nowMs += 100) {
+      agent.poll(nowMs);
+      while (!unanswered.isEmpty()) {
+        Exchange exchange = unanswered.removeFirst();
+        int shardId = exchange.shardId();
+        Offer offer = requireNonNull(exchange.offer());
+        latestOffers.put(shardId, offer);
+        if (shardId == 1) {
+          offer
+              .update()
+              .holdings()
+              .forEach(holding -> storedHoldings.put(holding.scope(), holding.items()));
+        }
+        var acknowledgement =
+            new Acknowledgement(
+                new Stamp(1, nowMs, 0),
+                exchange.echo().term() == 1,
+                1_000,
+                offer.update().sequence(),
+                0,
+                shardId == 0 ? firstShardWeight : 2,
+                List.of(),
+                List.of());
+        agent.onReply(
+            new Reply(
+                shardId,
+                exchange.incarnation(),
+                exchange.sequence(),
+                acknowledgement,
+                null,
+                null,
+                new Route(shardId, 2, shardCount, REPLICAS)),
+            nowMs);
+      }
+    }
+  }
+}
