@@ -12,6 +12,7 @@ import com.sowatch.alto.Prefix;
 import com.sowatch.alto.SyntheticNetwork.TierCosts;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.net.IDN;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.text.Normalizer;
@@ -84,17 +85,27 @@ public final class CsvImporter {
     return name;
   }
 
-  /** Drops accents, and replaces other characters that a PID name cannot have with hyphens. */
+  /**
+   * Converts {@code text} to the characters of a PID name: Latin letters lose their accents, spaces
+   * and punctuation become hyphens, and other scripts become Punycode.
+   */
   static String normalizeName(String text) {
     if (text.contains("\ufffd")) {
       throw AltoException.forFieldValue("name", text, "is not in the encoding given by --encoding");
     }
-    String letters = Normalizer.normalize(text, Normalizer.Form.NFKD).replaceAll("\\p{M}", "");
-    String name = CharMatcher.is('-').trimFrom(letters.replaceAll("[^A-Za-z0-9@_]+", "-"));
+    String words =
+        Normalizer.normalize(text, Normalizer.Form.NFKD)
+            .replaceAll("(?<=[A-Za-z])\\p{M}+", "")
+            .replaceAll("[^\\p{L}\\p{M}\\p{N}@_]+", "-");
+    String name = CharMatcher.is('-').trimFrom(words);
     if (name.isEmpty()) {
-      throw AltoException.forFieldValue("name", text, "needs a Latin letter or a digit");
+      throw AltoException.forFieldValue("name", text, "needs a letter or a digit");
     }
-    return name;
+    try {
+      return IDN.toASCII(name, IDN.ALLOW_UNASSIGNED);
+    } catch (IllegalArgumentException e) {
+      throw AltoException.forFieldValue("name", text, "is too long or mixes writing directions");
+    }
   }
 
   /** Returns maps whose costs depend only on the ISP, metro and group that two PIDs share. */

@@ -69,7 +69,7 @@ final class CsvTable {
             .map(index -> index < record.getFieldCount() ? trimValue(record.getField(index)) : "")
             .toList();
     if (values.stream().allMatch(String::isEmpty)
-        || values.getFirst().startsWith("#")
+        || record.getField(0).startsWith("# ")
         || normalizeNames(values).equals(columnNames)) {
       return;
     }

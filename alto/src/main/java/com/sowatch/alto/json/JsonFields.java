@@ -4,6 +4,7 @@ import com.sowatch.alto.AltoException;
 import com.sowatch.alto.CostType;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -71,7 +72,8 @@ public final class JsonFields {
   public static CostType getCostType(JsonNode parent, String field) {
     JsonNode member = getObject(parent, field);
     return new CostType(
-        getString(member, field + "/cost-mode"), getString(member, field + "/cost-metric"));
+        getString(member, field + "/cost-mode").strip().toLowerCase(Locale.ROOT),
+        getString(member, field + "/cost-metric").strip().toLowerCase(Locale.ROOT));
   }
 
   public static ObjectNode convertToJson(CostType costType) {

@@ -1,0 +1,31 @@
+# Locality codes
+
+## Problem
+
+Ranking keeps the holders of a title in a radix trie, and hot titles are split along prefixes of the same key. Both need each metro and each ISP to be exactly one prefix.
+An ALTO map has no hierarchy: PID names are opaque, and costs may have any unit, jitter, asymmetry and gaps. A change of any code makes every shard re-index its holders,
+so codes must survive ordinary cost updates. They are recomputed for each version, inside a 1 s budget, over 36 million costs.
+
+## Options
+
+These were compared by reasoning; only the last was built.
+
+| Option | Why not |
+|---|---|
+| Parse `ISP:METRO:GROUP` names | Real servers name PIDs freely, and names can disagree with costs |
+| The single-linkage dendrogram itself | It is a chain within each tier: 20 groups take up to 19 bits, and any jitter reorders it |
+| Round links to fixed classes, such as powers of 4 | Depends on the unit. With 20% jitter, a tier near a boundary falls into two classes |
+| Classes at the gaps between sorted links | Continuous costs, such as delays, have no gaps and give a flat hierarchy. One ISP's costs would move the classes of all others |
+| **Divide each cluster at every link within a factor of its longest** | Chosen: independent of the unit, and local to the cluster |
+
+## Details that matter
+
+- **The factor is 1.75.** Jitter of 20% spreads one tier over a ratio of 1.2 / 0.8 = 1.5, and the closest reference tiers are 8 / 3.6 = 2.2 apart.
+  Ordinal maps use 1.1, because the ranks 3 and 4 are different tiers. A numerical map with tiers 1, 2, 3, 4 merges the upper two; costs still rank correctly, but splits follow metros and not ISPs.
+- **A link is the higher of its two directions.** With the lower, one server PID that is cheap for everyone joins all ISPs into one cluster.
+- **Prim's algorithm gives the clusters for free.** Each single-linkage cluster is contiguous in its visit order, so there is no union-find and no tree.
+- **The reverse cost is read only when the forward one improves a link.** The forward cost is contiguous in memory and the reverse is a cache miss, so this avoids nearly all of 18 million misses.
+- **Siblings are ordered by their lowest PID and halved by group count.** The order of merges, which jitter decides, has no effect on a code.
+- **The group of unmapped addresses is a sibling of the ISPs.** As a cluster at infinite distance it would take the first bit for itself, and the first split of a title would separate nobody.
+
+Groups deeper than 32 bits share a code. `LocalityCodesTest` checks the prefix property and stability under new jitter on random topologies.
