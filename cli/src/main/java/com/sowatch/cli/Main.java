@@ -3,6 +3,10 @@ package com.sowatch.cli;
 import static java.util.Objects.requireNonNull;
 
 import com.sowatch.cli.map.MapCommand;
+import com.sowatch.cli.media.AccountCommand;
+import com.sowatch.cli.media.PublishCommand;
+import com.sowatch.cli.media.ServerCommand;
+import com.sowatch.cli.media.WatchCommand;
 import com.sowatch.replication.ReplicationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,6 +35,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
     scope = ScopeType.INHERIT,
     subcommands = {
       MapCommand.class,
+      PublishCommand.class,
+      ServerCommand.class,
+      AccountCommand.class,
+      WatchCommand.class,
     })
 public final class Main {
   private Main() {}

@@ -15,11 +15,15 @@ public record TitleRegistration(
   private static final Pattern DIGEST = Pattern.compile("[0-9a-f]{64}");
 
   public TitleRegistration {
-    if (name == null || !NAME.matcher(name).matches()) {
-      throw new IllegalArgumentException("name must have 1 to 200 printable characters");
-    }
+    checkName(name);
     if (manifestDigest == null || !DIGEST.matcher(manifestDigest).matches()) {
       throw new IllegalArgumentException("manifest_digest must be 64 lowercase hexadecimal digits");
+    }
+  }
+
+  public static void checkName(String name) {
+    if (name == null || !NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException("name must have 1 to 200 printable characters");
     }
   }
 

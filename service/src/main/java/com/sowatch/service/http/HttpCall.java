@@ -47,6 +47,13 @@ public final class HttpCall {
     return null;
   }
 
+  /** Returns the unverified text after {@code Authorization: Bearer}, or null. */
+  public @Nullable String findBearerCredential() {
+    String header = exchange.getRequestHeaders().getFirst("Authorization");
+    String[] parts = header == null ? new String[0] : header.strip().split(" +", 2);
+    return parts.length == 2 && parts[0].equalsIgnoreCase("Bearer") ? parts[1] : null;
+  }
+
   /** Parses a request body of up to 1 MiB. */
   public <T> T readJson(Class<T> type) throws IOException {
     byte[] body = exchange.getRequestBody().readNBytes(MAX_JSON_BYTES + 1);

@@ -182,12 +182,8 @@ public final class HttpService implements AutoCloseable {
     if (access == Access.PUBLIC) {
       return;
     }
-    String header = exchange.getRequestHeaders().getFirst("Authorization");
-    String[] parts = header == null ? new String[0] : header.strip().split(" +", 2);
-    Role role =
-        parts.length == 2 && parts[0].equalsIgnoreCase("Bearer")
-            ? verifier.verifyCredential(parts[1])
-            : null;
+    String credential = new HttpCall(exchange, Map.of()).findBearerCredential();
+    Role role = credential == null ? null : verifier.verifyCredential(credential);
     if (role == null) {
       exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
       throw new HttpError(

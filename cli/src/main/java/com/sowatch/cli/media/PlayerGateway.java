@@ -1,0 +1,100 @@
+package com.sowatch.cli.media;
+
+import com.sowatch.client.OpenTitle;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.service.admin.AdminClient;
+import com.sowatch.service.http.Access;
+import com.sowatch.service.http.HttpCall;
+import com.sowatch.service.http.HttpError;
+import com.sowatch.service.http.HttpService;
+import com.sowatch.source.http.ByteRange;
+import com.sun.net.httpserver.HttpExchange;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URLConnection;
+import java.nio.ByteBuffer;
+import java.nio.channels.SeekableByteChannel;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves an open title on loopback as an ordinary file with byte ranges, for any player. */
+final class PlayerGateway implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PlayerGateway.class);
+  private static final int BUFFER_BYTES = 128 * 1_024;
+
+  private final OpenTitle title;
+  private final HttpService http;
+
+  PlayerGateway(OpenTitle title, int port) throws IOException {
+    this.title = title;
+    http =
+        new HttpService(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), port), null, _ -> null);
+    for (String method : List.of("GET", "HEAD")) {
+      http.addRoute(method, "/", Access.PUBLIC, this::sendTitle);
+      http.addRoute(method, "/{name}", Access.PUBLIC, this::sendNamedTitle);
+    }
+    http.start();
+  }
+
+  /** The path is the title's name, because players infer the format from its extension. */
+  URI getUri() {
+    Endpoint address = Endpoint.fromSocketAddress(http.getLocalAddress());
+    return URI.create("http://" + address + "/" + AdminClient.encodeText(title.getName()));
+  }
+
+  @Override
+  public void close() {
+    http.close();
+  }
+
+  private void sendNamedTitle(HttpCall call) throws IOException {
+    if (!call.getPathParameter("name").equals(title.getName())) {
+      throw new HttpError(404, "this viewer is watching another title");
+    }
+    sendTitle(call);
+  }
+
+  private void sendTitle(HttpCall call) throws IOException {
+    HttpExchange exchange = call.getExchange();
+    boolean isHead = exchange.getRequestMethod().equals("HEAD");
+    String rangeHeader = exchange.getRequestHeaders().getFirst("Range");
+    ByteRange range = ByteRange.parseHeader(rangeHeader, title.getTitle().byteCount());
+    try (SeekableByteChannel channel = title.openChannel()) {
+      ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+      long remainingBytes = isHead ? 0 : range.length();
+      // The first read precedes the headers, so that its failure can still be an error status.
+      readChunk(channel.position(range.offset()), buffer, remainingBytes);
+      range.writeHeaders(exchange.getResponseHeaders()::set);
+      exchange.getResponseHeaders().set("Content-Type", findContentType());
+      exchange.getResponseHeaders().set("Cache-Control", "no-store");
+      exchange.sendResponseHeaders(range.status(), remainingBytes == 0 ? -1 : remainingBytes);
+      while (remainingBytes > 0) {
+        exchange.getResponseBody().write(buffer.array(), 0, buffer.position());
+        remainingBytes -= buffer.position();
+        readChunk(channel, buffer, remainingBytes);
+      }
+    }
+  }
+
+  private static void readChunk(SeekableByteChannel channel, ByteBuffer buffer, long maxBytes)
+      throws HttpError {
+    try {
+      channel.read(buffer.clear().limit((int) Math.min(BUFFER_BYTES, maxBytes)));
+    } catch (IOException e) {
+      if (channel.isOpen() && !Thread.currentThread().isInterrupted()) {
+        LOGGER.warn("A player's request failed: {}", e.getMessage());
+      }
+      throw new HttpError(502, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** A name never yields a type that a browser would execute. */
+  private String findContentType() {
+    String type = URLConnection.guessContentTypeFromName(title.getName().replace('#', '_'));
+    return type != null && type.matches("(video|audio)/.*") ? type : "application/octet-stream";
+  }
+}

@@ -1,0 +1,125 @@
+package com.sowatch.cli.media;
+
+import com.sowatch.cli.OutputOptions;
+import com.sowatch.client.HttpAccountClient;
+import com.sowatch.client.Viewer;
+import com.sowatch.client.ViewerBuilder;
+import com.sowatch.client.ViewerStatistics;
+import com.sowatch.protocol.Arguments;
+import com.sowatch.service.Shutdown;
+import com.sowatch.service.http.TlsFiles;
+import com.sowatch.source.runtime.CloseStack;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Runs a {@link Viewer} behind a {@link PlayerGateway}. */
+@Command(
+    name = "watch",
+    description =
+        "Print a local URL at which a player can open a title, and serve it until Ctrl-C.")
+public final class WatchCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "TITLE", description = "The name of a published title.")
+  String titleName = "";
+
+  @Option(
+      names = "--account",
+      paramLabel = "URL",
+      defaultValue = "${env:SOWATCH_ACCOUNT:-http://127.0.0.1:7420}",
+      description = "The account service. Default: SOWATCH_ACCOUNT, or http://127.0.0.1:7420.")
+  URI accountUri = URI.create("");
+
+  @Option(
+      names = "--trust-file",
+      paramLabel = "FILE",
+      defaultValue = "${env:SOWATCH_TRUST_FILE}",
+      description = "PEM certificates to trust. Default: SOWATCH_TRUST_FILE, or the JDK's.")
+  @Nullable Path trustFile;
+
+  @Option(
+      names = "--state-directory",
+      paramLabel = "DIRECTORY",
+      description =
+          "The viewer's identity and cache; one for each running viewer. Default:"
+              + " ~/.cache/sowatch/viewer.")
+  Path stateDirectory = Path.of(System.getProperty("user.home"), ".cache", "sowatch", "viewer");
+
+  @Option(names = "--port", description = "The port of the URL. Default: any free one.")
+  int port;
+
+  @Option(
+      names = "--local-address",
+      paramLabel = "ADDRESS",
+      description = "Serve peers on this address, or on all with 0.0.0.0. Default: loopback only.")
+  @Nullable InetAddress localAddress;
+
+  @Option(
+      names = "--upload-port",
+      paramLabel = "PORT",
+      description = "The port for peers. Default: any free one.")
+  int uploadPort;
+
+  @Option(
+      names = "--slots",
+      paramLabel = "N",
+      description = "Concurrent uploads of 8 Mbit/s each. Default: ${DEFAULT-VALUE}.")
+  int slotCount = ViewerBuilder.DEFAULT_SLOT_COUNT;
+
+  @Option(
+      names = "--cache-mb",
+      paramLabel = "N",
+      description = "The size of the cache. Default: ${DEFAULT-VALUE}.")
+  int cacheMegabytes = (int) (ViewerBuilder.DEFAULT_CACHE_BYTES / 1_000_000);
+
+  @Mixin final OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Arguments.checkRange("--port", port, 0, 65_535);
+    Arguments.checkRange("--cache-mb", cacheMegabytes, 1, Integer.MAX_VALUE);
+    HttpClient httpClient =
+        HttpClient.newBuilder().sslContext(TlsFiles.createClientContext(trustFile)).build();
+    ViewerBuilder builder =
+        Viewer.createBuilder(new HttpAccountClient(accountUri, httpClient), stateDirectory)
+            .setUploadPort(uploadPort)
+            .setSlotCount(slotCount)
+            .setCacheBytes(cacheMegabytes * 1_000_000L);
+    if (localAddress != null) {
+      builder.setLocalAddress(localAddress);
+    }
+    Shutdown.runUntilSignal(
+        CloseStack.createOrClose(resources -> {
+          Viewer viewer = resources.push(builder.start());
+          URI uri = resources.push(new PlayerGateway(viewer.openTitle(titleName), port)).getUri();
+          output.printResult(Map.of("url", uri), uri.toString());
+          resources.<AutoCloseable>push(() -> printStatistics(viewer.getStatistics()));
+          return resources;
+        }));
+    return 0;
+  }
+
+  private void printStatistics(ViewerStatistics statistics) {
+    output.printResult(
+        statistics,
+        String.format(
+            Locale.ROOT,
+            "%,d pieces (%,d late, %,d rejected): %.1f MB from peers, %.1f MB from servers, %.1f MB"
+                + " uploaded.",
+            statistics.pieceCount(),
+            statistics.latePieceCount(),
+            statistics.rejectedPieceCount(),
+            statistics.peerBytes() / 1e6,
+            statistics.serverBytes() / 1e6,
+            statistics.uploads().byteCount() / 1e6));
+  }
+}

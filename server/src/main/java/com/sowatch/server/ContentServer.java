@@ -1,0 +1,161 @@
+package com.sowatch.server;
+
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Role;
+import com.sowatch.protocol.auth.AccessKeys;
+import com.sowatch.protocol.auth.Credential;
+import com.sowatch.server.content.ContentDirectory;
+import com.sowatch.service.admin.AdminClient;
+import com.sowatch.service.http.HttpService;
+import com.sowatch.source.http.PieceServer;
+import com.sowatch.source.http.UploadAdmission;
+import com.sowatch.source.net.LogThrottle;
+import com.sowatch.source.runtime.CloseStack;
+import com.sowatch.source.runtime.IoThreads;
+import com.sowatch.source.runtime.MonotonicClock;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.Files;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The process behind {@code sowatch server}. It serves its content directory from the start, with
+ * or without trackers, and reports its titles, slots and load to every shard.
+ */
+public final class ContentServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ContentServer.class);
+  private static final int MIN_SCAN_INTERVAL_MS = 250;
+
+  /** Scans take at most this fraction of one core, however many titles there are. */
+  private static final int SCAN_TIME_DIVISOR = 20;
+
+  /** Enough concurrent reads for a disk array or an NVMe queue. */
+  private static final int DISK_THREAD_COUNT = 16;
+
+  private final ServerConfig config;
+  private final CloseStack resources;
+  private final long incarnation = new SecureRandom().nextLong();
+  private final ReloadingSecret<Credential> credential;
+  private final ReloadingSecret<AccessKeys> accessKeys;
+  private final ContentDirectory content;
+  private final UploadAdmission admission;
+  private final PieceServer pieceServer;
+  private final TrackerSession session;
+  private final HttpService health;
+  private final LogThrottle throttle = new LogThrottle();
+
+  private ContentServer(ServerConfig config, CloseStack resources) throws IOException {
+    this.config = config;
+    this.resources = resources;
+    credential = new ReloadingSecret<>(config.credentialFile(), ContentServer::parseCredential);
+    accessKeys = new ReloadingSecret<>(config.accessKeysFile(), AccessKeys::parse);
+    int eventLoopCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+    IoThreads threads = resources.push(new IoThreads(eventLoopCount, DISK_THREAD_COUNT));
+    ExecutorService verifier = Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
+    resources.<AutoCloseable>push(verifier::shutdownNow);
+    content = new ContentDirectory(Files.createDirectories(config.contentDirectory()), verifier);
+    content.scanFiles();
+    admission =
+        new UploadAdmission(incarnation, config.slotCount(), credential.readValue().sessionKey());
+    admission.setAccessKeys(accessKeys.readValue());
+    InetSocketAddress address = config.listenAddress().toSocketAddress();
+    pieceServer =
+        resources.push(new PieceServer(address, config.slotCount(), content, admission, threads));
+    EventLoop eventLoop = threads.getEventLoops().next();
+    session =
+        resources.push(new TrackerSession(eventLoop, address.getAddress(), credential.readValue()));
+    health =
+        resources.push(
+            new HttpService(
+                config.healthAddress().toSocketAddress(), config.healthTls(), _ -> null));
+    HealthRoutes.addRoutes(health, config.slotCount(), content, admission, session);
+    health.start();
+    AdminClient admin = new AdminClient(config.trackers(), () -> credential.readValue().toText());
+    resources.push(admin);
+    resources.<AutoCloseable>push(Thread.startVirtualThread(() -> joinTrackers(admin))::interrupt);
+    resources.<AutoCloseable>push(Thread.startVirtualThread(this::scanUntilInterrupted)::interrupt);
+    LOGGER.info("Serving {} on {}", config.contentDirectory(), getAddress());
+  }
+
+  public static ContentServer start(ServerConfig config) throws IOException {
+    return CloseStack.createOrClose(resources -> new ContentServer(config, resources));
+  }
+
+  public Endpoint getAddress() {
+    return Endpoint.fromSocketAddress(pieceServer.getAddress());
+  }
+
+  public Endpoint getHealthAddress() {
+    return Endpoint.fromSocketAddress(health.getLocalAddress());
+  }
+
+  /** Stops once no lease and no upload is left, or after {@code drainSeconds}. */
+  @Override
+  public void close() {
+    long deadlineMs = MonotonicClock.readMs() + config.drainSeconds() * 1_000L;
+    try {
+      if (!session.drainViewers(Duration.ofSeconds(config.drainSeconds()))) {
+        LOGGER.warn("Stopping before every shard has confirmed that no lease is left");
+      }
+      while (admission.getStatistics().activeCount() > 0 && MonotonicClock.readMs() < deadlineMs) {
+        Thread.sleep(50);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    resources.close();
+  }
+
+  private static Credential parseCredential(String text) {
+    Credential parsed = Credential.parse(text);
+    if (parsed.token().role() != Role.SERVER) {
+      throw new IllegalArgumentException("role is " + parsed.token().role() + "; expected SERVER");
+    }
+    return parsed;
+  }
+
+  private void joinTrackers(AdminClient admin) {
+    while (!Thread.currentThread().isInterrupted()) {
+      try {
+        session.startAgent(
+            incarnation, getAddress().port(), config.slotCount(), admin.getDirectory());
+        return;
+      } catch (IOException e) {
+        if (throttle.tryAcquire()) {
+          LOGGER.warn("Serving the direct path only, until a tracker answers: {}", e.getMessage());
+        }
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(500));
+      }
+    }
+  }
+
+  private void scanUntilInterrupted() {
+    while (!Thread.currentThread().isInterrupted()) {
+      long startMs = MonotonicClock.readMs();
+      try {
+        content.scanFiles();
+      } catch (IOException | DirectoryIteratorException e) {
+        if (throttle.tryAcquire()) {
+          LOGGER.error("Cannot list {}: {}", config.contentDirectory(), e.toString());
+        }
+      }
+      Credential current = credential.readValue();
+      admission.setSessionKey(current.sessionKey());
+      admission.setAccessKeys(accessKeys.readValue());
+      session.setCredential(current);
+      session.reportState(content.getIntactTitleIds(), admission.getDirectLoadPercent());
+      long scanMs = MonotonicClock.readMs() - startMs;
+      long delayMs = Math.clamp(scanMs * SCAN_TIME_DIVISOR, MIN_SCAN_INTERVAL_MS, 10_000);
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(delayMs));
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package com.sowatch.server;
+
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.protocol.auth.Credential;
+import com.sowatch.source.ServerAgent;
+import com.sowatch.source.net.LogThrottle;
+import com.sowatch.source.net.ReplyListener;
+import com.sowatch.source.net.UdpTrackerTransport;
+import com.sowatch.source.runtime.AgentDriver;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link ServerAgent} over UDP. Its methods are for any thread but its event loop. */
+final class TrackerSession implements ReplyListener, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TrackerSession.class);
+
+  private final AgentDriver driver;
+  private final UdpTrackerTransport transport;
+  private final LogThrottle throttle = new LogThrottle();
+  private final CountDownLatch drained = new CountDownLatch(1);
+  private volatile boolean isRegistered;
+
+  // Owned by the event loop.
+  private @Nullable ServerAgent agent;
+  private boolean isDraining;
+
+  TrackerSession(EventLoop eventLoop, InetAddress localAddress, Credential credential)
+      throws IOException {
+    driver = new AgentDriver(eventLoop, this::pollAgent);
+    transport =
+        new UdpTrackerTransport(
+            eventLoop, new InetSocketAddress(localAddress, 0), credential, this);
+  }
+
+  void startAgent(long incarnation, int port, int slotCount, TrackerDirectory directory) {
+    driver.postEvent(nowMs -> {
+      if (!isDraining) {
+        var random = new SplittableRandom(incarnation);
+        agent = new ServerAgent(incarnation, port, slotCount, directory, transport, random, nowMs);
+      }
+    });
+  }
+
+  void setCredential(Credential credential) {
+    transport.setCredential(credential);
+  }
+
+  void reportState(BitSet titleIds, int loadPercent) {
+    driver.postEvent(nowMs -> {
+      if (agent != null) {
+        agent.setLoadPercent(loadPercent);
+        agent.setTitles(titleIds, nowMs);
+      }
+    });
+  }
+
+  /** Returns whether every shard has confirmed this server, and it is not draining. */
+  boolean isRegistered() {
+    return isRegistered;
+  }
+
+  /**
+   * Asks the shards to move all viewers away; returns false if they have not within the timeout.
+   */
+  boolean drainViewers(Duration timeout) throws InterruptedException {
+    driver.postEvent(nowMs -> {
+      isDraining = true;
+      if (agent != null) {
+        agent.stop(nowMs);
+      }
+    });
+    return drained.await(timeout.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void onReply(Reply reply) {
+    driver.postEvent(nowMs -> Objects.requireNonNull(agent).onReply(reply, nowMs));
+  }
+
+  @Override
+  public void onCredentialRejected() {
+    if (throttle.tryAcquire()) {
+      LOGGER.error("The trackers no longer accept the credential; replace credential_file");
+    }
+  }
+
+  @Override
+  public void close() {
+    driver.stop(_ -> {});
+    transport.close();
+  }
+
+  private long pollAgent(long nowMs) {
+    long nextMs = agent == null ? Long.MAX_VALUE : agent.poll(nowMs);
+    isRegistered = agent != null && !isDraining && agent.isRegistered();
+    if (isDraining && (agent == null || agent.isStopped())) {
+      drained.countDown();
+    }
+    return nextMs;
+  }
+}

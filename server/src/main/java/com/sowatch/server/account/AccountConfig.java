@@ -1,0 +1,30 @@
+package com.sowatch.server.account;
+
+import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.service.admin.AdminSettings;
+import com.sowatch.service.config.Default;
+import com.sowatch.service.http.TlsFiles;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configuration of {@code sowatch account}.
+ *
+ * @param tls required if {@code listenAddress} is not on loopback
+ * @param keyRingFile the cluster's master keys; read again when it changes
+ * @param credentialSeconds the validity of credentials and access passes
+ * @param attestsRequestedAddresses lets a caller claim any address, and so advertise any host as a
+ *     source; only for a service whose callers are trusted proxies
+ */
+public record AccountConfig(
+    @Default("127.0.0.1:7420") Endpoint listenAddress,
+    @Nullable TlsFiles tls,
+    Path keyRingFile,
+    AdminSettings trackers,
+    @Default("3600") int credentialSeconds,
+    @Default("false") boolean attestsRequestedAddresses) {
+  public AccountConfig {
+    Arguments.checkRange("credentialSeconds", credentialSeconds, 120, 7 * 86_400);
+  }
+}

@@ -1,0 +1,153 @@
+package com.sowatch.server.account;
+
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Role;
+import com.sowatch.protocol.auth.Credential;
+import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.auth.RejectedException;
+import com.sowatch.protocol.auth.Token;
+import com.sowatch.protocol.content.CredentialGrant;
+import com.sowatch.protocol.content.TitleDescriptor;
+import com.sowatch.server.ReloadingSecret;
+import com.sowatch.service.admin.AdminClient;
+import com.sowatch.service.admin.CatalogueEntry;
+import com.sowatch.service.admin.TitleLocation;
+import com.sowatch.service.http.Access;
+import com.sowatch.service.http.HttpCall;
+import com.sowatch.service.http.HttpError;
+import com.sowatch.service.http.HttpService;
+import com.sowatch.source.runtime.CloseStack;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The process behind {@code sowatch account}. It has no login and no entitlements: every caller
+ * gets an identity and may watch every title. It stores nothing, so any number can run.
+ */
+public final class AccountService implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AccountService.class);
+
+  /** How long after its expiry a credential still proves its peer id. */
+  private static final Duration RENEWAL_GRACE = Duration.ofDays(30);
+
+  /** Smaller ids are left to servers and operators. */
+  private static final long MIN_VIEWER_ID = 1L << 32;
+
+  private final AccountConfig config;
+  private final CloseStack resources;
+  private final ReloadingSecret<KeyRing> keyRing;
+  private final LocationCache locations;
+  private final HttpService http;
+  private final SecureRandom random = new SecureRandom();
+
+  private AccountService(AccountConfig config, CloseStack resources) throws IOException {
+    this.config = config;
+    this.resources = resources;
+    keyRing = new ReloadingSecret<>(config.keyRingFile(), KeyRing::parse);
+    AdminClient admin =
+        resources.push(new AdminClient(config.trackers(), this::issueOwnCredential));
+    locations = resources.push(new LocationCache(admin));
+    http =
+        resources.push(
+            new HttpService(config.listenAddress().toSocketAddress(), config.tls(), _ -> null));
+    http.addRoute("POST", "/v1/credentials", Access.PUBLIC, this::sendCredential);
+    http.addRoute("GET", "/v1/descriptor", Access.PUBLIC, this::sendDescriptor);
+    http.addRoute(
+        "GET", "/healthz", Access.PUBLIC, call -> call.sendJson(Map.of("status", "live")));
+    http.start();
+    LOGGER.info("Issuing credentials and descriptors at {}", getUri());
+  }
+
+  public static AccountService start(AccountConfig config) throws IOException {
+    return CloseStack.createOrClose(resources -> new AccountService(config, resources));
+  }
+
+  public URI getUri() {
+    String scheme = config.tls() == null ? "http://" : "https://";
+    return URI.create(scheme + Endpoint.fromSocketAddress(http.getLocalAddress()));
+  }
+
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  private String issueOwnCredential() {
+    Instant expiry = Instant.now().plusSeconds(config.credentialSeconds());
+    return keyRing.readValue().issueCredential(Role.SERVER, 0, expiry, null).toText();
+  }
+
+  /** Only the session key of an earlier credential can claim a peer id. */
+  private void sendCredential(HttpCall call) throws IOException {
+    String address = call.getQueryParameter("address");
+    if (address != null && !config.attestsRequestedAddresses()) {
+      throw new HttpError(403, "address is not allowed: attests_requested_addresses is false");
+    }
+    Endpoint attested =
+        address == null ? null : Endpoint.fromAddress(InetAddress.ofLiteral(address), 0);
+    Instant now = Instant.now();
+    Token previous = findViewerToken(call, now.minus(RENEWAL_GRACE));
+    long peerId =
+        previous != null ? previous.peerId() : random.nextLong(MIN_VIEWER_ID, Long.MAX_VALUE);
+    Instant expiry = now.plusSeconds(config.credentialSeconds());
+    Credential credential =
+        keyRing.readValue().issueCredential(Role.VIEWER, peerId, expiry, attested);
+    sendSecret(call, new CredentialGrant(credential, config.credentialSeconds()).toJson());
+  }
+
+  private void sendDescriptor(HttpCall call) throws IOException, InterruptedException {
+    Token viewer = findViewerToken(call, Instant.now());
+    if (viewer == null) {
+      call.getExchange().getResponseHeaders().set("WWW-Authenticate", "Bearer");
+      throw new HttpError(401, "an unexpired viewer credential is required");
+    }
+    String name = call.getQueryParameter("title");
+    if (name == null || name.isEmpty()) {
+      throw new HttpError(400, "the query parameter title is missing");
+    }
+    Endpoint attested = viewer.attestedAddress();
+    InetSocketAddress address =
+        attested != null ? attested.toSocketAddress() : call.getExchange().getRemoteAddress();
+    TitleLocation location = locations.locateTitle(name, address.getAddress());
+    CatalogueEntry entry = location.entry();
+    String accessPass =
+        keyRing
+            .readValue()
+            .deriveAccessKeys()
+            .issuePass(viewer.peerId(), entry.title().id(), viewer.getExpiry());
+    var descriptor =
+        new TitleDescriptor(
+            entry.name(),
+            entry.title(),
+            entry.manifestDigest(),
+            location.directory(),
+            location.servers(),
+            accessPass);
+    sendSecret(call, descriptor.toJson());
+  }
+
+  /** Returns the token of the request's viewer credential, if that was valid at {@code time}. */
+  private @Nullable Token findViewerToken(HttpCall call, Instant time) {
+    String text = call.findBearerCredential();
+    try {
+      Token token = text == null ? null : keyRing.readValue().verifyCredential(text, time).token();
+      return token != null && token.role() == Role.VIEWER ? token : null;
+    } catch (RejectedException e) {
+      return null;
+    }
+  }
+
+  private static void sendSecret(HttpCall call, byte[] json) throws IOException {
+    call.getExchange().getResponseHeaders().set("Cache-Control", "no-store");
+    call.sendBytes(200, "application/json", json);
+  }
+}

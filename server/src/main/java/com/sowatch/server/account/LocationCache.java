@@ -1,0 +1,151 @@
+package com.sowatch.server.account;
+
+import com.sowatch.protocol.ServerAddress;
+import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.service.admin.AdminClient;
+import com.sowatch.service.admin.CatalogueEntry;
+import com.sowatch.service.admin.TitleLocation;
+import com.sowatch.service.http.HttpError;
+import com.sowatch.source.net.LogThrottle;
+import com.sowatch.source.runtime.MonotonicClock;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Asks the trackers where a title is, and answers from its last result while they cannot. It also
+ * locates each title of the catalogue once, so an outage does not hide one that nobody had watched.
+ */
+final class LocationCache implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LocationCache.class);
+
+  /** How long a request waits for the trackers when it has a cached answer. */
+  private static final int FRESH_TIMEOUT_MS = 500;
+
+  /** After a failure, cached titles are answered without asking for this long. */
+  private static final int OUTAGE_BACKOFF_MS = 3_000;
+
+  /** Covers the time that servers take to report a title that has just been published. */
+  private static final int SERVER_WAIT_MS = 8_000;
+
+  private static final int WARMING_INTERVAL_SECONDS = 30;
+
+  private record CachedTitle(CatalogueEntry entry, List<ServerAddress> servers) {}
+
+  private final AdminClient admin;
+  private final Map<String, CachedTitle> titles = new ConcurrentHashMap<>();
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final LogThrottle throttle = new LogThrottle();
+  private volatile @Nullable TrackerDirectory directory;
+  private volatile long nextAttemptMs;
+
+  LocationCache(AdminClient admin) {
+    this.admin = admin;
+    executor.execute(this::warmUntilInterrupted);
+  }
+
+  /** Throws {@link HttpError} 404 or 410 as the catalogue does, or 503 if no server is known. */
+  TitleLocation locateTitle(String name, InetAddress viewerAddress)
+      throws IOException, InterruptedException {
+    if (titles.containsKey(name) && MonotonicClock.readMs() >= nextAttemptMs) {
+      Future<TitleLocation> fresh = executor.submit(() -> fetchLocation(name, viewerAddress));
+      try {
+        TitleLocation location = fresh.get(FRESH_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+        if (!location.servers().isEmpty()) {
+          return location;
+        }
+      } catch (ExecutionException | TimeoutException e) {
+        // A title that the catalogue refused has left the cache; that is no outage.
+        if (titles.containsKey(name)) {
+          nextAttemptMs = MonotonicClock.readMs() + OUTAGE_BACKOFF_MS;
+          logOutage(e);
+        }
+      }
+    }
+    CachedTitle cached = titles.get(name);
+    return cached == null
+        ? waitForServers(name, viewerAddress)
+        : new TitleLocation(cached.entry(), Objects.requireNonNull(directory), cached.servers());
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+
+  private TitleLocation waitForServers(String name, InetAddress viewerAddress)
+      throws IOException, InterruptedException {
+    long deadlineMs = MonotonicClock.readMs() + SERVER_WAIT_MS;
+    do {
+      TitleLocation location = fetchLocation(name, viewerAddress);
+      if (!location.servers().isEmpty()) {
+        return location;
+      }
+      Thread.sleep(200);
+    } while (MonotonicClock.readMs() < deadlineMs);
+    throw new HttpError(503, "no server has reported this title");
+  }
+
+  private TitleLocation fetchLocation(String name, InetAddress viewerAddress) throws HttpError {
+    try {
+      TitleLocation location = admin.locateTitle(name, viewerAddress);
+      directory = location.directory();
+      if (!location.servers().isEmpty()) {
+        titles.put(name, new CachedTitle(location.entry(), location.servers()));
+      }
+      return location;
+    } catch (IOException e) {
+      if (e instanceof HttpError error && (error.getStatus() == 404 || error.getStatus() == 410)) {
+        titles.remove(name);
+        throw error;
+      }
+      logOutage(e);
+      throw new HttpError(503, "the trackers cannot locate this title now");
+    }
+  }
+
+  private void warmUntilInterrupted() {
+    while (!Thread.currentThread().isInterrupted()) {
+      try {
+        for (CatalogueEntry entry : admin.listTitles()) {
+          warmTitle(entry.name());
+        }
+      } catch (IOException e) {
+        LOGGER.debug("Cannot warm the cache of title locations", e);
+      }
+      LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(WARMING_INTERVAL_SECONDS));
+    }
+  }
+
+  private void warmTitle(String name) throws HttpError {
+    try {
+      if (!titles.containsKey(name)) {
+        fetchLocation(name, InetAddress.getLoopbackAddress());
+      }
+    } catch (HttpError e) {
+      if (e.getStatus() == 503) {
+        throw e;
+      }
+    }
+  }
+
+  private void logOutage(Exception cause) {
+    if (throttle.tryAcquire()) {
+      LOGGER.warn(
+          "The trackers do not answer, so only cached titles can start: {}", cause.toString());
+    }
+  }
+}
