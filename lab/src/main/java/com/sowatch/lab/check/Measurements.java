@@ -1,4 +1,6 @@
 package com.sowatch.lab.check;
+import com.sowatch.protocol.Arguments;
+import java.util.function.UnaryOperator;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -124,10 +126,7 @@ public final class Measurements {
     if (!settings.equals(other.settings)) {
       throw new IllegalArgumentException("settings differ: " + settings + " and " + other.settings);
     }
-    other.series.forEach((name, values) -> {
-      long[] sums = getSeries(name);
-      Arrays.setAll(sums, second -> sums[second] + values[second]);
-    });
+    other.series.forEach(this::addSeries);
     other.histograms.forEach((name, histogram) -> getHistogram(name).add(histogram));
     other.violationCounts.forEach(
         (promise, count) -> violationCounts.merge(promise, count, Long::sum));
@@ -135,6 +134,13 @@ public final class Measurements {
     observations.addAll(other.observations);
     starvations.addAll(other.starvations);
     availabilities.addAll(other.availabilities);
+  }
+
+  /** Renames the series that start with {@code prefix}, and sums those whose new names are equal. */
+  public void renameSeries(String prefix, UnaryOperator<String> rename) {
+    Map<String, long[]> matches = findSeries(prefix);
+    series.keySet().removeIf(name -> name.startsWith(prefix));
+    matches.forEach((name, values) -> addSeries(prefix + rename.apply(name), values));
   }
 
   /** Runs the checks that need every part of the run. Call after the last merge. */
@@ -145,6 +151,12 @@ public final class Measurements {
     StarvationChecker.checkStarvations(this);
     starvations.clear();
     availabilities.clear();
+  }
+
+  void addSeries(String name, long[] values) {
+    long[] sums = getSeries(name);
+    Arguments.checkRange("length of " + name, values.length, sums.length, sums.length);
+    Arrays.setAll(sums, second -> sums[second] + values[second]);
   }
 
   void add(Metric metric, long timeMs, long amount) {

@@ -72,13 +72,7 @@ public final class MeasurementsFormat {
 
   private static Measurements fromContent(Content content) {
     var measurements = new Measurements(content.settings());
-    content
-        .series()
-        .forEach((name, values) -> {
-          long[] target = measurements.getSeries(name);
-          Arguments.checkRange("length of " + name, values.length, target.length, target.length);
-          System.arraycopy(values, 0, target, 0, values.length);
-        });
+    content.series().forEach(measurements::addSeries);
     content.histograms().forEach((name, values) -> measurements.getHistogram(name).add(values));
     measurements.violationCounts.putAll(content.violationCounts());
     measurements.examples.addAll(content.examples());

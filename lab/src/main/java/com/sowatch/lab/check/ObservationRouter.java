@@ -1,56 +1,64 @@
 package com.sowatch.lab.check;
 
-import com.sowatch.protocol.Hashing;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import com.sowatch.protocol.Hashing;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-
 /**
  * Brings all observations of one source to one partition, without barriers. Each partition
  * publishes one batch per second for every partition. A second is complete when all of its batches
  * are there, so what a checker sees does not depend on the timing of threads.
  */
 final class ObservationRouter {
-  private final int partitionCount;
+  /** One producer's batches for one consumer. */
+  private static final class Channel {
+    final Queue<List<Observation>> published = new ConcurrentLinkedQueue<>();
+    List<Observation> current = new ArrayList<>();
+  }
 
-  /** By consumer, then by producer. */
-  private final List<Queue<List<Observation>>> queues;
+  /** By producer, then by consumer. */
+  private final Channel[][] channels;
+
+  private final long[] publishedSecondCounts;
+  private volatile long completeSecondCount;
 
   ObservationRouter(int partitionCount) {
-    this.partitionCount = partitionCount;
-    queues =
-        Stream.<Queue<List<Observation>>>generate(ConcurrentLinkedQueue::new)
-            .limit((long) partitionCount * partitionCount)
-            .toList();
+    channels = new Channel[partitionCount][partitionCount];
+    for (Channel[] row : channels) {
+      Arrays.setAll(row, _ -> new Channel());
+    }
+    publishedSecondCounts = new long[partitionCount];
   }
 
-  /** Publishes the producer's observations of its next second. */
-  void publishSecond(int producer, List<Observation> observations) {
-    List<List<Observation>> batches = new ArrayList<>(partitionCount);
-    for (int consumer = 0; consumer < partitionCount; consumer++) {
-      batches.add(new ArrayList<>(2 * observations.size() / partitionCount));
+  void addObservation(int producer, Observation observation) {
+    int consumer = Math.floorMod(Hashing.mixBits(observation.sourceId()), channels.length);
+    channels[producer][consumer].current.add(observation);
+  }
+
+  /** Ends the producer's current second. */
+  void publishSecond(int producer) {
+    for (Channel channel : channels[producer]) {
+      channel.published.add(channel.current);
+      channel.current = new ArrayList<>(channel.current.size() * 5 / 4);
     }
-    for (Observation observation : observations) {
-      batches
-          .get(Math.floorMod(Hashing.mixBits(observation.sourceId()), partitionCount))
-          .add(observation);
-    }
-    for (int consumer = 0; consumer < partitionCount; consumer++) {
-      queues.get(consumer * partitionCount + producer).add(batches.get(consumer));
+    synchronized (this) {
+      publishedSecondCounts[producer]++;
+      completeSecondCount = Arrays.stream(publishedSecondCounts).min().orElseThrow();
     }
   }
 
-  /** Returns the consumer's observations of its next second, or null if that is incomplete. */
-  @Nullable List<Observation> takeSecond(int consumer) {
-    var inbox = queues.subList(consumer * partitionCount, (consumer + 1) * partitionCount);
-    if (inbox.stream().anyMatch(Queue::isEmpty)) {
-      return null;
-    }
+  long getCompleteSecondCount() {
+    return completeSecondCount;
+  }
+
+  /** Returns the consumer's observations of its next second, which must be complete. */
+  List<Observation> takeSecond(int consumer) {
     List<Observation> observations = new ArrayList<>();
-    inbox.forEach(queue -> observations.addAll(queue.remove()));
+    for (Channel[] row : channels) {
+      observations.addAll(row[consumer].published.remove());
+    }
     return observations;
   }
 }

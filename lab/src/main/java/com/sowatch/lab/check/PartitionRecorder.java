@@ -1,4 +1,5 @@
 package com.sowatch.lab.check;
+import java.util.concurrent.Executor;
 
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.source.TrackerTransport;
@@ -12,21 +13,28 @@ public final class PartitionRecorder {
   final RecorderSettings settings;
   final Measurements measurements;
 
+ /** Written by the checker, which may run on another thread. */
+ final Measurements checkMeasurements;
+
   private final ObservationRouter router;
   private final int index;
   private final SourceChecker checker;
+ private final Executor checkExecutor;
   private final List<ClientRecorder> clients = new ArrayList<>();
   private final Map<Endpoint, long[]> trackerSeries = new HashMap<>();
-  private final List<Observation> observations = new ArrayList<>();
+  private long requestedSecondCount;
+ private long checkedSecondCount;
   private long secondEndMs = 1_000;
   private int trackerFaultCount;
 
-  PartitionRecorder(RecorderSettings settings, ObservationRouter router, int index) {
+  PartitionRecorder(RecorderSettings settings, ObservationRouter router, int index, Executor checkExecutor) {
+ this.checkExecutor = checkExecutor;
     this.settings = settings;
     this.router = router;
     this.index = index;
     measurements = new Measurements(settings);
-    checker = new SourceChecker(measurements);
+    checkMeasurements = new Measurements(settings);
+ checker = new SourceChecker(checkMeasurements);
   }
 
   /**
@@ -47,10 +55,12 @@ public final class PartitionRecorder {
 
   /** Checks what all partitions have recorded so far. Call at least once a second. */
   public void advance(long nowMs) {
-    if (nowMs >= secondEndMs) {
-      publishObservations(nowMs);
+    publishObservations(nowMs);
+    long completeSecondCount = router.getCompleteSecondCount();
+    if (completeSecondCount > requestedSecondCount) {
+      requestedSecondCount = completeSecondCount;
+      checkExecutor.execute(this::checkPublishedObservations);
     }
-    checkPublishedObservations();
   }
 
   /** Makes the sampled sources audit their holdings before they send anything else. */
@@ -59,7 +69,7 @@ public final class PartitionRecorder {
     trackerFaultCount++;
   }
 
-  /** Returns this partition's measurements so far, for its own thread. */
+  /** Returns what this partition's own thread adds to. */
   public Measurements getMeasurements() {
     return measurements;
   }
@@ -71,8 +81,7 @@ public final class PartitionRecorder {
   void recordObservation(Observation observation) {
     if (settings.export() == null) {
       publishObservations(observation.timeMs());
-      observations.add(observation);
-    } else if (settings.isChecked(observation.sourceId())) {
+      router.addObservation(index, observation); } else if (settings.isChecked(observation.sourceId())) {
       measurements.observations.add(observation);
     }
   }
@@ -102,16 +111,13 @@ public final class PartitionRecorder {
     publishObservations(settings.scoreEndMs() + 10_000);
   }
 
-  void checkPublishedObservations() {
-    for (var second = router.takeSecond(index); second != null; second = router.takeSecond(index)) {
-      checker.checkObservations(second);
+  synchronized void checkPublishedObservations() { for (; checkedSecondCount < router.getCompleteSecondCount(); checkedSecondCount++) { checker.checkObservations(router.takeSecond(index));
     }
   }
 
   private void publishObservations(long nowMs) {
     for (; nowMs >= secondEndMs; secondEndMs += 1_000) {
-      router.publishSecond(index, observations);
-      observations.clear();
+      router.publishSecond(index);
     }
   }
 

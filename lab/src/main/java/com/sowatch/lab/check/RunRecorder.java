@@ -1,4 +1,5 @@
 package com.sowatch.lab.check;
+import java.util.concurrent.Executor;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -8,12 +9,18 @@ public final class RunRecorder {
   private final RecorderSettings settings;
   private final List<PartitionRecorder> partitions;
 
+  /** Creates recorders that check lists within {@link PartitionRecorder#advance}. */
   public RunRecorder(RecorderSettings settings, int partitionCount) {
+    this(settings, partitionCount, Runnable::run);
+  }
+
+  /** Creates recorders that check lists on {@code checkExecutor}, for threads in real time. */
+  public RunRecorder(RecorderSettings settings, int partitionCount, Executor checkExecutor) {
     this.settings = settings;
     var router = new ObservationRouter(partitionCount);
     partitions =
         IntStream.range(0, partitionCount)
-            .mapToObj(index -> new PartitionRecorder(settings, router, index))
+            .mapToObj(index -> new PartitionRecorder(settings, router, index, checkExecutor))
             .toList();
   }
 
@@ -32,6 +39,7 @@ public final class RunRecorder {
     for (PartitionRecorder partition : partitions) {
       partition.checkPublishedObservations();
       total.merge(partition.measurements);
+ total.merge(partition.checkMeasurements);
     }
     if (settings.export() == null) {
       total.completeChecks();
