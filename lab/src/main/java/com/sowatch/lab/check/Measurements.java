@@ -1,7 +1,6 @@
 package com.sowatch.lab.check;
-import com.sowatch.protocol.Arguments;
-import java.util.function.UnaryOperator;
 
+import com.sowatch.protocol.Arguments;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
@@ -136,7 +136,9 @@ public final class Measurements {
     availabilities.addAll(other.availabilities);
   }
 
-  /** Renames the series that start with {@code prefix}, and sums those whose new names are equal. */
+  /**
+   * Renames the series that start with {@code prefix}, and sums those whose new names are equal.
+   */
   public void renameSeries(String prefix, UnaryOperator<String> rename) {
     Map<String, long[]> matches = findSeries(prefix);
     series.keySet().removeIf(name -> name.startsWith(prefix));

@@ -1,6 +1,5 @@
 package com.sowatch.lab.check;
 
-import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.service.Json;
 import java.nio.ByteBuffer;

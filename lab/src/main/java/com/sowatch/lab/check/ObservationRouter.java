@@ -1,11 +1,12 @@
 package com.sowatch.lab.check;
 
+import com.sowatch.protocol.Hashing;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import com.sowatch.protocol.Hashing;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
 /**
  * Brings all observations of one source to one partition, without barriers. Each partition
  * publishes one batch per second for every partition. A second is complete when all of its batches

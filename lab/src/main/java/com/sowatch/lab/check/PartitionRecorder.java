@@ -1,5 +1,4 @@
 package com.sowatch.lab.check;
-import java.util.concurrent.Executor;
 
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.source.TrackerTransport;
@@ -7,34 +6,36 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 
 /** Records the viewers and servers that one thread at a time runs. Its time must never fall. */
 public final class PartitionRecorder {
   final RecorderSettings settings;
   final Measurements measurements;
 
- /** Written by the checker, which may run on another thread. */
- final Measurements checkMeasurements;
+  /** Written by the checker, which may run on another thread. */
+  final Measurements checkMeasurements;
 
   private final ObservationRouter router;
   private final int index;
   private final SourceChecker checker;
- private final Executor checkExecutor;
+  private final Executor checkExecutor;
   private final List<ClientRecorder> clients = new ArrayList<>();
   private final Map<Endpoint, long[]> trackerSeries = new HashMap<>();
   private long requestedSecondCount;
- private long checkedSecondCount;
+  private long checkedSecondCount;
   private long secondEndMs = 1_000;
   private int trackerFaultCount;
 
-  PartitionRecorder(RecorderSettings settings, ObservationRouter router, int index, Executor checkExecutor) {
- this.checkExecutor = checkExecutor;
+  PartitionRecorder(
+      RecorderSettings settings, ObservationRouter router, int index, Executor checkExecutor) {
+    this.checkExecutor = checkExecutor;
     this.settings = settings;
     this.router = router;
     this.index = index;
     measurements = new Measurements(settings);
     checkMeasurements = new Measurements(settings);
- checker = new SourceChecker(checkMeasurements);
+    checker = new SourceChecker(checkMeasurements);
   }
 
   /**
@@ -81,7 +82,8 @@ public final class PartitionRecorder {
   void recordObservation(Observation observation) {
     if (settings.export() == null) {
       publishObservations(observation.timeMs());
-      router.addObservation(index, observation); } else if (settings.isChecked(observation.sourceId())) {
+      router.addObservation(index, observation);
+    } else if (settings.isChecked(observation.sourceId())) {
       measurements.observations.add(observation);
     }
   }
@@ -111,7 +113,9 @@ public final class PartitionRecorder {
     publishObservations(settings.scoreEndMs() + 10_000);
   }
 
-  synchronized void checkPublishedObservations() { for (; checkedSecondCount < router.getCompleteSecondCount(); checkedSecondCount++) { checker.checkObservations(router.takeSecond(index));
+  synchronized void checkPublishedObservations() {
+    for (; checkedSecondCount < router.getCompleteSecondCount(); checkedSecondCount++) {
+      checker.checkObservations(router.takeSecond(index));
     }
   }
 

@@ -1,7 +1,7 @@
 package com.sowatch.lab.check;
-import java.util.concurrent.Executor;
 
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 
 /** The recorders of one process: one {@link PartitionRecorder} for each of its partitions. */
@@ -39,7 +39,7 @@ public final class RunRecorder {
     for (PartitionRecorder partition : partitions) {
       partition.checkPublishedObservations();
       total.merge(partition.measurements);
- total.merge(partition.checkMeasurements);
+      total.merge(partition.checkMeasurements);
     }
     if (settings.export() == null) {
       total.completeChecks();
