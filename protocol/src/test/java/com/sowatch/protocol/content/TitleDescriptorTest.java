@@ -1,0 +1,50 @@
+package com.sowatch.protocol.content;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sowatch.protocol.Title;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TitleDescriptorTest {
+  private static final String JSON =
+      """
+      {"name":"a <b> \\"c\\"",\
+      "title":{"id":7,"byte_count":5,"piece_bytes":3,"piece_duration_ms":3200},\
+      "manifest_digest":"%s",\
+      "trackers":{"routing_version":2,"shard_replicas":[["127.0.0.1:7400","[0:0:0:0:0:0:0:1]:7400"]]},\
+      "servers":[{"server_id":1,"endpoint":"127.0.0.1:7410"}],"access_pass":"c2VjcmV0"}\
+      """
+          .formatted("0".repeat(64));
+
+  @Test
+  void readsAndWritesTheDocumentedForm() {
+    TitleDescriptor descriptor = TitleDescriptor.fromJson(JSON.getBytes(UTF_8));
+
+    assertThat(descriptor.title()).isEqualTo(new Title(7, 5, 3, 3_200));
+    assertThat(new String(descriptor.toJson(), UTF_8)).isEqualTo(JSON);
+    assertThat(descriptor.toString()).doesNotContain("c2VjcmV0");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "\"piece_bytes\":3|\"piece_bytes\":0",
+        "\"id\":7,|''",
+        "127.0.0.1:7410|127.0.0.1",
+        "\"127.0.0.1:7410\"|null",
+        "c2VjcmV0|a\\r\\nb",
+        "0000\"|000g\""
+      })
+  void refusesMalformedDescriptors(String original, String replacement) {
+    byte[] json = JSON.replace(original, replacement).getBytes(UTF_8);
+
+    assertThatThrownBy(() -> TitleDescriptor.fromJson(json))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageStartingWith("malformed TitleDescriptor");
+  }
+}

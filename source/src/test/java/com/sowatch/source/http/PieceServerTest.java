@@ -1,0 +1,275 @@
+package com.sowatch.source.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Role;
+import com.sowatch.protocol.Ticket;
+import com.sowatch.protocol.auth.AccessKeys;
+import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.auth.SessionKey;
+import com.sowatch.protocol.auth.TicketSigner;
+import com.sowatch.protocol.auth.TicketText;
+import com.sowatch.protocol.content.Manifest;
+import com.sowatch.source.runtime.IoThreads;
+import com.sowatch.source.runtime.MonotonicClock;
+import com.sowatch.source.storage.StoredPiece;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(60)
+class PieceServerTest {
+  private static final int TITLE_ID = 7;
+  private static final long INCARNATION = 99;
+
+  /** Exceeds the socket buffers, so an upload that is not read keeps its slot. */
+  private static final int PIECE_BYTES = 2_000_000;
+
+  private final KeyRing keyRing = KeyRing.generate();
+  private final Instant expiry = Instant.now().plusSeconds(3_600);
+  private final SessionKey sessionKey =
+      keyRing.issueCredential(Role.SERVER, 1, expiry, null).sessionKey();
+  private final UploadAdmission admission = new UploadAdmission(INCARNATION, 1, sessionKey);
+  private final byte[] content = new byte[PIECE_BYTES];
+  private final List<Integer> damagedPieces = new CopyOnWriteArrayList<>();
+  private final IoThreads threads = new IoThreads(2, 2);
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final List<Socket> sockets = new ArrayList<>();
+  private Path file;
+  private Manifest manifest;
+  private PieceServer server;
+
+  @BeforeEach
+  void startServer(@TempDir Path directory) throws IOException {
+    new Random(1).nextBytes(content);
+    file = Files.write(directory.resolve("piece"), content);
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+    manifest =
+        Manifest.fromHashes(PIECE_BYTES, PIECE_BYTES, Manifest.hashBytes(ByteBuffer.wrap(content)));
+    PieceStore store =
+        new PieceStore() {
+          @Override
+          public Manifest findManifest(int titleId) {
+            return manifest;
+          }
+
+          @Override
+          public StoredPiece findPiece(int titleId, int piece) {
+            return piece == 0 ? new StoredPiece(manifest, 0, file, 0) : null;
+          }
+
+          @Override
+          public void onPieceDamaged(int titleId, int piece) {
+            damagedPieces.add(piece);
+          }
+        };
+    admission.setAccessKeys(keyRing.deriveAccessKeys());
+    server =
+        new PieceServer(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            1,
+            store,
+            admission,
+            threads);
+  }
+
+  @AfterEach
+  void stopServer() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+    client.shutdownNow();
+    server.close();
+    threads.close();
+  }
+
+  @Test
+  void servesPiecesRangesAndManifests() throws Exception {
+    assertThat(fetchPiece(createTicket(1, 30_000)).body()).isEqualTo(content);
+
+    var partial = fetchPath("pieces/0", createPass(), "Range", "bytes=1500000-");
+    assertThat(partial.statusCode()).isEqualTo(206);
+    assertThat(partial.headers().firstValue("Content-Range"))
+        .hasValue("bytes 1500000-1999999/2000000");
+    assertThat(partial.body()).isEqualTo(Arrays.copyOfRange(content, 1_500_000, PIECE_BYTES));
+    assertThat(fetchPath("pieces/0", createPass(), "Range", "bytes=2000000-").statusCode())
+        .isEqualTo(416);
+    assertThat(fetchPath("pieces/1", createPass()).statusCode()).isEqualTo(404);
+    assertThat(Manifest.decode(fetchPath("manifest", createPass()).body()).getDigest())
+        .isEqualTo(manifest.getDigest());
+    assertThat(admission.getStatistics().byteCount()).isEqualTo(2_500_000);
+  }
+
+  @Test
+  void refusesInvalidTicketsAndPasses() throws Exception {
+    long validMs = MonotonicClock.readMs() + 30_000;
+    AccessKeys keys = keyRing.deriveAccessKeys();
+    List<String> invalidHeaders =
+        List.of(
+            "Bearer x",
+            PieceProtocol.TICKET_PREFIX + "!",
+            PieceProtocol.TICKET_PREFIX
+                + TicketText.formatTicket(new Ticket(1, 2, TITLE_ID, INCARNATION, validMs, 0, 0)),
+            createTicket(1, 0),
+            signTicket(new Ticket(1, 2, TITLE_ID + 1, INCARNATION, validMs, 0, 0)),
+            signTicket(new Ticket(1, 2, TITLE_ID, INCARNATION + 1, validMs, 0, 0)),
+            PieceProtocol.PASS_PREFIX + keys.issuePass(2, TITLE_ID + 1, expiry),
+            PieceProtocol.PASS_PREFIX + keys.issuePass(2, TITLE_ID, Instant.now().minusSeconds(1)),
+            PieceProtocol.PASS_PREFIX
+                + KeyRing.generate().deriveAccessKeys().issuePass(2, TITLE_ID, expiry));
+
+    for (String header : invalidHeaders) {
+      assertThat(fetchPiece(header).statusCode()).as(header).isEqualTo(403);
+    }
+    assertThat(fetchPath("manifest", createTicket(1, 30_000)).statusCode()).isEqualTo(403);
+    assertThat(admission.getStatistics().peakActiveCount()).isZero();
+  }
+
+  @Test
+  void ticketPreemptsDirectUploadButNotAnotherTicket() throws Exception {
+    Socket direct = startUnreadUpload(createPass());
+    assertThat(fetchPiece(createPass()).statusCode()).isEqualTo(503);
+
+    startUnreadUpload(createTicket(1, 30_000));
+
+    assertThat(direct.getInputStream().readAllBytes().length).isLessThan(PIECE_BYTES);
+    assertThat(fetchPiece(createTicket(2, 30_000)).statusCode()).isEqualTo(503);
+    assertThat(admission.getStatistics().peakActiveCount()).isEqualTo(1);
+  }
+
+  @Test
+  void uploadEndsWithItsLease() throws Exception {
+    Socket socket = startUnreadUpload(createTicket(1, 2_000));
+
+    // Reads too slowly to finish within the lease, and too often to count as stalled.
+    int receivedBytes = 0;
+    for (int length; (length = socket.getInputStream().readNBytes(20_000).length) > 0; ) {
+      receivedBytes += length;
+      Thread.sleep(admission.getStatistics().activeCount() * 100L);
+    }
+
+    assertThat(receivedBytes).isLessThan(PIECE_BYTES);
+    assertThat(admission.getStatistics().abortedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void stalledReaderLosesItsSlot() throws Exception {
+    startUnreadUpload(createTicket(1, 3_600_000));
+
+    while (admission.getStatistics().activeCount() > 0) {
+      Thread.sleep(20);
+    }
+
+    assertThat(fetchPiece(createPass()).body()).isEqualTo(content);
+  }
+
+  @Test
+  void neverServesPieceThatWasDamagedAfterItsCheck() throws Exception {
+    assertThat(fetchPiece(createPass()).statusCode()).isEqualTo(200);
+    content[1_000] ^= 1;
+    Files.write(file, content);
+
+    assertThat(fetchPiece(createPass()).statusCode()).isEqualTo(404);
+    assertThat(damagedPieces).containsExactly(0);
+    assertThat(admission.getStatistics().activeCount()).isZero();
+  }
+
+  @Test
+  void idleConnectionsAreEvictedAtTheLimit() throws Exception {
+    for (int i = 0; i < 300; i++) {
+      openSocket();
+    }
+
+    assertThat(fetchPiece(createPass()).body()).isEqualTo(content);
+    assertThat(sockets.getFirst().getInputStream().read()).isEqualTo(-1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "nonsense, 400",
+    "GET /v1/titles/7/pieces/../../x HTTP/1.1, 404",
+    "GET /v1/titles/7/pieces/99999999999 HTTP/1.1, 404",
+    "PUT /v1/titles/7/pieces/0 HTTP/1.1, 405"
+  })
+  void refusesMalformedRequests(String requestLine, int expectedStatus) throws Exception {
+    assertThat(sendRawRequest(openSocket(), requestLine + "\r\n\r\n")).isEqualTo(expectedStatus);
+    assertThat(fetchPiece(createPass()).statusCode()).isEqualTo(200);
+  }
+
+  private String createPass() {
+    return PieceProtocol.PASS_PREFIX + keyRing.deriveAccessKeys().issuePass(2, TITLE_ID, expiry);
+  }
+
+  private String createTicket(long leaseId, long validityMs) {
+    return signTicket(
+        new Ticket(leaseId, 2, TITLE_ID, INCARNATION, MonotonicClock.readMs() + validityMs, 0, 0));
+  }
+
+  private String signTicket(Ticket ticket) {
+    return PieceProtocol.TICKET_PREFIX
+        + TicketText.formatTicket(new TicketSigner().signTicket(sessionKey, ticket));
+  }
+
+  private HttpResponse<byte[]> fetchPiece(String authorization) throws Exception {
+    return fetchPath("pieces/0", authorization);
+  }
+
+  private HttpResponse<byte[]> fetchPath(String path, String authorization, String... headers)
+      throws Exception {
+    Endpoint address = Endpoint.fromSocketAddress(server.getAddress());
+    var request = HttpRequest.newBuilder(URI.create("http://" + address + "/v1/titles/7/" + path));
+    if (headers.length > 0) {
+      request.headers(headers);
+    }
+    return client.send(
+        request.header("Authorization", authorization).build(),
+        HttpResponse.BodyHandlers.ofByteArray());
+  }
+
+  private Socket openSocket() throws IOException {
+    Socket socket = new Socket();
+    sockets.add(socket);
+    socket.setReceiveBufferSize(32_768);
+    socket.setSoTimeout(15_000);
+    socket.connect(server.getAddress());
+    return socket;
+  }
+
+  private Socket startUnreadUpload(String authorization) throws IOException {
+    Socket socket = openSocket();
+    String request =
+        "GET /v1/titles/7/pieces/0 HTTP/1.1\r\nAuthorization: " + authorization + "\r\n\r\n";
+    assertThat(sendRawRequest(socket, request)).isEqualTo(200);
+    return socket;
+  }
+
+  private static int sendRawRequest(Socket socket, String request) throws IOException {
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+    return Integer.parseInt(new String(socket.getInputStream().readNBytes(12), UTF_8).substring(9));
+  }
+}
