@@ -52,6 +52,12 @@ final class PushCommand extends MapSubcommand {
   @Option(names = "--remove-feed", description = "Remove the feed of --isp instead.")
   boolean isRemoval;
 
+  @Option(
+      names = "--as-version",
+      paramLabel = "VERSION",
+      description = "Number the full maps, to recover from lost map files or an old backup.")
+  @Nullable Long newVersion;
+
   @Mixin VersionOptions versionOptions;
   @Mixin AdminOptions admin;
 
@@ -67,7 +73,7 @@ final class PushCommand extends MapSubcommand {
     checkArgument(!isRemoval || ispName != null, "--remove-feed needs --isp");
     try (AdminClient client = admin.createClient()) {
       MapClient maps = new MapClient(client);
-      ChangeOptions options = versionOptions.getChangeOptions();
+      ChangeOptions options = versionOptions.getChangeOptions(newVersion);
       return VersionOptions.describeResult(
           isRemoval && ispName != null
               ? maps.removeFeed(ispName, options)

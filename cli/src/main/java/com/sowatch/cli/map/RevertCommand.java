@@ -25,7 +25,7 @@ final class RevertCommand extends MapSubcommand {
   List<String> runCommand() throws IOException {
     try (AdminClient client = admin.createClient()) {
       return VersionOptions.describeResult(
-          new MapClient(client).revertMaps(version, versionOptions.getChangeOptions()));
+          new MapClient(client).revertMaps(version, versionOptions.getChangeOptions(null)));
     }
   }
 }

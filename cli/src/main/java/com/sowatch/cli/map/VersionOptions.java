@@ -17,8 +17,8 @@ final class VersionOptions {
   @Option(names = "--message", paramLabel = "TEXT", description = "A note for the history.")
   @Nullable String message;
 
-  ChangeOptions getChangeOptions() {
-    return new ChangeOptions(expectedVersion, message);
+  ChangeOptions getChangeOptions(@Nullable Long newVersion) {
+    return new ChangeOptions(expectedVersion, newVersion, message);
   }
 
   static List<String> describeResult(VersionInfo info) {

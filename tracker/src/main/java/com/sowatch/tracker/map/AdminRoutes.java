@@ -1,5 +1,7 @@
 package com.sowatch.tracker.map;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Longs;
 import com.sowatch.alto.AltoException;
@@ -87,11 +89,15 @@ record AdminRoutes(
         watchdog.guardInput(call.getExchange().getRequestBody(), IdleWatchdog.DEFAULT_TIMEOUT);
     try {
       String sourceName = getSourceName(call);
+      MapUpdater.Request request = readRequest(call, "push " + sourceName);
+      MapUpdater.DraftEditor editor = draft -> readDocuments(call, body, draft);
+      Long version = findNumber(call, "as_version");
+      checkArgument(
+          version == null || sourceName.equals(MapSources.OPERATOR), "as_version excludes isp");
       call.sendJson(
-          updater.pushMaps(
-              readRequest(call, "push " + sourceName),
-              sourceName,
-              draft -> readDocuments(call, body, draft)));
+          version == null
+              ? updater.pushMaps(request, sourceName, editor)
+              : updater.restoreMaps(request, version, editor));
     } catch (IllegalArgumentException | HttpError e) {
       int status = e instanceof HttpError error ? error.getStatus() : 400;
       call.sendJson(status, new HttpError.Body(String.valueOf(e.getMessage())));

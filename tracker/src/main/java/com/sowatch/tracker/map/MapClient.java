@@ -33,10 +33,12 @@ public record MapClient(AdminClient client) {
    * The options of a change.
    *
    * @param expectedVersion if not null, the change applies only while this version is current
+   * @param newVersion if not null, the number for a push of full maps that recovers a cluster
    * @param message text for the history
    */
-  public record ChangeOptions(@Nullable Long expectedVersion, @Nullable String message) {
-    public static final ChangeOptions NONE = new ChangeOptions(null, null);
+  public record ChangeOptions(
+      @Nullable Long expectedVersion, @Nullable Long newVersion, @Nullable String message) {
+    public static final ChangeOptions NONE = new ChangeOptions(null, null, null);
   }
 
   /** Publishes the documents that are not null as one version. */
@@ -54,6 +56,7 @@ public record MapClient(AdminClient client) {
             .addParameter("network_length", networkBody.contentLength())
             .addParameter("costs", getKind(costs))
             .addParameter("isp", ispName)
+            .addParameter("as_version", options.newVersion())
             .addOptions(options);
     return sendRequest(
         "POST", query, BodyPublishers.concat(networkBody, costBody), VersionInfo.class);

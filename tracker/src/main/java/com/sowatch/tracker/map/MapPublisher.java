@@ -100,9 +100,28 @@ final class MapPublisher {
     }
   }
 
+  /**
+   * Publishes a snapshot as {@code version}, without needing the committed one. This recovers from
+   * the loss of every copy of it, or from a backup that is older than the versions viewers have
+   * seen.
+   */
+  VersionInfo publishSnapshot(long version, long requestId, String description, MapSources sources)
+      throws IOException, InterruptedException {
+    String head = cluster.readLatestValue(HEAD_KEY);
+    long currentVersion =
+        Math.max(VersionInfo.parseVersion(head), replica.getActive().getVersion());
+    VersionInfo info =
+        new VersionInfo(
+            version, random.nextLong(), 0, requestId, System.currentTimeMillis(), description);
+    if (version <= currentVersion || !proposeVersion(head, info, null, sources)) {
+      throw new HttpError(409, "version " + version + " is not above the current map version");
+    }
+    return info;
+  }
+
   /** Returns false if another version was committed first. */
   private boolean proposeVersion(
-      @Nullable String head, VersionInfo info, MapSources base, MapSources sources)
+      @Nullable String head, VersionInfo info, @Nullable MapSources base, MapSources sources)
       throws IOException, InterruptedException {
     try {
       stageOnMajority(info, base, sources);
@@ -126,7 +145,7 @@ final class MapPublisher {
     }
   }
 
-  private void stageOnMajority(VersionInfo info, MapSources base, MapSources sources)
+  private void stageOnMajority(VersionInfo info, @Nullable MapSources base, MapSources sources)
       throws IOException, InterruptedException {
     Path path = store.createTemporaryFile();
     try {
@@ -141,7 +160,7 @@ final class MapPublisher {
         Future<Boolean> _ = results.submit(() -> sendFile(peer, link));
       }
       // Decoding the delta here too verifies it, and shares unchanged columns with the base.
-      replica.stageVersion(new MapFile(path, info, false));
+      replica.stageVersion(new MapFile(path, info, base == null));
       awaitMajority(results, peers.size());
     } finally {
       Files.deleteIfExists(path);

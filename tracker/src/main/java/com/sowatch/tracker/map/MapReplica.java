@@ -57,7 +57,7 @@ final class MapReplica {
 
   /** Returns the active version once it is at least the one tagged {@code head}. */
   MapVersion awaitHead(@Nullable String head) throws IOException, InterruptedException {
-    long headVersion = head == null ? 0 : VersionInfo.parseVersion(head);
+    long headVersion = VersionInfo.parseVersion(head);
     MapVersion version = awaitVersion(headVersion, CATCH_UP_TIMEOUT);
     if (version.getVersion() < headVersion) {
       throw new HttpError(503, "this tracker has not yet obtained map version " + headVersion);

@@ -1,5 +1,7 @@
 package com.sowatch.tracker.map;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Sets;
 import com.sowatch.alto.MapSources;
 import com.sowatch.alto.SourceMaps;
@@ -12,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An operator's changes to the maps. They run one at a time, which bounds their memory. */
 final class MapUpdater {
+  /** A version can never be taken back, so a mistyped one must leave room for later ones. */
+  private static final long MAX_RESTORED_VERSION = 1_000_000_000;
+
   /** Applies the documents of a push. */
   @FunctionalInterface
   interface DraftEditor {
@@ -60,6 +65,27 @@ final class MapUpdater {
             return base.sources().withSource(sourceName, maps);
           };
         });
+  }
+
+  /** Replaces the operator's maps by {@link MapPublisher#publishSnapshot}. */
+  VersionInfo restoreMaps(Request request, long version, DraftEditor editor)
+      throws IOException, InterruptedException {
+    checkArgument(request.expectedVersion() == null, "as_version excludes if_version");
+    checkArgument(version <= MAX_RESTORED_VERSION, "as_version exceeds %s", MAX_RESTORED_VERSION);
+    updateLock.lockInterruptibly();
+    try {
+      VersionInfo result = publisher.findResult(request.id());
+      if (result != null) {
+        return result;
+      }
+      MapDraft draft = new MapDraft(SourceMaps.EMPTY);
+      editor.editDraft(draft);
+      MapSources sources =
+          replica.getActive().sources().withSource(MapSources.OPERATOR, draft.buildMaps());
+      return publisher.publishSnapshot(version, request.id(), request.description(), sources);
+    } finally {
+      updateLock.unlock();
+    }
   }
 
   VersionInfo removeFeed(Request request, String ispName) throws IOException, InterruptedException {

@@ -42,7 +42,9 @@ record ReplicaRoutes(MapStore store, MapReplica replica, IdleWatchdog watchdog) 
       InputStream body =
           watchdog.guardInput(call.getExchange().getRequestBody(), IdleWatchdog.DEFAULT_TIMEOUT);
       MapFile file = MapFile.receiveFile(body, path);
-      replica.awaitVersion(file.info().version() - 1, PARENT_TIMEOUT);
+      if (!file.isSnapshot()) {
+        replica.awaitVersion(file.info().version() - 1, PARENT_TIMEOUT);
+      }
       replica.stageVersion(file);
     } finally {
       Files.deleteIfExists(path);

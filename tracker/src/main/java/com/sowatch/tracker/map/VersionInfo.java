@@ -1,5 +1,7 @@
 package com.sowatch.tracker.map;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The identity and origin of a version. Several candidates may be proposed for one {@code version};
  * the random {@code id} tells which of them was committed. {@code requestId} makes a retried
@@ -14,7 +16,8 @@ public record VersionInfo(
     return version + "-" + Long.toHexString(id);
   }
 
-  static long parseVersion(String tag) {
-    return Long.parseLong(tag.substring(0, tag.indexOf('-')));
+  /** A null tag is that of the version before any map. */
+  static long parseVersion(@Nullable String tag) {
+    return tag == null ? 0 : Long.parseLong(tag.substring(0, tag.indexOf('-')));
   }
 }

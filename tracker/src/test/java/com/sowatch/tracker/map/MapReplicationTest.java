@@ -49,7 +49,7 @@ class MapReplicationTest {
   void patchesAndRevertsOnAnyTrackerReachAllAndSurviveRestart() throws Exception {
     second.pushCostPatch(4);
     cluster.assertConverges(2, 4);
-    third.client.revertMaps(1, new ChangeOptions(2L, "bad costs"));
+    third.client.revertMaps(1, new ChangeOptions(2L, null, "bad costs"));
     cluster.assertConverges(3, 3);
 
     cluster.nodes.forEach(Node::stopNode);
@@ -70,7 +70,8 @@ class MapReplicationTest {
 
     assertThatThrownBy(() -> first.client.pushMaps(null, invalid, null, ChangeOptions.NONE))
         .hasMessage("cost map: cost-map/a:1/a:2: '-1' is a negative cost");
-    assertThatThrownBy(() -> first.client.pushMaps(null, valid, null, new ChangeOptions(0L, null)))
+    assertThatThrownBy(
+            () -> first.client.pushMaps(null, valid, null, new ChangeOptions(0L, null, null)))
         .hasMessage("the current map version is 1, not 0");
     assertThatThrownBy(() -> first.client.revertMaps(9, ChangeOptions.NONE))
         .hasMessageContaining("version 9 is not in");
@@ -161,6 +162,28 @@ class MapReplicationTest {
     bytes[7] = 2;
     Files.write(file, bytes);
     assertThatThrownBy(third::startNode).hasMessageContaining("1.delta has map format 2");
+  }
+
+  @Test
+  void numberedPushRecoversFromTheLossOfEveryMapFile() throws Exception {
+    for (Node node : cluster.nodes) {
+      node.stopNode();
+      MoreFiles.deleteRecursively(node.directory);
+      node.topologies.clear();
+    }
+    first.startNode();
+    second.startNode();
+    var network = createDocument(NETWORK, false);
+    var costs = createDocument(formatCosts(4), false);
+
+    assertThatThrownBy(
+            () -> first.client.pushMaps(network, costs, null, new ChangeOptions(null, 1L, null)))
+        .hasMessageContaining("not above the current");
+    first.client.pushMaps(network, costs, null, new ChangeOptions(null, 10L, null));
+    second.pushCostPatch(5);
+    third.startNode();
+
+    cluster.assertConverges(11, 5);
   }
 
   @Test
