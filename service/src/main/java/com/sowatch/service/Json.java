@@ -59,7 +59,9 @@ public final class Json {
   private static final class EndpointDeserializer extends ValueDeserializer<Endpoint> {
     @Override
     public Endpoint deserialize(JsonParser parser, DeserializationContext context) {
-      InetSocketAddress address = context.readValue(parser, InetSocketAddress.class);
+      // Jackson returns every socket address unresolved.
+      InetSocketAddress parsed = context.readValue(parser, InetSocketAddress.class);
+      var address = new InetSocketAddress(parsed.getHostString(), parsed.getPort());
       if (address.isUnresolved()) {
         return context.reportInputMismatch(this, "cannot resolve %s", address.getHostString());
       }

@@ -9,8 +9,10 @@ import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.wire.AuthorizedExchange;
+import com.sowatch.replication.Messenger;
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicationHost;
+import com.sowatch.service.http.HttpService;
 import com.sowatch.source.net.UdpSocket;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -158,6 +160,14 @@ public final class DataPlane implements AutoCloseable {
     CompletableFuture<Reply> future = new CompletableFuture<>();
     getThread(request.getExchange().shardId()).submitExchange(request, origin, future);
     return future.orTimeout(Timing.REPLY_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Answers the exchanges that other nodes forward, and returns the handler of posted ones. Call
+   * once.
+   */
+  public HttpService.Handler createExchangeHandler(Messenger messenger) {
+    return new ExchangeHandler(node, new ExchangeForwarder(this, node, messenger));
   }
 
   public DataPlaneMetrics getMetrics() {

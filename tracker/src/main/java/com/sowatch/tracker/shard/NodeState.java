@@ -14,6 +14,7 @@ import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Route;
 import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.source.runtime.MonotonicClock;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;

@@ -15,6 +15,7 @@ import com.sowatch.protocol.wire.Datagrams;
 import com.sowatch.protocol.wire.TrackerCodec;
 import com.sowatch.source.net.LogThrottle;
 import com.sowatch.source.net.UdpSocket;
+import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.tracker.shard.ClientSender.DatagramSender;
 import com.sowatch.tracker.shard.ClientSender.FutureSender;
 import com.sowatch.tracker.shard.DataPlaneMetrics.DropCause;

@@ -8,6 +8,7 @@ import com.sowatch.core.ShardTable;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Reply;
 import com.sowatch.replication.Replica;
+import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.tracker.shard.DataPlaneMetrics.DropCause;
 import java.util.ArrayDeque;
 import java.util.List;

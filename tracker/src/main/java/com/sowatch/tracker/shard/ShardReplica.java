@@ -5,6 +5,7 @@ import com.sowatch.core.ShardObserver;
 import com.sowatch.core.ShardTable;
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.StateMachine;
+import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;

@@ -8,12 +8,18 @@ import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.Usage;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.wire.ExchangeJson;
 import com.sowatch.replication.ClusterIdentity;
 import com.sowatch.replication.HostSettings;
 import com.sowatch.replication.ReplicationHost;
+import com.sowatch.service.http.Access;
+import com.sowatch.service.http.HttpService;
+import com.sowatch.service.http.TlsFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -35,13 +41,18 @@ final class DataPlaneCluster implements ShardObserver, AutoCloseable {
   static final Set<Integer> NODE_IDS = Set.of(1, 2, 3);
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(60);
 
-  record Node(int id, ReplicationHost host, DataPlane dataPlane) {
+  record Node(int id, ReplicationHost host, DataPlane dataPlane, HttpService http) {
+    URI getUrl() {
+      return URI.create("https://" + Endpoint.fromSocketAddress(http.getLocalAddress()));
+    }
+
     Endpoint getEndpoint() {
       return DataPlane.selectEndpoint(dataPlane.getLocalEndpoints(), 0);
     }
   }
 
   final KeyRing keyRing = KeyRing.generate();
+  private final TlsFiles tls;
   private final Path directory;
   private final DataPlaneSettings settings;
   private final ClusterIdentity identity =
@@ -52,6 +63,8 @@ final class DataPlaneCluster implements ShardObserver, AutoCloseable {
 
   DataPlaneCluster(Path directory, double maxExchangesPerSecond) throws IOException {
     this.directory = directory;
+    tls = new TlsFiles(directory.resolve("certificate.pem"), directory.resolve("key.pem"));
+    tls.generateSelfSigned(List.of("127.0.0.1"), Duration.ofDays(1));
     settings = new DataPlaneSettings(ANY_LOOPBACK_PORT, 2, maxExchangesPerSecond, 10);
     startNodes();
   }
@@ -68,7 +81,15 @@ final class DataPlaneCluster implements ShardObserver, AutoCloseable {
               identity,
               this::resolveAddress);
       DataPlane dataPlane = DataPlane.start(nodeId, settings, keyRing, _ -> this);
-      nodes.put(nodeId, new Node(nodeId, ReplicationHost.start(hostSettings), dataPlane));
+      ReplicationHost host = ReplicationHost.start(hostSettings);
+      HttpService http = new HttpService(ANY_LOOPBACK_PORT, tls, _ -> null);
+      http.addRoute(
+          "POST",
+          ExchangeJson.PATH,
+          Access.PUBLIC,
+          dataPlane.createExchangeHandler(host.getMessenger()));
+      http.start();
+      nodes.put(nodeId, new Node(nodeId, host, dataPlane, http));
     }
     Map<Integer, List<Endpoint>> endpoints =
         getNodes().stream()
@@ -79,6 +100,12 @@ final class DataPlaneCluster implements ShardObserver, AutoCloseable {
       node.dataPlane().startShard(node.host(), 0, NODE_IDS);
     }
     waitForLeader();
+  }
+
+  HttpClient createHttpClient() throws IOException {
+    return HttpClient.newBuilder()
+        .sslContext(TlsFiles.createClientContext(tls.certificateFile()))
+        .build();
   }
 
   TrackerDirectory getDirectory() {
@@ -122,6 +149,7 @@ final class DataPlaneCluster implements ShardObserver, AutoCloseable {
 
   void stopNode(Node node) {
     nodes.remove(node.id());
+    node.http().close();
     node.host().close();
     node.dataPlane().close();
   }

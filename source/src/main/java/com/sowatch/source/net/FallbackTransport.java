@@ -1,0 +1,155 @@
+package com.sowatch.source.net;
+
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Stamp;
+import com.sowatch.protocol.Usage;
+import com.sowatch.protocol.auth.Credential;
+import com.sowatch.source.TrackerTransport;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends exchanges over UDP, and over HTTPS while no tracker answers a datagram. Meanwhile it probes
+ * UDP, and returns to it with the first reply. Methods are for the event loop's thread unless they
+ * say otherwise.
+ */
+public final class FallbackTransport implements TrackerTransport, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FallbackTransport.class);
+
+  /** A link tries a second replica with its third datagram, so a failover stays below this. */
+  private static final int MIN_UNANSWERED_COUNT = 4;
+
+  private static final int MIN_SILENCE_MS = 1_000;
+  private static final int PROBE_INTERVAL_MS = 10_000;
+  private static final int MAX_PROBE_TARGET_COUNT = 4;
+
+  private final EventLoop loop;
+  private final ReplyListener listener;
+  private final LongSupplier clockMs;
+  private final UdpTrackerTransport udp;
+  private final HttpsTransport https;
+
+  /** The latest distinct recipients, the newest last. One of them alone might be down. */
+  private final SequencedSet<Endpoint> probeTargets = new LinkedHashSet<>();
+
+  private volatile Credential credential;
+  private int unansweredCount;
+  private long silentSinceMs;
+  private long nextProbeMs;
+  private boolean isUsingHttps;
+
+  /**
+   * Binds a socket, from any thread. There is no fallback until {@link #setUrls}.
+   *
+   * @param httpClient called only once UDP has failed
+   */
+  public FallbackTransport(
+      EventLoop loop,
+      InetSocketAddress localAddress,
+      Credential credential,
+      Supplier<HttpClient> httpClient,
+      LongSupplier clockMs,
+      ReplyListener listener)
+      throws IOException {
+    this.loop = loop;
+    this.listener = listener;
+    this.clockMs = clockMs;
+    this.credential = credential;
+    https = new HttpsTransport(loop, httpClient, clockMs, listener);
+    udp = new UdpTrackerTransport(loop, localAddress, credential, new UdpListener());
+  }
+
+  /** Sets the base URLs of the trackers' exchange listeners. */
+  public void setUrls(List<URI> urls) {
+    https.setUrls(urls);
+  }
+
+  /** Switches to a renewed credential, from any thread. */
+  public void setCredential(Credential renewed) {
+    credential = renewed;
+    udp.setCredential(renewed);
+  }
+
+  @Override
+  public void send(Endpoint tracker, Exchange exchange) {
+    long nowMs = clockMs.getAsLong();
+    if (unansweredCount == 0) {
+      silentSinceMs = nowMs;
+    }
+    probeTargets.addLast(tracker);
+    if (probeTargets.size() > MAX_PROBE_TARGET_COUNT) {
+      probeTargets.removeFirst();
+    }
+    boolean isSilent =
+        unansweredCount >= MIN_UNANSWERED_COUNT && nowMs - silentSinceMs >= MIN_SILENCE_MS;
+    if (!isSilent || !https.trySend(credential, exchange)) {
+      unansweredCount = Math.min(unansweredCount + 1, MIN_UNANSWERED_COUNT);
+      udp.send(tracker, exchange);
+    } else if (!isUsingHttps) {
+      LOGGER.info("No tracker answers over UDP; trying HTTPS");
+      isUsingHttps = true;
+      nextProbeMs = nowMs + PROBE_INTERVAL_MS;
+    } else if (nowMs >= nextProbeMs) {
+      nextProbeMs = nowMs + PROBE_INTERVAL_MS;
+      probeTargets.forEach(target -> udp.send(target, createProbe(exchange)));
+    }
+  }
+
+  /** May be called from any thread. */
+  @Override
+  public void close() {
+    udp.close();
+    if (!loop.isShuttingDown()) {
+      loop.execute(https::close);
+    }
+  }
+
+  /**
+   * An audit without an echo is always refused, so it changes nothing. Its foreign incarnation
+   * makes the client ignore the refusal.
+   */
+  private static Exchange createProbe(Exchange exchange) {
+    return new Exchange(
+        exchange.shardId(),
+        ~exchange.incarnation(),
+        1,
+        Purpose.AUDIT,
+        Stamp.NONE,
+        0,
+        null,
+        null,
+        Usage.NONE,
+        0);
+  }
+
+  private final class UdpListener implements ReplyListener {
+    @Override
+    public void onReply(Reply reply) {
+      if (isUsingHttps) {
+        LOGGER.info("A tracker answers over UDP again");
+      }
+      isUsingHttps = false;
+      unansweredCount = 0;
+      listener.onReply(reply);
+    }
+
+    @Override
+    public void onCredentialRejected() {
+      unansweredCount = 0;
+      listener.onCredentialRejected();
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package com.sowatch.tracker.shard;
+
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.auth.Credential;
+import com.sowatch.protocol.auth.RejectedException;
+import com.sowatch.protocol.auth.RejectionCause;
+import com.sowatch.protocol.wire.AuthorizedExchange;
+import com.sowatch.protocol.wire.ExchangeJson;
+import com.sowatch.service.http.HttpCall;
+import com.sowatch.service.http.HttpError;
+import com.sowatch.service.http.HttpService;
+import com.sun.net.httpserver.HttpExchange;
+import java.io.IOException;
+import java.time.Instant;
+
+/** Answers an exchange that is posted as JSON with a bearer credential. */
+final class ExchangeHandler implements HttpService.Handler {
+  private final NodeState node;
+  private final ExchangeForwarder forwarder;
+
+  ExchangeHandler(NodeState node, ExchangeForwarder forwarder) {
+    this.node = node;
+    this.forwarder = forwarder;
+  }
+
+  @Override
+  public void handleCall(HttpCall call) throws IOException, InterruptedException {
+    HttpExchange http = call.getExchange();
+    AuthorizedExchange request;
+    try {
+      request = AuthorizedExchange.authorize(verifyCredential(call), readExchange(http));
+    } catch (RejectedException e) {
+      node.metrics.getRejections().recordRejection(e, http.getRemoteAddress());
+      if (e.getRejectionCause() == RejectionCause.WRONG_ROLE) {
+        throw new HttpError(403, String.valueOf(e.getMessage()));
+      }
+      http.getResponseHeaders().set("WWW-Authenticate", "Bearer");
+      throw new HttpError(401, String.valueOf(e.getMessage()));
+    }
+    Reply reply =
+        forwarder.routeExchange(request, Endpoint.fromSocketAddress(http.getRemoteAddress()));
+    if (reply == null) {
+      throw new HttpError(504, "the shard did not reply; the exchange may have been applied");
+    }
+    call.sendBytes(200, "application/json", ExchangeJson.encodeReply(reply));
+  }
+
+  private Credential verifyCredential(HttpCall call) throws RejectedException {
+    String text = call.findBearerCredential();
+    if (text == null) {
+      throw new RejectedException(RejectionCause.MALFORMED, "the bearer credential is missing");
+    }
+    return node.keyRing.verifyCredential(text, Instant.now());
+  }
+
+  private Exchange readExchange(HttpExchange http) throws IOException {
+    byte[] body = http.getRequestBody().readNBytes(ExchangeJson.MAX_BYTES + 1);
+    try {
+      return ExchangeJson.decodeExchange(body);
+    } catch (IllegalArgumentException e) {
+      // The parser's message quotes the input, so only the client gets it.
+      var rejection =
+          new RejectedException(RejectionCause.MALFORMED, "the body is not an exchange");
+      node.metrics.getRejections().recordRejection(rejection, http.getRemoteAddress());
+      throw new HttpError(
+          body.length > ExchangeJson.MAX_BYTES ? 413 : 400, String.valueOf(e.getMessage()));
+    }
+  }
+}

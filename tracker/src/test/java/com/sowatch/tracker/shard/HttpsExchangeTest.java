@@ -1,0 +1,193 @@
+package com.sowatch.tracker.shard;
+
+import static com.sowatch.tracker.shard.DataPlaneCluster.waitForValue;
+import static com.sowatch.tracker.shard.DataPlaneCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.Demand;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Role;
+import com.sowatch.protocol.Stamp;
+import com.sowatch.protocol.Usage;
+import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.auth.TicketSigner;
+import com.sowatch.protocol.wire.ExchangeJson;
+import com.sowatch.source.net.FallbackTransport;
+import com.sowatch.source.net.UdpSocket;
+import com.sowatch.tracker.shard.DataPlaneCluster.Node;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HttpsExchangeTest {
+  private static DataPlaneCluster cluster;
+  private static HttpClient httpClient;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new DataPlaneCluster(directory, 10_000);
+    httpClient = cluster.createHttpClient();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    httpClient.shutdownNow();
+    cluster.close();
+  }
+
+  @Test
+  void everyNodeReturnsTheLeadersList() throws Exception {
+    long viewerId = 10;
+    for (Node node : cluster.getNodes()) {
+      try (TestClient peer = new TestClient(cluster.issueCredential(Role.VIEWER, node.id()))) {
+        peer.callLeader(cluster, Purpose.HEARTBEAT, TestClient.OFFER);
+        byte[] join = ExchangeJson.encodeExchange(createExchange(Purpose.JOIN, 1));
+
+        var response =
+            postExchange(node, cluster.issueCredential(Role.VIEWER, viewerId++).toText(), join);
+
+        assertThat(response.statusCode()).isEqualTo(200);
+        Assignment assignment =
+            ExchangeJson.decodeReply(response.body()).list().assignments().getFirst();
+        assertThat(assignment.sourceId()).isEqualTo(node.id());
+        assertThat(
+                new TicketSigner().isAuthentic(peer.credential.sessionKey(), assignment.ticket()))
+            .isTrue();
+      }
+    }
+  }
+
+  @Test
+  void badRequestsGetTheirStatus() throws Exception {
+    Node node = cluster.waitForLeader();
+    byte[] join = ExchangeJson.encodeExchange(createExchange(Purpose.JOIN, 1));
+    String viewer = cluster.issueCredential(Role.VIEWER, 20).toText();
+    Map<String, Integer> expectedStatuses =
+        Map.of(
+            "",
+            401,
+            cluster.keyRing.issueCredential(Role.VIEWER, 20, Instant.EPOCH, null).toText(),
+            401,
+            KeyRing.generate()
+                .issueCredential(Role.VIEWER, 20, Instant.now().plusSeconds(999), null)
+                .toText(),
+            401,
+            cluster.issueCredential(Role.OPERATOR, 20).toText(),
+            403,
+            cluster.issueCredential(Role.SERVER, 20).toText(),
+            403);
+
+    for (var expected : expectedStatuses.entrySet()) {
+      assertThat(postExchange(node, expected.getKey(), join).statusCode())
+          .isEqualTo(expected.getValue());
+    }
+    assertThat(postExchange(node, viewer, Arrays.copyOf(join, 50)).statusCode()).isEqualTo(400);
+    assertThat(postExchange(node, viewer, new byte[70_000]).statusCode()).isEqualTo(413);
+  }
+
+  @Test
+  void transportFallsBackWhileUdpIsSilentAndThenReturns() throws Exception {
+    EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, UdpSocket.createIoHandlerFactory());
+    EventLoop loop = loops.next();
+    AtomicLong nowMs = new AtomicLong();
+    AtomicLong sequence = new AtomicLong();
+    AtomicInteger postCount = new AtomicInteger();
+    Supplier<HttpClient> countingClient =
+        () -> {
+          postCount.incrementAndGet();
+          return httpClient;
+        };
+    try (var silentSocket = new DatagramSocket(DataPlaneCluster.ANY_LOOPBACK_PORT);
+        var viewer = new TestClient(cluster.issueCredential(Role.VIEWER, 30));
+        var transport =
+            new FallbackTransport(
+                loop,
+                DataPlaneCluster.ANY_LOOPBACK_PORT,
+                viewer.credential,
+                countingClient,
+                nowMs::get,
+                viewer)) {
+      Endpoint blocked =
+          Endpoint.fromAddress(silentSocket.getLocalAddress(), silentSocket.getLocalPort());
+      Consumer<Endpoint> sendHeartbeat =
+          tracker ->
+              loop.submit(() ->
+                      transport.send(
+                          tracker, createExchange(Purpose.HEARTBEAT, sequence.incrementAndGet())))
+                  .syncUninterruptibly();
+      loop.submit(() -> transport.setUrls(List.of(cluster.getFollowers().getFirst().getUrl())))
+          .sync();
+      for (int i = 0; i < 4; i++) {
+        sendHeartbeat.accept(blocked);
+        nowMs.addAndGet(250);
+      }
+      assertThat(postCount).hasValue(0);
+
+      sendHeartbeat.accept(blocked);
+      Reply reply =
+          waitForValue("a reply", () -> viewer.getUnreadReplies().stream().findAny().orElse(null));
+      assertThat(reply.acknowledgement()).isNotNull();
+      assertThat(postCount).hasValue(1);
+
+      nowMs.addAndGet(10_000);
+      sendHeartbeat.accept(cluster.waitForLeader().getEndpoint());
+      waitUntil(
+          "the replies to the heartbeat and the probe",
+          () -> viewer.getUnreadReplies().size() == 3);
+      sendHeartbeat.accept(cluster.waitForLeader().getEndpoint());
+      waitUntil("the reply over UDP", () -> viewer.getUnreadReplies().size() == 4);
+      assertThat(postCount).hasValue(2);
+    } finally {
+      loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).sync();
+    }
+  }
+
+  @Test
+  void credentialIsNeverPostedInTheClearBeyondLoopback() {
+    ExchangeJson.checkUrl(URI.create("http://127.0.0.1:80"));
+    for (String url :
+        List.of("http://tracker.example", "http://127.0.0.1.example", "tracker:443")) {
+      assertThatIllegalArgumentException().isThrownBy(() -> ExchangeJson.checkUrl(URI.create(url)));
+    }
+  }
+
+  private static Exchange createExchange(Purpose purpose, long sequence) {
+    Demand demand = purpose.isListRequest() ? TestClient.DEMAND : null;
+    return new Exchange(0, 1, sequence, purpose, Stamp.NONE, 1, null, demand, Usage.NONE, 0);
+  }
+
+  private static HttpResponse<byte[]> postExchange(Node node, String credential, byte[] body)
+      throws Exception {
+    return httpClient.send(
+        HttpRequest.newBuilder(node.getUrl().resolve(ExchangeJson.PATH))
+            .header("Authorization", "Bearer " + credential)
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body))
+            .build(),
+        HttpResponse.BodyHandlers.ofByteArray());
+  }
+}
