@@ -4,6 +4,7 @@ import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.CredentialGrant;
 import com.sowatch.protocol.content.TitleDescriptor;
 import java.io.IOException;
+import java.net.http.HttpClient;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,4 +21,9 @@ public interface AccountClient {
 
   /** Returns a descriptor whose access pass is valid for as long as {@code credential}. */
   TitleDescriptor fetchDescriptor(String titleName, Credential credential) throws IOException;
+
+  /** Returns the client for exchanges over HTTPS. It is asked for once, and only if UDP fails. */
+  default HttpClient getHttpClient() {
+    return HttpClient.newHttpClient();
+  }
 }

@@ -51,6 +51,11 @@ public final class HttpAccountClient implements AccountClient {
     return sendRequest("GET", path, credential, TitleDescriptor::fromJson);
   }
 
+  @Override
+  public HttpClient getHttpClient() {
+    return httpClient;
+  }
+
   private <T> T sendRequest(
       String method, String path, @Nullable Credential credential, Function<byte[], T> parser)
       throws IOException {

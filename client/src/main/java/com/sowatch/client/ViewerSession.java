@@ -18,11 +18,12 @@ import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.source.http.PieceStore;
+import com.sowatch.source.net.FallbackTransport;
 import com.sowatch.source.net.LogThrottle;
 import com.sowatch.source.net.ReplyListener;
-import com.sowatch.source.net.UdpTrackerTransport;
 import com.sowatch.source.runtime.AgentDriver;
 import com.sowatch.source.runtime.IoThreads;
+import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.source.storage.StoredPiece;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -60,7 +61,7 @@ final class ViewerSession
   private final CacheWriter cacheWriter;
   private final Downloader downloader;
   private final PieceTransfers transfers;
-  private final UdpTrackerTransport transport;
+  private final FallbackTransport transport;
   private final LogThrottle damageThrottle = new LogThrottle();
 
   /** Null until the first descriptor names the trackers. */
@@ -90,7 +91,14 @@ final class ViewerSession
     downloader = new Downloader(eventLoop, options.localAddress);
     transfers = new PieceTransfers(driver, downloader, cacheWriter, listener, this);
     var localAddress = new InetSocketAddress(options.localAddress, 0);
-    transport = new UdpTrackerTransport(eventLoop, localAddress, credentials.getCredential(), this);
+    transport =
+        new FallbackTransport(
+            eventLoop,
+            localAddress,
+            credentials.getCredential(),
+            options.account::getHttpClient,
+            MonotonicClock::readMs,
+            this);
   }
 
   /** Returns the descriptor's manifest from the cache, or fetches and stores it. */
@@ -117,7 +125,7 @@ final class ViewerSession
         agent =
             new ViewerAgent(settings, start, descriptor.trackers(), inventory, this, random, nowMs);
       }
-      agent.applyDescriptor(descriptor.trackers(), descriptor.servers());
+      useDescriptor(descriptor);
       int capacity =
           Math.clamp(options.cacheBytes / cache.findMaxPieceBytes(), 1, Integer.MAX_VALUE);
       inventory.setCapacity(capacity);
@@ -190,7 +198,7 @@ final class ViewerSession
     title.setDescriptor(descriptor);
     driver.postEvent(_ -> {
       if (playing != null && playing.title() == title) {
-        getAgent().applyDescriptor(descriptor.trackers(), descriptor.servers());
+        useDescriptor(descriptor);
       }
     });
   }
@@ -302,6 +310,11 @@ final class ViewerSession
       inventory.removePiece(titleId, piece);
       cacheWriter.deleteIfUnused(new PieceId(titleId, piece));
     });
+  }
+
+  private void useDescriptor(TitleDescriptor descriptor) {
+    transport.setUrls(descriptor.exchangeUrls());
+    getAgent().applyDescriptor(descriptor.trackers(), descriptor.servers());
   }
 
   private ViewerAgent getAgent() {

@@ -3,6 +3,8 @@ package com.sowatch.protocol.content;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.protocol.wire.ExchangeJson;
+import java.net.URI;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -10,6 +12,7 @@ import java.util.regex.Pattern;
  * All that a viewer needs to start a title. The account service issues it.
  *
  * @param manifestDigest the root of trust for every byte of the title
+ * @param exchangeUrls where trackers take exchanges over HTTPS, if UDP is blocked; may be empty
  * @param servers servers that hold the title and its manifest, in several clusters, best first
  * @param accessPass admits this viewer on the servers' direct path; a secret
  */
@@ -18,12 +21,15 @@ public record TitleDescriptor(
     Title title,
     String manifestDigest,
     TrackerDirectory trackers,
+    List<URI> exchangeUrls,
     List<ServerAddress> servers,
     String accessPass) {
   private static final Pattern PASS_PATTERN = Pattern.compile("[A-Za-z0-9_-]{1,256}");
 
   public TitleDescriptor {
     Manifest.checkDigest(manifestDigest);
+    exchangeUrls = List.copyOf(exchangeUrls);
+    exchangeUrls.forEach(ExchangeJson::checkUrl);
     servers = List.copyOf(servers);
     if (!PASS_PATTERN.matcher(accessPass).matches()) {
       throw new IllegalArgumentException("accessPass is not 1 to 256 base64url characters");

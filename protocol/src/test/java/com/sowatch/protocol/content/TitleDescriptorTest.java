@@ -16,6 +16,7 @@ class TitleDescriptorTest {
       "title":{"id":7,"byte_count":5,"piece_bytes":3,"piece_duration_ms":3200},\
       "manifest_digest":"%s",\
       "trackers":{"routing_version":2,"shard_replicas":[["127.0.0.1:7400","[0:0:0:0:0:0:0:1]:7400"]]},\
+      "exchange_urls":["https://tracker.example"],\
       "servers":[{"server_id":1,"endpoint":"127.0.0.1:7410"}],"access_pass":"c2VjcmV0"}\
       """
           .formatted("0".repeat(64));

@@ -2,10 +2,13 @@ package com.sowatch.server.account;
 
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.wire.ExchangeJson;
 import com.sowatch.service.admin.AdminSettings;
 import com.sowatch.service.config.Default;
 import com.sowatch.service.http.TlsFiles;
+import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param credentialSeconds the validity of credentials and access passes
  * @param attestsRequestedAddresses lets a caller claim any address, and so advertise any host as a
  *     source; only for a service whose callers are trusted proxies
+ * @param exchangeUrls the public URLs of the trackers' exchange listeners, for viewers without UDP
  */
 public record AccountConfig(
     @Default("127.0.0.1:7420") Endpoint listenAddress,
@@ -23,8 +27,10 @@ public record AccountConfig(
     Path keyRingFile,
     AdminSettings trackers,
     @Default("3600") int credentialSeconds,
-    @Default("false") boolean attestsRequestedAddresses) {
+    @Default("false") boolean attestsRequestedAddresses,
+    @Default("[]") List<URI> exchangeUrls) {
   public AccountConfig {
     Arguments.checkRange("credentialSeconds", credentialSeconds, 120, 7 * 86_400);
+    exchangeUrls.forEach(ExchangeJson::checkUrl);
   }
 }

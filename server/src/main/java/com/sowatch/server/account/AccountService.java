@@ -130,6 +130,7 @@ public final class AccountService implements AutoCloseable {
             entry.title(),
             entry.manifestDigest(),
             location.directory(),
+            config.exchangeUrls(),
             location.servers(),
             accessPass);
     sendSecret(call, descriptor.toJson());

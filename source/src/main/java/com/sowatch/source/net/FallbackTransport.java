@@ -54,13 +54,13 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
   /**
    * Binds a socket, from any thread. There is no fallback until {@link #setUrls}.
    *
-   * @param httpClient called only once UDP has failed
+   * @param httpClientFactory called at most once, when UDP first fails
    */
   public FallbackTransport(
       EventLoop loop,
       InetSocketAddress localAddress,
       Credential credential,
-      Supplier<HttpClient> httpClient,
+      Supplier<HttpClient> httpClientFactory,
       LongSupplier clockMs,
       ReplyListener listener)
       throws IOException {
@@ -68,7 +68,7 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
     this.listener = listener;
     this.clockMs = clockMs;
     this.credential = credential;
-    https = new HttpsTransport(loop, httpClient, clockMs, listener);
+    https = new HttpsTransport(loop, httpClientFactory, clockMs, listener);
     udp = new UdpTrackerTransport(loop, localAddress, credential, new UdpListener());
   }
 

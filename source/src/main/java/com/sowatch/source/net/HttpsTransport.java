@@ -38,10 +38,11 @@ final class HttpsTransport implements AutoCloseable {
 
   private final EventLoop loop;
   private final ReplyListener listener;
-  private final Supplier<HttpClient> httpClient;
+  private final Supplier<HttpClient> httpClientFactory;
   private final LongSupplier clockMs;
   private final LogThrottle failureThrottle = new LogThrottle();
   private final Map<Long, CompletableFuture<?>> pendingBySequence = new HashMap<>();
+  private @Nullable HttpClient httpClient;
   private List<URI> urls = List.of();
 
   /** Starts at random, which spreads clients over the URLs. */
@@ -52,12 +53,12 @@ final class HttpsTransport implements AutoCloseable {
 
   HttpsTransport(
       EventLoop loop,
-      Supplier<HttpClient> httpClient,
+      Supplier<HttpClient> httpClientFactory,
       LongSupplier clockMs,
       ReplyListener listener) {
     this.clockMs = clockMs;
     this.loop = loop;
-    this.httpClient = httpClient;
+    this.httpClientFactory = httpClientFactory;
     this.listener = listener;
   }
 
@@ -85,8 +86,10 @@ final class HttpsTransport implements AutoCloseable {
     var bodyHandler =
         HttpResponse.BodyHandlers.limiting(
             HttpResponse.BodyHandlers.ofByteArray(), ExchangeJson.MAX_BYTES);
-    CompletableFuture<HttpResponse<byte[]>> pending =
-        httpClient.get().sendAsync(request, bodyHandler);
+    if (httpClient == null) {
+      httpClient = httpClientFactory.get();
+    }
+    CompletableFuture<HttpResponse<byte[]>> pending = httpClient.sendAsync(request, bodyHandler);
     pendingBySequence.put(exchange.sequence(), pending);
     // A request's own timeout would not cover the body; cancelling aborts the whole exchange.
     var timer =

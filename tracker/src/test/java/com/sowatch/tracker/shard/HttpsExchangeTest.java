@@ -16,6 +16,7 @@ import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Usage;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.TicketSigner;
+import com.sowatch.protocol.wire.Datagrams;
 import com.sowatch.protocol.wire.ExchangeJson;
 import com.sowatch.source.net.FallbackTransport;
 import com.sowatch.source.net.UdpSocket;
@@ -24,6 +25,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import java.io.IOException;
+import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -35,7 +37,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -116,10 +118,10 @@ class HttpsExchangeTest {
     EventLoop loop = loops.next();
     AtomicLong nowMs = new AtomicLong();
     AtomicLong sequence = new AtomicLong();
-    AtomicInteger postCount = new AtomicInteger();
-    Supplier<HttpClient> countingClient =
+    AtomicBoolean isHttpsUsed = new AtomicBoolean();
+    Supplier<HttpClient> clientFactory =
         () -> {
-          postCount.incrementAndGet();
+          isHttpsUsed.set(true);
           return httpClient;
         };
     try (var silentSocket = new DatagramSocket(DataPlaneCluster.ANY_LOOPBACK_PORT);
@@ -129,7 +131,7 @@ class HttpsExchangeTest {
                 loop,
                 DataPlaneCluster.ANY_LOOPBACK_PORT,
                 viewer.credential,
-                countingClient,
+                clientFactory,
                 nowMs::get,
                 viewer)) {
       Endpoint blocked =
@@ -146,13 +148,12 @@ class HttpsExchangeTest {
         sendHeartbeat.accept(blocked);
         nowMs.addAndGet(250);
       }
-      assertThat(postCount).hasValue(0);
+      assertThat(isHttpsUsed).isFalse();
 
       sendHeartbeat.accept(blocked);
       Reply reply =
           waitForValue("a reply", () -> viewer.getUnreadReplies().stream().findAny().orElse(null));
       assertThat(reply.acknowledgement()).isNotNull();
-      assertThat(postCount).hasValue(1);
 
       nowMs.addAndGet(10_000);
       sendHeartbeat.accept(cluster.waitForLeader().getEndpoint());
@@ -161,7 +162,13 @@ class HttpsExchangeTest {
           () -> viewer.getUnreadReplies().size() == 3);
       sendHeartbeat.accept(cluster.waitForLeader().getEndpoint());
       waitUntil("the reply over UDP", () -> viewer.getUnreadReplies().size() == 4);
-      assertThat(postCount).hasValue(2);
+      sendHeartbeat.accept(blocked);
+      byte[] buffer = new byte[Datagrams.MAX_BYTES];
+      silentSocket.setSoTimeout(60_000);
+      // Four unanswered exchanges and one probe precede the last exchange.
+      for (int i = 0; i < 6; i++) {
+        silentSocket.receive(new DatagramPacket(buffer, buffer.length));
+      }
     } finally {
       loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).sync();
     }
