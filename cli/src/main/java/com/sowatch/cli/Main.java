@@ -7,6 +7,7 @@ import com.sowatch.cli.media.AccountCommand;
 import com.sowatch.cli.media.PublishCommand;
 import com.sowatch.cli.media.ServerCommand;
 import com.sowatch.cli.media.WatchCommand;
+import com.sowatch.cli.tracker.TrackerCommand;
 import com.sowatch.replication.ReplicationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,6 +35,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     versionProvider = Main.VersionProvider.class,
     scope = ScopeType.INHERIT,
     subcommands = {
+      TrackerCommand.class,
       MapCommand.class,
       PublishCommand.class,
       ServerCommand.class,

@@ -15,7 +15,7 @@ import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
 /** File operations whose effect survives power loss once they return. */
-final class DurableFiles {
+public final class DurableFiles {
   private DurableFiles() {}
 
   static void createDirectories(Path directory) throws IOException {
@@ -26,7 +26,7 @@ final class DurableFiles {
     }
   }
 
-  static void writeAtomically(Path file, byte[] content) throws IOException {
+  public static void writeAtomically(Path file, byte[] content) throws IOException {
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     Files.write(temporaryFile, content, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
     move(temporaryFile, file);

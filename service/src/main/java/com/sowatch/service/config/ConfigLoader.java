@@ -199,7 +199,7 @@ public final class ConfigLoader {
       case "double", "Double" -> "a number";
       case "boolean" -> "true or false";
       case "String", "Path" -> "text";
-      case "Endpoint", "InetSocketAddress" -> "HOST:PORT (" + cause + ")";
+      case "Endpoint" -> "HOST:PORT (" + cause + ")";
       default -> "a valid " + type.getSimpleName() + " (" + cause + ")";
     };
   }

@@ -1,0 +1,19 @@
+package com.sowatch.cli.tracker;
+
+import com.sowatch.cli.ConfigOptions;
+import com.sowatch.tracker.Tracker;
+import com.sowatch.tracker.TrackerConfig;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Runs one tracker. */
+@Command(name = "tracker", description = "Run a tracker until SIGTERM or Ctrl-C.")
+public final class TrackerCommand implements Callable<Integer> {
+  @Mixin final ConfigOptions config = new ConfigOptions();
+
+  @Override
+  public Integer call() throws Exception {
+    return config.runRole(TrackerConfig.ROLE, TrackerConfig.class, Tracker::start);
+  }
+}

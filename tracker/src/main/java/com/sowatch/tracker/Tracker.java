@@ -1,0 +1,159 @@
+package com.sowatch.tracker;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sowatch.alto.MapTopology;
+import com.sowatch.alto.Topology;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.replication.ClusterIdentity;
+import com.sowatch.replication.HostSettings;
+import com.sowatch.replication.ReplicationHost;
+import com.sowatch.service.http.HttpService;
+import com.sowatch.tracker.admin.ClusterRoutes;
+import com.sowatch.tracker.admin.MonitoringRoutes;
+import com.sowatch.tracker.admin.PolicyRoutes;
+import com.sowatch.tracker.admin.TitleRoutes;
+import com.sowatch.tracker.admin.TrafficRecorder;
+import com.sowatch.tracker.control.ControlPlane;
+import com.sowatch.tracker.control.RepeatingTask;
+import com.sowatch.tracker.shard.DataPlane;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One tracker: the data plane, the control plane and the admin API, assembled. */
+public final class Tracker implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Tracker.class);
+  private static final String IDENTITY_PURPOSE = "cluster";
+
+  private final TrackerConfig config;
+  private final KeyFile keys;
+  private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+  private volatile @Nullable ControlPlane control;
+  private volatile Topology topology = MapTopology.EMPTY;
+
+  private Tracker(TrackerConfig config) throws IOException {
+    this.config = config;
+    keys = new KeyFile(config.keyFile());
+  }
+
+  /** Binds every listener and starts the replicas, without waiting for other trackers. */
+  public static Tracker start(TrackerConfig config) throws IOException {
+    var tracker = new Tracker(config);
+    try {
+      tracker.startParts();
+    } catch (IOException | RuntimeException e) {
+      tracker.closeParts();
+      throw e;
+    }
+    return tracker;
+  }
+
+  /** Hands over leadership, then stops. The data stays. */
+  @Override
+  public void close() {
+    try {
+      requireNonNull(control).handOverLeadership();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    closeParts();
+    LOG.info("tracker {} has stopped", config.nodeId());
+  }
+
+  private void startParts() throws IOException {
+    var traffic = new TrafficRecorder();
+    DataPlane dataPlane =
+        addPart(
+            DataPlane.start(
+                config.nodeId(),
+                config.createDataPlaneSettings(),
+                keys.getKeyRing(),
+                _ -> traffic));
+    var identity =
+        ClusterIdentity.deriveFromSecrets(keys.getKeyRing().deriveSecrets(IDENTITY_PURPOSE));
+    ReplicationHost host = addPart(ReplicationHost.start(createHostSettings(identity)));
+    ControlPlane plane = addPart(new ControlPlane(config.createControlSettings(), host, dataPlane));
+    control = plane;
+    plane.reportKeyIds(keys.listKeyIds());
+    setTopology(plane, dataPlane, MapTopology.EMPTY);
+    plane.start();
+
+    TrackerConfig.Admin admin = config.admin();
+    HttpService http =
+        addPart(
+            new HttpService(
+                admin.address().toSocketAddress(), admin.tls(), keys::verifyCredential));
+    new TitleRoutes(plane, dataPlane, () -> topology).addRoutes(http);
+    new ClusterRoutes(config.clusterId(), plane).addRoutes(http);
+    new PolicyRoutes(plane).addRoutes(http);
+    addPart(new MonitoringRoutes(plane, dataPlane.getMetrics(), traffic)).addRoutes(http);
+    http.start();
+
+    RepeatingTask.Step reloadKeys =
+        () -> {
+          if (keys.reloadKeys()) {
+            dataPlane.setKeyRing(keys.getKeyRing());
+            plane.reportKeyIds(keys.listKeyIds());
+          }
+        };
+    addPart(new RepeatingTask("key-reload", Duration.ofSeconds(1), reloadKeys)).start();
+    LOG.info(
+        "tracker {} of cluster {} listens on {} (datagrams), {} (replication) and {} (admin)",
+        config.nodeId(),
+        config.clusterId(),
+        config.datagramAddress(),
+        config.replicationAddress(),
+        admin.address());
+  }
+
+  private void setTopology(ControlPlane plane, DataPlane dataPlane, Topology newTopology) {
+    topology = newTopology;
+    dataPlane.setTopology(newTopology);
+    plane.reportMapVersion(newTopology.getVersion());
+  }
+
+  private HostSettings createHostSettings(ClusterIdentity identity) {
+    return new HostSettings(
+        config.clusterId(),
+        config.nodeId(),
+        config.dataDirectory().resolve("replication"),
+        config.replicationAddress().toSocketAddress(),
+        identity,
+        this::resolveAddress,
+        Duration.ofMillis(config.electionTimeoutMs()),
+        HostSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES);
+  }
+
+  /** The seeds override the layout, so that an operator can move every tracker at once. */
+  private @Nullable InetSocketAddress resolveAddress(int nodeId) {
+    Endpoint address = config.seeds().get(nodeId);
+    ControlPlane plane = control;
+    if (address == null && nodeId == config.nodeId()) {
+      address = config.replicationAddress();
+    } else if (address == null && plane != null) {
+      address = plane.findAddress(nodeId);
+    }
+    return address == null ? null : address.toSocketAddress();
+  }
+
+  private <T extends AutoCloseable> T addPart(T part) {
+    parts.push(part);
+    return part;
+  }
+
+  private void closeParts() {
+    while (!parts.isEmpty()) {
+      try {
+        parts.pop().close();
+      } catch (Exception e) {
+        LOG.warn("a part of the tracker did not stop cleanly", e);
+      }
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package com.sowatch.tracker;
+
+import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Limits;
+import com.sowatch.service.admin.AdminSettings;
+import com.sowatch.service.config.Default;
+import com.sowatch.service.http.TlsFiles;
+import com.sowatch.tracker.control.ControlSettings;
+import com.sowatch.tracker.control.TrackerNode;
+import com.sowatch.tracker.shard.DataPlaneSettings;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A tracker's configuration file. docs/configuration.md describes each key.
+ *
+ * @param seeds replication addresses by node id
+ * @param publicAddress the datagram address that clients use, if it differs from the bound one
+ * @param admissionLimit in exchanges a second; if null, it follows the number of processors
+ */
+public record TrackerConfig(
+    @Default("sowatch") String clusterId,
+    int nodeId,
+    Path dataDirectory,
+    Path keyFile,
+    Map<Integer, Endpoint> seeds,
+    @Default("127.0.0.1:7400") Endpoint datagramAddress,
+    @Nullable Endpoint publicAddress,
+    @Default("127.0.0.1:7401") Endpoint replicationAddress,
+    @Default("{}") Admin admin,
+    @Default("6") int shardCount,
+    @Default("" + DataPlaneSettings.DEFAULT_THREAD_COUNT) int servingThreadCount,
+    @Nullable Integer admissionLimit,
+    @Default("" + DataPlaneSettings.DEFAULT_BATCH_INTERVAL_MS) int batchIntervalMs,
+    @Default("500") int electionTimeoutMs,
+    @Default("600") int replacementTimeoutSeconds) {
+  public static final String ROLE = "tracker";
+
+  /**
+   * The admin API's listener.
+   *
+   * @param url how other trackers reach it; by default, at {@code address}
+   * @param trustFile what other trackers' certificates are checked against; by default, this
+   *     tracker's own certificate file
+   */
+  public record Admin(
+      @Default("127.0.0.1:7402") Endpoint address,
+      @Nullable URI url,
+      @Nullable TlsFiles tls,
+      @Nullable Path trustFile) {
+    public Admin {
+      checkPort("address", address);
+      if (tls == null && !address.toSocketAddress().getAddress().isLoopbackAddress()) {
+        throw new IllegalArgumentException(
+            "tls is required, since " + address + " is not loopback");
+      }
+      if (url == null && isWildcard(address)) {
+        throw new IllegalArgumentException("url is required, since " + address + " is a wildcard");
+      }
+    }
+
+    /** Returns the settings with which this tracker calls itself and the others. */
+    public AdminSettings createClientSettings() {
+      return new AdminSettings(
+          List.of(url != null ? url : URI.create((tls == null ? "http://" : "https://") + address)),
+          trustFile != null || tls == null ? trustFile : tls.certificateFile());
+    }
+  }
+
+  public TrackerConfig {
+    if (!clusterId.matches("[A-Za-z0-9_-]{1,64}")) {
+      throw new IllegalArgumentException("clusterId must be 1 to 64 letters, digits, '-' or '_'");
+    }
+    Arguments.checkRange("nodeId", nodeId, 0, Integer.MAX_VALUE);
+    if (seeds.isEmpty() || seeds.values().stream().anyMatch(Objects::isNull)) {
+      throw new IllegalArgumentException("seeds must map at least one node id to its HOST:PORT");
+    }
+    seeds = Collections.unmodifiableMap(new TreeMap<>(seeds));
+    checkPort("datagramAddress", datagramAddress);
+    checkPort("replicationAddress", replicationAddress);
+    if (publicAddress == null && isWildcard(datagramAddress)) {
+      throw new IllegalArgumentException(
+          "publicAddress is required, since " + datagramAddress + " is a wildcard");
+    }
+    Endpoint seedAddress = seeds.getOrDefault(nodeId, replicationAddress);
+    if (isWildcard(seedAddress)
+        || (!isWildcard(replicationAddress) && !seedAddress.equals(replicationAddress))) {
+      throw new IllegalArgumentException(
+          "replicationAddress is %s; expected the address at which other trackers reach node %d%s"
+              .formatted(
+                  replicationAddress, nodeId, seeds.containsKey(nodeId) ? ", " + seedAddress : ""));
+    }
+    Arguments.checkRange("shardCount", shardCount, 1, Limits.MAX_SHARD_COUNT);
+    Arguments.checkRange("servingThreadCount", servingThreadCount, 1, 256);
+    if (admissionLimit != null) {
+      Arguments.checkRange("admissionLimit", admissionLimit, 1, Integer.MAX_VALUE);
+    }
+    Arguments.checkRange("batchIntervalMs", batchIntervalMs, 1, 100);
+    Arguments.checkRange("electionTimeoutMs", electionTimeoutMs, 50, 60_000);
+    Arguments.checkRange(
+        "replacementTimeoutSeconds", replacementTimeoutSeconds, 1, Integer.MAX_VALUE);
+  }
+
+  DataPlaneSettings createDataPlaneSettings() {
+    return new DataPlaneSettings(
+        datagramAddress.toSocketAddress(),
+        servingThreadCount,
+        admissionLimit == null ? DataPlaneSettings.getDefaultAdmissionLimit() : admissionLimit,
+        batchIntervalMs);
+  }
+
+  ControlSettings createControlSettings() {
+    Endpoint first = publicAddress == null ? datagramAddress : publicAddress;
+    var self =
+        new TrackerNode(
+            nodeId,
+            TrackerNode.State.ACTIVE,
+            seeds.getOrDefault(nodeId, replicationAddress),
+            IntStream.range(0, servingThreadCount)
+                .mapToObj(i -> first.withPort(first.port() + i))
+                .toList(),
+            admin.createClientSettings().urls().getFirst());
+    return new ControlSettings(
+        self,
+        seeds,
+        dataDirectory.resolve("control-table.gz"),
+        shardCount,
+        Duration.ofSeconds(replacementTimeoutSeconds));
+  }
+
+  private static boolean isWildcard(Endpoint address) {
+    return address.toSocketAddress().getAddress().isAnyLocalAddress();
+  }
+
+  /** Addresses are advertised, so the system cannot be left to choose a port. */
+  private static void checkPort(String name, Endpoint address) {
+    if (address.port() == 0) {
+      throw new IllegalArgumentException(name + " has no port; expected HOST:PORT");
+    }
+  }
+}

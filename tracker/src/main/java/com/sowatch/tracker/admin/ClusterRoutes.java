@@ -1,0 +1,159 @@
+package com.sowatch.tracker.admin;
+
+import static com.sowatch.tracker.admin.Routes.addJsonRoute;
+
+import com.sowatch.core.ShardLoad;
+import com.sowatch.core.TitleSplit;
+import com.sowatch.replication.ReplicaStatus;
+import com.sowatch.service.admin.ClusterStatus;
+import com.sowatch.service.http.Access;
+import com.sowatch.service.http.HttpService;
+import com.sowatch.tracker.control.Catalogue;
+import com.sowatch.tracker.control.ClusterView;
+import com.sowatch.tracker.control.ControlPlane;
+import com.sowatch.tracker.control.Layout;
+import com.sowatch.tracker.control.NodeReport;
+import com.sowatch.tracker.control.Operations;
+import com.sowatch.tracker.control.Placement;
+import com.sowatch.tracker.control.TrackerNode;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster's status, and changes of its membership. */
+public final class ClusterRoutes {
+  private static final int MAX_HOT_TITLE_COUNT = 10;
+
+  private final String clusterId;
+  private final ControlPlane control;
+
+  /** The body that sets a node's state. */
+  public record StateRequest(TrackerNode.State state) {
+    public StateRequest {
+      if (state == null) {
+        throw new IllegalArgumentException("state is required");
+      }
+    }
+  }
+
+  /** The body that forces a recovery. */
+  public record RecoveryRequest(Set<Integer> lostNodeIds) {
+    public RecoveryRequest {
+      if (lostNodeIds == null
+          || lostNodeIds.isEmpty()
+          || lostNodeIds.stream().anyMatch(Objects::isNull)) {
+        throw new IllegalArgumentException("lost_node_ids must list at least one node id");
+      }
+    }
+  }
+
+  public ClusterRoutes(String clusterId, ControlPlane control) {
+    this.clusterId = clusterId;
+    this.control = control;
+  }
+
+  public void addRoutes(HttpService http) {
+    var operations = new Operations(control);
+    addJsonRoute(http, "GET", "/v1/status", Access.OPERATOR, _ -> collectStatus());
+    addJsonRoute(
+        http,
+        "PUT",
+        "/v1/nodes/{id}/state",
+        Access.OPERATOR,
+        call ->
+            operations.setNodeState(
+                (int) Routes.parseNumber("id", call.getPathParameter("id"), 0, Integer.MAX_VALUE),
+                call.readJson(StateRequest.class).state));
+    addJsonRoute(
+        http,
+        "POST",
+        "/v1/recovery",
+        Access.OPERATOR,
+        call -> operations.recoverQuorum(call.readJson(RecoveryRequest.class).lostNodeIds));
+  }
+
+  private ClusterStatus collectStatus() throws InterruptedException {
+    ClusterView view = control.collectView();
+    Layout layout = view.layout();
+    Map<Integer, NodeReport.LedShard> shards = view.findLedShards();
+    return new ClusterStatus(
+        clusterId,
+        control.getNodeId(),
+        control.getLayout().getRevision().number(),
+        layout.groups().stream().allMatch(view::isHealthy),
+        view.isBalanced(),
+        layout.getMembers().stream().map(node -> describeNode(view, node)).toList(),
+        IntStream.range(0, layout.groups().size())
+            .mapToObj(index -> describeGroup(view, layout.groups().get(index), shards.get(index)))
+            .toList(),
+        findHotTitles(layout, shards.values()));
+  }
+
+  private static ClusterStatus.Node describeNode(ClusterView view, TrackerNode node) {
+    NodeReport report = view.reports().get(node.id());
+    String problem = report == null ? "unreachable" : report.problem();
+    return new ClusterStatus.Node(
+        node.id(),
+        Routes.toLowerCase(node.state()),
+        problem.isEmpty() ? "ready" : problem,
+        node.datagramAddresses().getFirst(),
+        node.adminUrl(),
+        report == null ? -1 : report.mapVersion(),
+        view.layout().countReplicas(node.id()),
+        Collections.frequency(view.findShardLeaderIds(), node.id()),
+        report == null ? List.of() : report.keyIds());
+  }
+
+  private static ClusterStatus.Group describeGroup(
+      ClusterView view, Placement group, NodeReport.@Nullable LedShard shard) {
+    Map<Integer, String> roles = new TreeMap<>();
+    for (int nodeId : group.getHostIds()) {
+      ReplicaStatus replica = view.findReplica(nodeId, group);
+      roles.put(nodeId, replica == null ? "unreachable" : Routes.toLowerCase(replica.role()));
+    }
+    ReplicaStatus leader = view.findLeader(group);
+    return new ClusterStatus.Group(
+        group.groupId(),
+        view.findLeaderId(group),
+        leader == null ? 0 : leader.term(),
+        roles,
+        shard == null ? 0 : shard.load().viewerCount(),
+        shard == null ? 0 : shard.statistics().leaseCount());
+  }
+
+  private List<ClusterStatus.HotTitle> findHotTitles(
+      Layout layout, Collection<NodeReport.LedShard> shards) {
+    Map<Integer, List<ShardLoad.TitleLoad>> loadsByTitleId = new TreeMap<>();
+    layout.splits().keySet().forEach(titleId -> loadsByTitleId.put(titleId, new ArrayList<>()));
+    shards.stream()
+        .flatMap(shard -> shard.load().titles().stream())
+        .forEach(load ->
+            loadsByTitleId.computeIfAbsent(load.titleId(), _ -> new ArrayList<>()).add(load));
+    var catalogue = new Catalogue(control.getStore());
+    List<ClusterStatus.HotTitle> titles = new ArrayList<>();
+    loadsByTitleId.forEach((titleId, loads) -> {
+      TitleSplit split = layout.splits().get(titleId);
+      titles.add(
+          new ClusterStatus.HotTitle(
+              titleId,
+              catalogue.findName(titleId),
+              loads.stream().mapToInt(ShardLoad.TitleLoad::viewerCount).sum(),
+              loads.stream().mapToDouble(ShardLoad.TitleLoad::joinsPerSecond).sum(),
+              split == null ? 1 : split.partitions().size()));
+    });
+    // Split titles are always shown, so that an operator sees a split ahead of its premiere.
+    titles.sort(Comparator.comparingInt(ClusterStatus.HotTitle::viewerCount).reversed());
+    return IntStream.range(0, titles.size())
+        .filter(i -> i < MAX_HOT_TITLE_COUNT || titles.get(i).partitionCount() > 1)
+        .mapToObj(titles::get)
+        .toList();
+  }
+}

@@ -1,0 +1,111 @@
+package com.sowatch.tracker.admin;
+
+import static com.sowatch.tracker.admin.Routes.addJsonRoute;
+
+import com.sowatch.core.ShardPolicy;
+import com.sowatch.protocol.Arguments;
+import com.sowatch.service.Json;
+import com.sowatch.service.http.Access;
+import com.sowatch.service.http.HttpCall;
+import com.sowatch.service.http.HttpService;
+import com.sowatch.tracker.control.Catalogue;
+import com.sowatch.tracker.control.ControlPlane;
+import com.sowatch.tracker.control.Setting;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The operator's levers. PUT adds to one of the policy's sets, and DELETE removes from it. */
+public final class PolicyRoutes {
+  /** The whole policy is one value of the control table. */
+  private static final int MAX_SET_SIZE = 20_000;
+
+  private static final int MAX_NAME_LENGTH = 64;
+
+  private final Setting<ShardPolicy> policy;
+  private final Catalogue catalogue;
+
+  /** The body that sets the server price. */
+  public record PriceRequest(double serverPrice) {}
+
+  public PolicyRoutes(ControlPlane control) {
+    policy = control.getPolicy();
+    catalogue = new Catalogue(control.getStore());
+  }
+
+  public void addRoutes(HttpService http) {
+    addJsonRoute(http, "GET", "/v1/policy", Access.OPERATOR, _ -> policy.getValue());
+    addJsonRoute(
+        http,
+        "PUT",
+        "/v1/policy/server-price",
+        Access.OPERATOR,
+        call -> {
+          double price = call.readJson(PriceRequest.class).serverPrice;
+          return updateField("server_price", _ -> price);
+        });
+    addSetRoutes(
+        http,
+        "excluded-sources/{id}",
+        "excluded_source_ids",
+        call ->
+            Routes.parseNumber("id", call.getPathParameter("id"), Long.MIN_VALUE, Long.MAX_VALUE));
+    addSetRoutes(
+        http,
+        "withdrawn-titles/{name}",
+        "withdrawn_title_ids",
+        call -> Routes.requireTitle(catalogue, call).title().id());
+    addSetRoutes(http, "server-only-isps/{name}", "server_only_isps", PolicyRoutes::parseName);
+  }
+
+  private void addSetRoutes(
+      HttpService http, String pattern, String field, Routes.JsonHandler elementParser) {
+    for (String method : List.of("PUT", "DELETE")) {
+      addJsonRoute(
+          http,
+          method,
+          "/v1/policy/" + pattern,
+          Access.OPERATOR,
+          call -> {
+            JsonNode element = Json.MAPPER.valueToTree(elementParser.computeBody(call));
+            return updateField(field, old -> changeSet(field, old, element, method.equals("PUT")));
+          });
+    }
+  }
+
+  /** Changes one field in the policy's JSON form, so that every lever shares this code. */
+  private ShardPolicy updateField(String field, Function<JsonNode, Object> change)
+      throws InterruptedException {
+    return policy.updateValue(old -> {
+      ObjectNode tree = Json.MAPPER.valueToTree(old);
+      tree.set(field, Json.MAPPER.valueToTree(change.apply(tree.required(field))));
+      try {
+        return Json.MAPPER.treeToValue(tree, ShardPolicy.class);
+      } catch (JacksonException e) {
+        throw new IllegalArgumentException(Json.describeError(e), e);
+      }
+    });
+  }
+
+  private static Set<JsonNode> changeSet(
+      String field, JsonNode old, JsonNode element, boolean isAdded) {
+    Set<JsonNode> elements = new HashSet<>(old.values());
+    if (isAdded) {
+      elements.add(element);
+    } else {
+      elements.remove(element);
+    }
+    Arguments.checkRange("the size of " + field, elements.size(), 0, MAX_SET_SIZE);
+    return elements;
+  }
+
+  private static String parseName(HttpCall call) {
+    String name = call.getPathParameter("name");
+    Arguments.checkRange("the length of name", name.length(), 1, MAX_NAME_LENGTH);
+    return name;
+  }
+}

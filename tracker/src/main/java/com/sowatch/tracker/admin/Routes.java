@@ -1,0 +1,63 @@
+package com.sowatch.tracker.admin;
+
+import com.sowatch.protocol.Arguments;
+import com.sowatch.replication.ReplicationException;
+import com.sowatch.service.admin.CatalogueEntry;
+import com.sowatch.service.http.Access;
+import com.sowatch.service.http.HttpCall;
+import com.sowatch.service.http.HttpError;
+import com.sowatch.service.http.HttpService;
+import com.sowatch.tracker.control.Catalogue;
+import java.io.IOException;
+import java.util.Locale;
+
+/** Helpers of the route classes. */
+final class Routes {
+  private Routes() {}
+
+  /** Adds a route that answers with JSON, or with 503 while a group that it needs is down. */
+  static void addJsonRoute(
+      HttpService http, String method, String pattern, Access access, JsonHandler handler) {
+    http.addRoute(
+        method,
+        pattern,
+        access,
+        call -> {
+          try {
+            call.sendJson(handler.computeBody(call));
+          } catch (ReplicationException e) {
+            throw new HttpError(503, String.valueOf(e.getMessage()));
+          }
+        });
+  }
+
+  /** Parses the parameter {@code name} as a whole number from {@code min} to {@code max}. */
+  static long parseNumber(String name, String text, long min, long max) {
+    try {
+      long value = Long.parseLong(text);
+      Arguments.checkRange(name, value, min, max);
+      return value;
+    } catch (NumberFormatException _) {
+      throw new IllegalArgumentException(name + " is \"" + text + "\"; expected a whole number");
+    }
+  }
+
+  static CatalogueEntry requireTitle(Catalogue catalogue, HttpCall call)
+      throws HttpError, InterruptedException {
+    String name = call.getPathParameter("name");
+    CatalogueEntry entry = catalogue.findTitle(name);
+    if (entry == null) {
+      throw new HttpError(404, "title \"" + name + "\" is not in the catalogue");
+    }
+    return entry;
+  }
+
+  static String toLowerCase(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+
+  @FunctionalInterface
+  interface JsonHandler {
+    Object computeBody(HttpCall call) throws IOException, InterruptedException;
+  }
+}

@@ -1,0 +1,93 @@
+package com.sowatch.tracker.control;
+
+import com.sowatch.replication.Replica;
+import com.sowatch.replication.ReplicaStatus;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A layout with the reports of the nodes that answered. */
+public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports) {
+  /** Returns the status of a node's replica, or null if the node or the replica is down. */
+  public @Nullable ReplicaStatus findReplica(int nodeId, Placement group) {
+    NodeReport report = reports.get(nodeId);
+    return report == null
+        ? null
+        : report.replicas().stream()
+            .filter(replica -> replica.groupId().equals(group.groupId()))
+            .findAny()
+            .orElse(null);
+  }
+
+  /** Returns the status of the leader with the highest term, or null. */
+  public @Nullable ReplicaStatus findLeader(Placement group) {
+    return group.getHostIds().stream()
+        .map(nodeId -> findReplica(nodeId, group))
+        .filter(replica -> replica != null && replica.role() == ReplicaStatus.Role.LEADER)
+        .max(Comparator.comparingLong(ReplicaStatus::term))
+        .orElse(null);
+  }
+
+  public int findLeaderId(Placement group) {
+    ReplicaStatus leader = findLeader(group);
+    return leader == null ? Replica.NO_LEADER : leader.leaderId();
+  }
+
+  /** Returns the leader of each shard, or {@link Replica#NO_LEADER}. */
+  public List<Integer> findShardLeaderIds() {
+    return layout.getShards().stream().map(this::findLeaderId).toList();
+  }
+
+  /** Returns the latest sample of each shard whose leader has one. */
+  public SortedMap<Integer, NodeReport.LedShard> findLedShards() {
+    List<Integer> leaderIds = findShardLeaderIds();
+    SortedMap<Integer, NodeReport.LedShard> shards = new TreeMap<>();
+    reports.forEach((nodeId, report) ->
+        report.shards().stream()
+            .filter(shard -> leaderIds.get(shard.load().shardId()).equals(nodeId))
+            .forEach(shard -> shards.put(shard.load().shardId(), shard)));
+    return shards;
+  }
+
+  /** Returns whether the group has a leader and every intended replica follows it. */
+  public boolean isHealthy(Placement group) {
+    return findLeader(group) != null
+        && group.replicaIds().stream().allMatch(nodeId -> isVoting(nodeId, group));
+  }
+
+  /** Returns whether no replica or leadership is moving or due to move. */
+  public boolean isBalanced() {
+    return layout.groups().stream().noneMatch(Placement::isChanging)
+        && new ReplicaPlanner(this, Set.of()).planLayout().equals(layout)
+        && LeaderPlanner.planTransfers(this).isEmpty();
+  }
+
+  boolean isVoting(int nodeId, Placement group) {
+    ReplicaStatus replica = findReplica(nodeId, group);
+    return replica != null && isVoting(replica);
+  }
+
+  static boolean isVoting(ReplicaStatus replica) {
+    return replica.leaderId() != Replica.NO_LEADER
+        && (replica.role() == ReplicaStatus.Role.LEADER
+            || replica.role() == ReplicaStatus.Role.FOLLOWER);
+  }
+
+  /** Returns whether a node may be given a replica or a leadership now. */
+  boolean isAvailable(int nodeId) {
+    NodeReport report = reports.get(nodeId);
+    return report != null
+        && !report.isStopping()
+        && layout.getNode(nodeId).state() == TrackerNode.State.ACTIVE;
+  }
+
+  /** Returns the group's replicas that may lead it now. */
+  List<Integer> findEligibleLeaderIds(Placement group) {
+    return group.replicaIds().stream()
+        .filter(nodeId -> isAvailable(nodeId) && isVoting(nodeId, group))
+        .toList();
+  }
+}

@@ -1,0 +1,213 @@
+package com.sowatch.tracker.control;
+
+import com.sowatch.core.RoutingTable;
+import com.sowatch.core.ShardPolicy;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.replication.Replica;
+import com.sowatch.replication.ReplicationHost;
+import com.sowatch.tracker.shard.DataPlane;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One tracker's part in the control plane. It keeps the data plane in line with the layout. */
+public final class ControlPlane implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ControlPlane.class);
+  private static final Duration STEP_INTERVAL = Duration.ofMillis(100);
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Long enough for the control leader to spread the new leaders' addresses. */
+  private static final Duration REDIRECT_DURATION = Duration.ofSeconds(1);
+
+  private final ControlSettings settings;
+  private final DataPlane dataPlane;
+  private final NodeRpc rpc;
+  private final ControlStore store;
+  private final Setting<Layout> layout;
+  private final Setting<ShardPolicy> policy;
+  private final LocalReplicas replicas;
+  private final NodeReporter reporter;
+  private final Controller controller;
+  private final List<RepeatingTask> tasks;
+  private long appliedRevision = -1;
+  private volatile @Nullable RoutingTable routing;
+
+  /** Loads the stored copy of the control table. Nothing runs until {@link #start}. */
+  public ControlPlane(ControlSettings settings, ReplicationHost host, DataPlane dataPlane)
+      throws IOException {
+    this.settings = settings;
+    this.dataPlane = dataPlane;
+    rpc = new NodeRpc(host.getMessenger());
+    store = new ControlStore(settings.copyFile(), rpc, this::listContactIds);
+    layout = new Setting<>(store, "layout", Layout.class, null);
+    policy = new Setting<>(store, "policy", ShardPolicy.class, ShardPolicy.DEFAULT);
+    replicas = new LocalReplicas(getNodeId(), host, dataPlane, store.getServer(), rpc);
+    reporter = new NodeReporter(settings.self(), host, dataPlane, store, layout, rpc);
+    controller = new Controller(settings, store.getServer(), layout, reporter, rpc);
+    var reconciler = new RepeatingTask("reconciler", STEP_INTERVAL, this::applyState);
+    store.addListener(reconciler::wakeUp);
+    tasks =
+        List.of(
+            reconciler,
+            new RepeatingTask("controller", STEP_INTERVAL, controller::runStep),
+            new RepeatingTask("registration", Duration.ofMillis(500), this::registerNode),
+            new RepeatingTask("load-sampler", Duration.ofSeconds(1), reporter::sampleShards));
+  }
+
+  public void start() {
+    List<Integer> founderIds = Layout.chooseControlFounders(settings.seeds().keySet());
+    if (!layout.hasValue() && founderIds.contains(getNodeId())) {
+      replicas.foundControlGroup(founderIds);
+    }
+    store.start();
+    tasks.forEach(RepeatingTask::start);
+  }
+
+  public int getNodeId() {
+    return settings.self().id();
+  }
+
+  public ControlStore getStore() {
+    return store;
+  }
+
+  public NodeRpc getRpc() {
+    return rpc;
+  }
+
+  public Setting<Layout> getLayout() {
+    return layout;
+  }
+
+  public Setting<ShardPolicy> getPolicy() {
+    return policy;
+  }
+
+  /** Returns the routing table, with the best known leader of each shard first. */
+  public RoutingTable getRouting() {
+    RoutingTable current = routing;
+    return current == null ? createRouting(layout.getRevision()) : current;
+  }
+
+  /** Returns the replication address that the layout has for a node, or null. */
+  public @Nullable Endpoint findAddress(int nodeId) {
+    TrackerNode node = layout.hasValue() ? layout.getValue().nodes().get(nodeId) : null;
+    return node == null ? null : node.replicationAddress();
+  }
+
+  /** Returns the best known leader of a shard, or {@link Replica#NO_LEADER}. */
+  public int findLeaderId(int shardId) {
+    int leaderId = replicas.getLeaderId(layout.getValue().groups().get(shardId));
+    return leaderId == Replica.NO_LEADER ? reporter.getLeaderHint(shardId) : leaderId;
+  }
+
+  public NodeReport createReport() {
+    return reporter.createReport();
+  }
+
+  /** Polls every member. It does not need the control group. */
+  public ClusterView collectView() throws InterruptedException {
+    Layout current = layout.getValue();
+    return new ClusterView(current, reporter.collectReports(current.getMemberIds(), List.of()));
+  }
+
+  public void reportMapVersion(long mapVersion) {
+    reporter.mapVersion = mapVersion;
+  }
+
+  public void reportKeyIds(List<Integer> keyIds) {
+    reporter.keyIds = keyIds;
+  }
+
+  /** Before a stop, passes this node's leaderships to others, so that no election is needed. */
+  public void handOverLeadership() throws InterruptedException {
+    reporter.isStopping = true;
+    if (!layout.hasValue()) {
+      return;
+    }
+    ClusterView view = collectView();
+    List<Callable<Boolean>> transfers = new ArrayList<>();
+    LeaderPlanner.planTransfers(view)
+        .forEach((group, targetId) -> {
+          if (view.findLeaderId(group) == getNodeId()) {
+            var command = new LocalReplicas.GroupCommand(group.groupId(), List.of(targetId));
+            transfers.add(
+                () -> rpc.callNode(getNodeId(), LocalReplicas.TRANSFER_LEADERSHIP, command));
+          }
+        });
+    if (!transfers.isEmpty()) {
+      LOG.info("handing over {} leaderships", transfers.size());
+      try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+        executor.invokeAll(transfers, HANDOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      }
+      Thread.sleep(REDIRECT_DURATION);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    tasks.forEach(RepeatingTask::close);
+    controller.close();
+    store.close();
+    rpc.close();
+  }
+
+  private List<Integer> listContactIds() {
+    Set<Integer> nodeIds = new LinkedHashSet<>();
+    if (layout.hasValue()) {
+      // A member outside the control group may know a newer layout, in which the group has moved.
+      nodeIds.addAll(layout.getValue().getGroup(Layout.CONTROL_GROUP_ID).getHostIds());
+      nodeIds.addAll(layout.getValue().getMemberIds());
+    }
+    nodeIds.addAll(settings.seeds().keySet());
+    return List.copyOf(nodeIds);
+  }
+
+  private void applyState() throws IOException {
+    if (!layout.hasValue()) {
+      return;
+    }
+    Setting.Revision<Layout> current = layout.getRevision();
+    RoutingTable newRouting = createRouting(current);
+    if (!newRouting.equals(routing)) {
+      routing = newRouting;
+      dataPlane.setRouting(newRouting);
+    }
+    dataPlane.setPolicy(policy.getValue());
+    if (current.number() != appliedRevision) {
+      dataPlane.setNodeEndpoints(
+          current.value().getMembers().stream()
+              .collect(Collectors.toMap(TrackerNode::id, TrackerNode::datagramAddresses)));
+      // A restart must start every replica that has data, even while no other node answers.
+      store.saveCopy();
+      replicas.applyLayout(current.value());
+      appliedRevision = current.number();
+    }
+  }
+
+  private RoutingTable createRouting(Setting.Revision<Layout> current) {
+    return current.value().createRouting(current.number(), this::findLeaderId);
+  }
+
+  /** Adds this node to the layout, or updates its addresses there. */
+  private void registerNode() throws InterruptedException {
+    if (layout.hasValue() && !addSelf(layout.getValue()).equals(layout.getValue())) {
+      layout.updateValue(this::addSelf);
+    }
+  }
+
+  private Layout addSelf(Layout current) {
+    TrackerNode known = current.nodes().getOrDefault(getNodeId(), settings.self());
+    return current.withNode(settings.self().withState(known.state()));
+  }
+}

@@ -1,0 +1,134 @@
+package com.sowatch.tracker.control;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sowatch.replication.Replica;
+import com.sowatch.replication.ReplicationException;
+import com.sowatch.replication.ReplicationHost;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers other trackers' reads and writes of the control table. */
+final class ControlServer {
+  static final NodeRpc.Method<FetchRequest, FetchResponse> FETCH =
+      new NodeRpc.Method<>(
+          "control.fetch", FetchRequest.class, FetchResponse.class, Duration.ofMillis(2_500));
+  static final NodeRpc.Method<Transaction, Boolean> COMMIT =
+      new NodeRpc.Method<>(
+          "control.commit", Transaction.class, Boolean.class, Duration.ofSeconds(3));
+
+  private static final Logger LOG = LoggerFactory.getLogger(ControlServer.class);
+  private static final int PAGE_CHAR_COUNT = 256 << 10;
+  private static final int LONG_POLL_MS = 1_000;
+
+  private final NodeRpc rpc;
+  private final ControlTable copy;
+  private final AtomicReference<CompletableFuture<Boolean>> nextChange =
+      new AtomicReference<>(new CompletableFuture<>());
+  private volatile @Nullable Voter voter;
+
+  /** With {@code waitsForChange}, a leader that has nothing new holds the request for a while. */
+  record FetchRequest(long afterRevision, boolean waitsForChange) {}
+
+  record FetchResponse(boolean isLeader, ControlTable.Page page) {}
+
+  /** {@code openTerm} is the last term in which {@link #openLeadership} completed. */
+  private record Voter(ControlMachine machine, Replica replica, long openTerm) {
+    boolean isOpen() {
+      return openTerm != 0 && openTerm == machine.getLeaderTerm();
+    }
+  }
+
+  ControlServer(NodeRpc rpc, ControlTable copy) {
+    this.rpc = rpc;
+    this.copy = copy;
+    rpc.registerHandler(FETCH, this::handleFetch);
+    rpc.registerHandler(COMMIT, this::handleCommit);
+  }
+
+  Replica startReplica(ReplicationHost host, Set<Integer> founderIds) {
+    var machine = new ControlMachine(this::signalChange);
+    Replica replica = host.startGroup(Layout.CONTROL_GROUP_ID, founderIds, machine);
+    voter = new Voter(machine, replica, 0);
+    return replica;
+  }
+
+  void removeReplica(ReplicationHost host) throws IOException {
+    voter = null;
+    host.removeGroup(Layout.CONTROL_GROUP_ID);
+  }
+
+  /** Returns whether this node leads the control group and accepts writes. */
+  boolean isLeader() {
+    Voter current = voter;
+    return current != null && current.isOpen();
+  }
+
+  /** Returns whether this node leads the control group, with or without accepting writes yet. */
+  boolean isElected() {
+    Voter current = voter;
+    return current != null && current.machine.getLeaderTerm() != 0;
+  }
+
+  int getLeaderId() {
+    Voter current = voter;
+    return current == null ? Replica.NO_LEADER : current.replica.getLeaderId();
+  }
+
+  /**
+   * Lets a new leader accept writes. Copies hold only committed writes, so one that is ahead of the
+   * leader proves that the group lost some, by a forced recovery. They are taken back first.
+   */
+  void openLeadership(Map<Integer, Long> copyRevisions) throws InterruptedException {
+    Voter current = requireNonNull(voter);
+    long term = current.machine.getLeaderTerm();
+    ControlTable table = current.machine.getTable();
+    for (Map.Entry<Integer, Long> each : copyRevisions.entrySet()) {
+      while (table.getRevision() < each.getValue()) {
+        var request = new FetchRequest(table.getRevision(), false);
+        ControlTable.Page page = rpc.callNode(each.getKey(), FETCH, request).page;
+        if (page.endRevision() <= request.afterRevision) {
+          break;
+        }
+        LOG.warn("restoring control revision {} from node {}", page.endRevision(), each.getKey());
+        NodeRpc.awaitResult(current.machine.proposePage(current.replica, term, page));
+      }
+    }
+    voter = new Voter(current.machine, current.replica, term);
+  }
+
+  private FetchResponse handleFetch(FetchRequest request) throws InterruptedException {
+    CompletableFuture<Boolean> change = requireNonNull(nextChange.get());
+    Voter current = voter;
+    if (current == null || !current.isOpen()) {
+      return new FetchResponse(false, copy.readPage(request.afterRevision, PAGE_CHAR_COUNT));
+    }
+    ControlTable table = current.machine.getTable();
+    if (request.waitsForChange && table.getRevision() <= request.afterRevision) {
+      NodeRpc.awaitResult(
+          change.copy().completeOnTimeout(false, LONG_POLL_MS, TimeUnit.MILLISECONDS));
+    }
+    return new FetchResponse(true, table.readPage(request.afterRevision, PAGE_CHAR_COUNT));
+  }
+
+  private boolean handleCommit(Transaction transaction) throws InterruptedException {
+    Voter current = voter;
+    if (current == null || !current.isOpen()) {
+      throw new ReplicationException("not the leader of the control group");
+    }
+    return NodeRpc.awaitResult(
+        current.machine.proposeTransaction(current.replica, current.openTerm, transaction));
+  }
+
+  private void signalChange() {
+    nextChange.getAndSet(new CompletableFuture<>()).complete(true);
+  }
+}

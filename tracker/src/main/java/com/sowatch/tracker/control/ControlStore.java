@@ -1,0 +1,277 @@
+package com.sowatch.tracker.control;
+
+import com.sowatch.replication.Replica;
+import com.sowatch.replication.ReplicationException;
+import com.sowatch.replication.storage.DurableFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The control table as any tracker uses it. Reads come from a local copy, which is stored on disk
+ * and so outlasts the control group. Writes go to that group's leader. Thread-safe.
+ */
+public final class ControlStore implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ControlStore.class);
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(8);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
+
+  private final ControlTable copy = new ControlTable();
+  private final Path file;
+  private final NodeRpc rpc;
+  private final ControlServer server;
+  private final Supplier<List<Integer>> contactIds;
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final ReentrantLock writeLock = new ReentrantLock(true);
+  private final ReentrantLock fileLock = new ReentrantLock();
+  private final AtomicInteger contactIndex = new AtomicInteger();
+  private final RepeatingTask follower;
+  private final RepeatingTask saver;
+  private volatile int lastLeaderId = Replica.NO_LEADER;
+  private long savedRevision;
+
+  /** The reads and writes of one attempt at a transaction. */
+  public final class Draft {
+    private final Map<String, Long> expectedRevisions = new HashMap<>();
+    private final Map<String, @Nullable String> writes = new HashMap<>();
+    private boolean startsEpoch;
+
+    private Draft() {}
+
+    /** Reads {@code key}. The transaction commits only if the value is still current then. */
+    public @Nullable String getValue(String key) {
+      ControlTable.Entry entry = copy.getEntry(key);
+      expectedRevisions.putIfAbsent(key, entry.revision());
+      return entry.value();
+    }
+
+    /** Writes {@code key}, or deletes it if {@code value} is null. */
+    public void putValue(String key, @Nullable String value) {
+      writes.put(key, value);
+    }
+
+    void startEpoch() {
+      startsEpoch = true;
+    }
+  }
+
+  /** {@code contactIds} gives the nodes to ask while the leader is unknown. */
+  ControlStore(Path file, NodeRpc rpc, Supplier<List<Integer>> contactIds) throws IOException {
+    this.file = file;
+    this.rpc = rpc;
+    this.contactIds = contactIds;
+    loadCopy();
+    server = new ControlServer(rpc, copy);
+    follower = new RepeatingTask("control-follower", RETRY_INTERVAL, this::followLeader);
+    saver = new RepeatingTask("control-saver", Duration.ofSeconds(1), this::saveCopy);
+  }
+
+  /** Returns the local copy's value, which may be behind the leader's. */
+  public @Nullable String getValue(String key) {
+    return copy.getEntry(key).value();
+  }
+
+  /** Returns the local copy's values of the keys that start with {@code prefix}. */
+  public SortedMap<String, String> getValues(String prefix) {
+    return copy.getValues(prefix);
+  }
+
+  /** Adds a listener that runs after each change of the local copy. It must not block. */
+  public void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /** Returns whether this node leads the control group. Two nodes may briefly both say so. */
+  public boolean isLeader() {
+    return server.isLeader();
+  }
+
+  /**
+   * Runs {@code body} and commits its writes atomically, running it again whenever a value that it
+   * read was stale. Afterwards the local copy has the writes. A lost response also causes a rerun,
+   * so {@code body} must recognize its own effect. An exception from {@code body} is rethrown once
+   * its reads have proved current.
+   *
+   * @throws ReplicationException if the control group is unavailable; the outcome is then unknown
+   */
+  public <T> T runTransaction(Function<Draft, T> body) throws InterruptedException {
+    long deadlineNs = System.nanoTime() + WRITE_TIMEOUT.toNanos();
+    // Local transactions take turns, or they would mostly invalidate each other.
+    if (!writeLock.tryLock(WRITE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
+      throw new ReplicationException("the control group is unavailable or busy");
+    }
+    try {
+      String cause = "concurrent writes conflict";
+      do {
+        Draft draft = new Draft();
+        Supplier<T> outcome = evaluateBody(body, draft);
+        int nodeId = chooseContact();
+        boolean isCommitted = false;
+        try {
+          var transaction =
+              new Transaction(draft.expectedRevisions, draft.writes, draft.startsEpoch);
+          boolean isApplied = rpc.callNode(nodeId, ControlServer.COMMIT, transaction);
+          isCommitted = fetchChanges(nodeId, false) && isApplied;
+        } catch (ReplicationException e) {
+          cause = String.valueOf(e.getMessage());
+          lastLeaderId = Replica.NO_LEADER;
+          Thread.sleep(RETRY_INTERVAL);
+        }
+        if (isCommitted) {
+          return outcome.get();
+        }
+      } while (System.nanoTime() - deadlineNs < 0);
+      throw new ReplicationException("the control group is unavailable: " + cause);
+    } finally {
+      writeLock.unlock();
+    }
+  }
+
+  /** Brings the local copy up to date if a leader is known and answers. */
+  public void refreshCopy() throws InterruptedException {
+    int leaderId = lastLeaderId;
+    try {
+      if (leaderId != Replica.NO_LEADER) {
+        fetchChanges(leaderId, false);
+      }
+    } catch (ReplicationException _) {
+      lastLeaderId = Replica.NO_LEADER;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    follower.close();
+    saver.close();
+    saveCopy();
+  }
+
+  void start() {
+    follower.start();
+    saver.start();
+  }
+
+  ControlServer getServer() {
+    return server;
+  }
+
+  ControlTable getCopy() {
+    return copy;
+  }
+
+  /** Makes the local copy durable, if it has changed. */
+  void saveCopy() throws IOException {
+    fileLock.lock();
+    try {
+      if (copy.getRevision() != savedRevision) {
+        ControlTable.Page content = copy.readAll();
+        DurableFiles.writeAtomically(file, TableFormat.encodeTable(content));
+        savedRevision = content.endRevision();
+      }
+    } finally {
+      fileLock.unlock();
+    }
+  }
+
+  private static <T> Supplier<T> evaluateBody(Function<Draft, T> body, Draft draft) {
+    try {
+      T result = body.apply(draft);
+      return () -> result;
+    } catch (RuntimeException e) {
+      draft.writes.clear();
+      return () -> {
+        throw e;
+      };
+    }
+  }
+
+  private void loadCopy() throws IOException {
+    if (!Files.exists(file)) {
+      return;
+    }
+    try (InputStream input = Files.newInputStream(file)) {
+      copy.applyPage(TableFormat.decodeTable(input), true);
+      savedRevision = copy.getRevision();
+    } catch (IllegalArgumentException e) {
+      throw new IOException(file + ": " + e.getMessage(), e);
+    } catch (IOException e) {
+      LOG.warn("{} is damaged ({}); fetching the table from other trackers", file, e.getMessage());
+    }
+  }
+
+  private void followLeader() throws InterruptedException {
+    try {
+      fetchChanges(chooseContact(), true);
+    } catch (ReplicationException _) {
+      lastLeaderId = Replica.NO_LEADER;
+    }
+  }
+
+  private int chooseContact() {
+    int leaderId = server.getLeaderId() == Replica.NO_LEADER ? lastLeaderId : server.getLeaderId();
+    if (leaderId != Replica.NO_LEADER) {
+      return leaderId;
+    }
+    List<Integer> nodeIds = contactIds.get();
+    return nodeIds.get(Math.floorMod(contactIndex.getAndIncrement(), nodeIds.size()));
+  }
+
+  /** Adopts what {@code nodeId} has beyond the local copy, and returns whether that node leads. */
+  private boolean fetchChanges(int nodeId, boolean waitsForChange) throws InterruptedException {
+    long startRevision = copy.getRevision();
+    ControlServer.FetchResponse response = fetchPage(nodeId, startRevision, waitsForChange);
+    lastLeaderId = response.isLeader() ? nodeId : Replica.NO_LEADER;
+    if (response.isLeader()) {
+      contactIndex.set(0);
+    }
+    ControlTable.Page page = response.page();
+    if (page.tableRevision() <= startRevision) {
+      return response.isLeader();
+    }
+    long epoch = ControlTable.getEpoch(page.tableRevision());
+    boolean isWhole = epoch != ControlTable.getEpoch(startRevision);
+    if (isWhole) {
+      page = fetchPage(nodeId, 0, false).page();
+    }
+    // Only the last page completes a consistent state, so they are applied together.
+    List<ControlTable.Entry> entries = new ArrayList<>(page.entries());
+    long tableRevision = page.tableRevision();
+    while (!page.isLast()) {
+      page = fetchPage(nodeId, page.endRevision(), false).page();
+      entries.addAll(page.entries());
+      tableRevision = Math.max(tableRevision, page.tableRevision());
+    }
+    if (page.tableRevision() < tableRevision || ControlTable.getEpoch(tableRevision) != epoch) {
+      throw new ReplicationException("node " + nodeId + " changed its table during a transfer");
+    }
+    synchronized (copy) {
+      if (tableRevision > copy.getRevision()) {
+        copy.applyPage(new ControlTable.Page(entries, tableRevision, tableRevision), isWhole);
+      }
+    }
+    listeners.forEach(Runnable::run);
+    return response.isLeader();
+  }
+
+  private ControlServer.FetchResponse fetchPage(
+      int nodeId, long afterRevision, boolean waitsForChange) throws InterruptedException {
+    return rpc.callNode(
+        nodeId, ControlServer.FETCH, new ControlServer.FetchRequest(afterRevision, waitsForChange));
+  }
+}

@@ -1,0 +1,122 @@
+package com.sowatch.tracker.control;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A key-value table whose entries carry the revision that wrote them, so a copy catches up by
+ * fetching the entries after its own revision. A deleted key stays as a tombstone. Thread-safe.
+ *
+ * <p>The high bits of a revision are its epoch. A forced recovery can lose committed writes that
+ * some copy still has, so it starts a new epoch, and a copy from an older epoch is replaced whole.
+ */
+final class ControlTable {
+  private static final int EPOCH_SHIFT = 32;
+
+  private final NavigableMap<String, Entry> entriesByKey = new TreeMap<>();
+  private final TreeSet<Entry> entriesByRevision =
+      new TreeSet<>(Comparator.comparingLong(Entry::revision).thenComparing(Entry::key));
+  private long revision;
+
+  record Entry(String key, @Nullable String value, long revision) {}
+
+  /**
+   * The entries of a range of revisions.
+   *
+   * @param endRevision where the next page starts; {@code tableRevision} on the last one
+   */
+  record Page(List<Entry> entries, long endRevision, long tableRevision) {
+    boolean isLast() {
+      return endRevision == tableRevision;
+    }
+  }
+
+  static long getEpoch(long revision) {
+    return revision >>> EPOCH_SHIFT;
+  }
+
+  synchronized long getRevision() {
+    return revision;
+  }
+
+  /** Returns the entry of {@code key}, with revision 0 if it was never written. */
+  synchronized Entry getEntry(String key) {
+    return entriesByKey.getOrDefault(key, new Entry(key, null, 0));
+  }
+
+  synchronized SortedMap<String, String> getValues(String prefix) {
+    SortedMap<String, String> values = new TreeMap<>();
+    for (Entry entry : entriesByKey.tailMap(prefix).values()) {
+      if (!entry.key.startsWith(prefix)) {
+        break;
+      }
+      if (entry.value != null) {
+        values.put(entry.key, entry.value);
+      }
+    }
+    return values;
+  }
+
+  /** Applies {@code transaction} if its expectations hold, and returns whether they did. */
+  synchronized boolean applyTransaction(Transaction transaction) {
+    for (Map.Entry<String, Long> expected : transaction.expectedRevisions().entrySet()) {
+      if (getEntry(expected.getKey()).revision != expected.getValue()) {
+        return false;
+      }
+    }
+    if (transaction.startsEpoch()) {
+      revision = (getEpoch(revision) + 1) << EPOCH_SHIFT;
+    } else if (!transaction.writes().isEmpty()) {
+      revision++;
+    }
+    transaction.writes().forEach((key, value) -> putEntry(new Entry(key, value, revision)));
+    return true;
+  }
+
+  /** Returns whole revisions after {@code afterRevision}, up to about {@code maxCharCount}. */
+  synchronized Page readPage(long afterRevision, long maxCharCount) {
+    List<Entry> entries = new ArrayList<>();
+    long charCount = 0;
+    for (Entry entry : entriesByRevision.tailSet(new Entry("", null, afterRevision + 1))) {
+      if (charCount >= maxCharCount && entry.revision != entries.getLast().revision) {
+        return new Page(entries, entries.getLast().revision, revision);
+      }
+      entries.add(entry);
+      charCount += entry.key.length() + (entry.value == null ? 0 : entry.value.length());
+    }
+    return new Page(entries, revision, revision);
+  }
+
+  Page readAll() {
+    return readPage(0, Long.MAX_VALUE);
+  }
+
+  /**
+   * Adopts the entries of a more recent table.
+   *
+   * @param isWhole whether {@code page} starts at revision 0, and so replaces the content
+   */
+  synchronized void applyPage(Page page, boolean isWhole) {
+    if (isWhole) {
+      entriesByKey.clear();
+      entriesByRevision.clear();
+    }
+    page.entries.forEach(this::putEntry);
+    revision = page.endRevision;
+  }
+
+  private void putEntry(Entry entry) {
+    Entry previous = entriesByKey.put(entry.key, entry);
+    if (previous != null) {
+      entriesByRevision.remove(previous);
+    }
+    entriesByRevision.add(entry);
+  }
+}

@@ -1,0 +1,199 @@
+package com.sowatch.tracker.control;
+
+import com.sowatch.core.ShardLoad;
+import com.sowatch.core.SplitPlanner;
+import com.sowatch.core.TitleSplit;
+import com.sowatch.replication.Replica;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The control leader's loop. Each step polls every node, then splits titles and moves replicas and
+ * leaders. All decisions are compare-and-set writes or idempotent commands, so a new leader simply
+ * starts over.
+ */
+final class Controller implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+  private static final int POLL_INTERVAL_MS = 500;
+
+  /** A new leader lists a source only after its next heartbeat, so busy shards move in turn. */
+  private static final int TRANSFER_INTERVAL_MS = 5_000;
+
+  private static final int BUSY_VIEWER_COUNT = 100;
+
+  private final ControlSettings settings;
+  private final ControlServer server;
+  private final Setting<Layout> layout;
+  private final NodeReporter reporter;
+  private final NodeRpc rpc;
+  private final ExecutorService commands = Executors.newVirtualThreadPerTaskExecutor();
+  private final Set<String> busyGroupIds = ConcurrentHashMap.newKeySet();
+  private final Map<String, String> lastFailureByGroupId = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> lastSeenMs = new HashMap<>();
+  private SplitPlanner splitPlanner = new SplitPlanner();
+  private List<Integer> leaderHints = List.of();
+  private long nextPollMs = Long.MIN_VALUE;
+  private long nextSplitMs = Long.MIN_VALUE;
+  private long nextTransferMs = Long.MIN_VALUE;
+
+  Controller(
+      ControlSettings settings,
+      ControlServer server,
+      Setting<Layout> layout,
+      NodeReporter reporter,
+      NodeRpc rpc) {
+    this.settings = settings;
+    this.server = server;
+    this.layout = layout;
+    this.reporter = reporter;
+    this.rpc = rpc;
+  }
+
+  void runStep() throws InterruptedException {
+    long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    if (!server.isElected() || nowMs < nextPollMs) {
+      return;
+    }
+    Collection<Integer> nodeIds =
+        layout.hasValue() ? layout.getValue().getMemberIds() : settings.seeds().keySet();
+    SortedMap<Integer, NodeReport> reports = reporter.collectReports(nodeIds, leaderHints);
+    if (!server.isLeader()) {
+      beginTerm(reports);
+    }
+    if (!layout.hasValue()) {
+      if (reports.keySet().containsAll(settings.seeds().keySet())) {
+        List<TrackerNode> founders = reports.values().stream().map(NodeReport::node).toList();
+        layout.createValue(Layout.foundCluster(founders, settings.shardCount()));
+      }
+      return;
+    }
+    var view = new ClusterView(layout.getValue(), reports);
+    leaderHints = view.findShardLeaderIds();
+    nextPollMs = nowMs + POLL_INTERVAL_MS;
+    if (nowMs >= nextSplitMs) {
+      nextSplitMs = nowMs + 1_000;
+      updateSplits(view, nowMs);
+    }
+    Layout planned = new ReplicaPlanner(view, findFailedIds(view, nowMs)).planLayout();
+    if (!planned.equals(view.layout())) {
+      layout.updateValue(current -> current.equals(view.layout()) ? planned : current);
+    }
+    transferLeaders(view, nowMs);
+    view.layout().groups().stream()
+        .filter(Placement::isChanging)
+        .forEach(group -> changeMembers(view, group));
+  }
+
+  @Override
+  public void close() {
+    commands.shutdownNow();
+  }
+
+  private void beginTerm(Map<Integer, NodeReport> reports) throws InterruptedException {
+    lastSeenMs.clear();
+    splitPlanner = new SplitPlanner();
+    server.openLeadership(
+        reports.values().stream()
+            .collect(Collectors.toMap(report -> report.node().id(), NodeReport::controlRevision)));
+  }
+
+  private Set<Integer> findFailedIds(ClusterView view, long nowMs) {
+    view.reports().keySet().forEach(nodeId -> lastSeenMs.put(nodeId, nowMs));
+    return view.layout().getMemberIds().stream()
+        .filter(id ->
+            nowMs - lastSeenMs.computeIfAbsent(id, _ -> nowMs)
+                > settings.replacementTimeout().toMillis())
+        .collect(Collectors.toSet());
+  }
+
+  private void updateSplits(ClusterView view, long nowMs) throws InterruptedException {
+    Layout old = view.layout();
+    List<ShardLoad> loads =
+        view.findLedShards().values().stream().map(NodeReport.LedShard::load).toList();
+    Map<Integer, TitleSplit> splits =
+        new HashMap<>(
+            splitPlanner.planSplits(old.createRouting(0, _ -> Replica.NO_LEADER), loads, nowMs));
+    Map<Integer, Long> pinsMs = new HashMap<>(old.splitPinsMs());
+    pinsMs.values().removeIf(untilMs -> untilMs < System.currentTimeMillis());
+    pinsMs.keySet().forEach(titleId -> splits.putIfAbsent(titleId, old.splits().get(titleId)));
+    Layout planned = old.withSplits(splits, pinsMs);
+    if (!planned.equals(old)) {
+      LOG.info("the split titles are now {}", splits.keySet());
+      layout.updateValue(current -> current.equals(old) ? planned : current);
+    }
+  }
+
+  private void transferLeaders(ClusterView view, long nowMs) {
+    if (!busyGroupIds.isEmpty()
+        && view.layout().groups().stream().noneMatch(Placement::isChanging)) {
+      return; // The reports do not show the outcome of the running transfers yet.
+    }
+    Map<Integer, NodeReport.LedShard> shards = view.findLedShards();
+    for (Map.Entry<Placement, Integer> transfer : LeaderPlanner.planTransfers(view).entrySet()) {
+      Placement group = transfer.getKey();
+      NodeReport.LedShard shard = shards.get(view.layout().groups().indexOf(group));
+      if (shard != null && shard.load().viewerCount() >= BUSY_VIEWER_COUNT) {
+        if (nowMs < nextTransferMs) {
+          continue;
+        }
+        nextTransferMs = nowMs + TRANSFER_INTERVAL_MS;
+      }
+      var command = new LocalReplicas.GroupCommand(group.groupId(), List.of(transfer.getValue()));
+      startCommand(
+          group,
+          () -> rpc.callNode(view.findLeaderId(group), LocalReplicas.TRANSFER_LEADERSHIP, command));
+    }
+  }
+
+  /** Waits for a leader that stays, since one that removes itself causes an election. */
+  private void changeMembers(ClusterView view, Placement group) {
+    int leaderId = view.findLeaderId(group);
+    if (!group.replicaIds().contains(leaderId)
+        || !group.replicaIds().stream()
+            .allMatch(id -> view.findReplica(id, group) != null || !view.isAvailable(id))) {
+      return;
+    }
+    startCommand(
+        group,
+        () -> {
+          var command = new LocalReplicas.GroupCommand(group.groupId(), group.replicaIds());
+          rpc.callNode(leaderId, LocalReplicas.CHANGE_MEMBERS, command);
+          LOG.info("{} is now on nodes {}", group.groupId(), group.replicaIds());
+          return layout.updateValue(current ->
+              current.getGroup(group.groupId()).equals(group)
+                  ? current.withGroup(group.finishChange())
+                  : current);
+        });
+  }
+
+  /** Runs at most one command for each group. A failed one is planned again in a later step. */
+  private void startCommand(Placement group, Callable<?> command) {
+    if (!busyGroupIds.add(group.groupId())) {
+      return;
+    }
+    commands.execute(() -> {
+      try {
+        command.call();
+        lastFailureByGroupId.remove(group.groupId());
+      } catch (Exception e) {
+        if (!e.toString().equals(lastFailureByGroupId.put(group.groupId(), e.toString()))) {
+          LOG.warn("cannot change {} yet: {}", group.groupId(), e.getMessage());
+        }
+      } finally {
+        busyGroupIds.remove(group.groupId());
+      }
+    });
+  }
+}

@@ -1,0 +1,90 @@
+package com.sowatch.tracker.control;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sowatch.replication.Replica;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Chooses leadership transfers: off nodes that must not lead, then toward equal counts. */
+final class LeaderPlanner {
+  private final ClusterView view;
+  private final Map<Placement, Integer> leaderIds = new LinkedHashMap<>();
+  private final Map<Placement, List<Integer>> eligibleIds = new HashMap<>();
+  private final Map<Integer, Integer> shardCounts = new TreeMap<>();
+
+  private LeaderPlanner(ClusterView view) {
+    this.view = view;
+  }
+
+  /** Returns the new leader of each group whose leadership should move. */
+  static Map<Placement, Integer> planTransfers(ClusterView view) {
+    var planner = new LeaderPlanner(view);
+    view.layout().groups().forEach(planner::assignLeader);
+    boolean isImproved = true;
+    while (isImproved) {
+      isImproved =
+          List.copyOf(planner.shardCounts.keySet()).stream().anyMatch(planner::relieveNode);
+    }
+    planner.leaderIds.entrySet().removeIf(e -> e.getValue() == view.findLeaderId(e.getKey()));
+    return planner.leaderIds;
+  }
+
+  private void assignLeader(Placement group) {
+    int leaderId = view.findLeaderId(group);
+    List<Integer> candidateIds = view.findEligibleLeaderIds(group);
+    if (leaderId == Replica.NO_LEADER || candidateIds.isEmpty()) {
+      return;
+    }
+    if (!candidateIds.contains(leaderId)) {
+      leaderId = Collections.min(candidateIds, Comparator.comparingInt(this::countShards));
+    }
+    leaderIds.put(group, leaderId);
+    // Leading the control group costs next to nothing, so it is not balanced.
+    if (!group.isControlGroup()) {
+      eligibleIds.put(group, candidateIds);
+      shardCounts.merge(leaderId, 1, Integer::sum);
+    }
+  }
+
+  /**
+   * Passes one leadership along a shortest chain of nodes to one that leads at least two fewer. A
+   * chain is needed where the two nodes share no shard.
+   */
+  private boolean relieveNode(int sourceId) {
+    Map<Integer, Placement> reachedBy = new HashMap<>();
+    Deque<Integer> queue = new ArrayDeque<>(List.of(sourceId));
+    while (!queue.isEmpty()) {
+      int nodeId = queue.remove();
+      if (countShards(nodeId) <= countShards(sourceId) - 2) {
+        shardCounts.merge(sourceId, -1, Integer::sum);
+        shardCounts.merge(nodeId, 1, Integer::sum);
+        while (nodeId != sourceId) {
+          nodeId = requireNonNull(leaderIds.put(reachedBy.get(nodeId), nodeId));
+        }
+        return true;
+      }
+      for (Map.Entry<Placement, Integer> each : leaderIds.entrySet()) {
+        for (int targetId : eligibleIds.getOrDefault(each.getKey(), List.of())) {
+          if (each.getValue() == nodeId
+              && targetId != sourceId
+              && reachedBy.putIfAbsent(targetId, each.getKey()) == null) {
+            queue.add(targetId);
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private int countShards(int nodeId) {
+    return shardCounts.getOrDefault(nodeId, 0);
+  }
+}

@@ -1,0 +1,128 @@
+package com.sowatch.tracker.control;
+
+import com.sowatch.replication.Replica;
+import com.sowatch.replication.ReplicationException;
+import com.sowatch.replication.ReplicationHost;
+import com.sowatch.tracker.shard.DataPlane;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the replicas that the layout gives this node, and changes their groups on request. */
+final class LocalReplicas {
+  static final NodeRpc.Method<GroupCommand, Boolean> TRANSFER_LEADERSHIP =
+      defineCommand("group.transfer", Duration.ofSeconds(7));
+  static final NodeRpc.Method<GroupCommand, Boolean> CHANGE_MEMBERS =
+      defineCommand("group.change", Duration.ofMinutes(2));
+  static final NodeRpc.Method<GroupCommand, Boolean> FORCE_RECOVERY =
+      defineCommand("group.recover", Duration.ofSeconds(10));
+
+  private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
+
+  private final int nodeId;
+  private final ReplicationHost host;
+  private final DataPlane dataPlane;
+  private final ControlServer controlServer;
+  private final Map<String, Replica> replicas = new ConcurrentHashMap<>();
+
+  /** {@code nodeIds} holds the new members, or the new leader. */
+  record GroupCommand(String groupId, List<Integer> nodeIds) {}
+
+  LocalReplicas(
+      int nodeId,
+      ReplicationHost host,
+      DataPlane dataPlane,
+      ControlServer controlServer,
+      NodeRpc rpc) {
+    this.nodeId = nodeId;
+    this.host = host;
+    this.dataPlane = dataPlane;
+    this.controlServer = controlServer;
+    registerCommand(
+        rpc, TRANSFER_LEADERSHIP, (group, ids) -> group.transferLeadership(ids.first()));
+    registerCommand(rpc, CHANGE_MEMBERS, Replica::changeMembers);
+    registerCommand(rpc, FORCE_RECOVERY, Replica::forceRecovery);
+  }
+
+  /** Starts the control group's replica on a founder that has no layout yet. */
+  void foundControlGroup(List<Integer> founderIds) {
+    replicas.put(Layout.CONTROL_GROUP_ID, controlServer.startReplica(host, Set.copyOf(founderIds)));
+  }
+
+  /** Starts and removes replicas. One that cannot start does not keep the others from starting. */
+  void applyLayout(Layout layout) throws IOException {
+    List<String> failures = new ArrayList<>();
+    for (int index = 0; index < layout.groups().size(); index++) {
+      Placement group = layout.groups().get(index);
+      boolean isHost = group.getHostIds().contains(nodeId);
+      try {
+        if (isHost && !replicas.containsKey(group.groupId())) {
+          startReplica(group, index);
+        } else if (!isHost && replicas.remove(group.groupId()) != null) {
+          removeReplica(group, index);
+        }
+      } catch (ReplicationException e) {
+        failures.add(e.getMessage());
+      }
+    }
+    if (!failures.isEmpty()) {
+      throw new IOException(String.join("; ", failures));
+    }
+  }
+
+  /** Returns the leader that the local replica knows, or {@link Replica#NO_LEADER}. */
+  int getLeaderId(Placement group) {
+    Replica replica = replicas.get(group.groupId());
+    return replica == null ? Replica.NO_LEADER : replica.getLeaderId();
+  }
+
+  private void startReplica(Placement group, int index) {
+    Set<Integer> founderIds =
+        group.founderIds().contains(nodeId) ? Set.copyOf(group.founderIds()) : Set.of();
+    replicas.put(
+        group.groupId(),
+        group.isControlGroup()
+            ? controlServer.startReplica(host, founderIds)
+            : dataPlane.startShard(host, index, founderIds));
+  }
+
+  private void removeReplica(Placement group, int index) throws IOException {
+    LOG.info("deleting the replica of {}, which is now on {}", group.groupId(), group.replicaIds());
+    if (group.isControlGroup()) {
+      controlServer.removeReplica(host);
+    } else {
+      dataPlane.removeShard(host, index);
+    }
+  }
+
+  private void registerCommand(
+      NodeRpc rpc,
+      NodeRpc.Method<GroupCommand, Boolean> method,
+      BiFunction<Replica, SortedSet<Integer>, CompletableFuture<Void>> operation) {
+    rpc.registerHandler(
+        method,
+        command -> {
+          Replica replica = replicas.get(command.groupId);
+          if (replica == null) {
+            throw new ReplicationException("node " + nodeId + " does not run " + command.groupId);
+          }
+          NodeRpc.awaitResult(operation.apply(replica, new TreeSet<>(command.nodeIds)));
+          return true;
+        });
+  }
+
+  private static NodeRpc.Method<GroupCommand, Boolean> defineCommand(
+      String name, Duration timeout) {
+    return new NodeRpc.Method<>(name, GroupCommand.class, Boolean.class, timeout);
+  }
+}

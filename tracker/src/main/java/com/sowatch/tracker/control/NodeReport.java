@@ -1,0 +1,27 @@
+package com.sowatch.tracker.control;
+
+import com.sowatch.core.ShardLoad;
+import com.sowatch.core.ShardStatistics;
+import com.sowatch.replication.ReplicaStatus;
+import java.util.List;
+
+/**
+ * What a tracker says about itself.
+ *
+ * @param node its addresses, and the state that it would join with
+ * @param problem why it is not ready; empty if it is
+ * @param keyIds the active key first
+ * @param shards those that it leads
+ */
+public record NodeReport(
+    TrackerNode node,
+    String problem,
+    boolean isStopping,
+    long controlRevision,
+    long mapVersion,
+    List<Integer> keyIds,
+    List<ReplicaStatus> replicas,
+    List<LedShard> shards) {
+  /** The last second of a shard. */
+  public record LedShard(ShardLoad load, ShardStatistics statistics) {}
+}

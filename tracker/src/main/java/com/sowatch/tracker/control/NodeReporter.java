@@ -1,0 +1,123 @@
+package com.sowatch.tracker.control;
+
+import com.sowatch.replication.Replica;
+import com.sowatch.replication.ReplicaStatus;
+import com.sowatch.replication.ReplicationHost;
+import com.sowatch.tracker.shard.DataPlane;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Produces this node's {@link NodeReport}, and collects those of the others. */
+final class NodeReporter {
+  private static final NodeRpc.Method<Request, NodeReport> REPORT =
+      new NodeRpc.Method<>("node.report", Request.class, NodeReport.class, Duration.ofSeconds(1));
+
+  private final TrackerNode self;
+  private final ReplicationHost host;
+  private final DataPlane dataPlane;
+  private final ControlStore store;
+  private final Setting<Layout> layout;
+  private final NodeRpc rpc;
+  private volatile List<NodeReport.LedShard> ledShards = List.of();
+  private volatile List<Integer> leaderHints = List.of();
+  volatile long mapVersion;
+  volatile List<Integer> keyIds = List.of();
+  volatile boolean isStopping;
+
+  /** {@code leaderHints} has the leader of each shard when the control leader asks. */
+  private record Request(List<Integer> leaderHints) {}
+
+  NodeReporter(
+      TrackerNode self,
+      ReplicationHost host,
+      DataPlane dataPlane,
+      ControlStore store,
+      Setting<Layout> layout,
+      NodeRpc rpc) {
+    this.self = self;
+    this.host = host;
+    this.dataPlane = dataPlane;
+    this.store = store;
+    this.layout = layout;
+    this.rpc = rpc;
+    rpc.registerHandler(
+        REPORT,
+        request -> {
+          if (!request.leaderHints.isEmpty()) {
+            leaderHints = request.leaderHints;
+          }
+          return createReport();
+        });
+  }
+
+  /** Returns the reports of the nodes that answer within a second. */
+  SortedMap<Integer, NodeReport> collectReports(Collection<Integer> nodeIds, List<Integer> hints)
+      throws InterruptedException {
+    return rpc.callNodes(nodeIds, REPORT, new Request(hints));
+  }
+
+  /**
+   * Returns the leader of a shard as the control leader last told, or {@link Replica#NO_LEADER}.
+   */
+  int getLeaderHint(int shardId) {
+    List<Integer> hints = leaderHints;
+    return shardId < hints.size() ? hints.get(shardId) : Replica.NO_LEADER;
+  }
+
+  /** Takes the load of the shards that this node leads. Call once a second. */
+  void sampleShards() {
+    List<CompletableFuture<Optional<NodeReport.LedShard>>> samples =
+        dataPlane.getLedShardIds().stream()
+            .map(shardId ->
+                dataPlane
+                    .callShard(
+                        shardId,
+                        (shard, nowMs) ->
+                            new NodeReport.LedShard(shard.takeLoad(nowMs), shard.getStatistics()))
+                    .handle((sample, _) -> Optional.ofNullable(sample)))
+            .toList();
+    ledShards = samples.stream().flatMap(sample -> sample.join().stream()).toList();
+  }
+
+  NodeReport createReport() {
+    List<ReplicaStatus> replicas = host.getStatuses();
+    return new NodeReport(
+        self,
+        findProblem(replicas),
+        isStopping,
+        store.getCopy().getRevision(),
+        mapVersion,
+        keyIds,
+        replicas,
+        ledShards);
+  }
+
+  private String findProblem(List<ReplicaStatus> replicas) {
+    if (isStopping) {
+      return "stopping";
+    }
+    if (!layout.hasValue()) {
+      return "waiting for the cluster to form";
+    }
+    Layout current = layout.getValue();
+    if (!current.getMemberIds().contains(self.id())) {
+      return "not a member";
+    }
+    if (replicas.size() < current.countReplicas(self.id())) {
+      return "a replica has not started";
+    }
+    return replicas.stream()
+        .filter(replica -> !ClusterView.isVoting(replica))
+        // A replica that has left its group only waits to be deleted.
+        .filter(replica -> current.getGroup(replica.groupId()).replicaIds().contains(self.id()))
+        .map(replica ->
+            replica.groupId()
+                + (replica.detail().isEmpty() ? " has no leader" : ": " + replica.detail()))
+        .findFirst()
+        .orElse("");
+  }
+}

@@ -1,0 +1,98 @@
+package com.sowatch.tracker.control;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sowatch.replication.Messenger;
+import com.sowatch.replication.ReplicationException;
+import com.sowatch.service.Json;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** Typed JSON requests between trackers. Handlers may block: each runs on a virtual thread. */
+public final class NodeRpc implements AutoCloseable {
+  private final Messenger messenger;
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+
+  /** One kind of request. */
+  public record Method<Q, R>(
+      String name, Class<Q> requestType, Class<R> responseType, Duration timeout) {}
+
+  /** Answers one kind of request. The message of an exception reaches the caller. */
+  @FunctionalInterface
+  public interface Handler<Q, R> {
+    R handleRequest(Q request) throws Exception;
+  }
+
+  public NodeRpc(Messenger messenger) {
+    this.messenger = messenger;
+  }
+
+  public <Q, R> void registerHandler(Method<Q, R> method, Handler<Q, R> handler) {
+    messenger.registerHandler(
+        method.name,
+        (_, request) -> {
+          var response = new CompletableFuture<byte[]>();
+          executor.execute(() -> {
+            try {
+              Q parsed = Json.MAPPER.readValue(request, method.requestType);
+              response.complete(Json.toBytes(handler.handleRequest(parsed)));
+            } catch (Exception e) {
+              response.completeExceptionally(e);
+            }
+          });
+          return response;
+        });
+  }
+
+  /** Sends a request and waits for the response; throws {@link ReplicationException} if none. */
+  public <Q, R> R callNode(int nodeId, Method<Q, R> method, Q request) throws InterruptedException {
+    return awaitResult(sendRequest(nodeId, method, request));
+  }
+
+  /** Sends a request to all of {@code nodeIds} at once, and returns the responses that arrive. */
+  public <Q, R> SortedMap<Integer, R> callNodes(
+      Collection<Integer> nodeIds, Method<Q, R> method, Q request) throws InterruptedException {
+    Map<Integer, CompletableFuture<Optional<R>>> pending = new HashMap<>();
+    for (int nodeId : nodeIds) {
+      pending.put(
+          nodeId,
+          sendRequest(nodeId, method, request)
+              .handle((response, _) -> Optional.ofNullable(response)));
+    }
+    SortedMap<Integer, R> responses = new TreeMap<>();
+    for (var each : pending.entrySet()) {
+      awaitResult(each.getValue()).ifPresent(response -> responses.put(each.getKey(), response));
+    }
+    return responses;
+  }
+
+  /** Waits for {@code future}, and throws its failure as a {@link ReplicationException}. */
+  public static <T> T awaitResult(Future<T> future) throws InterruptedException {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      throw new ReplicationException(String.valueOf(requireNonNull(e.getCause()).getMessage()), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+
+  private <Q, R> CompletableFuture<R> sendRequest(int nodeId, Method<Q, R> method, Q request) {
+    return messenger
+        .sendRequest(nodeId, method.name, Json.toBytes(request), method.timeout)
+        .thenApply(response -> Json.MAPPER.readValue(response, method.responseType));
+  }
+}

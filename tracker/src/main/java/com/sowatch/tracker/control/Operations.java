@@ -1,0 +1,149 @@
+package com.sowatch.tracker.control;
+
+import com.sowatch.alto.Topology;
+import com.sowatch.core.SplitPlanner;
+import com.sowatch.core.TitleSplit;
+import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.TrackerDirectory;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An operator's changes to the layout. Each is idempotent, and may be called on any tracker. */
+public final class Operations {
+  private static final Logger LOG = LoggerFactory.getLogger(Operations.class);
+
+  private final ControlPlane control;
+
+  public Operations(ControlPlane control) {
+    this.control = control;
+  }
+
+  /** Records the decision, which the control leader then carries out. */
+  public TrackerNode setNodeState(int nodeId, TrackerNode.State state) throws InterruptedException {
+    return control
+        .getLayout()
+        .updateValue(layout -> changeState(layout, layout.getNode(nodeId), state))
+        .getNode(nodeId);
+  }
+
+  /** Divides a title's viewers among {@code partitionCount} shards, for {@code duration}. */
+  public TitleSplit splitTitle(
+      int titleId, int partitionCount, Duration duration, Topology topology)
+      throws InterruptedException {
+    TrackerDirectory directory = control.getRouting().directory();
+    Arguments.checkRange("partition_count", partitionCount, 2, directory.getShardCount());
+    TitleSplit split =
+        SplitPlanner.splitEvenly(
+            topology,
+            IntStream.range(0, partitionCount)
+                .mapToObj(rank -> directory.findShard(titleId, rank))
+                .toList());
+    long untilMs = Instant.now().plus(duration).toEpochMilli();
+    control
+        .getLayout()
+        .updateValue(layout -> {
+          Map<Integer, TitleSplit> splits = new HashMap<>(layout.splits());
+          Map<Integer, Long> pinsMs = new HashMap<>(layout.splitPinsMs());
+          splits.put(titleId, split);
+          pinsMs.put(titleId, untilMs);
+          return layout.withSplits(splits, pinsMs);
+        });
+    return split;
+  }
+
+  /**
+   * Restarts the leaderless groups of permanently lost nodes from their surviving replicas, and
+   * removes those nodes. What only the lost nodes held is lost.
+   *
+   * @return the ids of the groups that were forced
+   */
+  public List<String> recoverQuorum(Set<Integer> lostIds) throws InterruptedException {
+    ClusterView view = control.collectView();
+    for (int nodeId : lostIds) {
+      if (view.reports().containsKey(view.layout().getNode(nodeId).id())) {
+        throw new IllegalArgumentException("node " + nodeId + " is running, so it is not lost");
+      }
+    }
+    Map<String, List<Integer>> survivorsByGroupId = new LinkedHashMap<>();
+    for (Placement group : view.layout().groups()) {
+      if (view.findLeader(group) == null && !Collections.disjoint(group.getHostIds(), lostIds)) {
+        survivorsByGroupId.put(group.groupId(), findSurvivors(view, group, lostIds));
+      }
+    }
+    for (Map.Entry<String, List<Integer>> each : survivorsByGroupId.entrySet()) {
+      List<Integer> survivorIds = each.getValue();
+      LOG.warn("forcing the recovery of {} from nodes {}", each.getKey(), survivorIds);
+      var command = new LocalReplicas.GroupCommand(each.getKey(), survivorIds);
+      control.getRpc().callNode(survivorIds.getFirst(), LocalReplicas.FORCE_RECOVERY, command);
+    }
+    control.getLayout().updateInNewEpoch(layout -> dropNodes(layout, lostIds, survivorsByGroupId));
+    return List.copyOf(survivorsByGroupId.keySet());
+  }
+
+  private static Layout changeState(Layout layout, TrackerNode node, TrackerNode.State state) {
+    if (node.state() == TrackerNode.State.REMOVED) {
+      if (state == TrackerNode.State.REMOVING) {
+        return layout;
+      }
+      throw new IllegalArgumentException(
+          "node " + node.id() + " was removed; start its machine under a new node_id");
+    }
+    if (state == TrackerNode.State.REMOVED) {
+      throw new IllegalArgumentException("state is removed; expected active, draining or removing");
+    }
+    Layout changed = layout.withNode(node.withState(state));
+    long activeCount =
+        changed.getMembers().stream().filter(n -> n.state() == TrackerNode.State.ACTIVE).count();
+    if (state == TrackerNode.State.REMOVING
+        && activeCount < Placement.REPLICA_COUNT
+        && layout.countReplicas(node.id()) > 0) {
+      throw new IllegalArgumentException(
+          "removing node %d would leave %d active trackers; start its replacement first"
+              .formatted(node.id(), activeCount));
+    }
+    return changed;
+  }
+
+  private static List<Integer> findSurvivors(
+      ClusterView view, Placement group, Set<Integer> lostIds) {
+    List<Integer> survivorIds =
+        group.getHostIds().stream().filter(id -> !lostIds.contains(id)).toList();
+    if (survivorIds.isEmpty()) {
+      throw new IllegalArgumentException(
+          "every replica of %s is lost; start nodes %s again with empty disks instead"
+              .formatted(group.groupId(), group.founderIds()));
+    }
+    for (int nodeId : survivorIds) {
+      if (view.findReplica(nodeId, group) == null) {
+        throw new IllegalArgumentException(
+            "node %d has a replica of %s but does not answer; start it, or name it as lost"
+                .formatted(nodeId, group.groupId()));
+      }
+    }
+    return survivorIds;
+  }
+
+  private static Layout dropNodes(
+      Layout layout, Set<Integer> lostIds, Map<String, List<Integer>> survivorsByGroupId) {
+    Layout result = layout;
+    for (Placement group : layout.groups()) {
+      List<Integer> survivorIds = survivorsByGroupId.get(group.groupId());
+      if (survivorIds != null) {
+        result = result.withGroup(group.startChange(survivorIds).finishChange());
+      }
+    }
+    for (int nodeId : lostIds) {
+      result = result.withNode(layout.getNode(nodeId).withState(TrackerNode.State.REMOVING));
+    }
+    return result;
+  }
+}

@@ -1,0 +1,108 @@
+package com.sowatch.tracker.control;
+
+import com.sowatch.replication.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Chooses the next replica moves: repairs first, then toward equal counts. */
+final class ReplicaPlanner {
+  /** A move copies a shard's state, so few run at once. */
+  private static final int MAX_CHANGE_COUNT = 2;
+
+  private final ClusterView view;
+  private final Set<Integer> failedIds;
+  private Layout layout;
+
+  /** {@code failedIds} are the nodes that have been unreachable for long enough to be replaced. */
+  ReplicaPlanner(ClusterView view, Set<Integer> failedIds) {
+    this.view = view;
+    this.failedIds = failedIds;
+    layout = view.layout();
+  }
+
+  /** Returns the next layout, which equals the current one if nothing is to be started. */
+  Layout planLayout() {
+    for (TrackerNode node : layout.getMembers()) {
+      if (node.state() == TrackerNode.State.REMOVING && layout.countReplicas(node.id()) == 0) {
+        layout = layout.withNode(node.withState(TrackerNode.State.REMOVED));
+      }
+    }
+    layout.groups().forEach(this::abandonStalledChange);
+    listMovableGroups().forEach(this::repairGroup);
+    listMovableGroups().stream().filter(view::isHealthy).forEach(this::balanceGroup);
+    return layout;
+  }
+
+  /** Returns the groups with a leader and no change in progress. */
+  private List<Placement> listMovableGroups() {
+    return layout.groups().stream()
+        .filter(group -> !group.isChanging() && group.founderIds().size() > 1)
+        .filter(group -> view.findLeader(group) != null)
+        .toList();
+  }
+
+  private void abandonStalledChange(Placement group) {
+    ReplicaStatus leader = view.findLeader(group);
+    if (group.isChanging()
+        && leader != null
+        && group.replicaIds().stream()
+            .anyMatch(id -> !leader.memberIds().contains(id) && !view.isAvailable(id))) {
+      layout = layout.withGroup(group.startChange(leader.memberIds()));
+    }
+  }
+
+  private void repairGroup(Placement group) {
+    List<Integer> keptIds = new ArrayList<>(group.replicaIds());
+    // The unreachable replica goes first, since only the others make a quorum.
+    keptIds.stream()
+        .filter(
+            id -> failedIds.contains(id) || layout.getNode(id).state() != TrackerNode.State.ACTIVE)
+        .min(Comparator.comparing(id -> view.reports().containsKey(id)))
+        .filter(_ -> keptIds.size() >= Placement.REPLICA_COUNT)
+        .ifPresent(keptIds::remove);
+    if (keptIds.size() < Placement.REPLICA_COUNT) {
+      findTarget(group).ifPresent(targetId -> startChange(group, keptIds, targetId));
+    }
+  }
+
+  private void balanceGroup(Placement group) {
+    if (group.isControlGroup()) {
+      return;
+    }
+    // Among equals a follower moves, which viewers do not notice.
+    Integer sourceId =
+        Collections.max(
+            group.replicaIds(),
+            Comparator.comparingInt(this::countShards)
+                .thenComparing(id -> id != view.findLeaderId(group)));
+    List<Integer> keptIds = group.replicaIds().stream().filter(id -> !id.equals(sourceId)).toList();
+    findTarget(group)
+        .filter(targetId -> countShards(targetId) <= countShards(sourceId) - 2)
+        .ifPresent(targetId -> startChange(group, keptIds, targetId));
+  }
+
+  private Optional<Integer> findTarget(Placement group) {
+    return layout.getMemberIds().stream()
+        .filter(id -> view.isAvailable(id) && !group.replicaIds().contains(id))
+        // A node that still runs an earlier replica of the group must delete it first.
+        .filter(id -> view.findReplica(id, group) == null)
+        .min(Comparator.comparingInt(this::countShards));
+  }
+
+  private void startChange(Placement group, List<Integer> keptIds, int targetId) {
+    if (layout.groups().stream().filter(Placement::isChanging).count() < MAX_CHANGE_COUNT) {
+      List<Integer> newIds = new ArrayList<>(keptIds);
+      newIds.add(targetId);
+      layout = layout.withGroup(group.startChange(newIds));
+    }
+  }
+
+  private int countShards(int nodeId) {
+    return (int)
+        layout.getShards().stream().filter(shard -> shard.replicaIds().contains(nodeId)).count();
+  }
+}

@@ -1,0 +1,86 @@
+package com.sowatch.tracker.control;
+
+import com.sowatch.replication.ReplicationException;
+import com.sowatch.service.Json;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** A record that is stored as JSON under one key of the control table. Thread-safe. */
+public final class Setting<T> {
+  private final ControlStore store;
+  private final String key;
+  private final Class<T> type;
+  private final @Nullable T initialValue;
+  private volatile @Nullable Revision<T> cached;
+
+  /** A value, and the revision that wrote it. */
+  public record Revision<T>(T value, long number) {}
+
+  Setting(ControlStore store, String key, Class<T> type, @Nullable T initialValue) {
+    this.store = store;
+    this.key = key;
+    this.type = type;
+    this.initialValue = initialValue;
+  }
+
+  public boolean hasValue() {
+    return initialValue != null || store.getValue(key) != null;
+  }
+
+  /** Returns the local copy's value; throws {@link ReplicationException} if there is none yet. */
+  public T getValue() {
+    return getRevision().value;
+  }
+
+  /** Like {@link #getValue}, with the revision. */
+  public Revision<T> getRevision() {
+    ControlTable.Entry entry = store.getCopy().getEntry(key);
+    Revision<T> revision = cached;
+    if (revision == null || revision.number != entry.revision()) {
+      revision = new Revision<>(parseValue(entry.value()), entry.revision());
+      cached = revision;
+    }
+    return revision;
+  }
+
+  /** Commits an idempotent change of the current value, and returns the result. */
+  public T updateValue(UnaryOperator<T> change) throws InterruptedException {
+    return store.runTransaction(draft -> {
+      T oldValue = parseValue(draft.getValue(key));
+      T newValue = change.apply(oldValue);
+      if (!newValue.equals(oldValue)) {
+        draft.putValue(key, Json.toText(newValue));
+      }
+      return newValue;
+    });
+  }
+
+  /** Commits {@code value} unless the key has one. */
+  void createValue(T value) throws InterruptedException {
+    store.runTransaction(draft -> {
+      if (draft.getValue(key) == null) {
+        draft.putValue(key, Json.toText(value));
+      }
+      return true;
+    });
+  }
+
+  /** Commits a change as the first write of a new epoch. */
+  void updateInNewEpoch(UnaryOperator<T> change) throws InterruptedException {
+    store.runTransaction(draft -> {
+      draft.putValue(key, Json.toText(change.apply(parseValue(draft.getValue(key)))));
+      draft.startEpoch();
+      return true;
+    });
+  }
+
+  private T parseValue(@Nullable String text) {
+    if (text != null) {
+      return Json.MAPPER.readValue(text, type);
+    }
+    if (initialValue == null) {
+      throw new ReplicationException("the cluster has not formed yet; start all of its seeds");
+    }
+    return initialValue;
+  }
+}

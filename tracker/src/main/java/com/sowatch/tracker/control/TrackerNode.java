@@ -1,0 +1,32 @@
+package com.sowatch.tracker.control;
+
+import com.sowatch.protocol.Endpoint;
+import java.net.URI;
+import java.util.List;
+
+/**
+ * A member of the cluster.
+ *
+ * @param datagramAddresses one for each serving thread
+ */
+public record TrackerNode(
+    int id,
+    State state,
+    Endpoint replicationAddress,
+    List<Endpoint> datagramAddresses,
+    URI adminUrl) {
+  /** What the operator has decided for a node. */
+  public enum State {
+    ACTIVE,
+    /** Leads nothing, and keeps only the replicas that no other node can take. */
+    DRAINING,
+    /** Draining, and removed once it has no replica. */
+    REMOVING,
+    /** Kept in the layout so that a process with this id cannot join again. */
+    REMOVED
+  }
+
+  TrackerNode withState(State newState) {
+    return new TrackerNode(id, newState, replicationAddress, datagramAddresses, adminUrl);
+  }
+}

@@ -1,0 +1,16 @@
+package com.sowatch.tracker.control;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An atomic compare-and-set.
+ *
+ * @param expectedRevisions by key, the revision of its last write, or 0 if it was never written
+ * @param writes by key, the new value, or null to delete it
+ * @param startsEpoch makes every tracker replace its copy; see {@link ControlTable}
+ */
+record Transaction(
+    Map<String, Long> expectedRevisions,
+    Map<String, @Nullable String> writes,
+    boolean startsEpoch) {}
