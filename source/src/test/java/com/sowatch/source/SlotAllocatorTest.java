@@ -92,10 +92,10 @@ class SlotAllocatorTest {
 
   @Test
   void forbidsRenewalOfLeasesThatExceedSlotsAfterRestart() {
-    SlotAllocator restarted = new SlotAllocator(1, Timing.BUDGET_RECLAIM_MS);
+    SlotAllocator restarted = new SlotAllocator(2, Timing.BUDGET_RECLAIM_MS);
     List<SlotAllocator.Share> shares = List.of(restarted.addShare(), restarted.addShare());
     for (SlotAllocator.Share share : shares) {
-      confirmOffer(share, 1, 1, 0);
+      confirmOffer(share, 2, 1, 0);
       restarted.offerSlots(share, 0);
     }
 
