@@ -6,6 +6,6 @@ import org.jspecify.annotations.Nullable;
 /** Maps node ids to replication addresses. Consulted on each connection attempt. */
 @FunctionalInterface
 public interface AddressResolver {
-  /** Returns the address of {@code nodeId}, or null if it is unknown. Must not block. */
+  /** Returns the resolved address of {@code nodeId}, or null if it is unknown. Must not block. */
   @Nullable InetSocketAddress resolveAddress(int nodeId);
 }

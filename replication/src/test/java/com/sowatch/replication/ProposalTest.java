@@ -98,6 +98,22 @@ class ProposalTest extends ClusterFixture {
   }
 
   @Test
+  void failedTransferStartsLaterTermInsteadOfResumingOldOne() throws Exception {
+    cluster.startNodes(1, 2, 3);
+    cluster.commitEntries(10);
+    cluster.waitForConvergence(1, 2, 3);
+    cluster.moveLeadership(1);
+    long term = cluster.getNode(1).state().getLeaderTerm();
+    cluster.stopNodes(3);
+
+    RaftReplicas.transferUnchecked(cluster.getNode(1).replica(), 3);
+
+    cluster.waitUntil("a later term starts", () -> cluster.waitForLeader().state().getLeaderTerm() > term);
+    cluster.commitEntries(10);
+    cluster.waitForConvergence(1, 2);
+  }
+
+  @Test
   void steppingDownStartsLaterTerm() throws Exception {
     Node node = startSingleNode(new RecordingStateMachine());
     long term = node.state().getLeaderTerm();

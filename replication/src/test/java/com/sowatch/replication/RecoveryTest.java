@@ -36,11 +36,11 @@ class RecoveryTest extends ClusterFixture {
     commitWithoutNode3();
     cluster.stopNodes(1, 2, 3);
     replaceDisk(2, disk);
+    cluster.unblockTraffic();
 
     cluster.startNodes(2, 3);
     cluster.assertNoLeaderIsElected();
 
-    cluster.unblockTraffic();
     cluster.startNodes(1);
     cluster.commitEntries(1);
     cluster.waitForConvergence(1, 2, 3);

@@ -6,9 +6,15 @@ import com.sowatch.replication.Replica;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 
-/** Produces a situation that JRaft only reaches when one of its queues is full. */
+/** Produces situations that the public API reaches only through a race or a full queue. */
 public final class RaftReplicas {
   private RaftReplicas() {}
+
+  /** Starts a transfer without checking that the target is reachable. */
+  public static void transferUnchecked(Replica leader, int nodeId) {
+    GroupOperations.checkStatus(
+        ((RaftReplica) leader).getNode().transferLeadershipTo(Peers.toPeer(nodeId)));
+  }
 
   /** Commits {@code entry} as if the proposals before it had been dropped. */
   public static void commitAfterGap(Replica leader, byte[] entry) throws InterruptedException {
