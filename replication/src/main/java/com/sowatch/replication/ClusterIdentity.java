@@ -4,13 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.math.BigInteger;
-import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyPair;
-import java.security.KeyStore;
-import java.security.PublicKey;
-import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.security.spec.EdECPrivateKeySpec;
 import java.security.spec.NamedParameterSpec;
@@ -21,11 +17,9 @@ import java.util.Date;
 import java.util.List;
 import javax.crypto.KDF;
 import javax.crypto.spec.HKDFParameterSpec;
-import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManager;
-import javax.net.ssl.X509ExtendedTrustManager;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
@@ -45,14 +39,32 @@ public final class ClusterIdentity {
   private static final String KEY_ALGORITHM = "Ed25519";
   private static final byte[] KEY_LABEL = "sowatch cluster TLS key 1".getBytes(UTF_8);
 
+  /** Bounds how long a withdrawn key can resume an earlier session. */
+  private static final int SESSION_TIMEOUT_SECONDS = 60;
+
+  private final PresentedKey presentedKey = new PresentedKey();
+  private final PinnedKeys pinnedKeys = new PinnedKeys();
   private final SSLContext sslContext;
 
-  private ClusterIdentity(SSLContext sslContext) {
-    this.sslContext = sslContext;
+  private ClusterIdentity() {
+    try {
+      sslContext = SSLContext.getInstance("TLSv1.3");
+      sslContext.init(new KeyManager[] {presentedKey}, new TrustManager[] {pinnedKeys}, null);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("TLS 1.3 is unavailable", e);
+    }
+    sslContext.getServerSessionContext().setSessionTimeout(SESSION_TIMEOUT_SECONDS);
   }
 
   /** Presents the key derived from the first secret, and trusts the keys of all of them. */
   public static ClusterIdentity deriveFromSecrets(List<byte[]> secrets) {
+    var identity = new ClusterIdentity();
+    identity.replaceSecrets(secrets);
+    return identity;
+  }
+
+  /** Applies {@code secrets} to later handshakes. Established connections stay open. */
+  public synchronized void replaceSecrets(List<byte[]> secrets) {
     if (secrets.isEmpty() || secrets.stream().anyMatch(each -> each.length < MIN_SECRET_BYTES)) {
       throw new IllegalArgumentException(
           "expected one or more cluster secrets of at least " + MIN_SECRET_BYTES + " bytes each");
@@ -62,13 +74,9 @@ public final class ClusterIdentity {
       for (byte[] secret : secrets) {
         keyPairs.add(deriveKeyPair(secret));
       }
-      var trustManager = new PinnedKeys(keyPairs.stream().map(KeyPair::getPublic).toList());
-      SSLContext context = SSLContext.getInstance("TLSv1.3");
-      context.init(
-          createKeyManagers(keyPairs.getFirst()).getKeyManagers(),
-          new TrustManager[] {trustManager},
-          null);
-      return new ClusterIdentity(context);
+      KeyPair ownKeys = keyPairs.getFirst();
+      presentedKey.replaceKey(ownKeys.getPrivate(), createCertificate(ownKeys));
+      pinnedKeys.replaceKeys(keyPairs.stream().map(KeyPair::getPublic).toList());
     } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
       throw new IllegalStateException("cannot derive the cluster's TLS identity", e);
     }
@@ -99,8 +107,8 @@ public final class ClusterIdentity {
         factory.generatePrivate(new EdECPrivateKeySpec(NamedParameterSpec.ED25519, seed)));
   }
 
-  private static KeyManagerFactory createKeyManagers(KeyPair keyPair)
-      throws GeneralSecurityException, IOException, OperatorCreationException {
+  private static X509Certificate createCertificate(KeyPair keyPair)
+      throws GeneralSecurityException, OperatorCreationException {
     var name = new X500Name("CN=sowatch-cluster");
     var builder =
         new JcaX509v3CertificateBuilder(
@@ -110,70 +118,8 @@ public final class ClusterIdentity {
             Date.from(Instant.parse("9999-12-31T23:59:59Z")), // RFC 5280: no expiry.
             name,
             keyPair.getPublic());
-    X509Certificate certificate =
-        new JcaX509CertificateConverter()
-            .getCertificate(
-                builder.build(
-                    new JcaContentSignerBuilder(KEY_ALGORITHM).build(keyPair.getPrivate())));
-    char[] noPassword = {};
-    KeyStore store = KeyStore.getInstance("PKCS12");
-    store.load(null, null);
-    store.setKeyEntry(
-        "cluster", keyPair.getPrivate(), noPassword, new X509Certificate[] {certificate});
-    KeyManagerFactory factory = KeyManagerFactory.getInstance("SunX509");
-    factory.init(store, noPassword);
-    return factory;
-  }
-
-  /** The handshake proves possession of the certificate's key, so only that key is examined. */
-  private static final class PinnedKeys extends X509ExtendedTrustManager {
-    private final List<PublicKey> keys;
-
-    PinnedKeys(List<PublicKey> keys) {
-      this.keys = keys;
-    }
-
-    @Override
-    public void checkServerTrusted(X509Certificate[] chain, String authType)
-        throws CertificateException {
-      if (!keys.contains(chain[0].getPublicKey())) {
-        throw new CertificateException("the peer uses a different cluster secret");
-      }
-    }
-
-    @Override
-    public void checkServerTrusted(X509Certificate[] chain, String authType, Socket socket)
-        throws CertificateException {
-      checkServerTrusted(chain, authType);
-    }
-
-    @Override
-    public void checkServerTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
-        throws CertificateException {
-      checkServerTrusted(chain, authType);
-    }
-
-    @Override
-    public void checkClientTrusted(X509Certificate[] chain, String authType)
-        throws CertificateException {
-      checkServerTrusted(chain, authType);
-    }
-
-    @Override
-    public void checkClientTrusted(X509Certificate[] chain, String authType, Socket socket)
-        throws CertificateException {
-      checkServerTrusted(chain, authType);
-    }
-
-    @Override
-    public void checkClientTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
-        throws CertificateException {
-      checkServerTrusted(chain, authType);
-    }
-
-    @Override
-    public X509Certificate[] getAcceptedIssuers() {
-      return new X509Certificate[0];
-    }
+    return new JcaX509CertificateConverter()
+        .getCertificate(
+            builder.build(new JcaContentSignerBuilder(KEY_ALGORITHM).build(keyPair.getPrivate())));
   }
 }

@@ -108,7 +108,8 @@ class ProposalTest extends ClusterFixture {
 
     RaftReplicas.transferUnchecked(cluster.getNode(1).replica(), 3);
 
-    cluster.waitUntil("a later term starts", () -> cluster.waitForLeader().state().getLeaderTerm() > term);
+    cluster.waitUntil(
+        "a later term starts", () -> cluster.waitForLeader().state().getLeaderTerm() > term);
     cluster.commitEntries(10);
     cluster.waitForConvergence(1, 2);
   }

@@ -86,6 +86,19 @@ class TransportTest {
   }
 
   @Test
+  void replacedSecretsApplyToNewConnections() throws IOException {
+    HostSettings settings = createSettings("test", 1, TestCluster.ANY_LOOPBACK_PORT, 'a');
+    startNode(settings);
+    Messenger outdated = startNode("test", 2, 'a', 'b');
+    Messenger current = startNode("test", 3, 'b');
+
+    settings.identity().replaceSecrets(List.of(createSecret('b')));
+
+    assertThat(current.sendRequest(1, "echo", REQUEST, TIMEOUT).join()).isEqualTo(REQUEST);
+    assertFails(outdated.sendRequest(1, "echo", REQUEST, TIMEOUT), "unreachable");
+  }
+
+  @Test
   void shortSecretIsRefused() {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> ClusterIdentity.deriveFromSecrets(List.of(new byte[31])));
@@ -145,11 +158,14 @@ class TransportTest {
 
   private Messenger startNode(String clusterId, int nodeId, char... secretLetters)
       throws IOException {
-    var host =
-        ReplicationHost.start(
-            createSettings(clusterId, nodeId, TestCluster.ANY_LOOPBACK_PORT, secretLetters));
+    return startNode(
+        createSettings(clusterId, nodeId, TestCluster.ANY_LOOPBACK_PORT, secretLetters));
+  }
+
+  private Messenger startNode(HostSettings settings) throws IOException {
+    var host = ReplicationHost.start(settings);
     hosts.add(host);
-    addresses.put(nodeId, host.getLocalAddress());
+    addresses.put(settings.nodeId(), host.getLocalAddress());
     host.getMessenger().registerHandler("echo", (_, request) -> completedFuture(request));
     return host.getMessenger();
   }
@@ -158,7 +174,7 @@ class TransportTest {
       String clusterId, int nodeId, InetSocketAddress address, char... secretLetters) {
     List<byte[]> secrets = new ArrayList<>();
     for (char letter : secretLetters) {
-      secrets.add(String.valueOf(letter).repeat(32).getBytes(US_ASCII));
+      secrets.add(createSecret(letter));
     }
     return new HostSettings(
         clusterId,
@@ -167,6 +183,10 @@ class TransportTest {
         address,
         ClusterIdentity.deriveFromSecrets(secrets),
         addresses::get);
+  }
+
+  private static byte[] createSecret(char letter) {
+    return String.valueOf(letter).repeat(32).getBytes(US_ASCII);
   }
 
   private static void assertFails(CompletableFuture<byte[]> result, String message) {
