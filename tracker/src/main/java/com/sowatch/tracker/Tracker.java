@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.sowatch.alto.MapTopology;
 import com.sowatch.alto.Topology;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.wire.ExchangeJson;
 import com.sowatch.replication.ClusterIdentity;
 import com.sowatch.replication.HostSettings;
 import com.sowatch.replication.ReplicationHost;
+import com.sowatch.service.http.Access;
 import com.sowatch.service.http.HttpService;
 import com.sowatch.tracker.admin.ClusterRoutes;
 import com.sowatch.tracker.admin.MonitoringRoutes;
@@ -84,6 +86,8 @@ public final class Tracker implements AutoCloseable {
     setTopology(plane, dataPlane, MapTopology.EMPTY);
     plane.start();
 
+    startExchangeListener(dataPlane.createExchangeHandler(host.getMessenger()));
+
     TrackerConfig.Admin admin = config.admin();
     HttpService http =
         addPart(
@@ -116,6 +120,16 @@ public final class Tracker implements AutoCloseable {
     topology = newTopology;
     dataPlane.setTopology(newTopology);
     plane.reportMapVersion(newTopology.getVersion());
+  }
+
+  private void startExchangeListener(HttpService.Handler handler) throws IOException {
+    TrackerConfig.ExchangeListener listener = config.exchange();
+    if (listener != null) {
+      HttpService http =
+          addPart(new HttpService(listener.address().toSocketAddress(), listener.tls(), _ -> null));
+      http.addRoute("POST", ExchangeJson.PATH, Access.PUBLIC, handler);
+      http.start();
+    }
   }
 
   private HostSettings createHostSettings(ClusterIdentity identity) {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param seeds replication addresses by node id
  * @param publicAddress the datagram address that clients use, if it differs from the bound one
+ * @param exchange if null, clients can use UDP only
  * @param admissionLimit in exchanges a second; if null, it follows the number of processors
  */
 public record TrackerConfig(
@@ -37,6 +38,7 @@ public record TrackerConfig(
     @Nullable Endpoint publicAddress,
     @Default("127.0.0.1:7401") Endpoint replicationAddress,
     @Default("{}") Admin admin,
+    @Nullable ExchangeListener exchange,
     @Default("6") int shardCount,
     @Default("" + DataPlaneSettings.DEFAULT_THREAD_COUNT) int servingThreadCount,
     @Nullable Integer admissionLimit,
@@ -58,11 +60,7 @@ public record TrackerConfig(
       @Nullable TlsFiles tls,
       @Nullable Path trustFile) {
     public Admin {
-      checkPort("address", address);
-      if (tls == null && !address.toSocketAddress().getAddress().isLoopbackAddress()) {
-        throw new IllegalArgumentException(
-            "tls is required, since " + address + " is not loopback");
-      }
+      checkListener(address, tls);
       if (url == null && isWildcard(address)) {
         throw new IllegalArgumentException("url is required, since " + address + " is a wildcard");
       }
@@ -73,6 +71,13 @@ public record TrackerConfig(
       return new AdminSettings(
           List.of(url != null ? url : URI.create((tls == null ? "http://" : "https://") + address)),
           trustFile != null || tls == null ? trustFile : tls.certificateFile());
+    }
+  }
+
+  /** The public listener for exchanges over HTTPS. */
+  public record ExchangeListener(Endpoint address, @Nullable TlsFiles tls) {
+    public ExchangeListener {
+      checkListener(address, tls);
     }
   }
 
@@ -135,6 +140,13 @@ public record TrackerConfig(
         dataDirectory.resolve("control-table.gz"),
         shardCount,
         Duration.ofSeconds(replacementTimeoutSeconds));
+  }
+
+  private static void checkListener(Endpoint address, @Nullable TlsFiles tls) {
+    checkPort("address", address);
+    if (tls == null && !address.toSocketAddress().getAddress().isLoopbackAddress()) {
+      throw new IllegalArgumentException("tls is required, since " + address + " is not loopback");
+    }
   }
 
   private static boolean isWildcard(Endpoint address) {

@@ -230,6 +230,7 @@ public final class LocalCluster implements AutoCloseable {
     values.put("seeds", seedAddresses);
     values.put("replication_address", ports.getAddress(0));
     values.put("admin", Map.of("address", ports.getAddress(1)));
+    values.put("exchange", Map.of("address", ports.getAddress(2)));
     values.put("datagram_address", ports.getAddress(3));
     values.put("shard_count", settings.shardCount);
     values.put("admission_limit", settings.admissionLimit);

@@ -7,6 +7,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One tracker of a {@link LocalCluster}, across its restarts. */
@@ -29,6 +30,11 @@ public final class LocalTracker {
 
   public URI getAdminUrl() {
     return config.admin().createClientSettings().urls().getFirst();
+  }
+
+  /** Returns the base URL for exchanges as JSON. */
+  public URI getExchangeUrl() {
+    return URI.create("http://" + Objects.requireNonNull(config.exchange()).address());
   }
 
   public Path getLogFile() {
