@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PieceInventory {
   /** Observes changes. */
-  interface Listener {
+  public interface Listener {
     void onReportedPiecesChanged(int titleId);
 
     void onPieceEvicted(int titleId, int piece);
@@ -56,7 +56,7 @@ public final class PieceInventory {
     setCapacity(capacity);
   }
 
-  void setListener(Listener newListener) {
+  public void setListener(Listener newListener) {
     listener = newListener;
   }
 

@@ -28,7 +28,7 @@ import org.snakeyaml.engine.v2.nodes.SequenceNode;
  * because a merged scenario has lines from several files, and every error must name its own.
  */
 final class RecordBinder {
-  private static final Pattern DURATION = Pattern.compile("([0-9]{1,9}(?:\\.[0-9]+)?)(ms|s|m|h)");
+  private static final Pattern DURATION = Pattern.compile("(-?[0-9]{1,9}(?:\\.[0-9]+)?)(ms|s|m|h)");
   private static final Map<String, Integer> UNIT_MS =
       Map.of("ms", 1, "s", 1_000, "m", 60_000, "h", 3_600_000);
   private static final String EVENT_KEY = "event";

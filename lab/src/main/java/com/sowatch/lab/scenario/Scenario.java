@@ -51,9 +51,14 @@ public record Scenario(
     return warmUp.plus(duration).toMillis();
   }
 
+  /** Returns the length of the end of the warm-up over which the steady load is measured. */
+  public long getSteadyLoadPeriodMs() {
+    return getWarmUpMs() / 4;
+  }
+
   /** Returns the run time at which {@code event} starts. */
   public long getStartMs(TimelineEvent event) {
-    return warmUp.plus(event.at()).toMillis();
+    return Math.max(0, warmUp.plus(event.at()).toMillis());
   }
 
   /** Returns the mean number of viewers, after scaling and without events. */

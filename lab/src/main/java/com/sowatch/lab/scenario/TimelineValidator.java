@@ -29,7 +29,7 @@ final class TimelineValidator {
   }
 
   void validateTimeline() {
-    Duration previousTime = Duration.ZERO;
+    Duration previousTime = Duration.ofDays(-1);
     for (TimelineEvent event : scenario.timeline()) {
       if (event.at().compareTo(previousTime) < 0) {
         throw binder.createError(event, "at is earlier than that of the previous event");

@@ -1,0 +1,183 @@
+package com.sowatch.lab.diagnostics;
+
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * An exact maximum matching of viewers' next pieces to the slots of peers that hold them.
+ *
+ * <p>With demands sorted by title and piece, each range of a source is an interval of demands, so
+ * the graph's edges are never listed. Matching intervals in order of their end is optimal if every
+ * source has one interval. Augmenting paths (Pothen and Fan's depth-first phases) do the rest.
+ */
+public final class SlotMatching {
+  private final int demandCount;
+  private final int[] freeSlotCounts;
+
+  /** Source s has the intervals from {@code firstIntervals[s]} up to the next source's. */
+  private final int[] firstIntervals;
+
+  private final int[] intervalStarts;
+  private final int[] intervalEnds;
+  private final int[] matchedSources;
+  private final IndexSet unmatchedDemands;
+  private int unmatchedCount;
+
+  /** A set of indexes that only shrinks, as a union-find forest that skips removed ones. */
+  private static final class IndexSet {
+    private final int[] successors;
+
+    IndexSet(int size) {
+      successors = new int[size + 1];
+      Arrays.setAll(successors, index -> index);
+    }
+
+    /** Returns the first member at or after {@code start}, or else the size. */
+    int findNext(int start) {
+      int index = start;
+      while (successors[index] != index) {
+        successors[index] = successors[successors[index]];
+        index = successors[index];
+      }
+      return index;
+    }
+
+    void remove(int index) {
+      successors[index] = index + 1;
+    }
+  }
+
+  private SlotMatching(List<SupplySnapshot> snapshots) {
+    long[] demandKeys =
+        snapshots.stream()
+            .flatMapToLong(snapshot -> Arrays.stream(snapshot.demandKeys.toLongArray()))
+            .toArray();
+    Arrays.sort(demandKeys);
+    demandCount = demandKeys.length;
+    unmatchedCount = demandCount;
+    matchedSources = new int[demandCount];
+    unmatchedDemands = new IndexSet(demandCount);
+
+    int sourceCount = snapshots.stream().mapToInt(snapshot -> snapshot.sources.size() / 2).sum();
+    int rangeCount = snapshots.stream().mapToInt(snapshot -> snapshot.rangeKeys.size() / 2).sum();
+    freeSlotCounts = new int[sourceCount];
+    firstIntervals = new int[sourceCount + 1];
+    intervalStarts = new int[rangeCount];
+    intervalEnds = new int[rangeCount];
+    int source = 0;
+    int interval = 0;
+    for (SupplySnapshot snapshot : snapshots) {
+      for (int i = 0; i < snapshot.sources.size(); i += 2, source++) {
+        freeSlotCounts[source] = snapshot.sources.getInt(i);
+        firstIntervals[source + 1] = firstIntervals[source] + snapshot.sources.getInt(i + 1);
+      }
+      for (int i = 0; i < snapshot.rangeKeys.size(); i += 2, interval++) {
+        intervalStarts[interval] = countKeysBelow(demandKeys, snapshot.rangeKeys.getLong(i));
+        intervalEnds[interval] = countKeysBelow(demandKeys, snapshot.rangeKeys.getLong(i + 1));
+      }
+    }
+  }
+
+  /** Returns the share of the demands that no matching can serve, or NaN if there are none. */
+  public static double computeUnmatchedShare(List<SupplySnapshot> snapshots) {
+    var matching = new SlotMatching(snapshots);
+    matching.matchGreedily();
+    int previousCount;
+    do {
+      previousCount = matching.unmatchedCount;
+      matching.runPhase();
+    } while (matching.unmatchedCount < previousCount);
+    return (double) matching.unmatchedCount / matching.demandCount;
+  }
+
+  private void matchGreedily() {
+    long[] order = new long[intervalEnds.length];
+    int[] owners = new int[intervalEnds.length];
+    for (int source = 0; source < freeSlotCounts.length; source++) {
+      Arrays.fill(owners, firstIntervals[source], firstIntervals[source + 1], source);
+    }
+    Arrays.setAll(order, interval -> (long) intervalEnds[interval] << Integer.SIZE | interval);
+    Arrays.sort(order);
+    for (long key : order) {
+      int interval = (int) key;
+      int source = owners[interval];
+      int demand = unmatchedDemands.findNext(intervalStarts[interval]);
+      while (freeSlotCounts[source] > 0 && demand < intervalEnds[interval]) {
+        freeSlotCounts[source]--;
+        matchDemand(demand, source);
+        demand = unmatchedDemands.findNext(demand);
+      }
+    }
+  }
+
+  /** Finds disjoint augmenting paths. If it finds none, the matching is maximum. */
+  private void runPhase() {
+    var unvisitedDemands = new IndexSet(demandCount);
+    var path = new IntArrayList();
+    for (int root = 0; root < freeSlotCounts.length; root++) {
+      while (freeSlotCounts[root] > 0 && augmentFrom(root, unvisitedDemands, path)) {
+        freeSlotCounts[root]--;
+      }
+    }
+  }
+
+  /** {@code path} holds the demands that the search would take from their current sources. */
+  private boolean augmentFrom(int root, IndexSet unvisitedDemands, IntArrayList path) {
+    path.clear();
+    while (true) {
+      int source = path.isEmpty() ? root : matchedSources[path.getInt(path.size() - 1)];
+      int demand = findDemand(source, unmatchedDemands);
+      if (demand >= 0) {
+        matchDemand(demand, source);
+        unvisitedDemands.remove(demand);
+        for (int i = path.size() - 1; i >= 0; i--) {
+          matchedSources[path.getInt(i)] = i == 0 ? root : matchedSources[path.getInt(i - 1)];
+        }
+        return true;
+      }
+      demand = findDemand(source, unvisitedDemands);
+      if (demand >= 0) {
+        unvisitedDemands.remove(demand);
+        // A source gains nothing by taking a demand from itself.
+        if (matchedSources[demand] != source) {
+          path.addInt(demand);
+        }
+      } else if (path.isEmpty()) {
+        return false;
+      } else {
+        path.popInt();
+      }
+    }
+  }
+
+  private int findDemand(int source, IndexSet demands) {
+    for (int interval = firstIntervals[source]; interval < firstIntervals[source + 1]; interval++) {
+      int demand = demands.findNext(intervalStarts[interval]);
+      if (demand < intervalEnds[interval]) {
+        return demand;
+      }
+    }
+    return -1;
+  }
+
+  private void matchDemand(int demand, int source) {
+    matchedSources[demand] = source;
+    unmatchedDemands.remove(demand);
+    unmatchedCount--;
+  }
+
+  private static int countKeysBelow(long[] sortedKeys, long key) {
+    int low = 0;
+    int high = sortedKeys.length;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (sortedKeys[middle] < key) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

@@ -1,0 +1,58 @@
+package com.sowatch.lab.diagnostics;
+
+import com.sowatch.client.logic.PieceInventory;
+import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Title;
+import java.util.List;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
+
+/** What some viewers need next at one instant, and what they could serve. */
+public final class SupplySnapshot {
+  /** A viewer that holds more than this many pieces ahead is playing from its cache. */
+  private static final int MAX_PREFETCHED_PIECE_COUNT = 3;
+
+  /** The key of each viewer's next piece. */
+  final LongArrayList demandKeys = new LongArrayList();
+
+  /** For each source, its slots and then its number of ranges. */
+  final IntArrayList sources = new IntArrayList();
+
+  /** For each range of each source, the key of its start and then that of its end. */
+  final LongArrayList rangeKeys = new LongArrayList();
+
+  private final boolean includesCachedTitles;
+
+  public SupplySnapshot(boolean includesCachedTitles) {
+    this.includesCachedTitles = includesCachedTitles;
+  }
+
+  /**
+   * Adds a viewer whose current turn is {@code piece}.
+   *
+   * @param slotCount 0 unless it is an honest, reachable source
+   */
+  public void addViewer(Title title, int piece, PieceInventory inventory, int slotCount) {
+    int nextPiece = inventory.getReportedPieces(title.id()).findNextAbsent(piece);
+    if (nextPiece < title.getPieceCount() && nextPiece - piece <= MAX_PREFETCHED_PIECE_COUNT) {
+      demandKeys.addLong(createKey(title.id(), nextPiece));
+    }
+    if (slotCount > 0) {
+      int rangeCount = 0;
+      for (int titleId : includesCachedTitles ? inventory.getTitleIds() : List.of(title.id())) {
+        RangeSet pieces = inventory.getReportedPieces(titleId);
+        for (int range = 0; range < pieces.getRangeCount(); range++, rangeCount++) {
+          rangeKeys.addLong(createKey(titleId, pieces.getStart(range)));
+          rangeKeys.addLong(createKey(titleId, pieces.getEnd(range)));
+        }
+      }
+      sources.addInt(slotCount);
+      sources.addInt(rangeCount);
+    }
+  }
+
+  /** Keys sort by title, then by piece. */
+  static long createKey(int titleId, int piece) {
+    return (long) titleId << Integer.SIZE | piece;
+  }
+}

@@ -1,0 +1,68 @@
+package com.sowatch.lab.network;
+
+import com.sowatch.client.logic.Transfer;
+import com.sowatch.client.logic.ViewerAgent;
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.ServerAddress;
+import com.sowatch.protocol.Title;
+import java.util.List;
+
+/** Runs the production {@link ViewerAgent}. */
+final class AgentLogic implements ViewerLogic {
+  private final HostRuntime runtime;
+  private final ViewerAgent agent;
+
+  AgentLogic(Context context, long nowMs) {
+    runtime = context.group().runtime;
+    agent =
+        new ViewerAgent(
+            context.settings(),
+            context.start(),
+            runtime.getDirectory(),
+            context.inventory(),
+            context.environment(),
+            context.group().random,
+            nowMs);
+  }
+
+  @Override
+  public void applyDescriptor(List<ServerAddress> servers) {
+    agent.applyDescriptor(runtime.getDirectory(), servers);
+  }
+
+  @Override
+  public void play(Title title, int piece, long nowMs) {
+    agent.play(title, piece, nowMs);
+  }
+
+  @Override
+  public void leave(long nowMs) {
+    agent.leave(nowMs);
+  }
+
+  @Override
+  public void setSlotCount(int slotCount, long nowMs) {
+    agent.setSlotCount(slotCount, nowMs);
+  }
+
+  @Override
+  public void onReply(Reply reply, long nowMs) {
+    agent.onReply(reply, nowMs);
+  }
+
+  @Override
+  public void onTransferFailed(Transfer transfer, FailureKind failure, long nowMs) {
+    agent.onTransferFailed(transfer, failure, nowMs);
+  }
+
+  @Override
+  public void onTransferFinished(Transfer transfer, boolean isVerified, long nowMs) {
+    agent.onTransferFinished(transfer, isVerified, nowMs);
+  }
+
+  @Override
+  public long poll(long nowMs) {
+    return agent.poll(nowMs);
+  }
+}

@@ -1,0 +1,198 @@
+package com.sowatch.lab.network;
+
+import com.sowatch.lab.check.PartitionRecorder;
+import com.sowatch.lab.diagnostics.Diagnostics;
+import com.sowatch.lab.diagnostics.Outcome;
+import com.sowatch.lab.diagnostics.SupplySnapshot;
+import com.sowatch.lab.workload.Geography;
+import com.sowatch.lab.workload.PeerIds;
+import com.sowatch.lab.workload.Session;
+import com.sowatch.lab.workload.World;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+import java.util.random.RandomGenerator;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * A random share of a run's viewers and servers, with their arrivals and timeline events. It reads
+ * no clock and no state of another group, so any thread or machine can run it, in virtual or in
+ * real time. Not thread-safe.
+ */
+public final class HostGroup {
+  final World world;
+  final int index;
+  final int groupCount;
+  final HostRuntime runtime;
+  final PartitionRecorder recorder;
+  final ViewerLogic.Factory logicFactory;
+  final Diagnostics diagnostics;
+  final TimerWheel wheel = new TimerWheel();
+  final List<ViewerHost> viewers = new ArrayList<>();
+
+  /** For the hosts' own choices. The workload has other streams, and so is equal across policies. */
+  final RandomGenerator random;
+
+  private final Long2ObjectHashMap<Host> hosts = new Long2ObjectHashMap<>();
+  private int nextTransferId;
+  private long exchangeCount;
+
+  /** Creates group {@code index} of {@code groupCount}, whose hosts start when it first runs. */
+  public HostGroup(
+      World world,
+      int index,
+      int groupCount,
+      HostRuntime runtime,
+      PartitionRecorder recorder,
+      ViewerLogic.Factory logicFactory) {
+    this.world = world;
+    this.index = index;
+    this.groupCount = groupCount;
+    this.runtime = runtime;
+    this.recorder = recorder;
+    this.logicFactory = logicFactory;
+    diagnostics = new Diagnostics(world);
+    random = world.seeds().createRandom("hosts", index);
+    ServerMachine.scheduleMachines(this);
+    new Arrivals(this).scheduleArrivals();
+    new ViewerEvents(this).scheduleEvents();
+  }
+
+  /** Runs everything before {@code endMs}, and lets the recorder check it. */
+  public void runUntil(long endMs) {
+    wheel.runUntil(endMs);
+    recorder.advance(wheel.getNowMs());
+  }
+
+  /** Schedules the arrival of a tracker's reply. It is dropped if the host has gone by then. */
+  public void deliverReply(long peerId, Reply reply, long arrivalMs) {
+    wheel.schedule(arrivalMs, nowMs -> {
+      Host host = hosts.get(peerId);
+      if (host != null) {
+        host.onReply(reply, nowMs);
+      }
+    });
+  }
+
+  /** Schedules the arrival of a message for one of this group's hosts. */
+  public void deliverTransferMessage(TransferMessage message) {
+    wheel.schedule(message.arrivalMs(), nowMs -> applyTransferMessage(message, nowMs));
+  }
+
+  /** Schedules a call to a viewer's logic, with the viewer's own time, and then a poll. */
+  public void deliverToLogic(long peerId, long arrivalMs, ObjLongConsumer<ViewerLogic> call) {
+    wheel.schedule(arrivalMs, nowMs -> {
+      if (hosts.get(peerId) instanceof ViewerHost viewer) {
+        call.accept(viewer.logic, viewer.getLocalTime(nowMs));
+        viewer.poll(nowMs);
+      }
+    });
+  }
+
+  public long getNowMs() {
+    return wheel.getNowMs();
+  }
+
+  public Diagnostics getDiagnostics() {
+    return diagnostics;
+  }
+
+  /** Counts the viewers in the diagnostics, and returns what they need and what they could serve. */
+  public SupplySnapshot takeCensus() {
+    long nowMs = getNowMs();
+    var snapshot = new SupplySnapshot(world.scenario().viewers().shareCachedTitles());
+    for (ViewerHost viewer : viewers) {
+      viewer.probe.countViewer(viewer.mapVersion, nowMs);
+      Session.Step step = viewer.session.findStep(nowMs);
+      snapshot.addViewer(
+          step.title(),
+          step.getPieceAt(nowMs),
+          viewer.inventory,
+          viewer.isUsableSource(nowMs) ? viewer.profile.slotCount() : 0);
+    }
+    return snapshot;
+  }
+
+  void startViewer(ViewerPlan plan, long nowMs) {
+    if (nowMs < plan.session().endMs()) {
+      var viewer = new ViewerHost(this, plan, nowMs);
+      viewer.listIndex = viewers.size();
+      viewers.add(viewer);
+      addHost(viewer);
+      viewer.followSession(nowMs);
+    }
+  }
+
+  void addHost(Host host) {
+    hosts.put(host.peerId, host);
+  }
+
+  void removeHost(Host host) {
+    hosts.remove(host.peerId);
+    if (host instanceof ViewerHost viewer) {
+      ViewerHost last = viewers.getLast();
+      last.listIndex = viewer.listIndex;
+      viewers.set(last.listIndex, last);
+      viewers.removeLast();
+      viewer.listIndex = -1;
+    }
+  }
+
+  int takeTransferId() {
+    return nextTransferId++;
+  }
+
+  long getExchangeCount() {
+    return exchangeCount;
+  }
+
+  void sendExchange(HostIdentity sender, Endpoint tracker, Exchange exchange) {
+    exchangeCount++;
+    runtime.sendExchange(sender, tracker, exchange, getNowMs());
+  }
+
+  void sendTransferMessage(TransferMessage message) {
+    runtime.sendTransferMessage(PeerIds.findHostGroup(message.recipientId(), groupCount), message);
+  }
+
+  void sendProgress(
+      TransferMessage.Request request,
+      Outcome outcome,
+      double byteCount,
+      double bytesPerMs,
+      long nowMs) {
+    Geography geography = world.geography();
+    int roundTripMs =
+        geography.getRoundTripMs(
+            geography.getProximity(
+                PeerIds.getLocation(request.recipientId()),
+                PeerIds.getLocation(request.viewerId())));
+    sendTransferMessage(
+        new TransferMessage.Progress(
+            request.viewerId(),
+            nowMs + roundTripMs / 2,
+            request.transferId(),
+            outcome,
+            byteCount,
+            bytesPerMs));
+  }
+
+  private void applyTransferMessage(TransferMessage message, long nowMs) {
+    Host host = hosts.get(message.recipientId());
+    if (message instanceof TransferMessage.Request request) {
+      if (host == null) {
+        sendProgress(request, Outcome.DEPARTED, 0, 0, nowMs);
+      } else {
+        host.onRequest(request, nowMs);
+      }
+    } else if (message instanceof TransferMessage.Limit limit && host != null) {
+      host.uplink.applyLimit(limit, nowMs);
+    } else if (message instanceof TransferMessage.Progress progress
+        && host instanceof ViewerHost viewer) {
+      viewer.onProgress(progress, nowMs);
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package com.sowatch.lab.network;
+
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.TrackerDirectory;
+
+/** Connects one {@link HostGroup} to trackers and to other groups. Called on the group's thread. */
+public interface HostRuntime {
+  /** Returns the routes that a descriptor would carry now. */
+  TrackerDirectory getDirectory();
+
+  /** Sends an exchange. The runtime applies the delay and the faults of datagrams. */
+  void sendExchange(HostIdentity sender, Endpoint tracker, Exchange exchange, long nowMs);
+
+  /**
+   * Passes {@code message} to {@link HostGroup#deliverTransferMessage} of the given group, which
+   * may be the caller's: without loss, in order, and by its arrival time if possible.
+   */
+  void sendTransferMessage(int hostGroupIndex, TransferMessage message);
+}

@@ -1,0 +1,333 @@
+package com.sowatch.lab.network;
+
+import com.sowatch.client.logic.PieceInventory;
+import com.sowatch.client.logic.Transfer;
+import com.sowatch.client.logic.ViewerAgent;
+import com.sowatch.client.logic.ViewerEnvironment;
+import com.sowatch.client.logic.ViewerSettings;
+import com.sowatch.lab.check.ViewerRecorder;
+import com.sowatch.lab.diagnostics.Outcome;
+import com.sowatch.lab.diagnostics.ViewerProbe;
+import com.sowatch.lab.scenario.ViewerEvent.Counterpart;
+import com.sowatch.lab.scenario.Viewers;
+import com.sowatch.lab.workload.Geography;
+import com.sowatch.lab.workload.PeerIds;
+import com.sowatch.lab.workload.Session;
+import com.sowatch.lab.workload.ViewerProfile;
+import com.sowatch.lab.workload.ViewerProfile.Behaviour;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Hashing;
+import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A simulated viewer: it follows its session, and is the environment of its policy's logic. */
+final class ViewerHost extends Host implements ViewerEnvironment {
+  private static final int DESCRIPTOR_SERVER_COUNT = 6;
+
+  final ViewerLogic logic;
+  final PieceInventory inventory;
+  final ViewerProbe probe;
+  ViewerProfile profile;
+  Session session;
+  long mapVersion;
+
+  /** The index in the group's list of viewers, or -1 once the viewer has gone. */
+  int listIndex;
+
+  private final ViewerRecorder recorder;
+  private final Downlink downlink;
+  private boolean leavesIfShed;
+  private int titleId = -1;
+  private long nextChangeMs;
+  private long serverPartitionEndMs;
+  private long peerPartitionEndMs;
+
+  ViewerHost(HostGroup group, ViewerPlan plan, long nowMs) {
+    super(group, plan.peerId(), plan.profile().slotCount());
+    profile = plan.profile();
+    session = plan.session();
+    mapVersion = plan.mapVersion();
+    leavesIfShed = plan.kind() == ViewerPlan.Kind.JOIN_STORM;
+    downlink = new Downlink(this, profile.downlinkMbit());
+    probe = new ViewerProbe(group.diagnostics, profile.location());
+    recorder =
+        group.recorder.addViewer(
+            peerId, profile.slotCount(), !leavesIfShed, this::transmitExchange, nowMs);
+    inventory = new PieceInventory(profile.cachePieceCount());
+    for (Session.Run run : plan.cache()) {
+      inventory.addPieces(run.titleId(), run.start(), run.end());
+      recorder.addCachedPieces(run.titleId(), run.start(), run.end());
+    }
+    Viewers viewers = group.world.scenario().viewers();
+    var settings =
+        new ViewerSettings(
+            Geography.SOURCE_PORT,
+            profile.slotCount(),
+            Math.round(viewers.slotMbit() * 1e6),
+            viewers.shareCachedTitles());
+    var start =
+        new ViewerAgent.Start(incarnation, plan.kind() == ViewerPlan.Kind.RESTART, mapVersion);
+    logic =
+        group.logicFactory.createLogic(
+            new ViewerLogic.Context(group, peerId, settings, start, inventory, this, recorder),
+            getLocalTime(nowMs));
+  }
+
+  /** Plays from the session's position at {@code nowMs}, or leaves if it has ended. */
+  void followSession(long nowMs) {
+    if (nowMs >= session.endMs()) {
+      leave(session.leavesWithNotice(), nowMs);
+      return;
+    }
+    Session.Step step = session.findStep(nowMs);
+    nextChangeMs = session.findNextChangeMs(nowMs);
+    if (step.title().id() != titleId) {
+      titleId = step.title().id();
+      logic.applyDescriptor(
+          group
+              .world
+              .servers()
+              .findServers(
+                  titleId,
+                  profile.location(),
+                  DESCRIPTOR_SERVER_COUNT,
+                  group.random.nextInt(),
+                  nowMs));
+    }
+    // The logic first cancels its transfers, which belong to the previous playback.
+    int piece = step.getPieceAt(nowMs);
+    logic.play(step.title(), piece, getLocalTime(nowMs));
+    recorder.onPlay(step.title(), piece, nowMs);
+    probe.onPlay(titleId, piece);
+    poll(nowMs);
+  }
+
+  void leave(boolean withNotice, long nowMs) {
+    if (withNotice) {
+      logic.leave(getLocalTime(nowMs));
+      pollLogic(nowMs);
+    }
+    downlink.getDownloads().forEach(download -> endDownload(download, null, nowMs));
+    terminate(withNotice, nowMs);
+  }
+
+  /** Returns what a later process of this viewer starts from. */
+  ViewerPlan createRestartPlan() {
+    List<Session.Run> cache = new ArrayList<>();
+    for (int cachedTitleId : inventory.getTitleIds().reversed()) {
+      RangeSet pieces = inventory.getReportedPieces(cachedTitleId);
+      for (int range = 0; range < pieces.getRangeCount(); range++) {
+        cache.add(new Session.Run(cachedTitleId, pieces.getStart(range), pieces.getEnd(range)));
+      }
+    }
+    return new ViewerPlan(peerId, ViewerPlan.Kind.RESTART, profile, session, cache, mapVersion);
+  }
+
+  void changeProfile(ViewerProfile newProfile, long nowMs) {
+    boolean haveSlotsChanged = newProfile.slotCount() != profile.slotCount();
+    profile = newProfile;
+    uplink.reconfigure(profile.slotCount(), nowMs);
+    downlink.setCapacity(profile.downlinkMbit(), nowMs);
+    inventory.setCapacity(profile.cachePieceCount());
+    if (haveSlotsChanged) {
+      recorder.onSlotCountChanged(profile.slotCount(), nowMs);
+      logic.setSlotCount(profile.slotCount(), getLocalTime(nowMs));
+    }
+    poll(nowMs);
+  }
+
+  /** A partition blocks new connections. Transfers that are running, for seconds, continue. */
+  void startPartition(Counterpart counterpart, long endMs, long nowMs) {
+    switch (counterpart) {
+      case TRACKERS -> trackerPartitionEndMs = Math.max(trackerPartitionEndMs, endMs);
+      case PEERS -> peerPartitionEndMs = Math.max(peerPartitionEndMs, endMs);
+      case SERVERS -> {
+        serverPartitionEndMs = Math.max(serverPartitionEndMs, endMs);
+        recorder.setIsolated(true, nowMs);
+        group.wheel.schedule(
+            endMs, timeMs -> recorder.setIsolated(timeMs < serverPartitionEndMs, timeMs));
+      }
+    }
+  }
+
+  boolean isUsableSource(long nowMs) {
+    return profile.slotCount() > 0
+        && profile.behaviour().isUsableSource()
+        && nowMs >= peerPartitionEndMs;
+  }
+
+  void onProgress(TransferMessage.Progress progress, long nowMs) {
+    Download download = downlink.findDownload(progress.transferId());
+    if (download != null) {
+      download.applyProgress(progress);
+      FailureKind failure = progress.outcome().getFailure();
+      if (failure == null) {
+        downlink.allocateRates(nowMs);
+      } else {
+        failDownload(download, failure, nowMs);
+      }
+    }
+  }
+
+  void onDownloadFinished(Download download, long nowMs) {
+    if (profile.behaviour() == Behaviour.FALSE_ACCUSATIONS
+        && !PeerIds.isServer(download.sourceId)) {
+      failDownload(download, FailureKind.CORRUPT, nowMs);
+      return;
+    }
+    endDownload(download, null, nowMs);
+    boolean isVerified = true;
+    for (Transfer segment = download.transfer; segment != null; segment = segment.getPrevious()) {
+      isVerified &= !Download.findDownload(segment).isCorrupt;
+    }
+    logic.onTransferFinished(download.transfer, isVerified, getLocalTime(nowMs));
+    poll(nowMs);
+  }
+
+  @Override
+  void onAlarm(long nowMs) {
+    if (nowMs >= nextChangeMs) {
+      followSession(nowMs);
+    } else {
+      poll(nowMs);
+    }
+  }
+
+  @Override
+  ViewerRecorder getRecorder() {
+    return recorder;
+  }
+
+  @Override
+  Outcome decideOutcome(TransferMessage.Request request, long nowMs) {
+    Behaviour behaviour = profile.behaviour();
+    if (behaviour == Behaviour.UNREACHABLE || nowMs < peerPartitionEndMs) {
+      return Outcome.UNREACHABLE;
+    }
+    if (behaviour == Behaviour.FALSE_HOLDINGS
+        || !inventory.containsPiece(request.titleId(), request.piece())) {
+      return Outcome.NOT_HELD;
+    }
+    return behaviour == Behaviour.CORRUPT
+            && group.random.nextDouble() < profile.faults().corruptPieceShare()
+        ? Outcome.CORRUPT
+        : Outcome.SOUND;
+  }
+
+  @Override
+  double getUplinkBytesPerMs(long nowMs) {
+    boolean isSlow =
+        profile.behaviour() == Behaviour.SLOW
+            && getSlowPhaseMs(nowMs) < profile.faults().slowDuration().toMillis();
+    return FairShare.toBytesPerMs(profile.uplinkMbit())
+        * (isSlow ? profile.faults().slowFactor() : 1);
+  }
+
+  @Override
+  long findUplinkChangeMs(long nowMs) {
+    if (profile.behaviour() != Behaviour.SLOW) {
+      return NEVER;
+    }
+    long phaseMs = getSlowPhaseMs(nowMs);
+    long slowMs = profile.faults().slowDuration().toMillis();
+    return nowMs - phaseMs + (phaseMs < slowMs ? slowMs : profile.faults().slowPeriod().toMillis());
+  }
+
+  @Override
+  void applyReply(Reply reply, long nowMs) {
+    probe.onReply(reply, nowMs);
+    leavesIfShed &= reply.acknowledgement() == null;
+    if (leavesIfShed
+        && reply.refusal() != null
+        && reply.refusal().reason() == RefusalReason.OVERLOADED) {
+      leave(false, nowMs);
+    } else {
+      logic.onReply(reply, getLocalTime(nowMs));
+      poll(nowMs);
+    }
+  }
+
+  @Override
+  long pollLogic(long nowMs) {
+    return logic.poll(getLocalTime(nowMs));
+  }
+
+  @Override
+  long getNextActionMs() {
+    return nextChangeMs;
+  }
+
+  @Override
+  public void send(Endpoint tracker, Exchange exchange) {
+    probe.onExchange(exchange, group.getNowMs());
+    super.send(tracker, exchange);
+  }
+
+  @Override
+  public void startTransfer(Transfer transfer) {
+    long nowMs = group.getNowMs();
+    recorder.onTransferStarted(transfer, nowMs);
+    long partitionEndMs =
+        transfer.getSource().isServer() ? serverPartitionEndMs : peerPartitionEndMs;
+    downlink.startDownload(transfer, nowMs >= partitionEndMs, nowMs);
+  }
+
+  @Override
+  public void cancelTransfer(Transfer transfer) {
+    endDownload(Download.findDownload(transfer), null, group.getNowMs());
+  }
+
+  @Override
+  public int getReceivedBytes(Transfer transfer) {
+    return Download.findDownload(transfer).getReceivedBytes(group.getNowMs());
+  }
+
+  @Override
+  public boolean isSegmentCorrupt(Transfer segment, int endOffset, Transfer verified) {
+    return Download.findDownload(segment).isCorrupt;
+  }
+
+  @Override
+  public void onPieceAccepted(Transfer transfer, boolean isLate) {
+    recorder.onPieceAccepted(transfer, group.getNowMs());
+    probe.onPieceAccepted(transfer, isLate, group.getNowMs());
+  }
+
+  @Override
+  public void persistMapVersion(long newMapVersion) {
+    mapVersion = newMapVersion;
+  }
+
+  @Override
+  public void onPieceEvicted(int evictedTitleId, int piece) {
+    recorder.onPieceEvicted(evictedTitleId, piece, group.getNowMs());
+  }
+
+  private void failDownload(Download download, FailureKind failure, long nowMs) {
+    endDownload(download, failure, nowMs);
+    logic.onTransferFailed(download.transfer, failure, getLocalTime(nowMs));
+    poll(nowMs);
+  }
+
+  private void endDownload(Download download, @Nullable FailureKind failure, long nowMs) {
+    if (downlink.endDownload(download, nowMs)) {
+      int byteCount = download.getReceivedBytes(nowMs);
+      boolean isCrossIsp = download.proximity == Geography.Proximity.OTHER_ISP;
+      recorder.onTransferEnded(
+          download.transfer, byteCount, download.isCorrupt, isCrossIsp, failure, nowMs);
+      probe.onTransferEnded(
+          download.transfer, byteCount, download.outcome, download.proximity, nowMs);
+    }
+  }
+
+  private long getSlowPhaseMs(long nowMs) {
+    return Math.floorMod(
+        (Hashing.mixBits(peerId) >>> 2) + nowMs, profile.faults().slowPeriod().toMillis());
+  }
+}

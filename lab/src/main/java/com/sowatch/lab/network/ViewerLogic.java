@@ -1,0 +1,59 @@
+package com.sowatch.lab.network;
+
+import com.sowatch.client.logic.PieceInventory;
+import com.sowatch.client.logic.Transfer;
+import com.sowatch.client.logic.ViewerAgent;
+import com.sowatch.client.logic.ViewerEnvironment;
+import com.sowatch.client.logic.ViewerSettings;
+import com.sowatch.lab.check.ViewerRecorder;
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.ServerAddress;
+import com.sowatch.protocol.Title;
+import java.util.List;
+
+/**
+ * The policy that a simulated viewer runs. The methods are those of {@link ViewerAgent}, and take
+ * the viewer's own clock.
+ */
+public interface ViewerLogic {
+  /** What a logic gets from its host. */
+  record Context(
+      HostGroup group,
+      long peerId,
+      ViewerSettings settings,
+      ViewerAgent.Start start,
+      PieceInventory inventory,
+      ViewerEnvironment environment,
+      ViewerRecorder recorder) {}
+
+  /** Creates the logic of each viewer of one host group. */
+  interface Factory {
+    /** The product. */
+    Factory SOWATCH = AgentLogic::new;
+
+    ViewerLogic createLogic(Context context, long nowMs);
+
+    /** Returns whether the policy needs the product's shards, and servers registered with them. */
+    default boolean usesShards() {
+      return true;
+    }
+  }
+
+  /** Adopts the servers of the descriptor of the title that is about to be played. */
+  void applyDescriptor(List<ServerAddress> servers);
+
+  void play(Title title, int piece, long nowMs);
+
+  void leave(long nowMs);
+
+  void setSlotCount(int slotCount, long nowMs);
+
+  default void onReply(Reply reply, long nowMs) {}
+
+  void onTransferFailed(Transfer transfer, FailureKind failure, long nowMs);
+
+  void onTransferFinished(Transfer transfer, boolean isVerified, long nowMs);
+
+  long poll(long nowMs);
+}

@@ -1,0 +1,26 @@
+package com.sowatch.lab.network;
+
+import com.sowatch.lab.workload.Session;
+import com.sowatch.lab.workload.ViewerProfile;
+import java.util.List;
+
+/**
+ * What a viewer's process starts from.
+ *
+ * @param cache oldest first
+ * @param mapVersion what an earlier process stored
+ */
+record ViewerPlan(
+    long peerId,
+    Kind kind,
+    ViewerProfile profile,
+    Session session,
+    List<Session.Run> cache,
+    long mapVersion) {
+  enum Kind {
+    FIRST_START,
+    RESTART,
+    /** It is not scored, and leaves if its join is shed. */
+    JOIN_STORM
+  }
+}

@@ -1,0 +1,177 @@
+package com.sowatch.lab.workload;
+
+import com.sowatch.lab.scenario.Scenario;
+import com.sowatch.lab.scenario.Selector;
+import com.sowatch.lab.scenario.ServerEvent;
+import com.sowatch.lab.scenario.Servers;
+import com.sowatch.lab.scenario.TimelineEvent;
+import com.sowatch.protocol.ServerAddress;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** The server clusters, the titles that each holds over time, and the clusters of each event. */
+public final class ServerFleet {
+  private final Geography geography;
+  private final Titles titles;
+  private final List<Cluster> clusters = new ArrayList<>();
+
+  /** From each run time on, the title ids of each cluster. */
+  private final NavigableMap<Long, List<BitSet>> placements = new TreeMap<>();
+
+  private final Map<ServerEvent, BitSet> eventTargets = new HashMap<>();
+
+  /** For each viewer location, the cluster indexes in order of initial cost. */
+  private final int[][] clusterOrders;
+
+  private int machineCount;
+
+  ServerFleet(Scenario scenario, Geography geography, Titles titles, Seeds seeds) {
+    this.geography = geography;
+    this.titles = titles;
+    RandomGenerator random = seeds.createRandom("servers", 0);
+    createClusters(scenario, random);
+    placements.put(0L, placeCatalogue(scenario, random));
+    for (TimelineEvent event : scenario.timeline()) {
+      if (event instanceof ServerEvent serverEvent) {
+        applyEvent(serverEvent, scenario.getStartMs(event), random);
+      }
+    }
+    clusterOrders =
+        IntStream.range(0, geography.getFirstHostingLocation())
+            .mapToObj(this::sortClusters)
+            .toArray(int[][]::new);
+  }
+
+  /** Returns the number of clusters of {@code kind} that are outside the viewers' ISPs. */
+  static int countHostedClusters(Servers.ServerClass kind) {
+    return (int) Math.round(kind.clusters() * (1 - kind.inIspShare()));
+  }
+
+  public List<Cluster> getClusters() {
+    return clusters;
+  }
+
+  /** Returns the number of servers, whose serials run from 1 to this. */
+  public int getMachineCount() {
+    return machineCount;
+  }
+
+  /** Returns the title ids that the cluster holds. The caller must not modify them. */
+  public BitSet getTitleIds(Cluster cluster, long nowMs) {
+    return placements.floorEntry(nowMs).getValue().get(cluster.index());
+  }
+
+  public boolean isTarget(ServerEvent event, Cluster cluster) {
+    return eventTargets.getOrDefault(event, new BitSet()).get(cluster.index());
+  }
+
+  /**
+   * Returns one machine of each of the nearest clusters that hold the title, nearest first.
+   *
+   * @param machineSeed chooses the machine in each cluster
+   */
+  public List<ServerAddress> findServers(
+      int titleId, int location, int maxCount, int machineSeed, long nowMs) {
+    List<BitSet> placement = placements.floorEntry(nowMs).getValue();
+    List<ServerAddress> servers = new ArrayList<>();
+    for (int index : clusterOrders[location]) {
+      if (placement.get(index).get(titleId)) {
+        List<ServerAddress> machines = clusters.get(index).machines();
+        servers.add(machines.get(Math.floorMod(machineSeed, machines.size())));
+        if (servers.size() == maxCount) {
+          break;
+        }
+      }
+    }
+    return List.copyOf(servers);
+  }
+
+  private void createClusters(Scenario scenario, RandomGenerator random) {
+    WeightedSampler locations = geography.createSampler(Selector.ALL);
+    int hostingLocation = geography.getFirstHostingLocation();
+    for (Map.Entry<String, Servers.ServerClass> entry : scenario.servers().classes().entrySet()) {
+      Servers.ServerClass kind = entry.getValue();
+      double exactMachineCount = kind.machines() * scenario.scale();
+      int clusterSize = Math.max(1, (int) Math.round(exactMachineCount));
+      int slotCount = Math.max(1, (int) Math.round(kind.slots() * exactMachineCount / clusterSize));
+      for (int i = 0; i < kind.clusters(); i++) {
+        int location =
+            i < countHostedClusters(kind) ? hostingLocation++ : locations.sampleIndex(random);
+        List<ServerAddress> machines = new ArrayList<>();
+        while (machines.size() < clusterSize) {
+          long serverId = PeerIds.createId(++machineCount, true, location);
+          machines.add(new ServerAddress(serverId, geography.getEndpoint(serverId)));
+        }
+        clusters.add(
+            new Cluster(
+                clusters.size(), entry.getKey(), location, machines, slotCount, kind.uplinkMbit()));
+      }
+    }
+  }
+
+  private List<BitSet> placeCatalogue(Scenario scenario, RandomGenerator random) {
+    Servers.Placement settings = scenario.servers().placement();
+    int titleCount = scenario.catalogue().titles();
+    int everywhereCount = (int) Math.round(titleCount * settings.everywhereShare());
+    List<BitSet> placement = clusters.stream().map(_ -> new BitSet()).toList();
+    placement.forEach(titleIds -> titleIds.set(0, everywhereCount));
+    for (int titleId = everywhereCount; titleId < titleCount; titleId++) {
+      int remainingCount = Math.min(settings.clustersPerTitle(), clusters.size());
+      while (remainingCount > 0) {
+        BitSet titleIds = placement.get(random.nextInt(clusters.size()));
+        remainingCount -= titleIds.get(titleId) ? 0 : 1;
+        titleIds.set(titleId);
+      }
+    }
+    return placement;
+  }
+
+  private void applyEvent(ServerEvent event, long startMs, RandomGenerator random) {
+    Selector selector = event.select();
+    BitSet targets = new BitSet();
+    for (Cluster cluster : clusters) {
+      targets.set(
+          cluster.index(),
+          geography.isSelected(selector, cluster.location())
+              && (selector.className() == null || selector.className().equals(cluster.className()))
+              && (selector.title() == null
+                  || getTitleIds(cluster, startMs).get(titles.findTitle(selector.title()).id()))
+              && random.nextDouble() < selector.share());
+    }
+    eventTargets.put(event, targets);
+    if (event instanceof ServerEvent.PublishTitle title) {
+      placeTitle(titles.findTitle(title.name()).id(), targets, startMs);
+    } else if (event instanceof ServerEvent.MoveTitle move) {
+      placeTitle(titles.findTitle(move.title()).id(), targets, startMs);
+    }
+  }
+
+  private void placeTitle(int titleId, BitSet targets, long startMs) {
+    List<BitSet> placement = new ArrayList<>();
+    for (Cluster cluster : clusters) {
+      placement.add((BitSet) getTitleIds(cluster, startMs).clone());
+      placement.getLast().set(titleId, targets.get(cluster.index()));
+    }
+    placements.put(startMs, placement);
+  }
+
+  private int[] sortClusters(int location) {
+    double[] costs =
+        clusters.stream()
+            .mapToDouble(cluster -> geography.getNetwork().getCost(cluster.location(), location))
+            .toArray();
+    return IntStream.range(0, costs.length)
+        .boxed()
+        .sorted(Comparator.comparingDouble(index -> costs[index]))
+        .mapToInt(index -> index)
+        .toArray();
+  }
+}

@@ -1,0 +1,68 @@
+package com.sowatch.lab.workload;
+
+import com.sowatch.lab.scenario.Catalogue;
+import com.sowatch.lab.scenario.Scenario;
+import com.sowatch.lab.scenario.ServerEvent;
+import com.sowatch.lab.scenario.TimelineEvent;
+import com.sowatch.protocol.Title;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** Every title of a run: the catalogue in order of popularity, then those that events publish. */
+public final class Titles {
+  private final List<Title> titles = new ArrayList<>();
+  private final Map<String, Integer> publishedIds = new HashMap<>();
+  private final WeightedSampler popularity;
+
+  Titles(Scenario scenario, Seeds seeds) {
+    Catalogue catalogue = scenario.catalogue();
+    List<Catalogue.TitleClass> classes = List.copyOf(catalogue.classes().values());
+    var classSampler =
+        new WeightedSampler(classes.stream().mapToDouble(Catalogue.TitleClass::share));
+    RandomGenerator random = seeds.createRandom("titles", 0);
+    while (titles.size() < catalogue.titles()) {
+      Catalogue.TitleClass kind = classes.get(classSampler.sampleIndex(random));
+      int pieceCount =
+          random.nextInt(
+              (int) Math.ceil(kind.pieces().min()), (int) Math.ceil(kind.pieces().max()) + 1);
+      addTitle(pieceCount, kind.pieceBytes(), kind.bitrateMbit());
+    }
+    for (TimelineEvent event : scenario.timeline()) {
+      if (event instanceof ServerEvent.PublishTitle title) {
+        publishedIds.put(title.name(), titles.size());
+        addTitle(title.pieces(), title.pieceBytes(), title.bitrateMbit());
+      }
+    }
+    popularity =
+        new WeightedSampler(
+            IntStream.rangeClosed(1, catalogue.titles())
+                .mapToDouble(rank -> StrictMath.pow(rank, -catalogue.zipf())));
+  }
+
+  public int getTitleCount() {
+    return titles.size();
+  }
+
+  public Title getTitle(int titleId) {
+    return titles.get(titleId);
+  }
+
+  /** Returns the title that a scenario names by its id or by its published name. */
+  public Title findTitle(String reference) {
+    Integer titleId = publishedIds.get(reference);
+    return getTitle(titleId != null ? titleId : Integer.parseInt(reference));
+  }
+
+  Title sampleTitle(RandomGenerator random) {
+    return getTitle(popularity.sampleIndex(random));
+  }
+
+  private void addTitle(int pieceCount, int pieceBytes, double bitrateMbit) {
+    int durationMs = (int) Math.round(pieceBytes * 8.0 / (bitrateMbit * 1_000));
+    titles.add(new Title(titles.size(), (long) pieceCount * pieceBytes, pieceBytes, durationMs));
+  }
+}
