@@ -22,6 +22,7 @@ public final class DiagnosticsReport {
           "cross_isp_share",
           "cost_per_byte",
           "late_share",
+          "attempts_per_piece",
           "departed_attempt_share",
           "lists_per_piece",
           "exchanges_per_piece");

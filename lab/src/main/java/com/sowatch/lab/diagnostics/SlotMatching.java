@@ -79,7 +79,7 @@ public final class SlotMatching {
     }
   }
 
-  /** Returns the share of the demands that no matching can serve, or NaN if there are none. */
+  /** Returns the share of the viewers that no matching can serve, or NaN if there are none. */
   public static double computeUnmatchedShare(List<SupplySnapshot> snapshots) {
     var matching = new SlotMatching(snapshots);
     matching.matchGreedily();
@@ -88,7 +88,8 @@ public final class SlotMatching {
       previousCount = matching.unmatchedCount;
       matching.runPhase();
     } while (matching.unmatchedCount < previousCount);
-    return (double) matching.unmatchedCount / matching.demandCount;
+    return (double) matching.unmatchedCount
+        / snapshots.stream().mapToInt(snapshot -> snapshot.viewerCount).sum();
   }
 
   private void matchGreedily() {

@@ -21,6 +21,9 @@ public final class SupplySnapshot {
   /** For each range of each source, the key of its start and then that of its end. */
   final LongArrayList rangeKeys = new LongArrayList();
 
+  /** Includes those that play from their caches, as the denominator of the server share does. */
+  int viewerCount;
+
   private final boolean includesCachedTitles;
 
   public SupplySnapshot(boolean includesCachedTitles) {
@@ -33,6 +36,7 @@ public final class SupplySnapshot {
    * @param slotCount 0 unless it is an honest, reachable source
    */
   public void addViewer(Title title, int piece, PieceInventory inventory, int slotCount) {
+    viewerCount++;
     int nextPiece = inventory.getReportedPieces(title.id()).findNextAbsent(piece);
     if (nextPiece < title.getPieceCount() && nextPiece - piece <= MAX_PREFETCHED_PIECE_COUNT) {
       demandKeys.addLong(createKey(title.id(), nextPiece));

@@ -71,7 +71,8 @@ public final class ViewerProbe {
       add(Counter.PEER_BYTES, proximity.ordinal(), byteCount, nowMs);
     }
     if (ispCohort != Cohorts.NONE) {
-      double cost = diagnostics.world.getMap(nowMs).getCost(PeerIds.getLocation(sourceId), location);
+      double cost =
+          diagnostics.world.getMap(nowMs).getCost(PeerIds.getLocation(sourceId), location);
       diagnostics.add(ispCohort, Counter.COST_BYTES, 0, (long) (cost * byteCount), nowMs);
     }
     boolean isComplete = byteCount == transfer.getLength();

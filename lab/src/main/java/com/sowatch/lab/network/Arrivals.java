@@ -46,7 +46,8 @@ final class Arrivals {
     for (Session session : population.sampleRunningSessions(viewerCount, FIRST_VIEWER_MS, random)) {
       group.wheel.schedule(
           FIRST_VIEWER_MS + random.nextLong(spreadMs),
-          nowMs -> startViewer(ViewerPlan.Kind.FIRST_START, profiles.apply(random), session, nowMs));
+          nowMs ->
+              startViewer(ViewerPlan.Kind.FIRST_START, profiles.apply(random), session, nowMs));
     }
     schedulePoissonProcess(
         FIRST_VIEWER_MS,
@@ -71,12 +72,16 @@ final class Arrivals {
   private void measureSteadyLoad() {
     long periodMs = scenario.getSteadyLoadPeriodMs();
     long endMs = scenario.getWarmUpMs() - 1;
-    group.wheel.schedule(endMs - periodMs, _ -> {
-      long startCount = group.getExchangeCount();
-      group.wheel.schedule(
-          endMs,
-          _ -> steadyExchangesPerMs = (double) (group.getExchangeCount() - startCount) / periodMs);
-    });
+    group.wheel.schedule(
+        endMs - periodMs,
+        _ -> {
+          long startCount = group.getExchangeCount();
+          group.wheel.schedule(
+              endMs,
+              _ ->
+                  steadyExchangesPerMs =
+                      (double) (group.getExchangeCount() - startCount) / periodMs);
+        });
   }
 
   private void scheduleJoins(ArrivalEvent.Join join) {
@@ -99,26 +104,32 @@ final class Arrivals {
   private void startStorm(ArrivalEvent.JoinStorm storm, long startMs) {
     long endMs = startMs + storm.duration().toMillis();
     double gapMs = 1 / ((storm.offeredLoad() - 1) * steadyExchangesPerMs);
-    schedulePoissonProcess(startMs, endMs, gapMs, nowMs -> {
-      ViewerProfile profile = profiles.apply(random);
-      Session session = population.sampleSession(nowMs, null, null, random);
-      startViewer(
-          ViewerPlan.Kind.JOIN_STORM,
-          profile.withEquipment(0, 0, profile.downlinkMbit(), profile.cachePieceCount()),
-          new Session(
-              session.steps(), Math.min(session.endMs(), endMs), session.leavesWithNotice()),
-          nowMs);
-    });
+    schedulePoissonProcess(
+        (double) startMs,
+        endMs,
+        gapMs,
+        nowMs -> {
+          ViewerProfile profile = profiles.apply(random);
+          Session session = population.sampleSession(nowMs, null, null, random);
+          startViewer(
+              ViewerPlan.Kind.JOIN_STORM,
+              profile.withEquipment(0, 0, profile.downlinkMbit(), profile.cachePieceCount()),
+              new Session(
+                  session.steps(), Math.min(session.endMs(), endMs), session.leavesWithNotice()),
+              nowMs);
+        });
   }
 
   private void schedulePoissonProcess(
       double previousMs, long endMs, double meanGapMs, TimerWheel.Task arrival) {
     double arrivalMs = previousMs + meanGapMs * random.nextExponential();
     if (arrivalMs < endMs) {
-      group.wheel.schedule((long) arrivalMs, nowMs -> {
-        arrival.run(nowMs);
-        schedulePoissonProcess(arrivalMs, endMs, meanGapMs, arrival);
-      });
+      group.wheel.schedule(
+          (long) arrivalMs,
+          nowMs -> {
+            arrival.run(nowMs);
+            schedulePoissonProcess(arrivalMs, endMs, meanGapMs, arrival);
+          });
     }
   }
 

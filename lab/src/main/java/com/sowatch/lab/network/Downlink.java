@@ -9,8 +9,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A viewer's downloads. It tells each source the fair level of its link, and the source sends at the
- * lesser of that and its own level, which converges to the max-min fair rates in a few round trips.
+ * A viewer's downloads. It tells each source the fair level of its link, and the source sends at
+ * the lesser of that and its own level, which converges to the max-min fair rates in a few round
+ * trips.
  */
 final class Downlink {
   private final ViewerHost viewer;

@@ -7,7 +7,9 @@ import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Reply;
 import com.sowatch.source.TrackerTransport;
 
-/** One start of a viewer's or a server's process. Its methods take run time, not its own clock's. */
+/**
+ * One start of a viewer's or a server's process. Its methods take run time, not its own clock's.
+ */
 abstract sealed class Host extends Alarm implements TrackerTransport
     permits ViewerHost, ServerHost {
   final HostGroup group;

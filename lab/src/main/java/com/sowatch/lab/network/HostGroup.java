@@ -13,7 +13,7 @@ import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Reply;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -33,7 +33,9 @@ public final class HostGroup {
   final TimerWheel wheel = new TimerWheel();
   final List<ViewerHost> viewers = new ArrayList<>();
 
-  /** For the hosts' own choices. The workload has other streams, and so is equal across policies. */
+  /**
+   * For the hosts' own choices. The workload has other streams, and so is equal across policies.
+   */
   final RandomGenerator random;
 
   private final Long2ObjectHashMap<Host> hosts = new Long2ObjectHashMap<>();
@@ -69,12 +71,14 @@ public final class HostGroup {
 
   /** Schedules the arrival of a tracker's reply. It is dropped if the host has gone by then. */
   public void deliverReply(long peerId, Reply reply, long arrivalMs) {
-    wheel.schedule(arrivalMs, nowMs -> {
-      Host host = hosts.get(peerId);
-      if (host != null) {
-        host.onReply(reply, nowMs);
-      }
-    });
+    wheel.schedule(
+        arrivalMs,
+        nowMs -> {
+          Host host = hosts.get(peerId);
+          if (host != null) {
+            host.onReply(reply, nowMs);
+          }
+        });
   }
 
   /** Schedules the arrival of a message for one of this group's hosts. */
@@ -82,14 +86,16 @@ public final class HostGroup {
     wheel.schedule(message.arrivalMs(), nowMs -> applyTransferMessage(message, nowMs));
   }
 
-  /** Schedules a call to a viewer's logic, with the viewer's own time, and then a poll. */
-  public void deliverToLogic(long peerId, long arrivalMs, ObjLongConsumer<ViewerLogic> call) {
-    wheel.schedule(arrivalMs, nowMs -> {
-      if (hosts.get(peerId) instanceof ViewerHost viewer) {
-        call.accept(viewer.logic, viewer.getLocalTime(nowMs));
-        viewer.poll(nowMs);
-      }
-    });
+  /** Schedules a call to a viewer's logic, and then a poll. */
+  public void deliverToLogic(long peerId, long arrivalMs, Consumer<ViewerLogic> call) {
+    wheel.schedule(
+        arrivalMs,
+        nowMs -> {
+          if (hosts.get(peerId) instanceof ViewerHost viewer) {
+            call.accept(viewer.logic);
+            viewer.poll(nowMs);
+          }
+        });
   }
 
   public long getNowMs() {
@@ -100,7 +106,9 @@ public final class HostGroup {
     return diagnostics;
   }
 
-  /** Counts the viewers in the diagnostics, and returns what they need and what they could serve. */
+  /**
+   * Counts the viewers in the diagnostics, and returns what they need and what they could serve.
+   */
   public SupplySnapshot takeCensus() {
     long nowMs = getNowMs();
     var snapshot = new SupplySnapshot(world.scenario().viewers().shareCachedTitles());

@@ -46,12 +46,14 @@ final class ServerMachine {
     Scenario scenario = group.world.scenario();
     for (TimelineEvent event : scenario.timeline()) {
       if (event instanceof ServerEvent serverEvent) {
-        group.wheel.schedule(scenario.getStartMs(event), nowMs -> {
-          if (group.world.servers().isTarget(serverEvent, cluster)) {
-            applyEvent(serverEvent, nowMs);
-          }
-          updateHost(nowMs);
-        });
+        group.wheel.schedule(
+            scenario.getStartMs(event),
+            nowMs -> {
+              if (group.world.servers().isTarget(serverEvent, cluster)) {
+                applyEvent(serverEvent, nowMs);
+              }
+              updateHost(nowMs);
+            });
       }
     }
   }

@@ -47,7 +47,9 @@ final class Uplink extends Alarm {
     return gate.getDirectLoadPercent();
   }
 
-  /** Starts an upload of {@code outcome}, which is sound or corrupt bytes, if the gate admits it. */
+  /**
+   * Starts an upload of {@code outcome}, which is sound or corrupt bytes, if the gate admits it.
+   */
   void admitRequest(TransferMessage.Request request, Outcome outcome, long nowMs) {
     removeFinishedUploads(nowMs);
     var upload = new Upload(request, outcome);

@@ -36,18 +36,22 @@ final class ViewerEvents {
     for (ViewerHost viewer : group.viewers) {
       if (isMatch(event.select(), viewer, startMs)
           && random.nextDouble() < event.select().share()) {
-        group.wheel.schedule(startMs + random.nextLong(event.over().toMillis() + 1), nowMs -> {
-          if (viewer.listIndex >= 0) {
-            applyEvent(event, viewer, nowMs);
-          } else if (event instanceof ViewerEvent.Leave) {
-            applyToReplacement(event, nowMs);
-          }
-        });
+        group.wheel.schedule(
+            startMs + random.nextLong(event.over().toMillis() + 1),
+            nowMs -> {
+              if (viewer.listIndex >= 0) {
+                applyEvent(event, viewer, nowMs);
+              } else if (event instanceof ViewerEvent.Leave) {
+                applyToReplacement(event, nowMs);
+              }
+            });
       }
     }
   }
 
-  /** Departures come on top of normal turnover, so one that it has preempted takes another viewer. */
+  /**
+   * Departures come on top of normal turnover, so one that it has preempted takes another viewer.
+   */
   private void applyToReplacement(ViewerEvent event, long nowMs) {
     for (int i = 0; i < MAX_REPLACEMENT_DRAW_COUNT && !group.viewers.isEmpty(); i++) {
       ViewerHost viewer = group.viewers.get(random.nextInt(group.viewers.size()));

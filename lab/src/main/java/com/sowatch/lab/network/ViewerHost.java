@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A simulated viewer: it follows its session, and is the environment of its policy's logic. */
 final class ViewerHost extends Host implements ViewerEnvironment {
-  private static final int DESCRIPTOR_SERVER_COUNT = 6;
-
   final ViewerLogic logic;
   final PieceInventory inventory;
   final ViewerProbe probe;
@@ -93,12 +91,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
           group
               .world
               .servers()
-              .findServers(
-                  titleId,
-                  profile.location(),
-                  DESCRIPTOR_SERVER_COUNT,
-                  group.random.nextInt(),
-                  nowMs));
+              .findServers(titleId, profile.location(), group.random.nextInt(), nowMs));
     }
     // The logic first cancels its transfers, which belong to the previous playback.
     int piece = step.getPieceAt(nowMs);

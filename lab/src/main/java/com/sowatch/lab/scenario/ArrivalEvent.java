@@ -20,8 +20,9 @@ public sealed interface ArrivalEvent extends TimelineEvent {
       implements ArrivalEvent {}
 
   /**
-   * Join attempts raise the load offered to trackers. Each attempt is a new viewer without slots, which leaves if
-   * its join is refused, and otherwise plays until the event ends. None of them is scored.
+   * Join attempts raise the load offered to trackers. Each attempt is a new viewer without slots,
+   * which leaves if its join is refused, and otherwise plays until the event ends. None of them is
+   * scored.
    *
    * @param offeredLoad the total, as a multiple of the steady load
    */

@@ -9,9 +9,11 @@ public sealed interface MapEvent extends TimelineEvent {
 
   /**
    * Multiplies every cost from, to and between the selected groups by a factor that is drawn
-   * log-uniformly for each pair of metros, which reorders the metros. With a negative {@code at}, the run can start on the new map.
+   * log-uniformly for each pair of metros, which reorders the metros. With a negative {@code at},
+   * the run can start on the new map.
    */
-  record ChangeCosts(@Range(min = -86_400) Duration at, @Default("{}") Selector select, Bounds factor)
+  record ChangeCosts(
+      @Range(min = -86_400) Duration at, @Default("{}") Selector select, Bounds factor)
       implements MapEvent {}
 
   /** Moves the prefixes of each selected group to the PID of another, in one random cycle. */

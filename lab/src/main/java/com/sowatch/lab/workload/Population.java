@@ -77,7 +77,7 @@ public final class Population {
           i == 0 && firstPiece != null
               ? Math.min(firstPiece, pieceCount - 1)
               : random.nextDouble() < sessions.randomStartShare() ? random.nextInt(pieceCount) : 0;
-      long stopMs = timeMs + sampleDelayMs(sessions.meanWatchTime().toMillis(), random);
+      long stopMs = timeMs + sampleDelayMs((double) sessions.meanWatchTime().toMillis(), random);
       while (timeMs < stopMs) {
         steps.add(new Session.Step(timeMs, title, piece));
         long seekMs = timeMs + sampleDelayMs(3_600_000 / sessions.seeksPerHour(), random);

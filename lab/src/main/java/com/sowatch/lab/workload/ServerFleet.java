@@ -19,6 +19,13 @@ import java.util.stream.IntStream;
 
 /** The server clusters, the titles that each holds over time, and the clusters of each event. */
 public final class ServerFleet {
+  /** Trackers leave a failed server out of descriptors after about this long. */
+  private static final int FAILURE_DETECTION_MS = 4_000;
+
+  private static final int DESCRIPTOR_SERVER_COUNT = 6;
+
+  private record Outage(long detectedMs, long endMs, BitSet clusterIndexes) {}
+
   private final Geography geography;
   private final Titles titles;
   private final List<Cluster> clusters = new ArrayList<>();
@@ -31,6 +38,7 @@ public final class ServerFleet {
   /** For each viewer location, the cluster indexes in order of initial cost. */
   private final int[][] clusterOrders;
 
+  private final List<Outage> outages = new ArrayList<>();
   private int machineCount;
 
   ServerFleet(Scenario scenario, Geography geography, Titles titles, Seeds seeds) {
@@ -74,24 +82,35 @@ public final class ServerFleet {
   }
 
   /**
-   * Returns one machine of each of the nearest clusters that hold the title, nearest first.
+   * Returns a descriptor's servers: one of each of the nearest live clusters that hold the title,
+   * nearest first.
    *
    * @param machineSeed chooses the machine in each cluster
    */
-  public List<ServerAddress> findServers(
-      int titleId, int location, int maxCount, int machineSeed, long nowMs) {
+  public List<ServerAddress> findServers(int titleId, int location, int machineSeed, long nowMs) {
     List<BitSet> placement = placements.floorEntry(nowMs).getValue();
     List<ServerAddress> servers = new ArrayList<>();
     for (int index : clusterOrders[location]) {
-      if (placement.get(index).get(titleId)) {
+      if (placement.get(index).get(titleId) && !isKnownToBeDown(index, nowMs)) {
         List<ServerAddress> machines = clusters.get(index).machines();
         servers.add(machines.get(Math.floorMod(machineSeed, machines.size())));
-        if (servers.size() == maxCount) {
+        if (servers.size() == DESCRIPTOR_SERVER_COUNT) {
           break;
         }
       }
     }
     return List.copyOf(servers);
+  }
+
+  private boolean isKnownToBeDown(int clusterIndex, long nowMs) {
+    for (Outage outage : outages) {
+      if (outage.detectedMs() <= nowMs
+          && nowMs < outage.endMs()
+          && outage.clusterIndexes().get(clusterIndex)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void createClusters(Scenario scenario, RandomGenerator random) {
@@ -151,6 +170,10 @@ public final class ServerFleet {
       placeTitle(titles.findTitle(title.name()).id(), targets, startMs);
     } else if (event instanceof ServerEvent.MoveTitle move) {
       placeTitle(titles.findTitle(move.title()).id(), targets, startMs);
+    } else if (event instanceof ServerEvent.ServerOutage outage) {
+      outages.add(
+          new Outage(
+              startMs + FAILURE_DETECTION_MS, startMs + outage.duration().toMillis(), targets));
     }
   }
 

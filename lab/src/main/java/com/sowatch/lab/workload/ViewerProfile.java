@@ -34,7 +34,13 @@ public record ViewerProfile(
   public ViewerProfile withEquipment(
       int newSlotCount, double newUplinkMbit, double newDownlinkMbit, int newCachePieceCount) {
     return new ViewerProfile(
-        className, location, newSlotCount, newUplinkMbit, newDownlinkMbit, newCachePieceCount,
-        behaviour, faults);
+        className,
+        location,
+        newSlotCount,
+        newUplinkMbit,
+        newDownlinkMbit,
+        newCachePieceCount,
+        behaviour,
+        faults);
   }
 }

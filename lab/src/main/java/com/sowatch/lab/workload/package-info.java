@@ -1,2 +1,4 @@
-/** What a scenario and a seed determine before any system runs: locations, titles, servers, viewers. */
+/**
+ * What a scenario and a seed determine before any system runs: locations, titles, servers, viewers.
+ */
 package com.sowatch.lab.workload;

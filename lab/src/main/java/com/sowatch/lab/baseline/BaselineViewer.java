@@ -1,0 +1,188 @@
+package com.sowatch.lab.baseline;
+
+import com.sowatch.client.logic.PieceFetcher;
+import com.sowatch.client.logic.PieceInventory;
+import com.sowatch.client.logic.Transfer;
+import com.sowatch.lab.network.ViewerLogic;
+import com.sowatch.lab.workload.PeerIds;
+import com.sowatch.lab.workload.World;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.ServerAddress;
+import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.Title;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A viewer of a baseline policy. It announces each new piece at once, and asks for a list as often
+ * as the product refreshes, or with its next announcement if the list could not supply a piece.
+ */
+public final class BaselineViewer implements ViewerLogic, PieceInventory.Listener {
+  private static final int HEARTBEAT_MS = 4_500;
+
+  /** Two round trips and a margin, after which a slot's time must still fit the deadline. */
+  private static final int CONNECT_MS = 500;
+
+  private final World world;
+  private final Policy policy;
+  private final Context context;
+  private final Consumer<Announcement> tracker;
+  private final Endpoint endpoint;
+  private final ListSelector selector;
+  private final PieceFetcher fetcher;
+  private List<Integer> sharedTitleIds = List.of();
+  private Title title = new Title(0, 1, 1, 1);
+  private int slotCount;
+  private long heartbeatMs;
+  private long refreshMs;
+  private long playedRunTimeMs;
+
+  public BaselineViewer(
+      World world, Policy policy, Context context, Consumer<Announcement> tracker) {
+    this.world = world;
+    this.policy = policy;
+    this.context = context;
+    this.tracker = tracker;
+    endpoint = world.geography().getEndpoint(context.peerId());
+    slotCount = context.settings().slotCount();
+    selector = new ListSelector(policy != Policy.SERVERS_ONLY);
+    fetcher =
+        new PieceFetcher(
+            context.settings().slotBitsPerSecond(),
+            context.inventory(),
+            selector,
+            context.environment());
+    context.inventory().setListener(this);
+  }
+
+  /** Adopts the answer to {@code request}, unless the viewer has since joined or sought. */
+  public void onList(Announcement request, List<Listing> list) {
+    long runTimeMs = context.group().getNowMs();
+    context.recorder().onBaselineList(request.sentMs(), runTimeMs);
+    if (request.sentMs() < playedRunTimeMs) {
+      return;
+    }
+    // Only the holders of a piece that is due before the next list are worth keeping.
+    int endPiece = request.firstPiece() + 2 + Timing.LEASE_MS / title.pieceDurationMs();
+    List<Listing> holders = new ArrayList<>();
+    for (Listing peer : list) {
+      if (overlaps(peer.pieces(), request.firstPiece(), endPiece)) {
+        holders.add(peer);
+      }
+    }
+    selector.setPeers(
+        policy == Policy.VIEWER_RANKED
+            ? BaselineTracker.rankListings(holders, world.getMap(runTimeMs), getLocation())
+            : holders);
+  }
+
+  @Override
+  public void applyDescriptor(List<ServerAddress> servers) {
+    selector.setServers(servers);
+    fetcher.setDirectServers(servers);
+  }
+
+  @Override
+  public void play(Title newTitle, int piece, long nowMs) {
+    if (!newTitle.equals(title)) {
+      title = newTitle;
+      sharedTitleIds =
+          context.settings().sharesCachedTitles() ? context.inventory().getTitleIds() : List.of();
+    }
+    fetcher.play(title, piece, nowMs);
+    long slotTimeMs = title.pieceBytes() * 8_000L / context.settings().slotBitsPerSecond();
+    selector.restart(Math.max(CONNECT_MS, Timing.PIECE_DEADLINE_MS - slotTimeMs - CONNECT_MS));
+    playedRunTimeMs = context.group().getNowMs();
+    heartbeatMs = nowMs;
+  }
+
+  @Override
+  public void leave(long nowMs) {
+    fetcher.stop(nowMs);
+    setSlotCount(0, nowMs);
+  }
+
+  @Override
+  public void setSlotCount(int newSlotCount, long nowMs) {
+    slotCount = newSlotCount;
+    heartbeatMs = nowMs;
+  }
+
+  @Override
+  public void onTransferFailed(Transfer transfer, FailureKind failure, long nowMs) {
+    fetcher.onTransferFailed(transfer, failure, nowMs);
+  }
+
+  @Override
+  public void onTransferFinished(Transfer transfer, boolean isVerified, long nowMs) {
+    if (fetcher.onTransferFinished(transfer, isVerified, nowMs)) {
+      selector.endSearch(transfer.getPiece());
+      heartbeatMs = nowMs;
+    }
+  }
+
+  @Override
+  public long poll(long nowMs) {
+    long nextMs = fetcher.poll(nowMs);
+    if (nowMs >= heartbeatMs) {
+      heartbeatMs = nowMs + HEARTBEAT_MS;
+      sendHeartbeat(nowMs);
+    }
+    return Math.min(nextMs, heartbeatMs);
+  }
+
+  @Override
+  public void onReportedPiecesChanged(int titleId) {}
+
+  @Override
+  public void onPieceEvicted(int titleId, int piece) {
+    context.environment().onPieceEvicted(titleId, piece);
+  }
+
+  private void sendHeartbeat(long nowMs) {
+    int firstPiece = -1;
+    if (nowMs >= refreshMs || selector.needsList()) {
+      refreshMs = nowMs + Timing.REFRESH_MS;
+      firstPiece = fetcher.findNextPiece(nowMs + Timing.REFRESH_MS);
+      applyDescriptor(
+          world
+              .servers()
+              .findServers(
+                  title.id(),
+                  getLocation(),
+                  Long.hashCode(context.start().incarnation()),
+                  context.group().getNowMs()));
+    }
+    if (policy != Policy.SERVERS_ONLY) {
+      announceTitle(title.id(), firstPiece);
+      for (int titleId : sharedTitleIds) {
+        if (titleId != title.id()) {
+          announceTitle(titleId, -1);
+        }
+      }
+    }
+  }
+
+  private void announceTitle(int titleId, int firstPiece) {
+    RangeSet pieces =
+        slotCount == 0 ? RangeSet.EMPTY : context.inventory().getReportedPieces(titleId);
+    var listing = new Listing(context.peerId(), endpoint, pieces);
+    tracker.accept(new Announcement(titleId, listing, firstPiece, context.group().getNowMs()));
+  }
+
+  private int getLocation() {
+    return PeerIds.getLocation(context.peerId());
+  }
+
+  private static boolean overlaps(RangeSet pieces, int start, int end) {
+    for (int range = 0; range < pieces.getRangeCount(); range++) {
+      if (pieces.getStart(range) < end && start < pieces.getEnd(range)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,131 @@
+package com.sowatch.lab.sim;
+
+import com.sowatch.core.RoutingTable;
+import com.sowatch.core.ShardLoad;
+import com.sowatch.core.SplitPlanner;
+import com.sowatch.core.TitleSplit;
+import com.sowatch.lab.network.TimerWheel;
+import com.sowatch.lab.scenario.Trackers;
+import com.sowatch.lab.workload.MapUpdate;
+import com.sowatch.lab.workload.World;
+import com.sowatch.protocol.TrackerDirectory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The control group, on the first three trackers. While it has a quorum, it runs the production
+ * {@link SplitPlanner}, and sends routing tables and maps to each tracker, with a delay.
+ */
+final class ControlPlane {
+  private static final int MEMBER_COUNT = 3;
+
+  private final World world;
+  private final Trackers settings;
+  private final List<TrackerNode> nodes;
+  private final List<SimulatedShard> shards;
+  private final TimerWheel wheel;
+  private final RandomGenerator random;
+  private final SplitPlanner planner = new SplitPlanner();
+  private RoutingTable routing;
+
+  ControlPlane(
+      World world,
+      List<TrackerNode> nodes,
+      List<SimulatedShard> shards,
+      RoutingTable routing,
+      TimerWheel wheel) {
+    this.world = world;
+    this.nodes = nodes;
+    this.shards = shards;
+    this.routing = routing;
+    this.wheel = wheel;
+    settings = world.scenario().trackers();
+    random = world.seeds().createRandom("control", 0);
+    nodes.forEach(node -> node.topology = world.getMap(0));
+    for (MapUpdate update : world.mapUpdates()) {
+      wheel.schedule(update.timeMs(), this::distributeMap);
+    }
+  }
+
+  RoutingTable getRouting() {
+    return routing;
+  }
+
+  /** Call once a second. */
+  void runRound(long nowMs) {
+    List<ShardLoad> loads = new ArrayList<>();
+    for (SimulatedShard shard : shards) {
+      if (shard.load != null) {
+        loads.add(shard.load);
+        shard.load = null;
+      }
+    }
+    if (!hasQuorum(nowMs)) {
+      return;
+    }
+    Map<Integer, TitleSplit> splits =
+        settings.splitHotTitles() ? planner.planSplits(routing, loads, nowMs) : Map.of();
+    long version = routing.directory().routingVersion() + (splits.equals(routing.splits()) ? 0 : 1);
+    TrackerNode self =
+        nodes.stream().filter(node -> node.isConnected(nowMs)).findFirst().orElseThrow();
+    var endpoints = shards.stream().map(shard -> shard.listEndpoints(self, nowMs)).toList();
+    var next = new RoutingTable(new TrackerDirectory(version, endpoints), splits);
+    if (!next.equals(routing)) {
+      routing = next;
+    }
+    RoutingTable published = routing;
+    for (TrackerNode node : nodes) {
+      if (node.routing.directory().routingVersion() < version) {
+        sendUpdate(
+            node,
+            settings.timing().routingDelay(),
+            nowMs,
+            target -> {
+              if (target.routing.directory().routingVersion() < version) {
+                target.routing = published;
+              }
+            });
+      }
+    }
+    distributeMap(nowMs);
+  }
+
+  /** Repeated every round, so that a tracker that missed a version gets it when it returns. */
+  private void distributeMap(long nowMs) {
+    var map = world.getMap(nowMs);
+    for (TrackerNode node : nodes) {
+      if (hasQuorum(nowMs) && node.topology.getVersion() < map.getVersion()) {
+        sendUpdate(
+            node,
+            settings.timing().mapDelay(),
+            nowMs,
+            target -> {
+              if (target.topology.getVersion() < map.getVersion()) {
+                target.topology = map;
+              }
+            });
+      }
+    }
+  }
+
+  private void sendUpdate(
+      TrackerNode node, Duration maxDelay, long nowMs, Consumer<TrackerNode> update) {
+    long maxDelayMs = maxDelay.toMillis();
+    wheel.schedule(
+        nowMs + random.nextLong(maxDelayMs / 2, maxDelayMs + 1),
+        arrivalMs -> {
+          if (node.isConnected(arrivalMs)) {
+            update.accept(node);
+          }
+        });
+  }
+
+  private boolean hasQuorum(long nowMs) {
+    List<TrackerNode> members = nodes.subList(0, Math.min(MEMBER_COUNT, nodes.size()));
+    return 2 * members.stream().filter(node -> node.isConnected(nowMs)).count() > members.size();
+  }
+}

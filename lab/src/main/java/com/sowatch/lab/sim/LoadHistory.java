@@ -1,0 +1,92 @@
+package com.sowatch.lab.sim;
+
+import com.sowatch.core.RoutingTable;
+import com.sowatch.lab.diagnostics.DiagnosticsReport;
+import com.sowatch.lab.scenario.Scenario;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** The exchanges that reached each shard and each tracker, refusals included, and the splits. */
+final class LoadHistory {
+  private static final int WINDOW_SECONDS = 10;
+
+  private final Scenario scenario;
+  private final List<SimulatedShard> shards;
+
+  // Cumulative counts at each whole second of the run.
+  private final List<long[]> shardCounts = new ArrayList<>();
+  private final List<long[]> trackerCounts = new ArrayList<>();
+
+  private final List<Map<String, Object>> splitChanges = new ArrayList<>();
+  private Map<Integer, Integer> partitionCounts = Map.of();
+
+  LoadHistory(Scenario scenario, List<SimulatedShard> shards) {
+    this.scenario = scenario;
+    this.shards = shards;
+  }
+
+  void recordSecond(RoutingTable routing, long nowMs) {
+    long[] byShard = new long[shards.size()];
+    long[] byTracker = new long[scenario.trackers().count()];
+    for (int shardId = 0; shardId < byShard.length; shardId++) {
+      for (int tracker = 0; tracker < byTracker.length; tracker++) {
+        byShard[shardId] += shards.get(shardId).exchangeCounts[tracker];
+        byTracker[tracker] += shards.get(shardId).exchangeCounts[tracker];
+      }
+    }
+    shardCounts.add(byShard);
+    trackerCounts.add(byTracker);
+
+    Map<Integer, Integer> counts = new TreeMap<>();
+    routing.splits().forEach((titleId, split) -> counts.put(titleId, split.partitions().size()));
+    if (!counts.equals(partitionCounts)) {
+      partitionCounts = counts;
+      Map<String, Object> change = new LinkedHashMap<>();
+      change.put("second", (nowMs - scenario.getWarmUpMs()) / 1_000);
+      change.put("partition_count_by_title", counts);
+      splitChanges.add(change);
+    }
+  }
+
+  /** Returns a tracker's mean exchanges per second over the last {@code periodMs}. */
+  double getTrackerRate(int tracker, long periodMs) {
+    int end = trackerCounts.size() - 1;
+    int start = Math.max(0, end - (int) Math.ceilDiv(periodMs, 1_000));
+    return (double) (trackerCounts.get(end)[tracker] - trackerCounts.get(start)[tracker])
+        / Math.max(1, end - start);
+  }
+
+  Map<String, Object> describeLoad() {
+    int firstSecond = (int) (scenario.getWarmUpMs() / 1_000);
+    List<List<Long>> series = new ArrayList<>();
+    double maxImbalance = 0;
+    for (int start = firstSecond; start + WINDOW_SECONDS < shardCounts.size(); start++) {
+      long[] before = shardCounts.get(start);
+      long[] after = shardCounts.get(start + WINDOW_SECONDS);
+      long[] counts =
+          IntStream.range(0, before.length).mapToLong(id -> after[id] - before[id]).toArray();
+      var statistics = Arrays.stream(counts).summaryStatistics();
+      if (statistics.getSum() > 0) {
+        maxImbalance =
+            Math.max(maxImbalance, (double) statistics.getMax() / statistics.getAverage());
+      }
+      if ((start - firstSecond) % WINDOW_SECONDS == 0) {
+        series.add(Arrays.stream(counts).mapToObj(count -> count / WINDOW_SECONDS).toList());
+      }
+    }
+    Map<String, Object> description = new LinkedHashMap<>();
+    if (maxImbalance > 0) {
+      description.put(
+          "busiest_shard_over_mean_worst_10s", DiagnosticsReport.roundValue(maxImbalance));
+    }
+    description.put("exchanges_per_second_by_shard_each_10s", series);
+    description.put("terms", shards.stream().map(shard -> shard.replicas.getTerm()).toList());
+    description.put("splits", splitChanges);
+    return description;
+  }
+}
