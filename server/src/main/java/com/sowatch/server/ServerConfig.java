@@ -31,6 +31,8 @@ public record ServerConfig(
     @Default("35") int drainSeconds,
     @Default("127.0.0.1:7411") Endpoint healthAddress,
     @Nullable TlsFiles healthTls) {
+  public static final String ROLE = "server";
+
   public ServerConfig {
     Arguments.checkRange("slotCount", slotCount, 1, Limits.MAX_SLOT_COUNT);
     Arguments.checkRange("drainSeconds", drainSeconds, 0, 3_600);

@@ -16,6 +16,6 @@ public final class AccountCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    return config.runRole("account", AccountConfig.class, AccountService::start);
+    return config.runRole(AccountConfig.ROLE, AccountConfig.class, AccountService::start);
   }
 }

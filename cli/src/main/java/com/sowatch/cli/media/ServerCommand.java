@@ -14,6 +14,6 @@ public final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    return config.runRole("server", ServerConfig.class, ContentServer::start);
+    return config.runRole(ServerConfig.ROLE, ServerConfig.class, ContentServer::start);
   }
 }

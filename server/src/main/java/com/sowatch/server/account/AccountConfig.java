@@ -29,6 +29,8 @@ public record AccountConfig(
     @Default("3600") int credentialSeconds,
     @Default("false") boolean attestsRequestedAddresses,
     @Default("[]") List<URI> exchangeUrls) {
+  public static final String ROLE = "account";
+
   public AccountConfig {
     Arguments.checkRange("credentialSeconds", credentialSeconds, 120, 7 * 86_400);
     exchangeUrls.forEach(ExchangeJson::checkUrl);

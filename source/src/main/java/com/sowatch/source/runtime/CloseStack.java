@@ -17,8 +17,6 @@ public final class CloseStack implements AutoCloseable {
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
 
-  private CloseStack() {}
-
   /** Runs {@code factory} with a new stack, which is closed if the factory throws. */
   public static <T> T createOrClose(Factory<T> factory) throws IOException {
     CloseStack resources = new CloseStack();
