@@ -1,0 +1,24 @@
+package com.sowatch.lab.launcher;
+
+import com.sowatch.server.ContentServer;
+import com.sowatch.server.ServerConfig;
+import com.sowatch.server.account.AccountConfig;
+import com.sowatch.server.account.AccountService;
+import com.sowatch.service.Shutdown;
+import com.sowatch.service.config.ConfigLoader;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** The entry point of a launched server or account service: its role, then its configuration. */
+final class DeliveryProcess {
+  private DeliveryProcess() {}
+
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    String role = arguments[0];
+    Path file = Path.of(arguments[1]);
+    Shutdown.runUntilSignal(
+        role.equals(ServerConfig.ROLE)
+            ? ContentServer.start(ConfigLoader.loadConfig(file, role, ServerConfig.class))
+            : AccountService.start(ConfigLoader.loadConfig(file, role, AccountConfig.class)));
+  }
+}

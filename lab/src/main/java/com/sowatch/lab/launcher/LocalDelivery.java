@@ -1,0 +1,140 @@
+package com.sowatch.lab.launcher;
+
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Role;
+import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.auth.SecretFiles;
+import com.sowatch.server.ServerConfig;
+import com.sowatch.server.account.AccountConfig;
+import com.sowatch.service.config.ConfigLoader;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Servers and an account service for a {@link LocalCluster}, each in its own process. The servers
+ * share one content directory, and their ids start at 1. They end with the cluster.
+ */
+public final class LocalDelivery {
+  private static final Duration READY_TIMEOUT = Duration.ofSeconds(90);
+  private static final Duration CREDENTIAL_VALIDITY = Duration.ofDays(365);
+
+  private final LocalCluster cluster;
+  private final List<ChildProcess> servers = new ArrayList<>();
+  private final Map<URI, ChildProcess> processesByProbe = new LinkedHashMap<>();
+  private final URI accountUri;
+
+  private LocalDelivery(LocalCluster cluster) throws IOException {
+    this.cluster = cluster;
+    Endpoint address = cluster.reservePorts().getAddress(0);
+    accountUri = URI.create("http://" + address);
+    var config =
+        new AccountConfig(
+            address,
+            null,
+            cluster.getKeyFile(),
+            cluster.getAdminSettings(),
+            3_600,
+            false,
+            List.of());
+    processesByProbe.put(
+        accountUri.resolve("/healthz"), startRole(AccountConfig.ROLE, "account", config));
+  }
+
+  /**
+   * Starts the processes, and waits until every server is registered with every shard.
+   *
+   * @param serverAddresses one loopback address for each server, which gives it its map location
+   */
+  public static LocalDelivery start(
+      LocalCluster cluster, List<InetAddress> serverAddresses, int slotCount)
+      throws IOException, InterruptedException {
+    var delivery = new LocalDelivery(cluster);
+    for (InetAddress address : serverAddresses) {
+      delivery.startServer(address, slotCount);
+    }
+    delivery.waitUntilReady();
+    return delivery;
+  }
+
+  public URI getAccountUri() {
+    return accountUri;
+  }
+
+  public Path getContentDirectory() {
+    return cluster.getDirectory().resolve("content");
+  }
+
+  public ChildProcess getServer(int serverId) {
+    return servers.get(serverId - 1);
+  }
+
+  private void startServer(InetAddress address, int slotCount) throws IOException {
+    int serverId = servers.size() + 1;
+    String name = "server-" + serverId;
+    KeyRing keyRing = cluster.getKeyRing();
+    Path credentialFile = cluster.getDirectory().resolve(name + ".credential");
+    Instant expiry = Instant.now().plus(CREDENTIAL_VALIDITY);
+    SecretFiles.writeSecret(
+        credentialFile, keyRing.issueCredential(Role.SERVER, serverId, expiry, null).toText());
+    Path accessKeysFile = cluster.getDirectory().resolve("access.keys");
+    SecretFiles.writeSecret(accessKeysFile, keyRing.deriveAccessKeys().toText());
+    PortBlock ports = cluster.reservePorts();
+    var config =
+        new ServerConfig(
+            Endpoint.fromAddress(address, ports.getAddress(0).port()),
+            getContentDirectory(),
+            slotCount,
+            credentialFile,
+            accessKeysFile,
+            cluster.getAdminSettings(),
+            2,
+            ports.getAddress(1),
+            null);
+    servers.add(startRole(ServerConfig.ROLE, name, config));
+    processesByProbe.put(
+        URI.create("http://" + config.healthAddress() + "/readyz"), servers.getLast());
+  }
+
+  private ChildProcess startRole(String role, String name, Record config) throws IOException {
+    Path file = cluster.getDirectory().resolve(name + ".yaml");
+    ConfigLoader.writeConfig(file, config);
+    return cluster.startProcess(
+        name, DeliveryProcess.class.getName(), List.of(role, file.toString()));
+  }
+
+  private void waitUntilReady() throws IOException, InterruptedException {
+    long deadlineNs = System.nanoTime() + READY_TIMEOUT.toNanos();
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      for (Map.Entry<URI, ChildProcess> probe : processesByProbe.entrySet()) {
+        while (!isReady(client, probe.getKey())) {
+          probe.getValue().checkAlive();
+          if (System.nanoTime() - deadlineNs > 0) {
+            throw new IOException(
+                probe.getKey() + " was not ready within " + READY_TIMEOUT.toSeconds() + " s");
+          }
+          Thread.sleep(100);
+        }
+      }
+    }
+  }
+
+  private static boolean isReady(HttpClient client, URI uri) throws InterruptedException {
+    HttpRequest request = HttpRequest.newBuilder(uri).timeout(Duration.ofSeconds(5)).build();
+    try {
+      return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}
