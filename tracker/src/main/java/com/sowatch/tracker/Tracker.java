@@ -2,13 +2,12 @@ package com.sowatch.tracker;
 
 import static java.util.Objects.requireNonNull;
 
-import com.sowatch.alto.MapTopology;
-import com.sowatch.alto.Topology;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.wire.ExchangeJson;
 import com.sowatch.replication.ClusterIdentity;
 import com.sowatch.replication.HostSettings;
 import com.sowatch.replication.ReplicationHost;
+import com.sowatch.service.admin.AdminClient;
 import com.sowatch.service.http.Access;
 import com.sowatch.service.http.HttpService;
 import com.sowatch.tracker.admin.ClusterRoutes;
@@ -18,6 +17,8 @@ import com.sowatch.tracker.admin.TitleRoutes;
 import com.sowatch.tracker.admin.TrafficRecorder;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.RepeatingTask;
+import com.sowatch.tracker.map.ControlMapCluster;
+import com.sowatch.tracker.map.MapService;
 import com.sowatch.tracker.shard.DataPlane;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -37,7 +38,6 @@ public final class Tracker implements AutoCloseable {
   private final KeyFile keys;
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
   private volatile @Nullable ControlPlane control;
-  private volatile Topology topology = MapTopology.EMPTY;
 
   private Tracker(TrackerConfig config) throws IOException {
     this.config = config;
@@ -83,7 +83,7 @@ public final class Tracker implements AutoCloseable {
     ControlPlane plane = addPart(new ControlPlane(config.createControlSettings(), host, dataPlane));
     control = plane;
     plane.reportKeyIds(keys.listKeyIds());
-    setTopology(plane, dataPlane, MapTopology.EMPTY);
+    MapService maps = openMaps(plane, dataPlane);
     plane.start();
 
     startExchangeListener(dataPlane.createExchangeHandler(host.getMessenger()));
@@ -93,10 +93,11 @@ public final class Tracker implements AutoCloseable {
         addPart(
             new HttpService(
                 admin.address().toSocketAddress(), admin.tls(), keys::verifyCredential));
-    new TitleRoutes(plane, dataPlane, () -> topology).addRoutes(http);
+    new TitleRoutes(plane, dataPlane, maps::getTopology).addRoutes(http);
     new ClusterRoutes(config.clusterId(), plane).addRoutes(http);
     new PolicyRoutes(plane).addRoutes(http);
     addPart(new MonitoringRoutes(plane, dataPlane.getMetrics(), traffic)).addRoutes(http);
+    addPart(maps).start(http);
     http.start();
 
     RepeatingTask.Step reloadKeys =
@@ -116,10 +117,15 @@ public final class Tracker implements AutoCloseable {
         admin.address());
   }
 
-  private void setTopology(ControlPlane plane, DataPlane dataPlane, Topology newTopology) {
-    topology = newTopology;
-    dataPlane.setTopology(newTopology);
-    plane.reportMapVersion(newTopology.getVersion());
+  private MapService openMaps(ControlPlane plane, DataPlane dataPlane) throws IOException {
+    return new MapService(
+        config.dataDirectory().resolve("maps"),
+        new ControlMapCluster(plane),
+        addPart(new AdminClient(config.admin().createClientSettings(), keys::issueOwnCredential)),
+        topology -> {
+          dataPlane.setTopology(topology);
+          plane.reportMapVersion(topology.getVersion());
+        });
   }
 
   private void startExchangeListener(HttpService.Handler handler) throws IOException {

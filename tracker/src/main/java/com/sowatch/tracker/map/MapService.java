@@ -3,27 +3,21 @@ package com.sowatch.tracker.map;
 import com.sowatch.alto.Topology;
 import com.sowatch.service.admin.AdminClient;
 import com.sowatch.service.http.HttpService;
+import com.sowatch.tracker.control.RepeatingTask;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The map subsystem of one tracker. All its work runs on its own threads. */
 public final class MapService implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(MapService.class);
-  private static final long FAILURE_DELAY_MS = 5_000;
-
-  @FunctionalInterface
-  private interface Task {
-    void runTask() throws IOException;
-  }
-
   private record RunningFollower(
       Subscription subscription, UpstreamFollower follower, Future<?> task) {}
 
@@ -31,6 +25,7 @@ public final class MapService implements AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("map-", 0).daemon().factory());
   private final IdleWatchdog watchdog = new IdleWatchdog();
   private final Map<String, RunningFollower> followers = new HashMap<>();
+  private final List<RepeatingTask> tasks = new ArrayList<>();
   private final MapCluster cluster;
   private final MapStore store;
   private final MapReplica replica;
@@ -69,7 +64,7 @@ public final class MapService implements AutoCloseable {
     repeatTask("activation", 20, synchronizer::activateHead);
     repeatTask("catch-up", 100, synchronizer::fetchUpdates);
     repeatTask("subscriptions", 200, this::updateFollowers);
-    repeatTask("idle timeouts", 500, watchdog::interruptExpiredCalls);
+    repeatTask("watchdog", 500, watchdog::interruptExpiredCalls);
     repeatTask("compaction", 2_000, () -> store.compactHistory(replica.getActive()));
   }
 
@@ -77,26 +72,9 @@ public final class MapService implements AutoCloseable {
     return replica.getActive().topology();
   }
 
-  private void repeatTask(String name, long intervalMs, Task task) {
-    Future<?> _ =
-        executor.submit(() -> {
-          while (!executor.isShutdown()) {
-            Thread.sleep(tryTask(name, task) ? intervalMs : FAILURE_DELAY_MS);
-          }
-          return name;
-        });
-  }
-
-  private boolean tryTask(String name, Task task) {
-    try {
-      task.runTask();
-      return true;
-    } catch (IOException | RuntimeException e) {
-      if (!executor.isShutdown()) {
-        LOG.error("The map task '{}' failed and will be retried", name, e);
-      }
-      return false;
-    }
+  private void repeatTask(String name, long intervalMs, RepeatingTask.Step step) {
+    tasks.add(new RepeatingTask("map-" + name, Duration.ofMillis(intervalMs), step));
+    tasks.getLast().start();
   }
 
   /** Only the control leader follows, so that an upstream server has one client. */
@@ -124,6 +102,7 @@ public final class MapService implements AutoCloseable {
   /** Interrupts all work and waits for it to end. */
   @Override
   public void close() {
+    tasks.forEach(RepeatingTask::close);
     executor.shutdownNow();
     executor.close();
   }

@@ -1,0 +1,2 @@
+/** Benchmarks on real tracker processes. */
+package com.sowatch.lab.benchmark;
