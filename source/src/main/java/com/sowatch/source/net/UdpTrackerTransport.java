@@ -2,18 +2,25 @@ package com.sowatch.source.net;
 
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
-import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.auth.Credential;
-import com.sowatch.protocol.auth.SessionKey;
+import com.sowatch.protocol.auth.RejectedException;
+import com.sowatch.protocol.auth.RejectionCause;
+import com.sowatch.protocol.wire.ClientCodec;
 import com.sowatch.source.TrackerTransport;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import org.jspecify.annotations.Nullable;
+import java.nio.ByteBuffer;
 
-/** One viewer's or server's UDP socket. Call {@link #send} on the event loop. */
+/**
+ * One viewer's or server's UDP socket. Call {@link #send} on the event loop. For many identities on
+ * one socket, use {@link ClientCodec} with a {@link UdpSocket}.
+ */
 public final class UdpTrackerTransport implements TrackerTransport, AutoCloseable {
-  private final MultiplexedTransport transport;
+  private final UdpSocket socket;
+  private final ReplyListener listener;
+  private final ClientCodec codec = new ClientCodec();
+  private final RejectionLog rejections = new RejectionLog();
   private volatile Credential credential;
 
   /**
@@ -26,25 +33,9 @@ public final class UdpTrackerTransport implements TrackerTransport, AutoCloseabl
       EventLoop loop, InetSocketAddress localAddress, Credential credential, ReplyListener listener)
       throws IOException {
     this.credential = credential;
-    var clients =
-        new MultiplexedTransport.Clients() {
-          @Override
-          public @Nullable SessionKey findSessionKey(long peerId) {
-            Credential current = UdpTrackerTransport.this.credential;
-            return peerId == current.token().peerId() ? current.sessionKey() : null;
-          }
-
-          @Override
-          public void onReply(long peerId, Reply reply) {
-            listener.onReply(reply);
-          }
-
-          @Override
-          public void onTokenExpired(long peerId) {
-            listener.onCredentialRejected();
-          }
-        };
-    transport = MultiplexedTransport.open(loop, localAddress, UdpSocket.Capacity.SMALL, clients);
+    this.listener = listener;
+    socket = UdpSocket.bind(loop, localAddress, UdpSocket.Capacity.SMALL);
+    socket.startReceiving(this::receiveDatagram);
   }
 
   /** Switches to a renewed credential, from any thread. A reply in flight counts as lost. */
@@ -54,13 +45,24 @@ public final class UdpTrackerTransport implements TrackerTransport, AutoCloseabl
 
   @Override
   public void send(Endpoint tracker, Exchange exchange) {
-    transport.writeExchange(credential, tracker, exchange);
-    transport.flush();
+    socket.write(codec.sealExchange(credential, exchange), tracker.toSocketAddress());
+    socket.flush();
   }
 
   /** May be called from any thread. */
   @Override
   public void close() {
-    transport.close();
+    socket.close();
+  }
+
+  private void receiveDatagram(ByteBuffer datagram, InetSocketAddress sender) {
+    try {
+      listener.onReply(codec.openReply(credential.sessionKey(), datagram));
+    } catch (RejectedException e) {
+      rejections.recordRejection(e, sender);
+      if (e.getRejectionCause() == RejectionCause.EXPIRED) {
+        listener.onCredentialRejected();
+      }
+    }
   }
 }
