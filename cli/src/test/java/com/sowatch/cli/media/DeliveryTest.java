@@ -1,0 +1,317 @@
+package com.sowatch.cli.media;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sowatch.cli.Main;
+import com.sowatch.client.AccountClient;
+import com.sowatch.client.HttpAccountClient;
+import com.sowatch.client.OpenTitle;
+import com.sowatch.client.Viewer;
+import com.sowatch.lab.launcher.ChildProcess;
+import com.sowatch.lab.launcher.LocalCluster;
+import com.sowatch.lab.launcher.LocalDelivery;
+import com.sowatch.protocol.Role;
+import com.sowatch.protocol.Title;
+import com.sowatch.protocol.auth.Credential;
+import com.sowatch.protocol.auth.SessionKey;
+import com.sowatch.server.ServerConfig;
+import com.sowatch.service.config.ConfigLoader;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Publishing and watching on a tracker, two servers and an account service in real processes. */
+@Timeout(120)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class DeliveryTest {
+  private static final HttpClient HTTP = HttpClient.newHttpClient();
+
+  @TempDir private static Path directory;
+  private static LocalCluster cluster;
+  private static LocalDelivery delivery;
+  private static AccountClient account;
+  private static byte[] content;
+
+  @TempDir private Path stateDirectory;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = LocalCluster.start(new LocalCluster.Settings(directory, 1, 1));
+    delivery =
+        LocalDelivery.start(cluster, Collections.nCopies(2, InetAddress.getLoopbackAddress()), 20);
+    account = new HttpAccountClient(delivery.getAccountUri());
+    content = new byte[20_000_123];
+    new Random(1).nextBytes(content);
+    assertThat(
+            publishFile(
+                Files.write(directory.resolve("random"), content),
+                "--piece-bytes=1000000",
+                "--bitrate=2"))
+        .contains("21 pieces");
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void ffmpegDecodesTheWatchUrlAlsoAfterASeek() throws Exception {
+    String name = "a film/../<1> & ü.mp4";
+    Path video = directory.resolve("video.mp4");
+    // The index is at the end of the file, so a player seeks before it decodes anything.
+    runFfmpeg(
+        "-f",
+        "lavfi",
+        "-i",
+        "testsrc2=size=320x240:duration=16,noise=alls=30:allf=t",
+        "-c:v",
+        "mpeg4",
+        "-b:v",
+        "5M",
+        video.toString());
+    assertThat(Files.size(video)).isGreaterThan(3L * Title.DEFAULT_PIECE_BYTES);
+    assertThat(publishFile(video, "--duration=16", "--name", name)).startsWith("Published");
+    ChildProcess watch =
+        cluster.startProcess(
+            "watch",
+            Main.class.getName(),
+            List.of(
+                "watch",
+                name,
+                "--account=" + delivery.getAccountUri(),
+                "--state-directory=" + stateDirectory));
+    Matcher url = Pattern.compile("(?m)^(http://\\S+)\n").matcher("");
+    while (!url.reset(Files.readString(directory.resolve("watch.log"))).find()) {
+      watch.checkAlive();
+      Thread.sleep(50);
+    }
+
+    for (String startSeconds : List.of("11", "0")) {
+      String expectedFrames =
+          runFfmpeg("-ss", startSeconds, "-i", video.toString(), "-f", "framemd5", "-");
+      assertThat(expectedFrames.lines()).hasSizeGreaterThan(100);
+      assertThat(runFfmpeg("-ss", startSeconds, "-i", url.group(1), "-f", "framemd5", "-"))
+          .isEqualTo(expectedFrames);
+    }
+    assertThat(sendRequest("GET", URI.create(url.group(1))).body())
+        .isEqualTo(Files.readAllBytes(video));
+    var head = sendRequest("HEAD", URI.create(url.group(1))).headers();
+    assertThat(head.firstValue("Content-Type")).hasValue("video/mp4");
+    assertThat(head.firstValueAsLong("Content-Length")).hasValue(Files.size(video));
+    assertThat(
+            sendRequest("GET", URI.create(url.group(1)), "Range", "bytes=999999999-").statusCode())
+        .isEqualTo(416);
+    watch.stop();
+    assertThat(directory.resolve("watch.log")).content().contains("0 rejected");
+  }
+
+  @Test
+  void publishingIsIdempotentAndRefusesOtherContent() throws IOException {
+    Path file = Files.writeString(stateDirectory.resolve("small"), "first");
+    String expected = publishFile(file);
+    assertThat(expected).startsWith("Published 'small'");
+    assertThat(publishFile(file)).isEqualTo(expected);
+
+    for (String other : List.of("other", "of another length")) {
+      assertThat(publishFile(Files.writeString(file, other)))
+          .contains("already published with other content");
+    }
+    assertThat(publishFile(file, "--bitrate=0")).contains("--bitrate gives 0.0 Mbit/s");
+    assertThat(publishFile(file, "--name=")).contains("name must have");
+    assertThat(publishFile(Files.writeString(file, ""))).contains("at least one byte");
+    assertThat(publishFile(stateDirectory.resolve("missing"))).contains("no such file");
+    assertThat(delivery.getContentDirectory().toFile().list())
+        .allMatch(name -> name.endsWith(".title"));
+  }
+
+  @Test
+  void concurrentSeeksThroughASmallCacheReturnTheRightBytes() throws Exception {
+    try (Viewer viewer =
+            Viewer.createBuilder(account, stateDirectory).setCacheBytes(4_000_000).start();
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      OpenTitle title = viewer.openTitle("random");
+      List<Future<?>> readers = new ArrayList<>();
+      for (int seed = 0; seed < 4; seed++) {
+        Random random = new Random(seed);
+        readers.add(executor.submit(() -> readRandomRanges(title, random)));
+      }
+      for (Future<?> reader : readers) {
+        reader.get();
+      }
+    }
+    assertThat(stateDirectory.resolve("cache/0").toFile().list((_, name) -> name.matches("[0-9]+")))
+        .hasSizeBetween(1, 4);
+  }
+
+  @Test
+  void pausedReaderStopsFetchingAndKeepsItsPeerId() throws Exception {
+    long peerId;
+    try (Viewer viewer = Viewer.createBuilder(account, stateDirectory).start()) {
+      peerId = viewer.getPeerId();
+      viewer.openTitle("random").openChannel().read(ByteBuffer.allocate(1));
+      // Pieces last 4 s, so 12 s of read-ahead end at piece 3; by the clock, piece 4 would follow 4
+      // s later.
+      while (viewer.getStatistics().pieceCount() < 4) {
+        Thread.sleep(50);
+      }
+      Thread.sleep(5_000);
+      assertThat(viewer.getStatistics().pieceCount()).isEqualTo(4);
+    }
+    try (Viewer viewer = Viewer.createBuilder(account, stateDirectory).start()) {
+      assertThat(viewer.getPeerId()).isEqualTo(peerId);
+    }
+  }
+
+  @Test
+  void exampleSavesATitle() throws Exception {
+    Path output = directory.resolve("saved");
+    ChildProcess example =
+        cluster.startProcess(
+            "example",
+            "../examples/SaveTitle.java",
+            List.of(
+                delivery.getAccountUri().toString(),
+                stateDirectory.toString(),
+                "random",
+                output.toString()));
+    while (example.isAlive()) {
+      Thread.sleep(50);
+    }
+
+    assertThat(directory.resolve("example.log")).content().contains("pieceCount=21");
+    assertThat(Arrays.equals(Files.readAllBytes(output), content)).isTrue();
+  }
+
+  @Test
+  void accountServiceGivesAPeerIdOnlyToItsOwner() throws Exception {
+    Instant yesterday = Instant.now().minus(Duration.ofDays(1));
+    Credential expired = cluster.getKeyRing().issueCredential(Role.VIEWER, 77, yesterday, null);
+    Credential forged = new Credential(expired.token(), new SessionKey(1, 2, 3, 4));
+    Credential server =
+        cluster.getKeyRing().issueCredential(Role.SERVER, 77, Instant.now().plusSeconds(600), null);
+
+    Credential renewed = account.fetchCredential(expired).credential();
+    assertThat(renewed.token().peerId()).isEqualTo(77);
+    for (Credential other : List.of(forged, server)) {
+      assertThat(account.fetchCredential(other).credential().token().peerId()).isNotEqualTo(77);
+    }
+    for (Credential invalid : List.of(expired, forged, server)) {
+      assertThatThrownBy(() -> account.fetchDescriptor("random", invalid))
+          .hasMessageContaining("401");
+    }
+    assertThatThrownBy(() -> account.fetchDescriptor("unknown", renewed))
+        .hasMessageContaining("404");
+    assertThat(
+            sendRequest(
+                    "POST", delivery.getAccountUri().resolve("/v1/credentials?address=127.0.0.9"))
+                .statusCode())
+        .isEqualTo(403);
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void newViewerPlaysWithNoTrackerAndOneServerStopped() throws Exception {
+    account.fetchDescriptor("random", account.fetchCredential(null).credential());
+    cluster.getTracker(1).kill();
+    ServerConfig config =
+        ConfigLoader.loadConfig(
+            directory.resolve("server-1.yaml"), ServerConfig.ROLE, ServerConfig.class);
+    delivery.getServer(2).stop();
+
+    try (Viewer viewer = Viewer.createBuilder(account, stateDirectory).start()) {
+      byte[] tail =
+          Channels.newInputStream(viewer.openTitle("random").openChannel().position(19_000_000))
+              .readAllBytes();
+      assertThat(tail).isEqualTo(Arrays.copyOfRange(content, 19_000_000, content.length));
+      assertThat(viewer.getStatistics().directBytes()).isEqualTo(tail.length);
+    }
+    assertThat(
+            sendRequest("GET", URI.create("http://" + config.healthAddress() + "/metrics")).body())
+        .asString()
+        .containsPattern("sowatch_server_requests_total\\{admission=\"direct\"} [1-9]");
+  }
+
+  private static Void readRandomRanges(OpenTitle title, Random random) throws IOException {
+    try (SeekableByteChannel channel = title.openChannel()) {
+      for (int i = 0; i < 10; i++) {
+        int offset = random.nextInt(content.length);
+        int end = Math.min(content.length, offset + random.nextInt(2_500_000));
+        byte[] actual = Channels.newInputStream(channel.position(offset)).readNBytes(end - offset);
+        assertThat(Arrays.mismatch(actual, 0, actual.length, content, offset, end)).isEqualTo(-1);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the command's output and errors. */
+  private static String publishFile(Path file, String... options) {
+    List<String> arguments = new ArrayList<>(List.of("publish", file.toString()));
+    arguments.add("--trackers=" + cluster.getTracker(1).getAdminUrl());
+    arguments.add("--credential-file=" + cluster.getCredentialFile());
+    arguments.add("--content-directory=" + delivery.getContentDirectory());
+    arguments.addAll(List.of(options));
+    var output = new StringWriter();
+    var writer = new PrintWriter(output);
+    int status =
+        Main.createCommandLine()
+            .setOut(writer)
+            .setErr(writer)
+            .execute(arguments.toArray(String[]::new));
+    assertThat(status)
+        .as(output.toString())
+        .isEqualTo(output.toString().startsWith("Published") ? 0 : 1);
+    return output.toString();
+  }
+
+  private static String runFfmpeg(String... arguments) throws IOException, InterruptedException {
+    List<String> command =
+        new ArrayList<>(List.of("ffmpeg", "-nostdin", "-loglevel", "error", "-xerror"));
+    command.addAll(List.of(arguments));
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+    return output;
+  }
+
+  private static HttpResponse<byte[]> sendRequest(String method, URI uri, String... headers)
+      throws Exception {
+    var request = HttpRequest.newBuilder(uri).method(method, HttpRequest.BodyPublishers.noBody());
+    if (headers.length > 0) {
+      request.headers(headers);
+    }
+    return HTTP.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+  }
+}
