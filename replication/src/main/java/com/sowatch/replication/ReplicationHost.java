@@ -1,6 +1,7 @@
 package com.sowatch.replication;
 
 import com.sowatch.replication.raft.HostContext;
+import com.sowatch.replication.raft.JraftRuntime;
 import com.sowatch.replication.raft.RaftReplica;
 import com.sowatch.replication.raft.RaftRequestRouter;
 import com.sowatch.replication.storage.DataDirectory;
@@ -20,6 +21,10 @@ import java.util.concurrent.Executors;
 
 /** Hosts one node's replicas of many Raft groups. Methods may be called from any thread. */
 public final class ReplicationHost implements AutoCloseable {
+  static {
+    JraftRuntime.initialize();
+  }
+
   private static final String GROUP_ID_PATTERN = "[A-Za-z][A-Za-z0-9_-]{0,63}";
   private static final int MESSENGER_THREAD_COUNT = 4;
   private static final int SEGMENTS_PER_SNAPSHOT = 8;

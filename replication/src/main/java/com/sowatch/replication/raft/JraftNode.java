@@ -13,7 +13,6 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.util.concurrent.DefaultFixedThreadsExecutorGroup;
 import com.sowatch.replication.storage.ReplicaStorage;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import org.apache.commons.lang3.reflect.FieldUtils;
@@ -21,16 +20,6 @@ import org.apache.commons.lang3.reflect.MethodUtils;
 
 /** Configures a JRaft node, and reaches the few members of it that have no public accessor. */
 final class JraftNode {
-  static {
-    // JRaft sizes its JVM-wide timers and pools from the core count; two threads each suffice. Its
-    // pools have no queue and drop work at their maximum size, so that must be out of reach.
-    Map.of(
-            "jraft.available_processors", "2",
-            "jraft.closure.threadpool.size.max", "4096",
-            "jraft.internal.closure.threadpool.size.max", "4096",
-            "jraft.rpc.closure.threadpool.size.max", "4096")
-        .forEach(System.getProperties()::putIfAbsent);
-  }
 
   private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 4;
 

@@ -84,7 +84,7 @@ final class ReplicationBenchmark {
           "%d entries/s, %d us CPU/entry, %.2f cores, p50 %d us, p99 %d us, %d elections;"
               + " node 0: %d MB disk, %s%n",
           entryCount / WINDOW_SECONDS,
-          cpuNanos / 1000 / entryCount,
+          cpuNanos / 1000 / Math.max(entryCount, 1),
           cpuNanos / 1e9 / WINDOW_SECONDS,
           medianMicros,
           p99Micros,
@@ -113,6 +113,7 @@ final class ReplicationBenchmark {
     }
     long[] appliedCounts = nodes[0].readNumbers("counts");
     killAllNodes();
+    leaderStarts.clear(); // The last two to die may have held an election.
     long startNanos = System.nanoTime();
     startAllNodes();
     reportElections("restart of all", groupCount, appliedCounts, startNanos);
