@@ -25,14 +25,6 @@
           <artifactId>bolt</artifactId>
         </exclusion>
         <exclusion>
-          <groupId>org.rocksdb</groupId>
-          <artifactId>rocksdbjni</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>net.java.dev.jna</groupId>
-          <artifactId>jna</artifactId>
-        </exclusion>
-        <exclusion>
           <groupId>org.jctools</groupId>
           <artifactId>jctools-core</artifactId>
         </exclusion>
@@ -49,6 +41,15 @@
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-native-epoll</artifactId>
+      <classifier>linux-x86_64</classifier>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-classes-epoll</artifactId>
     </dependency>
     <!-- The JDK cannot build a certificate or compute an Ed25519 public key from a seed. -->
     <dependency>

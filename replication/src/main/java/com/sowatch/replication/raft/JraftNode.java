@@ -77,6 +77,7 @@ final class JraftNode {
     raftOptions.setMaxReplicatorInflightMsgs(32);
     raftOptions.setMaxByteCountPerRpc(1 << 20);
 
+    GroupExecutor.registerGroup(node.getGroupId());
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
     if (!node.init(options)) {
       return false;

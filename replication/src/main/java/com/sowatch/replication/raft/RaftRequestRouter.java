@@ -65,7 +65,7 @@ public final class RaftRequestRouter {
     Supplier<CompletableFuture<byte[]>> handler =
         () -> invokeJraft(done -> replica.getNode().handleAppendEntriesRequest(request, done));
     // A new term is synced to disk before the call returns; entries are only queued.
-    return request.getTerm() > replica.getTerm() ? runBlocking(handler) : handler.get();
+    return Boolean.getBoolean("x.hop") || request.getTerm() > replica.getTerm() ? runBlocking(handler) : handler.get();
   }
 
   private CompletableFuture<byte[]> handleRequestVote(int senderId, RequestVoteRequest request) {

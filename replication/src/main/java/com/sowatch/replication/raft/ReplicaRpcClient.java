@@ -56,7 +56,11 @@ final class ReplicaRpcClient implements RpcClient {
           // wake-up for each entry, unless it may have to read them from the disk.
           long lag = append.getCommittedIndex() - append.getPrevLogIndex();
           Executor executor = lag <= MAX_CACHED_LAG_ENTRIES ? Runnable::run : workers;
-          sendCall(call, RaftMethod.APPEND_ENTRIES, Lane.LOG, executor);
+          Call sent = call;
+          if (Boolean.getBoolean("x.lazy")) {
+            sent = new Call(call.nodeId(), append.toBuilder().setCommittedIndex(0).build(), callback, call.timeout());
+          }
+          sendCall(sent, RaftMethod.APPEND_ENTRIES, Lane.LOG, Boolean.getBoolean("x.hop") ? workers : executor);
         }
         case RequestVoteRequest _ -> {
           gate.checkRecovered();

@@ -65,7 +65,25 @@ public final class ReplicaStorage implements JRaftServiceFactory, AutoCloseable 
 
   @Override
   public LogStorage createLogStorage(String uri, RaftOptions options) {
-    return log;
+    String kind = System.getProperty("x.log", "");
+    String path = log.getDirectory() + "-rocksdb";
+    if (kind.isEmpty()) {
+      return log;
+    }
+    options.setOpenStatistics(false);
+    options.setEnableLogEntryChecksum(true);
+    org.rocksdb.RocksDB.loadLibrary();
+    if (System.setProperty("x.registered", "true") == null) {
+    com.alipay.sofa.jraft.util.StorageOptionsFactory.registerRocksDBColumnFamilyOptions(
+        com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage.class,
+        com.alipay.sofa.jraft.util.StorageOptionsFactory.getDefaultRocksDBColumnFamilyOptions()
+            .setWriteBufferSize(8 << 20).setMemtablePrefixBloomSizeRatio(0)
+            .setCompressionType(org.rocksdb.CompressionType.NO_COMPRESSION)
+            .setMemTableConfig(new org.rocksdb.SkipListMemTableConfig()));
+}
+    return kind.equals("rocksdb")
+        ? new com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage(path, options)
+        : com.alipay.sofa.jraft.storage.log.RocksDBSegmentLogStorage.builder(path, options).setMaxSegmentFileSize(32 << 20).build();
   }
 
   @Override

@@ -35,12 +35,19 @@ final class Segment {
   private int[] offsets = new int[256];
 
   private int recordCount;
+  private boolean wasDirect;
+  
+  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect((1 << 20) + 4096).alignedSlice(4096).slice(0, 1 << 20);
+  private static final ThreadLocal<ByteBuffer> STAGING = ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(6 << 20).alignedSlice(4096));
+  private final FileChannel direct;
+  private long zeroedBytes;
 
   /** Opens or creates {@code file}. Call {@link #loadRecords} if it existed. */
   Segment(Path file, long firstIndex) throws IOException {
     this.file = file;
     this.firstIndex = firstIndex;
     this.channel = FileChannel.open(file, CREATE, READ, WRITE);
+    this.direct = FileChannel.open(file, WRITE, java.nio.file.StandardOpenOption.DSYNC, com.sun.nio.file.ExtendedOpenOption.DIRECT);
   }
 
   long getFirstIndex() {
@@ -87,10 +94,29 @@ final class Segment {
       batch.putInt(offset, computeChecksum(batch, offset, body.length));
     }
     batch.flip();
+    boolean isDirect = Boolean.getBoolean("x.direct");
+ zeroedBytes = Math.max(zeroedBytes, (getSizeBytes() + 4095) & -4096);
+ if (isDirect && !wasDirect) {
+ int tail = getSizeBytes() % 4096;
+ channel.read(STAGING.get().clear().limit(tail), getSizeBytes() - tail);
+ }
+ wasDirect = isDirect;
+ while (Boolean.getBoolean("x.prezero") && zeroedBytes < getSizeBytes() + batch.remaining()) {
+      zeroedBytes += (isDirect ? direct : channel).write(ZEROS.duplicate(), zeroedBytes);
+    }
+    if (isDirect) {
+      int tail = getSizeBytes() % 4096;
+      ByteBuffer staging = STAGING.get().clear().position(tail).put(batch);
+      int end = staging.position();
+      staging.put(ZEROS.slice(0, -end & 4095)).flip();
+      direct.write(staging, getSizeBytes() - tail);
+      staging.put(0, staging, end - end % 4096, end % 4096);
+    } else {
     while (batch.hasRemaining()) {
       channel.write(batch, (long) getSizeBytes() + batch.position());
     }
     channel.force(false);
+}
     bodies.forEach(body -> addRecord(body.length));
   }
 
@@ -123,7 +149,8 @@ final class Segment {
   }
 
   void close() {
-    IOUtils.closeQuietly(channel); // Every write is already synced.
+    IOUtils.closeQuietly(direct);
+ IOUtils.closeQuietly(channel); // Every write is already synced.
   }
 
   private synchronized void addRecord(int bodyBytes) {

@@ -67,6 +67,10 @@ final class SegmentLog implements LogStorage {
     }
   }
 
+  Path getDirectory() {
+ return directory;
+ }
+
   void setFailureHandler(Consumer<IOException> handler) {
     failureHandler = handler;
   }

@@ -41,7 +41,7 @@ final class OutboundConnection extends Connection {
     connectFuture =
         new Bootstrap()
             .group(loop)
-            .channel(NioSocketChannel.class)
+            .channel(Boolean.getBoolean("x.epoll") ? io.netty.channel.epoll.EpollSocketChannel.class : NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .handler(
                 new ChannelInitializer<>() {

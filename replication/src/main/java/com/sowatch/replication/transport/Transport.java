@@ -29,7 +29,7 @@ import org.apache.commons.lang3.exception.ExceptionUtils;
 
 /** Named requests between the nodes of a cluster. No method waits for the network. */
 public final class Transport implements AutoCloseable {
-  private static final int EVENT_LOOP_COUNT = 2;
+  private static final int EVENT_LOOP_COUNT = Integer.getInteger("x.loops", 2);
   private static final int MAX_INBOUND_CONNECTIONS = 4096;
 
   /** Receives exactly one outcome of a request, on an event loop. */
@@ -48,7 +48,7 @@ public final class Transport implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           EVENT_LOOP_COUNT,
           new DefaultThreadFactory("replication-io", true),
-          NioIoHandler.newFactory());
+          Boolean.getBoolean("x.epoll") ? io.netty.channel.epoll.EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   private final ChannelGroup inboundChannels = new DefaultChannelGroup(loops.next());
   private final InetSocketAddress localAddress;
 
@@ -60,7 +60,7 @@ public final class Transport implements AutoCloseable {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(loops)
-            .channel(NioServerSocketChannel.class)
+            .channel(Boolean.getBoolean("x.epoll") ? io.netty.channel.epoll.EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, waterMark)
             .childHandler(
                 new ChannelInitializer<>() {

@@ -27,9 +27,9 @@ import org.HdrHistogram.Recorder;
  * One process of {@link ReplicationBenchmark}. Proposes to each group that it leads, on a timer.
  */
 final class BenchmarkNode {
-  private static final long BATCH_INTERVAL_NANOS = 10_000_000;
-  private static final int MIN_ENTRY_BYTES = 5_000;
-  private static final int MAX_ENTRY_BYTES = 50_000;
+  private static final long BATCH_INTERVAL_NANOS = 10 * 1_000_000L;
+  private static final int MIN_ENTRY_BYTES = 500 * 10;
+  private static final int MAX_ENTRY_BYTES = 5000 * 10;
   private static final int SNAPSHOT_BYTES = 16 << 20;
   private static final Recorder LATENCY_MICROS = new Recorder(3);
 
@@ -95,24 +95,32 @@ final class BenchmarkNode {
                 ManagementFactory.getThreadMXBean().getThreadCount());
       }
       case "counts" -> String.join(" ", groups.stream().map(g -> "" + g.appliedCount).toList());
-      default -> throw new IllegalArgumentException(command);
+      default -> {
+ for (String name : List.of("direct", "prezero", "inline", "lazy", "hop", "aligned", "batch20")) {
+ System.setProperty("x." + name, "" + command.contains(name));
+ }
+ yield "set";
+ }
     };
   }
 
   /** The groups take turns, so that their entries do not share thread wake-ups. */
   private static void proposeForever(List<Group> groups) {
     var random = new Random();
-    byte[] content = new byte[MAX_ENTRY_BYTES];
+    byte[] content = new byte[2 * MAX_ENTRY_BYTES];
     random.nextBytes(content);
     long dueNanos = System.nanoTime();
     while (true) {
+ int scale = Boolean.getBoolean("x.batch20") ? 2 : 1;
       dueNanos = Math.max(dueNanos, System.nanoTime() - BATCH_INTERVAL_NANOS);
       LockSupport.parkNanos(dueNanos - System.nanoTime());
       for (Group group : groups) {
-        dueNanos += BATCH_INTERVAL_NANOS / groups.size();
+        dueNanos += scale * BATCH_INTERVAL_NANOS / groups.size();
         if (group.term != 0) {
+ if (!Boolean.getBoolean("x.aligned")) {
           LockSupport.parkNanos(dueNanos - System.nanoTime());
-          group.propose(Arrays.copyOf(content, random.nextInt(MIN_ENTRY_BYTES, MAX_ENTRY_BYTES)));
+}
+          group.propose(Arrays.copyOf(content, scale * random.nextInt(MIN_ENTRY_BYTES, MAX_ENTRY_BYTES)));
         }
       }
     }

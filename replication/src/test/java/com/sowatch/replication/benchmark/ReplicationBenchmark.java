@@ -53,7 +53,8 @@ final class ReplicationBenchmark {
       benchmark.balanceLeaders();
       switch (arguments[0]) {
         case "load" -> benchmark.measureLoad(Integer.parseInt(arguments[2]));
-        case "failover" -> benchmark.measureFailover(Integer.parseInt(arguments[2]));
+        case "variants" -> benchmark.compareVariants(Integer.parseInt(arguments[2]));
+ case "failover" -> benchmark.measureFailover(Integer.parseInt(arguments[2]));
         default -> throw new IllegalArgumentException("expected load or failover");
       }
     } finally {
@@ -94,7 +95,32 @@ final class ReplicationBenchmark {
     }
   }
 
-  private void measureFailover(int faultCount) throws Exception {
+  /** Switches variants inside the same warm processes, so that noise hits all of them alike. */
+private void compareVariants(int roundCount) throws Exception {
+  var variants = List.of("base", "hop", "inline", "lazy", "inline+lazy", "aligned", "batch20", "prezero", "direct+prezero");
+  for (int round = 0; round < roundCount; round++) {
+    for (String variant : variants) {
+      for (NodeProcess node : nodes) {
+        node.runCommand(variant);
+      }
+      TimeUnit.MILLISECONDS.sleep(variant.contains("prezero") || variant.equals("base") ? 500 : 100);
+      long cpuNanos = 0;
+      long startNanos = System.nanoTime();
+      for (NodeProcess node : nodes) {
+        cpuNanos -= node.getCpuTime().toNanos();
+      }
+      TimeUnit.MILLISECONDS.sleep(1500);
+      for (NodeProcess node : nodes) {
+        cpuNanos += node.getCpuTime().toNanos();
+      }
+      System.out.printf("%d %s %.3f%n", round, variant, (double) cpuNanos / (System.nanoTime() - startNanos));
+    }
+    System.out.printf("# %d elections, %d MB disk, %s%n", leaderStarts.drainTo(new ArrayList<>()),
+        FileUtils.sizeOfDirectory(directory.resolve("0").toFile()) / 1_000_000, nodes[0].runCommand("memory"));
+  }
+}
+
+private void measureFailover(int faultCount) throws Exception {
     for (int fault = 0; fault < faultCount; fault++) {
       int nodeId = fault % NODE_COUNT;
       String signal = fault % 2 == 0 ? "KILL" : "STOP";
