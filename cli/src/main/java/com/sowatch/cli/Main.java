@@ -2,6 +2,7 @@ package com.sowatch.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sowatch.cli.demo.DemoCommand;
 import com.sowatch.cli.map.MapCommand;
 import com.sowatch.cli.media.AccountCommand;
 import com.sowatch.cli.media.PublishCommand;
@@ -41,6 +42,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ServerCommand.class,
       AccountCommand.class,
       WatchCommand.class,
+      DemoCommand.class,
     })
 public final class Main {
   private Main() {}

@@ -230,6 +230,7 @@ class ViewerTest implements AccountClient, ViewerListener {
         new Title(5, PIECE_BYTES, PIECE_BYTES, 4_000),
         manifest.getDigest(),
         new TrackerDirectory(1, List.of(List.of(tracker))),
+        List.of(),
         servers,
         "pass");
   }

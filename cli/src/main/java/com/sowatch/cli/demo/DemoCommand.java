@@ -1,0 +1,62 @@
+package com.sowatch.cli.demo;
+
+import com.sowatch.cli.OutputOptions;
+import com.sowatch.lab.launcher.Directories;
+import com.sowatch.source.runtime.CloseStack;
+import com.sowatch.source.runtime.MonotonicClock;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Runs a {@link Demo} in a temporary directory, and judges its report. */
+@Command(
+    name = "demo",
+    description = "Play a title on a local cluster, through a corrupt peer and a tracker crash.",
+    footer =
+        "%nThe exit status is 0 only if no piece was late, most bytes came from peers, and every"
+            + " corrupt piece was rejected and fetched again.")
+public final class DemoCommand implements Callable<Integer> {
+  @SuppressWarnings("NullAway.Init") // Set by picocli.
+  @Spec
+  CommandSpec spec;
+
+  @Option(names = "--keep", description = "Keep the directory with the configurations and logs.")
+  boolean keepsDirectory;
+
+  @Mixin final OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    long startMs = MonotonicClock.readMs();
+    PrintWriter errors = spec.commandLine().getErr();
+    Consumer<String> progress =
+        line ->
+            errors.printf(
+                Locale.ROOT, "%5.1f s  %s%n", (MonotonicClock.readMs() - startMs) / 1e3, line);
+    DemoReport report;
+    try (CloseStack resources = new CloseStack()) {
+      Runtime.getRuntime().addShutdownHook(new Thread(resources::close));
+      Path directory = Files.createTempDirectory("sowatch-demo-");
+      if (keepsDirectory) {
+        progress.accept("Logs are in " + directory);
+      } else {
+        resources.<AutoCloseable>push(() -> Directories.deleteTree(directory));
+      }
+      report = new Demo(directory, resources, progress).runDemo();
+    }
+    output.printResult(report, report.formatSummary());
+    report
+        .listFailures()
+        .forEach(failure -> errors.println("sowatch: the demo failed: " + failure));
+    return report.listFailures().isEmpty() ? 0 : 1;
+  }
+}

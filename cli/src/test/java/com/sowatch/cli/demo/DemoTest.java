@@ -1,0 +1,56 @@
+package com.sowatch.cli.demo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.cli.Main;
+import com.sowatch.cli.demo.DemoReport.Origin;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DemoTest {
+  @Test
+  @Timeout(300)
+  void demoMeetsItsConditionsAndLeavesNoProcess() {
+    var output = new StringWriter();
+    var writer = new PrintWriter(output);
+    List<ProcessHandle> earlierProcesses = ProcessHandle.current().children().toList();
+
+    int status = Main.createCommandLine().setOut(writer).setErr(writer).execute("demo");
+
+    assertThat(status).as(output.toString()).isZero();
+    assertThat(output.toString()).contains("Killed tracker", "0 of 120", "12 of 12 viewers");
+    assertThat(
+            ProcessHandle.current()
+                .children()
+                .filter(child -> child.info().command().orElse("").endsWith("java")))
+        .isSubsetOf(earlierProcesses);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "51, 2, 1, 1, 1, were late",
+    "50, 2, 0, 1, 1, no more than half",
+    "51, 2, 0, 0, 0, no corrupt piece",
+    "51, 2, 0, 2, 1, not fetched again",
+    "51, 1, 0, 1, 1, exact copy"
+  })
+  void eachMissedConditionIsAFailure(
+      long peerBytes,
+      int intactCount,
+      int lateCount,
+      int rejectedCount,
+      int refetchedCount,
+      String expectedText) {
+    var bytes = Map.of("isp-a", Map.of(Origin.SAME_ISP_PEER, peerBytes, Origin.SERVER, 50L));
+    var report =
+        new DemoReport(bytes, 2, intactCount, 10, lateCount, rejectedCount, refetchedCount);
+
+    assertThat(report.listFailures()).singleElement().asString().contains(expectedText);
+  }
+}
