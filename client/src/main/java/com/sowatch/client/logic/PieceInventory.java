@@ -51,6 +51,10 @@ public final class PieceInventory {
   private int capacity;
   private int reportedCount;
 
+  // The entry of reportedPieces that changed last, which almost every lookup is for.
+  private int recentTitleId = -1;
+  private RangeSet recentPieces = RangeSet.EMPTY;
+
   /** Creates an empty inventory for at most {@code capacity} pieces. */
   public PieceInventory(int capacity) {
     setCapacity(capacity);
@@ -79,7 +83,7 @@ public final class PieceInventory {
   }
 
   public RangeSet getReportedPieces(int titleId) {
-    return reportedPieces.getOrDefault(titleId, RangeSet.EMPTY);
+    return titleId == recentTitleId ? recentPieces : reportedPieces.getOrDefault(titleId, RangeSet.EMPTY);
   }
 
   /** Returns the titles with reported pieces, most recently added first. */
@@ -150,6 +154,8 @@ public final class PieceInventory {
   }
 
   private void setReportedPieces(int titleId, RangeSet pieces) {
+    recentTitleId = titleId;
+    recentPieces = pieces;
     if (pieces.isEmpty()) {
       reportedPieces.remove(titleId);
     } else {

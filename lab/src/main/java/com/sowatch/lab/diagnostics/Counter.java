@@ -10,7 +10,9 @@ import java.util.Locale;
 /** What the diagnostics sum. A counter with labels has one value for each constant of an enum. */
 enum Counter {
   VIEWERS,
-  VIEWERS_ON_LATEST_MAP,
+  /** The others play from their caches, and need no list. */
+  FETCHING_VIEWERS,
+  FETCHING_VIEWERS_ON_LATEST_MAP,
   PIECES,
   LISTS,
   /** Bytes times their map cost; for ISP cohorts only. */

@@ -31,14 +31,15 @@ public final class SupplySnapshot {
   }
 
   /**
-   * Adds a viewer whose current turn is {@code piece}.
+   * Adds a viewer whose current turn is {@code piece}, and returns whether it needs a source.
    *
    * @param slotCount 0 unless it is an honest, reachable source
    */
-  public void addViewer(Title title, int piece, PieceInventory inventory, int slotCount) {
+  public boolean addViewer(Title title, int piece, PieceInventory inventory, int slotCount) {
     viewerCount++;
     int nextPiece = inventory.getReportedPieces(title.id()).findNextAbsent(piece);
-    if (nextPiece < title.getPieceCount() && nextPiece - piece <= MAX_PREFETCHED_PIECE_COUNT) {
+    boolean isFetching = nextPiece < title.getPieceCount() && nextPiece - piece <= MAX_PREFETCHED_PIECE_COUNT;
+    if (isFetching) {
       demandKeys.addLong(createKey(title.id(), nextPiece));
     }
     if (slotCount > 0) {
@@ -53,6 +54,7 @@ public final class SupplySnapshot {
       sources.addInt(slotCount);
       sources.addInt(rangeCount);
     }
+    return isFetching;
   }
 
   /** Keys sort by title, then by piece. */

@@ -35,10 +35,11 @@ public final class ViewerProbe {
   }
 
   /** Call once in each interval. */
-  public void countViewer(long mapVersion, long nowMs) {
+  public void countViewer(boolean isFetching, long mapVersion, long nowMs) {
     add(Counter.VIEWERS, 0, 1, nowMs);
-    if (mapVersion == diagnostics.world.getMap(nowMs).getVersion()) {
-      add(Counter.VIEWERS_ON_LATEST_MAP, 0, 1, nowMs);
+    add(Counter.FETCHING_VIEWERS, 0, isFetching ? 1 : 0, nowMs);
+    if (isFetching && mapVersion == diagnostics.world.getMap(nowMs).getVersion()) {
+      add(Counter.FETCHING_VIEWERS_ON_LATEST_MAP, 0, 1, nowMs);
     }
   }
 

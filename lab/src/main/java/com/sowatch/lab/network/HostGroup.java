@@ -113,13 +113,13 @@ public final class HostGroup {
     long nowMs = getNowMs();
     var snapshot = new SupplySnapshot(world.scenario().viewers().shareCachedTitles());
     for (ViewerHost viewer : viewers) {
-      viewer.probe.countViewer(viewer.mapVersion, nowMs);
       Session.Step step = viewer.session.findStep(nowMs);
-      snapshot.addViewer(
+      boolean isFetching = snapshot.addViewer(
           step.title(),
           step.getPieceAt(nowMs),
           viewer.inventory,
           viewer.isUsableSource(nowMs) ? viewer.profile.slotCount() : 0);
+      viewer.probe.countViewer(isFetching, viewer.mapVersion, nowMs);
     }
     return snapshot;
   }

@@ -4,7 +4,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import org.agrona.collections.IntArrayList;
 
 /** Runs tasks in order of their millisecond, and within one in a repeatable order. */
 public final class TimerWheel {
@@ -16,12 +17,22 @@ public final class TimerWheel {
 
   private record DistantTask(long timeMs, long sequence, Task task) {}
 
-  /** A power of two above the heartbeat interval, so that few tasks need the heap. */
-  private static final int BUCKET_COUNT = 8_192;
+  /** The tasks of one page of milliseconds, unsorted. */
+  private static final class Page {
+    final List<Task> tasks = new ArrayList<>();
+    final IntArrayList offsets = new IntArrayList();
+  }
 
-  @SuppressWarnings("unchecked")
-  private final @Nullable List<Task>[] buckets = (List<Task>[]) new List<?>[BUCKET_COUNT];
+  // Two small levels keep the tails that are appended to in the processor's cache. Together they
+  // span more than a heartbeat interval, so few tasks need the heap.
+  private static final int PAGE_MS = 128;
+  private static final int PAGE_COUNT = 64;
 
+  /** The milliseconds of the current page and of the next. */
+  private final List<List<Task>> buckets =
+      Stream.<List<Task>>generate(ArrayList::new).limit(2 * PAGE_MS).toList();
+
+  private final List<Page> pages = Stream.generate(Page::new).limit(PAGE_COUNT).toList();
   private final PriorityQueue<DistantTask> distantTasks =
       new PriorityQueue<>(
           Comparator.comparingLong(DistantTask::timeMs).thenComparingLong(DistantTask::sequence));
@@ -35,33 +46,52 @@ public final class TimerWheel {
 
   /** Schedules {@code task}. A time in the past means as soon as possible. */
   public void schedule(long timeMs, Task task) {
-    if (timeMs - nowMs >= BUCKET_COUNT) {
+    long pageDistance = timeMs / PAGE_MS - nowMs / PAGE_MS;
+    if (pageDistance < 2) {
+      getBucket(Math.max(timeMs, nowMs)).add(task);
+    } else if (pageDistance < PAGE_COUNT) {
+      Page page = getPage(timeMs);
+      page.tasks.add(task);
+      page.offsets.addInt((int) (timeMs % PAGE_MS));
+    } else {
       distantTasks.add(new DistantTask(timeMs, nextSequence++, task));
-      return;
     }
-    int index = (int) Math.max(timeMs, nowMs) & (BUCKET_COUNT - 1);
-    List<Task> bucket = buckets[index];
-    if (bucket == null) {
-      bucket = new ArrayList<>();
-      buckets[index] = bucket;
-    }
-    bucket.add(task);
   }
 
   /** Runs every task that is scheduled before {@code endMs}. */
   public void runUntil(long endMs) {
-    for (; nowMs < endMs; nowMs++) {
-      while (!distantTasks.isEmpty() && distantTasks.element().timeMs() <= nowMs) {
-        schedule(nowMs, distantTasks.remove().task());
+    while (nowMs < endMs) {
+      List<Task> bucket = getBucket(nowMs);
+      // A task may append to this bucket.
+      for (int i = 0; i < bucket.size(); i++) {
+        bucket.get(i).run(nowMs);
       }
-      List<Task> bucket = buckets[(int) nowMs & (BUCKET_COUNT - 1)];
-      if (bucket != null) {
-        // A task may append to this bucket.
-        for (int i = 0; i < bucket.size(); i++) {
-          bucket.get(i).run(nowMs);
-        }
-        bucket.clear();
+      bucket.clear();
+      if (++nowMs % PAGE_MS == 0) {
+        sortPage(nowMs + PAGE_MS);
       }
     }
+  }
+
+  /** Moves the tasks of the page that starts at {@code startMs} into buckets. */
+  private void sortPage(long startMs) {
+    while (!distantTasks.isEmpty() && distantTasks.element().timeMs() < startMs + PAGE_MS) {
+      DistantTask distant = distantTasks.remove();
+      getBucket(distant.timeMs()).add(distant.task());
+    }
+    Page page = getPage(startMs);
+    for (int i = 0; i < page.tasks.size(); i++) {
+      getBucket(startMs + page.offsets.getInt(i)).add(page.tasks.get(i));
+    }
+    page.tasks.clear();
+    page.offsets.clear();
+  }
+
+  private List<Task> getBucket(long timeMs) {
+    return buckets.get((int) timeMs & (2 * PAGE_MS - 1));
+  }
+
+  private Page getPage(long timeMs) {
+    return pages.get((int) (timeMs / PAGE_MS) & (PAGE_COUNT - 1));
   }
 }
