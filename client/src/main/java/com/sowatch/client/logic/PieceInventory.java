@@ -83,7 +83,9 @@ public final class PieceInventory {
   }
 
   public RangeSet getReportedPieces(int titleId) {
-    return titleId == recentTitleId ? recentPieces : reportedPieces.getOrDefault(titleId, RangeSet.EMPTY);
+    return titleId == recentTitleId
+        ? recentPieces
+        : reportedPieces.getOrDefault(titleId, RangeSet.EMPTY);
   }
 
   /** Returns the titles with reported pieces, most recently added first. */

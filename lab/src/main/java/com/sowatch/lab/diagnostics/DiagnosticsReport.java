@@ -122,7 +122,11 @@ public final class DiagnosticsReport {
 
     Map<String, Object> values = new LinkedHashMap<>();
     putPositiveRatio(values, "viewer_count", viewers, slice.end() - slice.start());
-    putRatio(values, "latest_map_share", slice.sumCounter(Counter.FETCHING_VIEWERS_ON_LATEST_MAP), slice.sumCounter(Counter.FETCHING_VIEWERS));
+    putRatio(
+        values,
+        "latest_map_share",
+        slice.sumCounter(Counter.FETCHING_VIEWERS_ON_LATEST_MAP),
+        slice.sumCounter(Counter.FETCHING_VIEWERS));
     putRatio(values, "byte_count", bytes, 1);
     putRatio(values, "server_share", serverBytes, bytes);
     values.put("server_share_by_cause", slice.computeShares(Counter.SERVER_BYTES, bytes));

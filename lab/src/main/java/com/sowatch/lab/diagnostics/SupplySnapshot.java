@@ -38,7 +38,8 @@ public final class SupplySnapshot {
   public boolean addViewer(Title title, int piece, PieceInventory inventory, int slotCount) {
     viewerCount++;
     int nextPiece = inventory.getReportedPieces(title.id()).findNextAbsent(piece);
-    boolean isFetching = nextPiece < title.getPieceCount() && nextPiece - piece <= MAX_PREFETCHED_PIECE_COUNT;
+    boolean isFetching =
+        nextPiece < title.getPieceCount() && nextPiece - piece <= MAX_PREFETCHED_PIECE_COUNT;
     if (isFetching) {
       demandKeys.addLong(createKey(title.id(), nextPiece));
     }

@@ -114,11 +114,12 @@ public final class HostGroup {
     var snapshot = new SupplySnapshot(world.scenario().viewers().shareCachedTitles());
     for (ViewerHost viewer : viewers) {
       Session.Step step = viewer.session.findStep(nowMs);
-      boolean isFetching = snapshot.addViewer(
-          step.title(),
-          step.getPieceAt(nowMs),
-          viewer.inventory,
-          viewer.isUsableSource(nowMs) ? viewer.profile.slotCount() : 0);
+      boolean isFetching =
+          snapshot.addViewer(
+              step.title(),
+              step.getPieceAt(nowMs),
+              viewer.inventory,
+              viewer.isUsableSource(nowMs) ? viewer.profile.slotCount() : 0);
       viewer.probe.countViewer(isFetching, viewer.mapVersion, nowMs);
     }
     return snapshot;
