@@ -8,6 +8,14 @@ import com.sowatch.cli.media.AccountCommand;
 import com.sowatch.cli.media.PublishCommand;
 import com.sowatch.cli.media.ServerCommand;
 import com.sowatch.cli.media.WatchCommand;
+import com.sowatch.cli.tracker.ClusterCommand;
+import com.sowatch.cli.tracker.ExplainCommand;
+import com.sowatch.cli.tracker.KeysCommand;
+import com.sowatch.cli.tracker.NodeCommand;
+import com.sowatch.cli.tracker.PolicyCommand;
+import com.sowatch.cli.tracker.StatusCommand;
+import com.sowatch.cli.tracker.TitleCommand;
+import com.sowatch.cli.tracker.TokenCommand;
 import com.sowatch.cli.tracker.TrackerCommand;
 import com.sowatch.replication.ReplicationException;
 import java.io.IOException;
@@ -36,7 +44,15 @@ import picocli.CommandLine.UnmatchedArgumentException;
     versionProvider = Main.VersionProvider.class,
     scope = ScopeType.INHERIT,
     subcommands = {
+      ClusterCommand.class,
       TrackerCommand.class,
+      KeysCommand.class,
+      TokenCommand.class,
+      StatusCommand.class,
+      ExplainCommand.class,
+      NodeCommand.class,
+      PolicyCommand.class,
+      TitleCommand.class,
       MapCommand.class,
       PublishCommand.class,
       ServerCommand.class,

@@ -75,7 +75,8 @@ final class Ranker implements HolderIndex.Visitor {
       return false;
     }
     return source.isServer
-        || !(viewer.isAvoiding(source, nowMs) || isServerOnly(source) || isServerOnly(viewer));
+        ? !isDrained(source)
+        : !(viewer.isAvoiding(source, nowMs) || isServerOnly(source) || isServerOnly(viewer));
   }
 
   int findEndPiece(Member source) {
@@ -230,6 +231,11 @@ final class Ranker implements HolderIndex.Visitor {
 
   private static float scoreLoad(Member source) {
     return LOAD_WEIGHT * source.loadPercent / 100;
+  }
+
+  private boolean isDrained(Member server) {
+    return !policy.drainedGroupNames().isEmpty()
+        && policy.drainedGroupNames().contains(topology.getGroupName(locator.locateMember(server)));
   }
 
   private boolean isServerOnly(Member peer) {

@@ -8,13 +8,16 @@ import java.util.Set;
  * @param serverPrice what a server costs beyond its map cost, as a multiple of the median cost
  * @param excludedSourceIds blocked peers and drained servers, which are never assigned
  * @param serverOnlyIsps ISPs whose viewers neither fetch from peers nor upload
+ * @param drainedGroupNames PIDs whose servers are never assigned
  */
 public record ShardPolicy(
     double serverPrice,
     Set<Long> excludedSourceIds,
     Set<Integer> withdrawnTitleIds,
-    Set<String> serverOnlyIsps) {
-  public static final ShardPolicy DEFAULT = new ShardPolicy(2, Set.of(), Set.of(), Set.of());
+    Set<String> serverOnlyIsps,
+    Set<String> drainedGroupNames) {
+  public static final ShardPolicy DEFAULT =
+      new ShardPolicy(2, Set.of(), Set.of(), Set.of(), Set.of());
 
   public ShardPolicy {
     if (!(serverPrice >= 0 && serverPrice <= 1_000)) {
@@ -23,5 +26,6 @@ public record ShardPolicy(
     excludedSourceIds = Set.copyOf(excludedSourceIds);
     withdrawnTitleIds = Set.copyOf(withdrawnTitleIds);
     serverOnlyIsps = Set.copyOf(serverOnlyIsps);
+    drainedGroupNames = Set.copyOf(drainedGroupNames);
   }
 }

@@ -154,12 +154,31 @@ class ShardRankingTest {
     long peerId = fixture.addPeer(4, 9, 0, 50).peerId;
     long serverId = fixture.addServer(2, 9).peerId;
 
-    fixture.shard.setPolicy(new ShardPolicy(2, Set.of(blockedId), Set.of(), Set.of("isp0")));
+    fixture.shard.setPolicy(
+        new ShardPolicy(2, Set.of(blockedId), Set.of(), Set.of("isp0"), Set.of()));
     assertThat(fixture.findSourceId(2, 5)).isEqualTo(peerId);
     assertThat(fixture.findSourceId(0, 5)).isEqualTo(serverId);
-    fixture.shard.setPolicy(new ShardPolicy(2, Set.of(), Set.of(ShardFixture.TITLE), Set.of()));
+    fixture.shard.setPolicy(
+        new ShardPolicy(2, Set.of(), Set.of(ShardFixture.TITLE), Set.of(), Set.of()));
     assertThat(fixture.addViewer(0).requestList(Purpose.JOIN, 5).refusal().reason())
         .isEqualTo(RefusalReason.TITLE_WITHDRAWN);
+  }
+
+  @Test
+  void policyDrainsTheServersOfAGroupButNotItsPeers() {
+    fixture.addServer(0, 9);
+    long remoteServerId = fixture.addServer(4, 9).peerId;
+    long peerId = fixture.addPeer(0, 9, 0, 20).peerId;
+    String groupName =
+        fixture
+            .shard
+            .explain(fixture.addViewer(0).sender.getAddress(), ShardFixture.TITLE, 0, fixture.nowMs)
+            .viewerGroup();
+
+    fixture.shard.setPolicy(new ShardPolicy(2, Set.of(), Set.of(), Set.of(), Set.of(groupName)));
+
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(peerId);
+    assertThat(fixture.findSourceId(0, 60)).isEqualTo(remoteServerId);
   }
 
   @Test

@@ -95,7 +95,7 @@ public final class Tracker implements AutoCloseable {
                 admin.address().toSocketAddress(), admin.tls(), keys::verifyCredential));
     new TitleRoutes(plane, dataPlane, maps::getTopology).addRoutes(http);
     new ClusterRoutes(config.clusterId(), plane).addRoutes(http);
-    new PolicyRoutes(plane).addRoutes(http);
+    new PolicyRoutes(plane, maps::getTopology).addRoutes(http);
     addPart(new MonitoringRoutes(plane, dataPlane.getMetrics(), traffic)).addRoutes(http);
     addPart(maps).start(http);
     http.start();
@@ -104,6 +104,7 @@ public final class Tracker implements AutoCloseable {
         () -> {
           if (keys.reloadKeys()) {
             dataPlane.setKeyRing(keys.getKeyRing());
+            identity.replaceSecrets(keys.getKeyRing().deriveSecrets(IDENTITY_PURPOSE));
             plane.reportKeyIds(keys.listKeyIds());
           }
         };

@@ -55,7 +55,8 @@ final class ReplicaGroup {
                 settings.serverPrice(),
                 defaults.excludedSourceIds(),
                 defaults.withdrawnTitleIds(),
-                defaults.serverOnlyIsps());
+                defaults.serverOnlyIsps(),
+                defaults.drainedGroupNames());
     replicas = nodes.stream().map(Replica::new).toList();
   }
 

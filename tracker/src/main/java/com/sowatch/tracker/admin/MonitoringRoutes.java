@@ -47,6 +47,12 @@ public final class MonitoringRoutes implements AutoCloseable {
   public void addRoutes(HttpService http) {
     http.addRoute("GET", "/health", Access.PUBLIC, call -> call.sendJson(new Health("running")));
     http.addRoute("GET", "/ready", Access.PUBLIC, this::sendReadiness);
+    http.addRoute(
+        "GET",
+        "/metrics",
+        Access.PUBLIC,
+        call -> TrackerMetrics.sendMetrics(call, control, metrics, recorder));
+    StatusPage.addRoutes(http);
     Routes.addJsonRoute(http, "GET", "/v1/traffic", Access.OPERATOR, _ -> collectTraffic());
   }
 

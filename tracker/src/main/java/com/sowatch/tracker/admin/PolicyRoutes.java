@@ -2,11 +2,13 @@ package com.sowatch.tracker.admin;
 
 import static com.sowatch.tracker.admin.Routes.addJsonRoute;
 
+import com.sowatch.alto.Topology;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.service.Json;
 import com.sowatch.service.http.Access;
 import com.sowatch.service.http.HttpCall;
+import com.sowatch.service.http.HttpError;
 import com.sowatch.service.http.HttpService;
 import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.ControlPlane;
@@ -14,7 +16,10 @@ import com.sowatch.tracker.control.Setting;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -24,7 +29,7 @@ public final class PolicyRoutes {
   /** The whole policy is one value of the control table. */
   private static final int MAX_SET_SIZE = 20_000;
 
-  private static final int MAX_NAME_LENGTH = 64;
+  private final Supplier<Topology> topology;
 
   private final Setting<ShardPolicy> policy;
   private final Catalogue catalogue;
@@ -32,7 +37,8 @@ public final class PolicyRoutes {
   /** The body that sets the server price. */
   public record PriceRequest(double serverPrice) {}
 
-  public PolicyRoutes(ControlPlane control) {
+  public PolicyRoutes(ControlPlane control, Supplier<Topology> topology) {
+    this.topology = topology;
     policy = control.getPolicy();
     catalogue = new Catalogue(control.getStore());
   }
@@ -59,7 +65,16 @@ public final class PolicyRoutes {
         "withdrawn-titles/{name}",
         "withdrawn_title_ids",
         call -> Routes.requireTitle(catalogue, call).title().id());
-    addSetRoutes(http, "server-only-isps/{name}", "server_only_isps", PolicyRoutes::parseName);
+    addSetRoutes(
+        http,
+        "server-only-isps/{name}",
+        "server_only_isps",
+        call -> parseMapName(call, "ISP", Topology::getIspName));
+    addSetRoutes(
+        http,
+        "drained-groups/{name}",
+        "drained_group_names",
+        call -> parseMapName(call, "PID", Topology::getGroupName));
   }
 
   private void addSetRoutes(
@@ -103,9 +118,17 @@ public final class PolicyRoutes {
     return elements;
   }
 
-  private static String parseName(HttpCall call) {
+  /** A mistyped name would silently have no effect. One that has left the map can be removed. */
+  private String parseMapName(
+      HttpCall call, String kind, BiFunction<Topology, Integer, String> names) throws HttpError {
     String name = call.getPathParameter("name");
-    Arguments.checkRange("the length of name", name.length(), 1, MAX_NAME_LENGTH);
+    Topology map = topology.get();
+    if (call.getExchange().getRequestMethod().equals("PUT")
+        && IntStream.range(0, map.getGroupCount())
+            .noneMatch(group -> names.apply(map, group).equals(name))) {
+      throw new HttpError(
+          404, "map version %d has no %s named \"%s\"".formatted(map.getVersion(), kind, name));
+    }
     return name;
   }
 }

@@ -1,0 +1,76 @@
+package com.sowatch.cli.tracker;
+
+import com.sowatch.cli.AdminOptions;
+import com.sowatch.cli.OutputOptions;
+import com.sowatch.core.Explanation;
+import com.sowatch.service.admin.AdminClient;
+import com.sowatch.tracker.admin.TitleRoutes;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Shows a shard's ranking for one viewer. */
+@Command(
+    name = "explain",
+    description = "Show which sources a viewer at an address would get, without reserving any.")
+public final class ExplainCommand implements Callable<Integer> {
+  @Parameters(index = "0", paramLabel = "TITLE", description = "The title's name.")
+  String title = "";
+
+  @Parameters(index = "1", paramLabel = "ADDRESS", description = "The viewer's IP address.")
+  String address = "";
+
+  @Option(names = "--piece", paramLabel = "N", description = "The first piece. Default: 0.")
+  int piece;
+
+  @Mixin final AdminOptions admin = new AdminOptions();
+  @Mixin final OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    try (AdminClient client = admin.createClient()) {
+      String path =
+          "/v1/titles/%s/explanation?address=%s&piece=%d"
+              .formatted(AdminClient.encodeText(title), AdminClient.encodeText(address), piece);
+      var result = client.getJson(path, TitleRoutes.ShardExplanation.class);
+      Explanation ranking = result.ranking();
+      String summary =
+          "%s is in group %s of map version %d; shard %d on node %d ranks piece %d:\n\n"
+              .formatted(
+                  address,
+                  ranking.viewerGroup(),
+                  ranking.mapVersion(),
+                  result.shardId(),
+                  result.leaderId(),
+                  piece);
+      output.printResult(result, summary + formatCandidates(ranking.candidates()));
+      return 0;
+    }
+  }
+
+  private static String formatCandidates(List<Explanation.Candidate> candidates) {
+    if (candidates.isEmpty()) {
+      return "No live source has that piece, so the request would be refused with NO_SOURCE.";
+    }
+    var table =
+        new TextTable(
+            "SOURCE", "KIND", "GROUP", "COST", "LOAD", "SCORE", "FREE SLOTS", "UP TO PIECE");
+    for (Explanation.Candidate source : candidates) {
+      table.addRow(
+          source.sourceId(),
+          source.isServer() ? "server" : "peer",
+          source.group(),
+          source.cost(),
+          source.loadPercent() + "%",
+          String.format(Locale.ROOT, "%.3f", source.score()),
+          source.freeSlotCount(),
+          source.isServer() ? "end" : source.endPiece() - 1);
+    }
+    return table + "\nThe lowest score wins. It adds load, and the server price, to the map cost.";
+  }
+}

@@ -1,0 +1,121 @@
+package com.sowatch.cli.tracker;
+
+import com.sowatch.cli.AdminOptions;
+import com.sowatch.cli.OutputOptions;
+import com.sowatch.service.admin.AdminClient;
+import com.sowatch.service.admin.ClusterStatus;
+import com.sowatch.tracker.admin.ClusterRoutes;
+import com.sowatch.tracker.control.TrackerNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Changes the cluster's membership. A tracker is added by starting it. */
+@Command(
+    name = "node",
+    description = "Drain, resume or remove a tracker, or recover a lost quorum.")
+public final class NodeCommand {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** The options of a change that the cluster carries out in the background. */
+  static final class ChangeOptions {
+    @Parameters(paramLabel = "NODE_ID", description = "The tracker's node_id.")
+    int nodeId;
+
+    @Option(
+        names = "--wait",
+        paramLabel = "SECONDS",
+        description = "How long to wait for the change; 0 only requests it. Default: 600.")
+    int timeoutSeconds = 600;
+
+    @Mixin final AdminOptions admin = new AdminOptions();
+    @Mixin final OutputOptions output = new OutputOptions();
+  }
+
+  private record Change(int nodeId, TrackerNode.State state, boolean isComplete) {}
+
+  @Command(
+      name = "drain",
+      description = "Move a tracker's leaderships away, and its replicas if others can take them.")
+  void drainNode(@Mixin ChangeOptions options) throws IOException, InterruptedException {
+    changeState(options, TrackerNode.State.DRAINING, "drained");
+  }
+
+  @Command(name = "resume", description = "Let a drained tracker take replicas and lead again.")
+  void resumeNode(@Mixin ChangeOptions options) throws IOException, InterruptedException {
+    changeState(options, TrackerNode.State.ACTIVE, "active");
+  }
+
+  @Command(
+      name = "remove",
+      description = "Rebuild a running or dead tracker's replicas elsewhere, and retire its id.")
+  void removeNode(@Mixin ChangeOptions options) throws IOException, InterruptedException {
+    changeState(options, TrackerNode.State.REMOVING, "removed, and its process can be stopped");
+  }
+
+  @Command(
+      name = "recover",
+      description = {
+        "Restart groups that lost their quorum, from the surviving replicas.",
+        "Reports that only the lost trackers held are lost. Never start those trackers again."
+      })
+  void recoverQuorum(
+      @Parameters(arity = "1..*", paramLabel = "LOST_NODE_ID", description = "The lost trackers.")
+          List<Integer> lostIds,
+      @Option(names = "--accept-data-loss", required = true, description = "Confirm the above.")
+          boolean isConfirmed,
+      @Mixin AdminOptions admin,
+      @Mixin OutputOptions output)
+      throws IOException {
+    if (!isConfirmed) {
+      throw new IllegalArgumentException("a forced recovery requires --accept-data-loss");
+    }
+    try (AdminClient client = admin.createClient()) {
+      var request = new ClusterRoutes.RecoveryRequest(Set.copyOf(lostIds));
+      List<String> groupIds =
+          List.of(client.sendJson("POST", "/v1/recovery", request, String[].class));
+      output.printResult(
+          groupIds,
+          "recovered groups %s; start new trackers to restore three replicas".formatted(groupIds));
+    }
+  }
+
+  private static void changeState(ChangeOptions options, TrackerNode.State state, String outcome)
+      throws IOException, InterruptedException {
+    int nodeId = options.nodeId;
+    try (AdminClient client = options.admin.createClient()) {
+      var request = new ClusterRoutes.StateRequest(state);
+      client.sendJson("PUT", "/v1/nodes/" + nodeId + "/state", request, TrackerNode.class);
+      boolean waits = options.timeoutSeconds > 0;
+      long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(options.timeoutSeconds);
+      while (waits && !isComplete(client.getStatus(), nodeId, state)) {
+        if (System.nanoTime() - deadlineNs > 0) {
+          throw new IOException(
+              "node %d is still changing after %d s; see `sowatch status`"
+                  .formatted(nodeId, options.timeoutSeconds));
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
+      options.output.printResult(
+          new Change(nodeId, state, waits),
+          "node " + nodeId + (waits ? " is " + outcome : ": the change has started"));
+    }
+  }
+
+  private static boolean isComplete(ClusterStatus status, int nodeId, TrackerNode.State state) {
+    Optional<ClusterStatus.Node> node =
+        status.nodes().stream().filter(each -> each.id() == nodeId).findAny();
+    return switch (state) {
+      case ACTIVE -> status.isBalanced();
+      case DRAINING -> status.isBalanced() && node.stream().allMatch(n -> n.leaderCount() == 0);
+      case REMOVING, REMOVED -> node.isEmpty();
+    };
+  }
+}

@@ -1,0 +1,97 @@
+package com.sowatch.cli.tracker;
+
+import com.sowatch.cli.AdminOptions;
+import com.sowatch.cli.OutputOptions;
+import com.sowatch.service.admin.AdminClient;
+import com.sowatch.service.config.ConfigLoader;
+import com.sowatch.tracker.admin.PolicyRoutes;
+import java.io.IOException;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** The operator's levers on ranking. Each prints the resulting policy. */
+@Command(name = "policy", description = "Drain servers, block peers, withdraw titles, set prices.")
+public final class PolicyCommand {
+  /** The options of a lever that can be undone. */
+  static final class LeverOptions {
+    @Option(names = "--undo", description = "Reverse an earlier call.")
+    boolean isUndo;
+
+    @Mixin final AdminOptions admin = new AdminOptions();
+    @Mixin final OutputOptions output = new OutputOptions();
+  }
+
+  @Command(name = "show", description = "Print the current policy.")
+  void showPolicy(@Mixin AdminOptions admin, @Mixin OutputOptions output) throws IOException {
+    try (AdminClient client = admin.createClient()) {
+      printPolicy(client.getJson("/v1/policy", JsonNode.class), output);
+    }
+  }
+
+  @Command(
+      name = "drain-server",
+      aliases = "block-peer",
+      description = "Stop assigning a server or a peer. Its viewers move at their next exchange.")
+  void excludeSource(
+      @Parameters(paramLabel = "ID", description = "The id in its credential.") long sourceId,
+      @Mixin LeverOptions options)
+      throws IOException {
+    changeSet("excluded-sources", Long.toString(sourceId), options);
+  }
+
+  @Command(name = "drain-cluster", description = "Stop assigning the servers in one PID.")
+  void drainGroup(
+      @Parameters(paramLabel = "PID", description = "A PID of the network map.") String name,
+      @Mixin LeverOptions options)
+      throws IOException {
+    changeSet("drained-groups", name, options);
+  }
+
+  @Command(name = "withdraw-title", description = "Refuse lists and descriptors for a title.")
+  void withdrawTitle(
+      @Parameters(paramLabel = "TITLE", description = "The title's name.") String name,
+      @Mixin LeverOptions options)
+      throws IOException {
+    changeSet("withdrawn-titles", name, options);
+  }
+
+  @Command(name = "disable-peers", description = "Serve an ISP's viewers from servers only.")
+  void disablePeers(
+      @Parameters(paramLabel = "ISP", description = "An ISP of the network map.") String name,
+      @Mixin LeverOptions options)
+      throws IOException {
+    changeSet("server-only-isps", name, options);
+  }
+
+  @Command(name = "server-price", description = "Set what a server costs beyond its map cost.")
+  void setServerPrice(
+      @Parameters(paramLabel = "PRICE", description = "0 to 1000 times the map's median cost.")
+          double price,
+      @Mixin AdminOptions admin,
+      @Mixin OutputOptions output)
+      throws IOException {
+    try (AdminClient client = admin.createClient()) {
+      var request = new PolicyRoutes.PriceRequest(price);
+      printPolicy(
+          client.sendJson("PUT", "/v1/policy/server-price", request, JsonNode.class), output);
+    }
+  }
+
+  private static void changeSet(String setName, String element, LeverOptions options)
+      throws IOException {
+    try (AdminClient client = options.admin.createClient()) {
+      String path = "/v1/policy/" + setName + "/" + AdminClient.encodeText(element);
+      printPolicy(
+          client.sendJson(options.isUndo ? "DELETE" : "PUT", path, Map.of(), JsonNode.class),
+          options.output);
+    }
+  }
+
+  private static void printPolicy(JsonNode policy, OutputOptions output) {
+    output.printResult(policy, ConfigLoader.formatYaml(policy));
+  }
+}

@@ -1,0 +1,196 @@
+package com.sowatch.tracker.admin;
+
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.auth.RejectionCause;
+import com.sowatch.replication.ReplicaStatus;
+import com.sowatch.service.http.HttpCall;
+import com.sowatch.tracker.control.ControlPlane;
+import com.sowatch.tracker.control.NodeReport;
+import com.sowatch.tracker.shard.DataPlane;
+import com.sowatch.tracker.shard.DataPlaneMetrics;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryUsage;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
+
+/**
+ * One scrape of a tracker's Prometheus metrics. A label is an enum constant or a local group, never
+ * a title, a peer or a PID, so the number of series is bounded.
+ */
+final class TrackerMetrics {
+  private static final String PREFIX = "sowatch_tracker_";
+
+  private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
+
+  private TrackerMetrics() {}
+
+  static void sendMetrics(
+      HttpCall call, ControlPlane control, DataPlaneMetrics dataPlane, TrafficRecorder traffic)
+      throws IOException {
+    var metrics = new TrackerMetrics();
+    metrics.addNode(control);
+    metrics.addDataPlane(dataPlane);
+    metrics.addLatency(dataPlane);
+    metrics.addTraffic(traffic);
+    var writer = PrometheusTextFormatWriter.create();
+    writer.write(call.startStream(writer.getContentType()), metrics.snapshots.build());
+  }
+
+  private void addNode(ControlPlane control) {
+    NodeReport report = control.createReport();
+    addGauge(
+        "ready", "1 if every local replica is in service.", report.problem().isEmpty() ? 1 : 0);
+    addGauge("map_version", "The newest map version that is loaded.", report.mapVersion());
+    addGauge(
+        "control_revision", "The revision of the control table's copy.", report.controlRevision());
+    addGauge(
+        "split_titles",
+        "Titles that are spread over several shards.",
+        control.getLayout().hasValue() ? control.getLayout().getValue().splits().size() : 0);
+    addReplicaGauge(
+        "group_is_leader",
+        "1 if this tracker leads the group.",
+        report,
+        replica -> replica.role() == ReplicaStatus.Role.LEADER ? 1 : 0);
+    addReplicaGauge("group_term", "The replica's Raft term.", report, ReplicaStatus::term);
+    addReplicaGauge(
+        "group_unapplied_entries",
+        "Log entries that the replica has not applied.",
+        report,
+        replica -> Math.max(0, replica.lastLogIndex() - replica.appliedIndex()));
+    addShardGauge(
+        "viewers", "Viewers of a led shard.", report, shard -> shard.load().viewerCount());
+    addShardGauge(
+        "leases", "Leases of a led shard.", report, shard -> shard.statistics().leaseCount());
+    MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
+    addGauge("heap_used_bytes", "The used heap, garbage included.", heap.getUsed());
+    addGauge("heap_limit_bytes", "The largest heap.", heap.getMax());
+    Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+    addCounter(
+        "cpu_seconds", "CPU time of the process.", Map.of(Labels.EMPTY, cpuTime.toMillis() / 1e3));
+  }
+
+  private void addDataPlane(DataPlaneMetrics metrics) {
+    addCounter(
+        "exchanges",
+        "Authorized exchanges, admitted or not.",
+        countByEnum("purpose", Purpose.values(), metrics::getExchangeCount));
+    addCounter(
+        "refusals",
+        "Explicit refusals.",
+        countByEnum("reason", RefusalReason.values(), metrics::getRefusalCount));
+    addCounter(
+        "rejected_requests",
+        "Requests that got no reply, because they were malformed or not authorized.",
+        countByEnum("cause", RejectionCause.values(), metrics.getRejections()::getCount));
+    addCounter(
+        "dropped_datagrams",
+        "Requests and replies that were lost at this tracker.",
+        countByEnum("cause", DataPlaneMetrics.DropCause.values(), metrics::getDropCount));
+    addCounter("lists", "Source lists sent.", Map.of(Labels.EMPTY, metrics.getListCount()));
+  }
+
+  private void addLatency(DataPlaneMetrics metrics) {
+    double[] bounds =
+        DoubleStream.concat(
+                DataPlaneMetrics.LATENCY_BOUNDS_MS.stream().mapToDouble(ms -> ms / 1e3),
+                DoubleStream.of(Double.POSITIVE_INFINITY))
+            .toArray();
+    snapshots.metricSnapshot(
+        HistogramSnapshot.builder()
+            .name(PREFIX + "reply_duration_seconds")
+            .help("From a batch's first decision to its replies, replication included.")
+            .dataPoint(
+                HistogramDataPointSnapshot.builder()
+                    .classicHistogramBuckets(
+                        ClassicHistogramBuckets.of(bounds, metrics.getLatencyCounts()))
+                    .sum(metrics.getLatencySumMs() / 1e3)
+                    .build())
+            .build());
+  }
+
+  private void addTraffic(TrafficRecorder traffic) {
+    addCounter(
+        "delivered_bytes",
+        "Bytes that viewers received; direct ones came from a server without an assignment.",
+        Map.of(
+            Labels.of("source", "peer"), traffic.peerBytes,
+            Labels.of("source", "server"), traffic.serverBytes,
+            Labels.of("source", "direct"), traffic.directBytes));
+    addCounter(
+        "cross_isp_bytes",
+        "Assigned bytes that came from another ISP.",
+        Map.of(Labels.EMPTY, traffic.crossIspBytes));
+    addCounter("pieces", "Pieces that viewers received.", Map.of(Labels.EMPTY, traffic.pieceCount));
+    addCounter(
+        "late_pieces",
+        "Pieces that missed their deadline.",
+        Map.of(Labels.EMPTY, traffic.latePieceCount));
+  }
+
+  private void addReplicaGauge(
+      String name, String help, NodeReport report, ToLongFunction<ReplicaStatus> value) {
+    addGauge(name, help, groupValues(report.replicas(), ReplicaStatus::groupId, value));
+  }
+
+  private void addShardGauge(
+      String name, String help, NodeReport report, ToLongFunction<NodeReport.LedShard> value) {
+    addGauge(
+        name,
+        help,
+        groupValues(report.shards(), shard -> DataPlane.getGroupId(shard.load().shardId()), value));
+  }
+
+  private void addGauge(String name, String help, long value) {
+    addGauge(name, help, Map.of(Labels.EMPTY, value));
+  }
+
+  private void addGauge(String name, String help, Map<Labels, Long> values) {
+    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(PREFIX + name).help(help);
+    values.forEach((labels, value) ->
+        gauge.dataPoint(
+            GaugeDataPointSnapshot.builder().labels(labels).value(value.doubleValue()).build()));
+    snapshots.metricSnapshot(gauge.build());
+  }
+
+  private void addCounter(String name, String help, Map<Labels, ? extends Number> values) {
+    CounterSnapshot.Builder counter = CounterSnapshot.builder().name(PREFIX + name).help(help);
+    values.forEach((labels, value) ->
+        counter.dataPoint(
+            CounterDataPointSnapshot.builder().labels(labels).value(value.doubleValue()).build()));
+    snapshots.metricSnapshot(counter.build());
+  }
+
+  private static <T> Map<Labels, Long> groupValues(
+      List<T> items, Function<T, String> groupId, ToLongFunction<T> value) {
+    return items.stream()
+        .collect(
+            Collectors.toMap(item -> Labels.of("group", groupId.apply(item)), value::applyAsLong));
+  }
+
+  private static <E extends Enum<E>> Map<Labels, Long> countByEnum(
+      String label, E[] constants, ToLongFunction<E> count) {
+    return Arrays.stream(constants)
+        .collect(
+            Collectors.toMap(
+                each -> Labels.of(label, Routes.toLowerCase(each)), count::applyAsLong));
+  }
+}

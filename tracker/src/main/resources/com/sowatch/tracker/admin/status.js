@@ -1,0 +1,165 @@
+// Every name reaches the page as a text node, never as markup.
+
+const REFRESH_MS = 2000;
+const MAX_ISP_COUNT = 30;
+const HEAT_DECADE_COUNT = 4;
+const OTHER_ISP = "(other)";
+// The remaining reasons only redirect or postpone an exchange.
+const FAILURE_REASONS = ["overloaded", "no_source", "map_behind", "rate_limited", "invalid"];
+
+const getElement = (id) => document.getElementById(id);
+const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
+const formatCount = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 });
+const formatShare = (part, whole, digits = 1) => (whole > 0 ? `${((100 * part) / whole).toFixed(digits)}%` : "–");
+const formatByteRate = (bytes) =>
+  bytes < 125e6 ? `${formatCount(bytes / 125e3)} Mbit/s` : `${formatCount(bytes / 125e6)} Gbit/s`;
+
+function createElement(tag, children, className = "") {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...[children].flat());
+  return element;
+}
+
+function renderTable(id, headings, rows) {
+  const createRow = (tag, cells) => createElement("tr", cells.map((cell) => createElement(tag, cell)));
+  getElement(id).replaceChildren(
+    ...(rows.length === 0
+      ? [createRow("th", ["None"])]
+      : [createRow("th", headings), ...rows.map((cells) => createRow("td", cells))]),
+  );
+}
+
+function renderFigures(status, rates) {
+  const getRate = (name) => rates[name] ?? 0;
+  const serverBytes = getRate("server_bytes") + getRate("direct_bytes");
+  const allBytes = serverBytes + getRate("peer_bytes");
+  const refusalRate = sumValues(FAILURE_REASONS.map((reason) => getRate(`refused_${reason}`)));
+  const figures = {
+    Viewers: formatCount(sumValues(status.groups.map((group) => group.viewer_count))),
+    Delivered: formatByteRate(allBytes),
+    "Server share": formatShare(serverBytes, allBytes),
+    "Cross-ISP share": formatShare(getRate("cross_isp_bytes"), allBytes - getRate("direct_bytes")),
+    "Late pieces": formatShare(getRate("late_pieces"), getRate("pieces"), 3),
+    "Lists per second": formatCount(getRate("lists")),
+    "Refused exchanges": formatShare(refusalRate, getRate("exchanges"), 2),
+    "Map version": Math.max(...status.nodes.map((node) => node.map_version)),
+  };
+  getElement("figures").replaceChildren(
+    ...Object.entries(figures).map(([name, value]) =>
+      createElement("div", [createElement("dt", name), createElement("dd", value)])),
+  );
+  renderTable("refusals", ["Reason", "Per second"],
+    Object.entries(rates)
+      .filter(([name, rate]) => name.startsWith("refused_") && rate > 0)
+      .map(([name, rate]) => [name.slice("refused_".length).replaceAll("_", " "), formatCount(rate)]));
+}
+
+function renderCluster(status) {
+  getElement("cluster").replaceChildren(
+    `cluster ${status.cluster_id} is `,
+    status.is_ready ? createElement("span", "ready", "good") : createElement("span", "degraded", "bad"),
+    `${status.is_balanced ? "" : " and rebalancing"}, as seen by tracker ${status.reporting_node_id}`,
+  );
+  renderTable("nodes", ["Node", "Address", "State", "Replicas", "Leads", "Map", "Health"],
+    status.nodes.map((node) => [
+      node.id, node.datagram_address, node.state, node.replica_count, node.leader_count,
+      node.map_version < 0 ? "–" : node.map_version,
+      createElement("span", node.health, { ready: "good", unreachable: "bad" }[node.health] ?? "warning"),
+    ]));
+  renderTable("groups", ["Group", "Term", "Viewers", "Leases", "Replicas"],
+    status.groups.map((group) => [
+      group.id, group.term, formatCount(group.viewer_count), formatCount(group.lease_count),
+      Object.entries(group.roles).map(([nodeId, role]) => createElement("span", `${nodeId} ${role}`, `role ${role}`)),
+    ]));
+  renderTable("titles", ["Title", "Viewers", "Joins per second", "Partitions"],
+    status.hot_titles.map((title) => [
+      title.name ?? `#${title.id}`, formatCount(title.viewer_count),
+      formatCount(title.joins_per_second), title.partition_count,
+    ]));
+}
+
+function renderHeatMap(ispRates) {
+  const flows = Object.entries(ispRates).flatMap(([source, row]) =>
+    Object.entries(row).map(([viewer, rate]) => ({ source, viewer, rate })));
+  const totals = new Map();
+  for (const { source, viewer, rate } of flows) {
+    [source, viewer].forEach((isp) => totals.set(isp, (totals.get(isp) ?? 0) + rate));
+  }
+  // The busiest ISPs are shown in name order, so that rows do not move between refreshes.
+  const isps = [...totals.keys()]
+    .filter((isp) => isp !== OTHER_ISP)
+    .sort((a, b) => totals.get(b) - totals.get(a))
+    .slice(0, MAX_ISP_COUNT)
+    .sort(new Intl.Collator("en", { numeric: true }).compare);
+  if (totals.size > isps.length) isps.push(OTHER_ISP);
+  const matrix = isps.map(() => isps.map(() => 0));
+  for (const { source, viewer, rate } of flows) {
+    const [row, column] = [source, viewer].map((isp) => isps.indexOf(isps.includes(isp) ? isp : OTHER_ISP));
+    matrix[row][column] += rate;
+  }
+  const maxRate = Math.max(0, ...matrix.flat());
+  const createCell = (rate, source, viewer) => {
+    const cell = createElement("td", []);
+    const level = rate > 0 ? Math.max(0.06, 1 + Math.log10(rate / maxRate) / HEAT_DECADE_COUNT) : 0;
+    cell.style.setProperty("--level", `${100 * level}%`);
+    cell.title = `${source} → ${viewer}: ${formatByteRate(rate)}`;
+    return cell;
+  };
+  getElement("legend").textContent = maxRate > 0
+    ? `Rows send and columns receive. Logarithmic shading, up to ${formatByteRate(maxRate)}.`
+    : "No deliveries were reported in the last seconds.";
+  getElement("heat-map").replaceChildren(
+    createElement("tr", ["", ...isps].map((isp) => createElement("th", isp))),
+    ...isps.map((source, row) => createElement("tr", [
+      createElement("th", source),
+      ...isps.map((viewer, column) => createCell(matrix[row][column], source, viewer)),
+    ])),
+  );
+}
+
+async function fetchJson(path) {
+  const response = await fetch(path, {
+    headers: { Authorization: `Bearer ${sessionStorage.getItem("credential")}` },
+    signal: AbortSignal.timeout(10_000),
+  });
+  if (response.status === 401 || response.status === 403) sessionStorage.removeItem("credential");
+  const body = await response.json();
+  if (!response.ok) throw new Error(body.error);
+  return body;
+}
+
+async function refreshPage() {
+  if (sessionStorage.getItem("credential")) {
+    try {
+      const [status, traffic] = await Promise.all([fetchJson("v1/status"), fetchJson("v1/traffic")]);
+      renderCluster(status);
+      renderFigures(status, traffic.rates);
+      renderHeatMap(traffic.isp_rates);
+      getElement("content").hidden = false;
+      getElement("error").textContent = "";
+    } catch (error) {
+      getElement("error").textContent = `Not updating: ${error.message}`;
+    }
+  }
+  getElement("login").hidden = Boolean(sessionStorage.getItem("credential"));
+}
+
+function storeCredential(text) {
+  sessionStorage.setItem("credential", text.replace(/[^!-~]/g, ""));
+}
+
+getElement("login").addEventListener("submit", (event) => {
+  event.preventDefault();
+  storeCredential(getElement("credential").value);
+  refreshPage();
+});
+// A wall display passes the credential in the fragment, which browsers do not send.
+if (location.hash) {
+  storeCredential(location.hash.slice(1));
+  history.replaceState(null, "", location.pathname);
+}
+(async function repeatRefresh() {
+  await refreshPage();
+  setTimeout(repeatRefresh, REFRESH_MS);
+})();
