@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * and checks its uploads and the durability of its holdings.
  */
 public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecorder {
-  final PartitionRecorder partition;
+  /** A client whose clock is slow accepts a reply for a little longer. */
+ private static final int REPLY_TIMEOUT_MS = Timing.REPLY_TIMEOUT_MS * 105 / 100;
+
+ final PartitionRecorder partition;
   final Measurements measurements;
   final long id;
   int partitionSlot;
@@ -95,7 +98,7 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
     if (reply.acknowledgement() != null && exchange.offer() != null) {
       onOfferAcknowledged(link, exchange.offer().update(), reply.acknowledgement(), nowMs);
     }
-    if (nowMs - link.firstSentMs < Timing.REPLY_TIMEOUT_MS) {
+    if (nowMs - link.firstSentMs < REPLY_TIMEOUT_MS) {
       link.pendingExchange = null;
       onAnswered(exchange, link.firstSentMs, reply, nowMs);
     } else {

@@ -46,6 +46,13 @@ final class ListRecorder {
     this.viewer = viewer;
     partition = viewer.partition;
     measurements = viewer.measurements;
+    mapVersion = partition.closedMapVersions.remove(viewer.id);
+  }
+
+  void onClosed(long nowMs) {
+    if (mapVersion > 0 && nowMs < partition.settings.scoreEndMs()) {
+      partition.closedMapVersions.put(viewer.id, mapVersion);
+    }
   }
 
   void onExchangeBegun(Exchange exchange, long nowMs) {

@@ -1,4 +1,5 @@
 package com.sowatch.lab.check;
+import org.agrona.collections.Long2LongHashMap;
 
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.source.TrackerTransport;
@@ -15,6 +16,9 @@ public final class PartitionRecorder {
 
   /** Written by the checker, which may run on another thread. */
   final Measurements checkMeasurements;
+
+  /** The highest map version served to each viewer that has gone, in case it restarts. */
+  final Long2LongHashMap closedMapVersions = new Long2LongHashMap(0);
 
   private final ObservationRouter router;
   private final int index;

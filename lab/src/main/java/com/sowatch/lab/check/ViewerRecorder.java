@@ -164,8 +164,7 @@ public final class ViewerRecorder extends ClientRecorder {
   }
 
   @Override
-  void onClosed(long nowMs) {
-    onStop(nowMs);
+  void onClosed(long nowMs) { onStop(nowMs); lists.onClosed(nowMs);
   }
 
   @Override
