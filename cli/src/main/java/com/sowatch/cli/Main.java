@@ -3,6 +3,7 @@ package com.sowatch.cli;
 import static java.util.Objects.requireNonNull;
 
 import com.sowatch.cli.demo.DemoCommand;
+import com.sowatch.cli.lab.LabCommand;
 import com.sowatch.cli.map.MapCommand;
 import com.sowatch.cli.media.AccountCommand;
 import com.sowatch.cli.media.PublishCommand;
@@ -54,6 +55,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       PolicyCommand.class,
       TitleCommand.class,
       MapCommand.class,
+      LabCommand.class,
       PublishCommand.class,
       ServerCommand.class,
       AccountCommand.class,

@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecorder {
   /** A client whose clock is slow accepts a reply for a little longer. */
- private static final int REPLY_TIMEOUT_MS = Timing.REPLY_TIMEOUT_MS * 105 / 100;
+  private static final int REPLY_TIMEOUT_MS = Timing.REPLY_TIMEOUT_MS * 105 / 100;
 
- final PartitionRecorder partition;
+  final PartitionRecorder partition;
   final Measurements measurements;
   final long id;
   int partitionSlot;

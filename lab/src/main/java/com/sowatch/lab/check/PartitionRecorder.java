@@ -1,5 +1,4 @@
 package com.sowatch.lab.check;
-import org.agrona.collections.Long2LongHashMap;
 
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.source.TrackerTransport;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import org.agrona.collections.Long2LongHashMap;
 
 /** Records the viewers and servers that one thread at a time runs. Its time must never fall. */
 public final class PartitionRecorder {

@@ -164,7 +164,9 @@ public final class ViewerRecorder extends ClientRecorder {
   }
 
   @Override
-  void onClosed(long nowMs) { onStop(nowMs); lists.onClosed(nowMs);
+  void onClosed(long nowMs) {
+    onStop(nowMs);
+    lists.onClosed(nowMs);
   }
 
   @Override

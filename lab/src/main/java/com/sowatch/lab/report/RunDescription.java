@@ -26,6 +26,24 @@ public record RunDescription(
   /** A timeline event, at {@code second} of scoring. */
   public record Event(double second, String label) {}
 
+  /** Returns this description with the size of the cluster that was really used. */
+  public RunDescription withTrackers(int newTrackerCount, int newShardCount) {
+    return new RunDescription(
+        scenario,
+        mode,
+        policy,
+        scale,
+        seed,
+        newTrackerCount,
+        newShardCount,
+        hostCount,
+        warmUpSeconds,
+        scoredSeconds,
+        overrides,
+        isOverload,
+        events);
+  }
+
   /** Describes a run of {@code scenario}, to which {@code overrides} have been applied. */
   public static RunDescription describeRun(
       Scenario scenario,

@@ -1,0 +1,2 @@
+/** The commands that run scenarios and combine their results. */
+package com.sowatch.cli.lab;

@@ -1,0 +1,113 @@
+package com.sowatch.lab.cluster;
+
+import com.sowatch.lab.workload.Geography;
+import com.sowatch.lab.workload.PeerIds;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Role;
+import com.sowatch.protocol.auth.Credential;
+import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.auth.RejectedException;
+import com.sowatch.protocol.auth.SessionKeyDeriver;
+import com.sowatch.protocol.auth.Token;
+import com.sowatch.protocol.wire.ClientCodec;
+import com.sowatch.source.net.UdpSocket;
+import io.netty.channel.ManualIoEventLoop;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One UDP socket for all the hosts of a group. Tokens attest each host's simulated address. Session
+ * keys are derived for each datagram, so the socket keeps no state for a host.
+ */
+final class ClientSocket implements AutoCloseable {
+  /** Receives authenticated replies. */
+  interface ReplyHandler {
+    void onReply(long peerId, Endpoint tracker, Reply reply);
+  }
+
+  /** Longer than the wait for the latest start time plus the longest scenario. */
+  static final Duration TOKEN_VALIDITY = Duration.ofDays(4);
+
+  private final ManualIoEventLoop loop =
+      new ManualIoEventLoop(Thread.currentThread(), UdpSocket.createIoHandlerFactory());
+  private final UdpSocket socket;
+  private final ClientCodec codec = new ClientCodec();
+  private final SessionKeyDeriver deriver;
+  private final int keyId;
+  private final long expiryEpochSecond;
+  private final Geography geography;
+  private final Map<Endpoint, InetSocketAddress> trackerAddresses = new HashMap<>();
+  private final ReplyHandler handler;
+  private long discardedCount;
+
+  /** Binds a socket that only the calling thread may use. */
+  ClientSocket(InetAddress localAddress, KeyRing keyRing, Geography geography, ReplyHandler handler)
+      throws IOException {
+    this.geography = geography;
+    this.handler = handler;
+    deriver = keyRing.createDeriver();
+    keyId = keyRing.getActiveKeyId();
+    expiryEpochSecond = Instant.now().plus(TOKEN_VALIDITY).getEpochSecond();
+    socket = UdpSocket.bind(loop, new InetSocketAddress(localAddress, 0), UdpSocket.Capacity.LARGE);
+    socket.startReceiving(this::receiveDatagram);
+  }
+
+  /** Queues an exchange until {@link #poll}. */
+  void writeExchange(long peerId, Endpoint tracker, Exchange exchange) {
+    try {
+      Token token = createToken(peerId);
+      ByteBuffer datagram =
+          codec.sealExchange(new Credential(token, deriver.deriveKey(token)), exchange);
+      if (!socket.write(
+          datagram, trackerAddresses.computeIfAbsent(tracker, Endpoint::toSocketAddress))) {
+        discardedCount++;
+      }
+    } catch (RejectedException e) {
+      throw new IllegalStateException("the key ring lacks its active key " + keyId, e);
+    }
+  }
+
+  /** Sends the queued exchanges and handles the replies that have arrived, without blocking. */
+  void poll() {
+    socket.flush();
+    loop.runNow();
+  }
+
+  /** Returns the datagrams that a full buffer dropped, or that failed authentication. */
+  long getDiscardedCount() {
+    return discardedCount + socket.getDropCount();
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // The loop below waits for the same condition.
+  public void close() {
+    loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    while (!loop.isTerminated()) {
+      loop.runNow();
+    }
+  }
+
+  private void receiveDatagram(ByteBuffer datagram, InetSocketAddress sender) {
+    try {
+      long peerId = ClientCodec.readRecipientId(datagram);
+      Reply reply = codec.openReply(deriver.deriveKey(createToken(peerId)), datagram);
+      handler.onReply(peerId, Endpoint.fromSocketAddress(sender), reply);
+    } catch (RejectedException _) {
+      discardedCount++;
+    }
+  }
+
+  private Token createToken(long peerId) {
+    Role role = PeerIds.isServer(peerId) ? Role.SERVER : Role.VIEWER;
+    return new Token(keyId, role, peerId, expiryEpochSecond, geography.getEndpoint(peerId));
+  }
+}

@@ -1,0 +1,178 @@
+package com.sowatch.lab.cluster;
+
+import com.sowatch.lab.check.Measurements;
+import com.sowatch.lab.check.PartitionRecorder;
+import com.sowatch.lab.network.DatagramModel;
+import com.sowatch.lab.network.HostGroup;
+import com.sowatch.lab.network.HostIdentity;
+import com.sowatch.lab.network.HostRuntime;
+import com.sowatch.lab.network.TimerWheel;
+import com.sowatch.lab.network.TransferMessage;
+import com.sowatch.lab.network.ViewerLogic;
+import com.sowatch.lab.workload.World;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.protocol.auth.KeyRing;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Runs one {@link HostGroup} in real time, open loop: hosts act on their own schedule whatever the
+ * trackers do. It adds the scenario's delay and loss to real datagrams.
+ */
+final class Generator implements HostRuntime, AutoCloseable {
+  /** The histogram of how long after its end each scored millisecond's work was done. */
+  static final String LAG = "generator_lag";
+
+  /** The series of datagrams that the generators' own sockets discarded. */
+  static final String DISCARDED_DATAGRAMS = "generator_discarded";
+
+  /** Catching up in short steps keeps the socket drained. */
+  private static final int MAX_STEP_MS = 2;
+
+  /** Beyond this lag, the run is certainly void, and its backlog would only grow. */
+  private static final int MAX_LAG_MS = 30_000;
+
+  private final long endMs;
+  private final RunState state;
+  private final PartitionRecorder recorder;
+  private final TransferRouter.Port port;
+  private final DatagramModel datagrams;
+  private final TimerWheel departures = new TimerWheel();
+  private final ClientSocket socket;
+  private final HostGroup group;
+  private long arrivalMs;
+  private int trackerFaultCount;
+  private long discardedCount;
+
+  /** Builds the group on the calling thread, which must also call {@link #runGroup}. */
+  Generator(
+      World world,
+      KeyRing keyRing,
+      RunState state,
+      PartitionRecorder recorder,
+      TransferRouter.Port port)
+      throws IOException {
+    this.state = state;
+    this.recorder = recorder;
+    this.port = port;
+    endMs = world.scenario().getEndMs();
+    datagrams =
+        new DatagramModel(
+            world.scenario(), world.seeds().createRandom("datagrams", port.getGroupIndex()));
+    group =
+        new HostGroup(
+            world,
+            port.getGroupIndex(),
+            port.getGroupCount(),
+            this,
+            recorder,
+            ViewerLogic.Factory.SOWATCH);
+    InetAddress tracker =
+        state.directory.getRoute(0).replicas().getFirst().toSocketAddress().getAddress();
+    socket =
+        new ClientSocket(
+            tracker.isLoopbackAddress() ? tracker : new InetSocketAddress(0).getAddress(),
+            keyRing,
+            world.geography(),
+            this::receiveReply);
+  }
+
+  /** Runs until the end of scoring. */
+  void runGroup(RunClock clock) throws InterruptedException {
+    Measurements measurements = recorder.getMeasurements();
+    Histogram lags = measurements.getHistogram(LAG);
+    for (long doneMs = 0; doneMs < endMs; doneMs = group.getNowMs()) {
+      waitUntil(clock, doneMs + 1);
+      long nowMs = clock.getNowMs();
+      if (nowMs - doneMs > MAX_LAG_MS) {
+        throw new IllegalArgumentException(
+            "the generator is over %d ms behind; use a lower --scale, more --threads or more hosts"
+                .formatted(MAX_LAG_MS));
+      }
+      if (trackerFaultCount != state.trackerFaultCount.get()) {
+        trackerFaultCount = state.trackerFaultCount.get();
+        recorder.onTrackerFault(doneMs);
+      }
+      port.receiveMessages(group::deliverTransferMessage);
+      group.runUntil(Math.min(endMs, Math.min(nowMs, doneMs + MAX_STEP_MS)));
+      port.flush();
+      arrivalMs = clock.getNowMs();
+      departures.runUntil(arrivalMs + 1);
+      socket.poll();
+      for (long timeMs = doneMs; timeMs < group.getNowMs(); timeMs++) {
+        if (measurements.isScored(timeMs)) {
+          lags.recordValue(arrivalMs - timeMs - 1);
+        }
+        if (timeMs % 1_000 == 999) {
+          countDiscardedDatagrams(measurements, timeMs);
+        }
+      }
+    }
+  }
+
+  @Override
+  public TrackerDirectory getDirectory() {
+    return state.directory;
+  }
+
+  @Override
+  public void sendExchange(HostIdentity sender, Endpoint tracker, Exchange exchange, long nowMs) {
+    if (!state.unreachableTrackers.contains(tracker)) {
+      forEachCopy(
+          nowMs,
+          timeMs ->
+              departures.schedule(
+                  timeMs, _ -> socket.writeExchange(sender.peerId(), tracker, exchange)));
+    }
+  }
+
+  @Override
+  public void sendTransferMessage(int hostGroupIndex, TransferMessage message) {
+    port.sendMessage(hostGroupIndex, message);
+  }
+
+  @Override
+  public void close() {
+    socket.close();
+  }
+
+  private void receiveReply(long peerId, Endpoint tracker, Reply reply) {
+    if (!state.mutedTrackers.contains(tracker)) {
+      forEachCopy(arrivalMs, timeMs -> group.deliverReply(peerId, reply, timeMs));
+    }
+  }
+
+  /** Passes the time at which each copy of a datagram leaves the modelled network. */
+  private void forEachCopy(long nowMs, LongConsumer action) {
+    int delayMs = datagrams.sampleDelayMs(nowMs);
+    if (delayMs != DatagramModel.LOST) {
+      action.accept(nowMs + delayMs);
+    }
+    int duplicateDelayMs = datagrams.sampleDuplicateDelayMs(nowMs);
+    if (duplicateDelayMs != DatagramModel.LOST) {
+      action.accept(nowMs + duplicateDelayMs);
+    }
+  }
+
+  private void countDiscardedDatagrams(Measurements measurements, long timeMs) {
+    long total = socket.getDiscardedCount();
+    measurements.add(measurements.getSeries(DISCARDED_DATAGRAMS), timeMs, total - discardedCount);
+    discardedCount = total;
+  }
+
+  private static void waitUntil(RunClock clock, long timeMs) throws InterruptedException {
+    do {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+      LockSupport.parkNanos(clock.getRemainingNs(timeMs));
+    } while (clock.getNowMs() < timeMs);
+  }
+}

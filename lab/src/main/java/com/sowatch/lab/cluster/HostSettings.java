@@ -1,0 +1,56 @@
+package com.sowatch.lab.cluster;
+
+import com.sowatch.lab.scenario.Scenario;
+import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Endpoint;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This process's part in a run.
+ *
+ * @param threadCount generator threads; the same on every host
+ * @param sharing null if this is the only host
+ */
+public record HostSettings(int threadCount, double auditShare, @Nullable Sharing sharing) {
+  /**
+   * What the hosts of one run agree on, and this host's index.
+   *
+   * @param addresses by index, where each host listens for the others
+   * @param startTime when warm-up starts
+   * @param clockToleranceMs how far the hosts' wall clocks may differ
+   */
+  public record Sharing(
+      int hostIndex, List<Endpoint> addresses, Instant startTime, int clockToleranceMs) {
+    public Sharing {
+      Arguments.checkRange("the host index", hostIndex, 0, addresses.size() - 1);
+      Arguments.checkRange("the clock tolerance", clockToleranceMs, 0, 1_000);
+      if (Set.copyOf(addresses).size() < addresses.size()) {
+        throw new IllegalArgumentException("two hosts have the same address");
+      }
+    }
+  }
+
+  /** One thread can run about three times as many; the rest is for crowds and failovers. */
+  private static final int VIEWERS_PER_THREAD = 50_000;
+
+  public HostSettings {
+    Arguments.checkRange("the number of threads", threadCount, 1, 256);
+  }
+
+  /** Depends on the scenario alone, so that all hosts choose the same number. */
+  public static int chooseThreadCount(Scenario scenario, int hostCount) {
+    return Math.clamp(
+        (long) Math.ceil(scenario.getViewerCount() / hostCount / VIEWERS_PER_THREAD), 1, 256);
+  }
+
+  int getHostIndex() {
+    return sharing == null ? 0 : sharing.hostIndex();
+  }
+
+  int getHostCount() {
+    return sharing == null ? 1 : sharing.addresses().size();
+  }
+}

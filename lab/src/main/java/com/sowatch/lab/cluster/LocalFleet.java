@@ -1,0 +1,77 @@
+package com.sowatch.lab.cluster;
+
+import com.sowatch.lab.launcher.LocalCluster;
+import com.sowatch.lab.scenario.Scenario;
+import com.sowatch.lab.scenario.Trackers;
+import com.sowatch.lab.workload.World;
+import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.service.admin.AdminClient;
+import com.sowatch.service.admin.ClusterStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Tracker processes that the run starts on this machine. */
+public record LocalFleet(LocalCluster cluster) implements TrackerFleet {
+  /** The nominal steady load, from which an admission limit is computed before anything runs. */
+  private static final double VIEWER_EXCHANGES_PER_SECOND = 0.26;
+
+  private static final double SERVER_EXCHANGES_PER_SHARD_SECOND = 0.5;
+
+  /** Leaves room for the maps, and for a shard to lead twice its share. It is only a maximum. */
+  private static final int BASE_HEAP_MB = 2_048;
+
+  private static final double HEAP_MB_PER_VIEWER = 0.008;
+
+  /**
+   * Starts the scenario's trackers in {@code directory}.
+   *
+   * @param jvmOptions of each tracker; they override the heap size that the scenario implies
+   */
+  public static LocalFleet startFleet(World world, Path directory, List<String> jvmOptions)
+      throws IOException, InterruptedException {
+    Scenario scenario = world.scenario();
+    TrackerTimeline.checkEvents(scenario);
+    Trackers trackers = scenario.trackers();
+    double viewersPerTracker = scenario.getViewerCount() / trackers.count();
+    List<String> options = new ArrayList<>();
+    options.add("-Xmx" + (BASE_HEAP_MB + Math.round(HEAP_MB_PER_VIEWER * viewersPerTracker)) + "m");
+    options.addAll(jvmOptions);
+    double steadyLoad =
+        VIEWER_EXCHANGES_PER_SECOND * viewersPerTracker
+            + SERVER_EXCHANGES_PER_SHARD_SECOND
+                * world.servers().getMachineCount()
+                * trackers.shards()
+                / trackers.count();
+    Integer admissionLimit =
+        trackers.admissionLimit() == null
+            ? null
+            : (int) Math.ceil(trackers.admissionLimit() * steadyLoad);
+    return new LocalFleet(
+        LocalCluster.start(
+            new LocalCluster.Settings(
+                directory, trackers.count(), trackers.shards(), options, admissionLimit)));
+  }
+
+  @Override
+  public KeyRing getKeyRing() {
+    return cluster.getKeyRing();
+  }
+
+  @Override
+  public AdminClient getAdminClient() {
+    return cluster.getAdminClient();
+  }
+
+  @Override
+  public Duration readCpuTime(ClusterStatus.Node node) {
+    return cluster.getTracker(node.id()).getCpuTime();
+  }
+
+  @Override
+  public void close() throws IOException {
+    cluster.close();
+  }
+}

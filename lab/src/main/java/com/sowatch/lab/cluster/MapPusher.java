@@ -1,0 +1,118 @@
+package com.sowatch.lab.cluster;
+
+import com.sowatch.alto.MapDiff;
+import com.sowatch.alto.MapPair;
+import com.sowatch.alto.json.MapWriter;
+import com.sowatch.alto.service.ResponseBody;
+import com.sowatch.lab.workload.MapUpdate;
+import com.sowatch.service.admin.AdminClient;
+import com.sowatch.tracker.map.MapClient;
+import com.sowatch.tracker.map.MapClient.Document;
+import com.sowatch.tracker.map.VersionInfo;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Publishes a run's maps. The documents are written first, so that an event only uploads them. */
+final class MapPusher {
+  /** Marks the lab's versions in the trackers' map history. */
+  private static final String MESSAGE = "sowatch lab";
+
+  private static final int RETRY_MS = 3_000;
+
+  private record Upload(long timeMs, @Nullable Document network, Document costs) {}
+
+  private final MapClient client;
+  private final Path directory;
+  private final List<Upload> uploads = new ArrayList<>();
+
+  /** Writes full maps for the first of {@code updates}, and patches for the others. */
+  MapPusher(AdminClient admin, List<MapUpdate> updates, Path directory) throws IOException {
+    this.directory = directory;
+    client = new MapClient(admin);
+    MapPair previous = null;
+    for (MapUpdate update : updates) {
+      MapPair maps = update.topology().getMaps();
+      JsonNode networkMeta = MapWriter.createNetworkMeta(maps.network());
+      JsonNode costMeta = MapWriter.createCostMeta(maps.network(), maps.costType());
+      if (previous == null) {
+        uploads.add(
+            new Upload(
+                update.timeMs(),
+                writeDocument(
+                    false,
+                    output ->
+                        MapWriter.writeNetworkMap(networkMeta, maps.network().getPids(), output)),
+                writeDocument(false, output -> MapWriter.writeCostMap(costMeta, maps, output))));
+      } else {
+        var diff = new MapDiff(previous, maps);
+        uploads.add(
+            new Upload(
+                update.timeMs(),
+                diff.findChangedPids().isEmpty()
+                    ? null
+                    : writeDocument(
+                        true, output -> MapWriter.writeNetworkPatch(networkMeta, diff, output)),
+                writeDocument(true, output -> MapWriter.writeCostPatch(costMeta, diff, output))));
+      }
+      previous = maps;
+    }
+  }
+
+  /** Publishes the first maps, unless that would replace an operator's. Returns their version. */
+  long pushInitialMaps() throws IOException {
+    VersionInfo active = client.getActiveVersion();
+    if (active.version() > 0 && !active.description().contains(MESSAGE)) {
+      throw new IllegalArgumentException(
+          "the trackers have map version %d, which the lab did not publish; use trackers without a map"
+              .formatted(active.version()));
+    }
+    return pushUpload(uploads.getFirst());
+  }
+
+  /** Publishes each later version at its time. Like an operator, it retries through an outage. */
+  void pushUpdates(RunClock clock, RunState state, long scoreStartMs) throws InterruptedException {
+    for (Upload upload : uploads.subList(1, uploads.size())) {
+      clock.sleepUntil(upload.timeMs());
+      String unpublished =
+          "the map update of " + (upload.timeMs() - scoreStartMs) / 1_000 + " s was not published";
+      state.voidReasons.add(unpublished);
+      while (true) {
+        try {
+          long version = pushUpload(upload);
+          state.recordEvent(
+              clock.getNowMs() - scoreStartMs, "map version " + version + " was published");
+          break;
+        } catch (IOException e) {
+          Thread.sleep(RETRY_MS);
+          state.recordEvent(
+              clock.getNowMs() - scoreStartMs, "retrying a map update: " + e.getMessage());
+        }
+      }
+      state.voidReasons.remove(unpublished);
+    }
+  }
+
+  private long pushUpload(Upload upload) throws IOException {
+    return client
+        .pushMaps(
+            upload.network(),
+            upload.costs(),
+            null,
+            new MapClient.ChangeOptions(null, null, MESSAGE))
+        .version();
+  }
+
+  private Document writeDocument(boolean isPatch, ResponseBody content) throws IOException {
+    Path file = Files.createTempFile(directory, "map", ".json");
+    try (OutputStream output = Files.newOutputStream(file)) {
+      content.writeTo(output);
+    }
+    return Document.fromFile(file, isPatch);
+  }
+}

@@ -1,0 +1,102 @@
+package com.sowatch.lab.cluster;
+
+import com.sowatch.lab.check.Measurements;
+import com.sowatch.lab.check.Metric;
+import com.sowatch.lab.report.Report;
+import com.sowatch.lab.report.RunDescription;
+import com.sowatch.lab.report.RunResult;
+import com.sowatch.protocol.Arguments;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Combines the results of a cluster run's hosts, one at a time, and scores the whole. */
+public final class ResultMerger {
+  private static final int MAX_LAG_P99_MS = 100;
+  private static final int MAX_VOID_REASON_COUNT = 20;
+
+  private final String runId;
+  private final RunDescription run;
+  private final Measurements total;
+  private final BitSet hostIndexes = new BitSet();
+  private final List<String> appliedEvents = new ArrayList<>();
+  private final Set<String> voidReasons = new TreeSet<>();
+  private long worstLagP99Ms;
+
+  public ResultMerger(HostResult first) {
+    runId = first.runId();
+    run = first.run();
+    total = new Measurements(first.measurements().getSettings());
+    addResult(first);
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} for a result of another run, or a second of one host.
+   */
+  public void addResult(HostResult result) {
+    if (!result.runId().equals(runId)) {
+      throw new IllegalArgumentException(
+          "the result of host %d is of run %s; expected %s"
+              .formatted(result.hostIndex(), result.runId(), runId));
+    }
+    Arguments.checkRange("host index", result.hostIndex(), 0, run.hostCount() - 1);
+    if (hostIndexes.get(result.hostIndex())) {
+      throw new IllegalArgumentException("there are two results of host " + result.hostIndex());
+    }
+    hostIndexes.set(result.hostIndex());
+    total.merge(result.measurements());
+    appliedEvents.addAll(result.appliedEvents());
+    voidReasons.addAll(result.voidReasons());
+    // Judged for each host, so that many idle hosts cannot hide an overloaded one.
+    long lagP99Ms = result.measurements().getHistogram(Generator.LAG).getValueAtPercentile(99);
+    worstLagP99Ms = Math.max(worstLagP99Ms, lagP99Ms);
+    if (lagP99Ms > MAX_LAG_P99_MS) {
+      voidReasons.add(
+          "the generator of host %d lagged %d ms at p99; the limit is %d ms"
+              .formatted(result.hostIndex(), lagP99Ms, MAX_LAG_P99_MS));
+    }
+  }
+
+  /** Returns the report. Every host's result must have been added. */
+  public Report createReport() {
+    int missingCount = run.hostCount() - hostIndexes.cardinality();
+    if (missingCount > 0) {
+      throw new IllegalArgumentException(
+          "the results of %d of %d hosts are missing; the first is that of host %d"
+              .formatted(missingCount, run.hostCount(), hostIndexes.nextClearBit(0)));
+    }
+    total.completeChecks();
+    if (total.getTotal(Metric.LISTS) == 0) {
+      voidReasons.add("no list was received while scoring");
+    }
+    double seconds = total.getSettings().countSeconds();
+    Map<String, Object> generator = new TreeMap<>();
+    generator.put("lag_p99_ms", worstLagP99Ms);
+    generator.put("lag_max_ms", total.getHistogram(Generator.LAG).getMaxValue());
+    generator.put(
+        "discarded_datagrams", Arrays.stream(total.getSeries(Generator.DISCARDED_DATAGRAMS)).sum());
+    generator.put(
+        "cores",
+        Arrays.stream(total.getSeries(ClusterMonitor.GENERATOR_CPU)).sum() / 1e3 / seconds);
+    Map<String, Object> extras =
+        new TreeMap<>(Map.of("generator", generator, "applied_events", appliedEvents));
+    double trackerCores =
+        total.findSeries(Measurements.TRACKER_CPU_PREFIX).values().stream()
+                .flatMapToLong(Arrays::stream)
+                .sum()
+            / 1e3
+            / seconds;
+    if (trackerCores > 0) {
+      extras.put("tracker_cores", trackerCores);
+      extras.put("viewers_per_tracker_core", Math.round(total.getMeanViewerCount() / trackerCores));
+    }
+    return Report.createReport(
+        run,
+        new RunResult(total, extras, voidReasons.stream().limit(MAX_VOID_REASON_COUNT).toList()));
+  }
+}

@@ -1,0 +1,93 @@
+package com.sowatch.lab.cluster;
+
+import com.sowatch.lab.diagnostics.Outcome;
+import com.sowatch.lab.network.TransferMessage;
+import com.sowatch.lab.network.TransferMessage.Limit;
+import com.sowatch.lab.network.TransferMessage.Progress;
+import com.sowatch.lab.network.TransferMessage.Request;
+import com.sowatch.protocol.Ticket;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+
+/** The form of transfer messages between hosts, all of which run the same build. */
+final class TransferCodec {
+  private static final int REQUEST = 0;
+  private static final int LIMIT = 1;
+  private static final int PROGRESS = 2;
+  private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
+
+  private TransferCodec() {}
+
+  /** Appends one byte of length, then the message. */
+  static void writeFrame(TransferMessage message, ByteBuf output) {
+    int lengthIndex = output.writerIndex();
+    output.writeByte(0).writeLong(message.recipientId()).writeLong(message.arrivalMs());
+    output.writeInt(message.transferId());
+    switch (message) {
+      case Request request -> {
+        output.writeByte(REQUEST).writeLong(request.viewerId()).writeInt(request.titleId());
+        output.writeInt(request.piece()).writeInt(request.byteCount());
+        output.writeDouble(request.maxBytesPerMs());
+        Ticket ticket = request.ticket();
+        if (ticket != null) {
+          output
+              .writeLong(ticket.leaseId())
+              .writeLong(ticket.viewerId())
+              .writeInt(ticket.titleId());
+          output.writeLong(ticket.sourceIncarnation()).writeLong(ticket.expiryMs());
+          output.writeLong(ticket.macHigh()).writeLong(ticket.macLow());
+        }
+      }
+      case Limit limit ->
+          output.writeByte(LIMIT).writeLong(limit.viewerId()).writeDouble(limit.maxBytesPerMs());
+      case Progress progress -> {
+        output.writeByte(PROGRESS).writeByte(OUTCOMES.indexOf(progress.outcome()));
+        output.writeDouble(progress.byteCount()).writeDouble(progress.bytesPerMs());
+      }
+    }
+    output.setByte(lengthIndex, output.writerIndex() - lengthIndex - 1);
+  }
+
+  /** Reads a frame whose length has been removed. */
+  static TransferMessage readMessage(ByteBuf input) {
+    long recipientId = input.readLong();
+    long arrivalMs = input.readLong();
+    int transferId = input.readInt();
+    int kind = input.readByte();
+    return switch (kind) {
+      case REQUEST ->
+          new Request(
+              recipientId,
+              arrivalMs,
+              transferId,
+              input.readLong(),
+              input.readInt(),
+              input.readInt(),
+              input.readInt(),
+              input.readDouble(),
+              input.isReadable() ? readTicket(input) : null);
+      case LIMIT ->
+          new Limit(recipientId, arrivalMs, transferId, input.readLong(), input.readDouble());
+      case PROGRESS ->
+          new Progress(
+              recipientId,
+              arrivalMs,
+              transferId,
+              OUTCOMES.get(input.readByte()),
+              input.readDouble(),
+              input.readDouble());
+      default -> throw new IllegalArgumentException("transfer message kind is " + kind);
+    };
+  }
+
+  private static Ticket readTicket(ByteBuf input) {
+    return new Ticket(
+        input.readLong(),
+        input.readLong(),
+        input.readInt(),
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        input.readLong());
+  }
+}

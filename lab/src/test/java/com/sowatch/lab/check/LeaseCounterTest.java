@@ -1,0 +1,54 @@
+package com.sowatch.lab.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class LeaseCounterTest {
+  private final LeaseCounter counter = new LeaseCounter();
+
+  @Test
+  void renewalReleaseAndExpiryEachKeepOneLeaseWithinOneSlot() {
+    counter.onSlotsReported(1, 0);
+
+    assertThat(grantLease(1, 0, 0)).isNull();
+    assertThat(grantLease(1, 0, 20_000)).isNull();
+    counter.removeLease(1, 1);
+    assertThat(grantLease(2, 0, 21_000)).isNull();
+    assertThat(grantLease(3, 0, 51_000)).isNull();
+  }
+
+  @Test
+  void leasesOfDifferentShardsAreSummed() {
+    counter.onSlotsReported(1, 0);
+
+    assertThat(grantLease(1, 0, 0)).isNull();
+    assertThat(grantLease(2, 1, 29_999)).contains("has 2 usable leases and 1 slots");
+  }
+
+  @Test
+  void lowerReportStopsExcessRenewalsOnlyInShardsThatReceivedIt() {
+    counter.onSlotsReported(4, 0);
+    counter.onSlotsReported(1, 1_000);
+    counter.onSlotsAcknowledged(0, 1_100);
+
+    assertThat(grantLease(1, 1, 2_000)).isNull();
+    assertThat(grantLease(2, 1, 2_000)).isNull();
+    assertThat(grantLease(3, 0, 2_000)).isNull();
+    assertThat(grantLease(4, 0, 2_000)).contains("2 leases renewed by shard 0");
+  }
+
+  @Test
+  void lowerReportIsTheLimitOnceEveryBudgetHasExpired() {
+    counter.onSlotsReported(4, 0);
+    counter.onSlotsReported(1, 1_000);
+
+    assertThat(grantLease(1, 1, 48_000)).isNull();
+    assertThat(grantLease(2, 1, 48_000)).contains("has 2 usable leases and 1 slots");
+  }
+
+  private String grantLease(long leaseId, int shardId, long nowMs) {
+    return counter.addLease(
+        new Observation.LeaseGranted(nowMs, 9, shardId, leaseId, leaseId, nowMs), nowMs);
+  }
+}

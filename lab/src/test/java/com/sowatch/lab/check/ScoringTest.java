@@ -1,0 +1,241 @@
+package com.sowatch.lab.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import com.sowatch.client.logic.PieceFetcher;
+import com.sowatch.client.logic.PieceInventory;
+import com.sowatch.client.logic.SourceSelector;
+import com.sowatch.client.logic.Transfer;
+import com.sowatch.client.logic.TransferEnvironment;
+import com.sowatch.protocol.Acknowledgement;
+import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.Demand;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.HeldLease;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.Refusal;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.ServerAddress;
+import com.sowatch.protocol.SourceList;
+import com.sowatch.protocol.Stamp;
+import com.sowatch.protocol.Ticket;
+import com.sowatch.protocol.Title;
+import com.sowatch.protocol.Usage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Scores hand-written histories of one viewer. Pieces last 4 s, and scoring covers 0 to 100 s. */
+class ScoringTest {
+  private static final int PIECE_BYTES = 1_000;
+  private static final Title TITLE = new Title(7, 10 * PIECE_BYTES, PIECE_BYTES, 4_000);
+  private static final Endpoint ENDPOINT = Endpoint.fromIpv4(1, 1);
+
+  private final RunRecorder run = new RunRecorder(new RecorderSettings(0, 100_000, 30), 1);
+  private final ViewerRecorder viewer = run.getPartition(0).addViewer(1, 0, true, (_, _) -> {}, 0);
+
+  @Test
+  void firstPieceCountsFromJoinNotFromAttempt() {
+    viewer.onPlay(TITLE, 0, 1_000);
+    fetchPiece(0, 3_000, 5_001);
+    viewer.onStop(5_002);
+
+    assertPieces(run.finish(), List.of(5), List.of(5));
+  }
+
+  @Test
+  void pieceAtItsDeadlineIsOnTime() {
+    viewer.onPlay(TITLE, 0, 1_000);
+    fetchPiece(0, 1_000, 5_000);
+    viewer.onStop(5_000);
+
+    assertPieces(run.finish(), List.of(5), List.of());
+  }
+
+  @Test
+  void prefetchedPieceCountsFromFirstAttempt() {
+    viewer.addCachedPieces(TITLE.id(), 0, 2);
+    viewer.onPlay(TITLE, 0, 0);
+    fetchPiece(2, 2_000, 7_000);
+    viewer.onStop(9_000);
+
+    assertPieces(run.finish(), List.of(4, 6, 8), List.of(6));
+  }
+
+  @Test
+  void stallDelaysLaterTurns() {
+    viewer.onPlay(TITLE, 0, 0);
+    fetchPiece(0, 0, 10_000);
+    fetchPiece(1, 11_000, 13_000);
+    viewer.onStop(13_500);
+
+    Measurements measurements = run.finish();
+    assertPieces(measurements, List.of(4, 14), List.of(4));
+    assertThat(measurements.getTotal(Metric.STALL_MS)).isEqualTo(6_000);
+  }
+
+  @Test
+  void neverAttemptedPieceIsLateAtEndOfRun() {
+    viewer.onPlay(TITLE, 0, 90_000);
+
+    assertPieces(run.finish(), List.of(94), List.of(94));
+  }
+
+  @Test
+  void seekExcusesOnlyPiecesBeforeTheirDeadline() {
+    viewer.onPlay(TITLE, 0, 0);
+    viewer.onPlay(TITLE, 5, 3_000);
+    viewer.onPlay(TITLE, 8, 8_000);
+    viewer.onStop(9_000);
+
+    assertPieces(run.finish(), List.of(7), List.of(7));
+  }
+
+  @Test
+  void wastedBytesCountAgainstPlayedBytes() {
+    viewer.onPlay(TITLE, 0, 0);
+    Transfer abandoned = createTransfer(0);
+    viewer.onTransferStarted(abandoned, 0);
+    viewer.onTransferEnded(abandoned, 400, false, true, FailureKind.SLOW, 500);
+    fetchPiece(0, 500, 1_000);
+    fetchPiece(1, 1_000, 2_000);
+    viewer.onStop(3_000);
+
+    Measurements measurements = run.finish();
+    assertThat(measurements.getTotal(Metric.PLAYED_BYTES)).isEqualTo(PIECE_BYTES);
+    assertThat(measurements.getTotal(Metric.LOCAL_SERVER_BYTES)).isEqualTo(2 * PIECE_BYTES);
+    assertThat(measurements.getTotal(Metric.CROSS_ISP_SERVER_BYTES)).isEqualTo(400);
+  }
+
+  @Test
+  void listLatencyIncludesRetriesAndExcludesOneRoundTrip() {
+    Exchange refused = sendRequest(1, Purpose.JOIN, 1_000);
+    viewer.receiveReply(
+        Reply.refuse(refused, new Refusal(RefusalReason.OVERLOADED, 100), null), 1_030);
+    answerWithList(sendRequest(2, Purpose.JOIN, 1_130), 1_170);
+
+    Measurements measurements = run.finish();
+    assertThat(measurements.getListLatencies().getFirst().getMaxValue()).isEqualTo(140);
+    assertThat(measurements.getTotal(Metric.LIST_REQUESTS)).isEqualTo(2);
+    assertThat(measurements.getTotal(Metric.REFUSED_LIST_REQUESTS)).isEqualTo(1);
+  }
+
+  @Test
+  void deferredRefreshCountsApartOnlyWhileListIsValid() {
+    answerWithList(sendRequest(1, Purpose.JOIN, 0), 40);
+    var deferral = new Refusal(RefusalReason.DEFERRED, 100);
+    viewer.receiveReply(
+        Reply.refuse(sendRequest(2, Purpose.REFRESH, 20_000), deferral, null), 20_030);
+    viewer.receiveReply(
+        Reply.refuse(sendRequest(3, Purpose.REFRESH, 31_000), deferral, null), 31_030);
+    answerWithList(sendRequest(4, Purpose.REPAIR, 31_200), 31_240);
+
+    Measurements measurements = run.finish();
+    assertThat(measurements.getTotal(Metric.DEFERRED_LIST_REQUESTS)).isEqualTo(1);
+    assertThat(measurements.getTotal(Metric.REFUSED_LIST_REQUESTS)).isEqualTo(1);
+    assertThat(measurements.getListLatencies().get(6).getMaxValue()).isEqualTo(210);
+  }
+
+  @Test
+  void restartedViewerIsHeldToItsEarlierMapVersion() {
+    answerWithList(sendRequest(1, Purpose.JOIN, 0), 40);
+    viewer.close(1_000);
+    ViewerRecorder restarted = run.getPartition(0).addViewer(1, 0, true, (_, _) -> {}, 2_000);
+    Exchange exchange = createRequest(1, Purpose.JOIN);
+    restarted.sendExchange(ENDPOINT, exchange, 2_000);
+    restarted.receiveReply(createReply(exchange, 1), 2_040);
+
+    assertThat(run.finish().getViolationCount(Promise.MAP_VERSION)).isEqualTo(1);
+  }
+
+  @Test
+  void uploadBeyondSlotsOfUnverifiedPieceViolatesSlotsAndHash() {
+    viewer.onUploadStarted(TITLE.id(), 0, 0);
+
+    assertThat(run.finish().getViolationExamples())
+        .extracting(Violation::promise)
+        .containsExactlyInAnyOrder(Promise.SLOTS, Promise.HASH);
+  }
+
+  private Exchange sendRequest(long sequence, Purpose purpose, long nowMs) {
+    Exchange exchange = createRequest(sequence, purpose);
+    viewer.sendExchange(ENDPOINT, exchange, nowMs);
+    return exchange;
+  }
+
+  private void answerWithList(Exchange exchange, long nowMs) {
+    viewer.receiveReply(createReply(exchange, 2), nowMs);
+  }
+
+  private static Exchange createRequest(long sequence, Purpose purpose) {
+    return new Exchange(
+        0,
+        1,
+        sequence,
+        purpose,
+        Stamp.NONE,
+        1,
+        null,
+        new Demand(TITLE.id(), 0, 1, 1, 0, false, false),
+        new Usage(List.of(new HeldLease(5, 0)), List.of(), 0, 0, 0),
+        0);
+  }
+
+  private static Reply createReply(Exchange exchange, long mapVersion) {
+    var assignment =
+        new Assignment(2, false, ENDPOINT, 10, new Ticket(5, 1, TITLE.id(), 0, 0, 0, 0));
+    return new Reply(
+        0,
+        1,
+        exchange.sequence(),
+        new Acknowledgement(new Stamp(1, 0, 0), true, 4_000, 0, 0, 0, List.of(), List.of()),
+        new SourceList(mapVersion, TITLE.id(), 0, List.of(assignment)),
+        null,
+        null);
+  }
+
+  private void fetchPiece(int piece, long startMs, long endMs) {
+    Transfer transfer = createTransfer(piece);
+    viewer.onTransferStarted(transfer, startMs);
+    viewer.onTransferEnded(transfer, PIECE_BYTES, false, false, null, endMs);
+    viewer.onPieceAccepted(transfer, endMs);
+  }
+
+  /** Only a fetcher can create a transfer. With no listed source, it turns to a server. */
+  private static Transfer createTransfer(int piece) {
+    List<Transfer> transfers = new ArrayList<>();
+    var fetcher =
+        new PieceFetcher(
+            8_000_000,
+            new PieceInventory(1),
+            Reflection.newProxy(SourceSelector.class, (_, _, _) -> null),
+            Reflection.newProxy(
+                TransferEnvironment.class,
+                (_, _, arguments) -> transfers.add((Transfer) arguments[0])));
+    fetcher.setDirectServers(List.of(new ServerAddress(2, ENDPOINT)));
+    fetcher.play(TITLE, piece, 0);
+    for (long nowMs = 0; transfers.isEmpty(); ) {
+      nowMs = fetcher.poll(nowMs);
+    }
+    return transfers.getFirst();
+  }
+
+  private static void assertPieces(
+      Measurements measurements, List<Integer> dueSeconds, List<Integer> lateSeconds) {
+    assertThat(listSeconds(measurements.getSeries(Metric.PIECES))).isEqualTo(dueSeconds);
+    assertThat(listSeconds(measurements.getSeries(Metric.LATE_PIECES))).isEqualTo(lateSeconds);
+  }
+
+  private static List<Integer> listSeconds(long[] counts) {
+    return IntStream.range(0, counts.length)
+        .boxed()
+        .flatMap(second -> Collections.nCopies((int) counts[second], second).stream())
+        .toList();
+  }
+}
