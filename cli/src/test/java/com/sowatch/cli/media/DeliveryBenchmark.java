@@ -106,6 +106,10 @@ final class DeliveryBenchmark {
           createBuilder("first").start().close();
           return 1_000L * PIECE_BYTES;
         });
+    measureStep("watch, default collector", () -> readThroughWatch(List.of()));
+    measureStep(
+        "watch, as bin/sowatch starts it",
+        () -> readThroughWatch(List.of("-XX:+UseSerialGC", "-Xms64m", "-Xmn32m")));
     measureStep(VIEWER_COUNT + " viewers playing for 30 s", this::playViewers);
   }
 
@@ -163,6 +167,36 @@ final class DeliveryBenchmark {
       }
     }
     return byteCount;
+  }
+
+  /** The time includes the start of the process. */
+  private long readThroughWatch(List<String> jvmOptions) throws Exception {
+    int port = cluster.reservePorts().getAddress(0).port();
+    Path logFile = Files.createFile(directory.resolve("watch-" + port + ".log"));
+    List<String> arguments =
+        List.of(
+            "watch",
+            "large",
+            "--account=" + delivery.getAccountUri(),
+            "--port=" + port,
+            "--cache-mb=100",
+            "--state-directory=" + directory.resolve("watch-" + port));
+    try (ChildProcess watch =
+        ChildProcess.start(Main.class.getName(), jvmOptions, arguments, logFile)) {
+      while (!Files.readString(logFile).contains(port + "/large")) {
+        watch.checkAlive();
+        Thread.sleep(20);
+      }
+      long byteCount;
+      try (InputStream body = URI.create("http://127.0.0.1:" + port + "/").toURL().openStream()) {
+        byteCount = body.transferTo(OutputStream.nullOutputStream());
+      }
+      Files.readAllLines(Path.of("/proc/" + watch.getProcessId() + "/status")).stream()
+          .filter(line -> line.startsWith("VmHWM"))
+          .forEach(
+              line -> System.out.println("  CPU " + watch.getCpuTime() + ", peak memory " + line));
+      return byteCount;
+    }
   }
 
   private long playViewers() throws Exception {

@@ -9,15 +9,24 @@ import com.sowatch.client.AccountClient;
 import com.sowatch.client.HttpAccountClient;
 import com.sowatch.client.OpenTitle;
 import com.sowatch.client.Viewer;
+import com.sowatch.client.storage.StateDirectory;
 import com.sowatch.lab.launcher.ChildProcess;
 import com.sowatch.lab.launcher.LocalCluster;
 import com.sowatch.lab.launcher.LocalDelivery;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.SessionKey;
+import com.sowatch.protocol.content.CredentialGrant;
+import com.sowatch.server.ContentServer;
+import com.sowatch.server.Publisher;
 import com.sowatch.server.ServerConfig;
+import com.sowatch.server.account.AccountConfig;
+import com.sowatch.server.account.AccountService;
 import com.sowatch.service.config.ConfigLoader;
+import com.sowatch.service.http.TlsFiles;
+import com.sowatch.tracker.map.MapClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -242,13 +251,118 @@ class DeliveryTest {
   }
 
   @Test
+  void viewerStoresTheMapVersionOfItsLists() throws Exception {
+    Path maps = Path.of("src/main/resources/com/sowatch/cli/demo");
+    long version =
+        new MapClient(cluster.getAdminClient())
+            .pushMaps(
+                MapClient.Document.fromFile(maps.resolve("network-map.json"), false),
+                MapClient.Document.fromFile(maps.resolve("cost-map.json"), false),
+                null,
+                MapClient.ChangeOptions.NONE)
+            .version();
+    Path file = stateDirectory.resolve("map-version");
+
+    try (Viewer viewer = Viewer.createBuilder(account, stateDirectory).start()) {
+      viewer.openTitle("random").playByClock(0);
+      while (!Files.exists(file)) {
+        Thread.sleep(20);
+      }
+    }
+
+    try (StateDirectory state = StateDirectory.open(stateDirectory)) {
+      assertThat(state.readMapVersion()).isPositive().isEqualTo(version);
+    }
+  }
+
+  @Test
+  void accountServiceSpeaksTlsAndAttestsAddressesWhenEnabled() throws Exception {
+    var tls = new TlsFiles(stateDirectory.resolve("certificate"), stateDirectory.resolve("key"));
+    tls.generateSelfSigned(List.of("127.0.0.1"), Duration.ofDays(1));
+    var config =
+        new AccountConfig(
+            Endpoint.parse("127.0.0.1:0"),
+            tls,
+            cluster.getKeyFile(),
+            cluster.getAdminSettings(),
+            600,
+            true,
+            List.of());
+    try (AccountService service = AccountService.start(config);
+        HttpClient https =
+            HttpClient.newBuilder()
+                .sslContext(TlsFiles.createClientContext(tls.certificateFile()))
+                .build()) {
+      var request =
+          HttpRequest.newBuilder(service.getUri().resolve("/v1/credentials?address=127.0.0.9"))
+              .POST(HttpRequest.BodyPublishers.noBody());
+      Credential credential =
+          CredentialGrant.fromJson(
+                  https.send(request.build(), HttpResponse.BodyHandlers.ofByteArray()).body())
+              .credential();
+
+      assertThat(credential.token().attestedAddress()).isEqualTo(Endpoint.parse("127.0.0.9:0"));
+      assertThat(
+              new HttpAccountClient(service.getUri(), https)
+                  .fetchDescriptor("random", credential)
+                  .servers())
+          .isNotEmpty();
+      assertThatThrownBy(() -> new HttpAccountClient(service.getUri()).fetchCredential(null))
+          .hasMessageContaining("SSLHandshakeException");
+    }
+  }
+
+  @Test
+  void serverStopsOnceItsViewerHasMovedAway() throws Exception {
+    ServerConfig shared = loadServerConfig(1);
+    Credential credential =
+        cluster.getKeyRing().issueCredential(Role.SERVER, 3, Instant.now().plusSeconds(600), null);
+    Path credentialFile =
+        Files.writeString(stateDirectory.resolve("credential"), credential.toText());
+    Path ownContent = stateDirectory.resolve("content");
+    Endpoint anyPort = Endpoint.parse("127.0.0.1:0");
+    // Longer than the test's timeout, so only the shard's confirmation can end the drain.
+    int drainSeconds = 3_600;
+    ContentServer server =
+        ContentServer.start(
+            new ServerConfig(
+                anyPort,
+                ownContent,
+                20,
+                credentialFile,
+                shared.accessKeysFile(),
+                shared.trackers(),
+                drainSeconds,
+                anyPort,
+                null));
+    Path file = directory.resolve("random");
+    Publisher.publishFile(cluster.getAdminClient(), file, ownContent, "drained", 2_000_000, 5e6);
+
+    try (Viewer viewer = Viewer.createBuilder(account, stateDirectory.resolve("viewer")).start()) {
+      OpenTitle title = viewer.openTitle("drained");
+      title.playByClock(0);
+      title.openChannel().read(ByteBuffer.allocate(1));
+      Publisher.publishFile(
+          cluster.getAdminClient(),
+          file,
+          delivery.getContentDirectory(),
+          "drained",
+          2_000_000,
+          5e6);
+      server.close();
+
+      assertThat(
+              Arrays.equals(Channels.newInputStream(title.openChannel()).readAllBytes(), content))
+          .isTrue();
+    }
+  }
+
+  @Test
   @Order(Integer.MAX_VALUE)
   void newViewerPlaysWithNoTrackerAndOneServerStopped() throws Exception {
     account.fetchDescriptor("random", account.fetchCredential(null).credential());
     cluster.getTracker(1).kill();
-    ServerConfig config =
-        ConfigLoader.loadConfig(
-            directory.resolve("server-1.yaml"), ServerConfig.ROLE, ServerConfig.class);
+    ServerConfig config = loadServerConfig(1);
     delivery.getServer(2).stop();
 
     try (Viewer viewer = Viewer.createBuilder(account, stateDirectory).start()) {
@@ -262,6 +376,11 @@ class DeliveryTest {
             sendRequest("GET", URI.create("http://" + config.healthAddress() + "/metrics")).body())
         .asString()
         .containsPattern("sowatch_server_requests_total\\{admission=\"direct\"} [1-9]");
+  }
+
+  private static ServerConfig loadServerConfig(int serverId) throws IOException {
+    Path file = directory.resolve("server-" + serverId + ".yaml");
+    return ConfigLoader.loadConfig(file, ServerConfig.ROLE, ServerConfig.class);
   }
 
   private static Void readRandomRanges(OpenTitle title, Random random) throws IOException {

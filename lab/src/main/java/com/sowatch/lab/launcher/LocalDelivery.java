@@ -46,7 +46,7 @@ public final class LocalDelivery {
             cluster.getAdminSettings(),
             3_600,
             false,
-            List.of());
+            cluster.getTrackers().stream().map(LocalTracker::getExchangeUrl).toList());
     processesByProbe.put(
         accountUri.resolve("/healthz"), startRole(AccountConfig.ROLE, "account", config));
   }
