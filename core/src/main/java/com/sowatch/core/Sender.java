@@ -5,7 +5,8 @@ import com.sowatch.protocol.Role;
 
 /**
  * The authenticated origin of an exchange. A runtime adds what it needs to send the reply and to
- * sign tickets. A shard keeps a reference to each source's latest sender.
+ * sign tickets. A shard keeps each member's latest sender, or an equal one, for its address and
+ * tickets. Replies always go to the sender of their own exchange.
  */
 public interface Sender {
   long getPeerId();

@@ -365,7 +365,8 @@ public final class Shard {
       member.locationsVersion = 0;
       member.cookie = stamp.cookie();
     }
-    member.sender = sender;
+    // Replacing an equal sender would make the collector copy one object for each exchange.
+if (!sender.equals(member.sender)) { member.sender = sender; }
     member.isServer = sender.getRole() == Role.SERVER;
     member.hasIncarnation = true;
     member.incarnation = exchange.incarnation();

@@ -55,7 +55,13 @@ abstract sealed class ClientSender implements Sender {
     return new Endpoint(addressHigh, addressLow, 0);
   }
 
-  final SessionKey getSessionKey() {
+  /** Ignores the way back. The session key stands for all claims of the token. */
+@Override public final boolean equals(@Nullable Object other) {
+return other instanceof ClientSender sender && getSessionKey().equals(sender.getSessionKey()) && getAddress().equals(sender.getAddress()); }
+
+@Override public final int hashCode() { return Long.hashCode(peerId); }
+
+final SessionKey getSessionKey() {
     return new SessionKey(datagramKeyHigh, datagramKeyLow, ticketKeyHigh, ticketKeyLow);
   }
 
