@@ -195,7 +195,8 @@ final class ServingThread implements UdpSocket.Receiver {
             isReadPaused = false;
             socket.setReading(true);
           },
-          readPauseMs);
+// All threads of a node resume together, so replication handles their batches in one wake-up.
+readPauseMs - MonotonicClock.readMs() % readPauseMs);
     }
   }
 
