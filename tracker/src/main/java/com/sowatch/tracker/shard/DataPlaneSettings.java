@@ -18,7 +18,7 @@ public record DataPlaneSettings(
     double maxExchangesPerSecond,
     int batchIntervalMs) {
   public static final int DEFAULT_THREAD_COUNT = 7;
-  public static final int DEFAULT_BATCH_INTERVAL_MS = 10;
+  public static final int DEFAULT_BATCH_INTERVAL_MS = 20;
 
   /** The admission limit of one serving thread, whatever the limit of the process. */
   static final double MAX_THREAD_EXCHANGES_PER_SECOND = 60_000;
