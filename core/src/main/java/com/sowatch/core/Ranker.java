@@ -145,8 +145,10 @@ final class Ranker implements HolderIndex.Visitor {
   }
 
   @Nullable Member findServer(float scoreLimit) {
-// No server scores below its price, and most refreshes already have a peer that does.
-if (scoreLimit <= (float) policy.serverPrice()) { return null; }
+    // No server scores below its price, and most refreshes already have a peer that does.
+    if (scoreLimit <= (float) policy.serverPrice()) {
+      return null;
+    }
     Member best = null;
     float lowestScore = scoreLimit;
     ServerIndex.Site exhaustedSite = null;

@@ -366,7 +366,9 @@ public final class Shard {
       member.cookie = stamp.cookie();
     }
     // Replacing an equal sender would make the collector copy one object for each exchange.
-if (!sender.equals(member.sender)) { member.sender = sender; }
+    if (!sender.equals(member.sender)) {
+      member.sender = sender;
+    }
     member.isServer = sender.getRole() == Role.SERVER;
     member.hasIncarnation = true;
     member.incarnation = exchange.incarnation();

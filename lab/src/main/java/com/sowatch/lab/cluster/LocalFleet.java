@@ -25,6 +25,17 @@ public record LocalFleet(LocalCluster cluster) implements TrackerFleet {
 
   private static final double HEAP_MB_PER_VIEWER = 0.008;
 
+  /** What bin/sowatch gives a tracker; journal/tracker-speed.md has the gains. */
+  private static final List<String> TRACKER_JVM_OPTIONS =
+      List.of(
+          "-XX:+IgnoreUnrecognizedVMOptions",
+          "-XX:+UseTransparentHugePages",
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:GCTimeRatio=99");
+
+  /** Trackers share this machine, so each sizes its thread pools as for a machine of its own. */
+  private static final int TRACKER_CORE_COUNT = 8;
+
   /**
    * Starts the scenario's trackers in {@code directory}.
    *
@@ -38,6 +49,10 @@ public record LocalFleet(LocalCluster cluster) implements TrackerFleet {
     double viewersPerTracker = scenario.getViewerCount() / trackers.count();
     List<String> options = new ArrayList<>();
     options.add("-Xmx" + (BASE_HEAP_MB + Math.round(HEAP_MB_PER_VIEWER * viewersPerTracker)) + "m");
+    options.addAll(TRACKER_JVM_OPTIONS);
+    options.add(
+        "-XX:ActiveProcessorCount="
+            + Math.min(TRACKER_CORE_COUNT, Runtime.getRuntime().availableProcessors()));
     options.addAll(jvmOptions);
     double steadyLoad =
         VIEWER_EXCHANGES_PER_SECOND * viewersPerTracker

@@ -56,12 +56,19 @@ abstract sealed class ClientSender implements Sender {
   }
 
   /** Ignores the way back. The session key stands for all claims of the token. */
-@Override public final boolean equals(@Nullable Object other) {
-return other instanceof ClientSender sender && getSessionKey().equals(sender.getSessionKey()) && getAddress().equals(sender.getAddress()); }
+  @Override
+  public final boolean equals(@Nullable Object other) {
+    return other instanceof ClientSender sender
+        && getSessionKey().equals(sender.getSessionKey())
+        && getAddress().equals(sender.getAddress());
+  }
 
-@Override public final int hashCode() { return Long.hashCode(peerId); }
+  @Override
+  public final int hashCode() {
+    return Long.hashCode(peerId);
+  }
 
-final SessionKey getSessionKey() {
+  final SessionKey getSessionKey() {
     return new SessionKey(datagramKeyHigh, datagramKeyLow, ticketKeyHigh, ticketKeyLow);
   }
 

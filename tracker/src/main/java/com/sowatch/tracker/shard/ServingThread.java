@@ -195,8 +195,9 @@ final class ServingThread implements UdpSocket.Receiver {
             isReadPaused = false;
             socket.setReading(true);
           },
-// All threads of a node resume together, so replication handles their batches in one wake-up.
-readPauseMs - MonotonicClock.readMs() % readPauseMs);
+          // All threads of a node resume together, so replication handles their batches in one
+          // wake-up.
+          readPauseMs - MonotonicClock.readMs() % readPauseMs);
     }
   }
 
