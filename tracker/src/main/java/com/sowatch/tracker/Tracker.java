@@ -25,6 +25,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,7 @@ public final class Tracker implements AutoCloseable {
   private final KeyFile keys;
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
   private volatile @Nullable ControlPlane control;
+  private Map<String, Access> adminRoutes = Map.of();
 
   private Tracker(TrackerConfig config) throws IOException {
     this.config = config;
@@ -54,6 +56,11 @@ public final class Tracker implements AutoCloseable {
       throw e;
     }
     return tracker;
+  }
+
+  /** Returns the access of each admin route, by {@code "METHOD pattern"}. */
+  public Map<String, Access> listAdminRoutes() {
+    return adminRoutes;
   }
 
   /** Hands over leadership, then stops. The data stays. */
@@ -98,6 +105,7 @@ public final class Tracker implements AutoCloseable {
     new PolicyRoutes(plane, maps::getTopology).addRoutes(http);
     addPart(new MonitoringRoutes(plane, dataPlane.getMetrics(), traffic)).addRoutes(http);
     addPart(maps).start(http);
+    adminRoutes = http.listRoutes();
     http.start();
 
     RepeatingTask.Step reloadKeys =

@@ -65,7 +65,7 @@ public final class LocalCluster implements AutoCloseable {
     public Settings {
       Arguments.checkRange("the number of trackers", trackerCount, 1, 64);
       Arguments.checkRange("the number of shards", shardCount, 1, Limits.MAX_SHARD_COUNT);
-      directory = directory.toAbsolutePath();
+      directory = directory.toAbsolutePath().normalize();
     }
 
     /** A cluster for light load. */

@@ -35,7 +35,13 @@ public final class PolicyRoutes {
   private final Catalogue catalogue;
 
   /** The body that sets the server price. */
-  public record PriceRequest(double serverPrice) {}
+  public record PriceRequest(Double serverPrice) {
+    public PriceRequest {
+      if (serverPrice == null) {
+        throw new IllegalArgumentException("server_price is required");
+      }
+    }
+  }
 
   public PolicyRoutes(ControlPlane control, Supplier<Topology> topology) {
     this.topology = topology;

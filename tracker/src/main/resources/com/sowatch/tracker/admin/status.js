@@ -42,7 +42,7 @@ function renderFigures(status, rates) {
     "Cross-ISP share": formatShare(getRate("cross_isp_bytes"), allBytes - getRate("direct_bytes")),
     "Late pieces": formatShare(getRate("late_pieces"), getRate("pieces"), 3),
     "Lists per second": formatCount(getRate("lists")),
-    "Refused exchanges": formatShare(refusalRate, getRate("exchanges"), 2),
+    Refused: formatShare(refusalRate, getRate("exchanges"), 2),
     "Map version": Math.max(...status.nodes.map((node) => node.map_version)),
   };
   getElement("figures").replaceChildren(

@@ -1,0 +1,111 @@
+package com.sowatch.cli.tracker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.lab.launcher.LocalCluster;
+import com.sowatch.service.admin.AdminClient;
+import com.sowatch.service.admin.AdminSettings;
+import com.sowatch.service.admin.CatalogueEntry;
+import com.sowatch.service.admin.ClusterStatus;
+import com.sowatch.service.admin.TitleRegistration;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Loses the control group and quorums, on real processes. */
+@Timeout(300)
+class ControlFailureTest {
+  @TempDir Path directory;
+  private LocalCluster cluster;
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void catalogueSurvivesCrashesAndForcedRecovery() throws Exception {
+    // Trackers 1 to 3 form the control group and shard 0; shard 1 is on trackers 4, 1 and 2.
+    cluster = LocalCluster.start(new LocalCluster.Settings(directory, 4, 2));
+    List<CatalogueEntry> entries = registerConcurrently();
+    assertThat(entries.stream().map(entry -> entry.title().id()).distinct().sorted())
+        .containsExactlyElementsOf(IntStream.range(0, 10).boxed().toList());
+    assertThat(Set.copyOf(entries)).hasSize(10);
+
+    // Tracker 3 misses a title, which tracker 4 has only in its copy.
+    cluster.getTracker(3).kill();
+    try (AdminClient client = createClient(4)) {
+      assertThat(client.registerTitle(createRegistration("late")).title().id()).isEqualTo(10);
+    }
+    cluster.getTracker(1).kill();
+    cluster.getTracker(2).kill();
+    cluster.getTracker(4).stop();
+    cluster.getTracker(4).start();
+    cluster.waitForStatus(status -> status.reportingNodeId() == 4);
+    assertThat(cluster.getAdminClient().getTitle("late").title().id()).isEqualTo(10);
+    long oldRoutingVersion = cluster.getAdminClient().getDirectory().routingVersion();
+
+    var runner = CommandRunner.forCluster(cluster);
+    assertThat(runner.tryCommand("node", "recover", 1, 2, "--accept-data-loss").errors())
+        .contains("node 3 has a replica of shard-0 but does not answer");
+    cluster.getTracker(3).start();
+    cluster.waitForStatus(status ->
+        status.groups().getLast().roles().get(3).equals("recovering")
+            && status.groups().getFirst().roles().get(3).equals("recovering"));
+    assertThat(runner.tryCommand("status").status()).isEqualTo(3);
+    assertThat(runner.runCommand("node", "recover", 1, 2, "--accept-data-loss"))
+        .contains("[shard-0, shard-1, control]");
+
+    assertThat(cluster.getAdminClient().registerTitle(createRegistration("next")).title().id())
+        .isEqualTo(11);
+    cluster.addTracker();
+    ClusterStatus status =
+        cluster.waitForStatus(
+            s -> s.isReady() && s.groups().stream().allMatch(group -> group.roles().size() == 3));
+    assertThat(status.nodes()).extracting(ClusterStatus.Node::id).containsExactly(3, 4, 5);
+    assertThat(status.routingVersion()).isGreaterThan(oldRoutingVersion);
+    try (AdminClient client = createClient(5)) {
+      assertThat(client.listTitles()).hasSize(12).containsAll(entries);
+    }
+  }
+
+  /** Registers the same ten titles through every tracker at once. */
+  private List<CatalogueEntry> registerConcurrently() throws Exception {
+    List<Callable<List<CatalogueEntry>>> tasks = new ArrayList<>();
+    for (int id = 1; id <= 4; id++) {
+      int nodeId = id;
+      tasks.add(() -> {
+        List<CatalogueEntry> entries = new ArrayList<>();
+        try (AdminClient client = createClient(nodeId)) {
+          for (int i = 0; i < 10; i++) {
+            entries.add(client.registerTitle(createRegistration("title " + (i + 3 * nodeId) % 10)));
+          }
+        }
+        return entries;
+      });
+    }
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      return executor.invokeAll(tasks).stream().flatMap(task -> task.resultNow().stream()).toList();
+    }
+  }
+
+  private AdminClient createClient(int nodeId) throws IOException {
+    String credential = Files.readString(cluster.getCredentialFile());
+    var settings = new AdminSettings(List.of(cluster.getTracker(nodeId).getAdminUrl()), null);
+    return new AdminClient(settings, () -> credential);
+  }
+
+  static TitleRegistration createRegistration(String name) {
+    return new TitleRegistration(name, "0".repeat(64), 5_000, 1_000, 2_000);
+  }
+}

@@ -1,0 +1,8 @@
+listen_address: 10.0.1.1:7410
+content_directory: /var/lib/sowatch/content
+slot_count: 1000
+credential_file: /etc/sowatch/server.credential
+access_keys_file: /etc/sowatch/access.keys
+trackers:
+  urls: [https://10.0.0.1:7402, https://10.0.0.2:7402, https://10.0.0.3:7402]
+  trust_file: /etc/sowatch/tls.pem

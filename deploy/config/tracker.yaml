@@ -1,0 +1,18 @@
+# docs/configuration.md lists every key. Only node_id and the three addresses differ by machine.
+cluster_id: production
+node_id: 1
+data_directory: /var/lib/sowatch/tracker
+key_file: /etc/sowatch/cluster.keys
+seeds:
+  1: 10.0.0.1:7401
+  2: 10.0.0.2:7401
+  3: 10.0.0.3:7401
+# Fixed when the cluster is founded: two or three for each tracker that it will have.
+shard_count: 12
+datagram_address: 10.0.0.1:7400
+replication_address: 10.0.0.1:7401
+admin:
+  address: 10.0.0.1:7402
+  tls:
+    certificate_file: /etc/sowatch/tls.pem
+    key_file: /etc/sowatch/tls.key

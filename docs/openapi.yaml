@@ -1,0 +1,647 @@
+openapi: 3.1.0
+info:
+  title: Sowatch tracker
+  version: 0.1.0
+  description: >
+    The admin API, and the exchange over HTTPS. Any tracker answers any request.
+    `x-access` is the least role that an operation needs: public, server, or by default operator.
+    Every write may be repeated. Source ids are 64-bit integers.
+servers:
+  - url: http://127.0.0.1:7402
+security:
+  - credential: []
+paths:
+  /health:
+    get:
+      summary: The process runs.
+      x-access: public
+      security: []
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Error'}
+  /ready:
+    get:
+      summary: Every local replica is in service.
+      x-access: public
+      security: []
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        '503': {description: Not ready. The error gives the cause.}
+        default: {$ref: '#/components/responses/Error'}
+  /metrics:
+    get:
+      summary: Prometheus metrics.
+      x-access: public
+      security: []
+      responses:
+        '200':
+          description: OK
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: '#/components/responses/Error'}
+  /:
+    get:
+      summary: The status page.
+      x-access: public
+      security: []
+      responses:
+        '200':
+          description: OK
+          content: {text/html: {schema: {type: string}}}
+        default: {$ref: '#/components/responses/Error'}
+  /status.js:
+    get:
+      summary: The status page's script.
+      x-access: public
+      security: []
+      responses:
+        '200':
+          description: OK
+          content: {text/javascript: {schema: {type: string}}}
+        default: {$ref: '#/components/responses/Error'}
+  /status.css:
+    get:
+      summary: The status page's style sheet.
+      x-access: public
+      security: []
+      responses:
+        '200':
+          description: OK
+          content: {text/css: {schema: {type: string}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/status:
+    get:
+      summary: Nodes, groups and hot titles. It needs no quorum.
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Status'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/traffic:
+    get:
+      summary: Rates per second over the last 5 s, summed over the trackers that answer.
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Traffic'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/directory:
+    get:
+      summary: The datagram addresses of every shard, its leader first.
+      x-access: server
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Directory'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/titles:
+    get:
+      summary: The catalogue, by name.
+      x-access: server
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/CatalogueEntry'}}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      summary: Register a title, or return its entry.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Registration'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/CatalogueEntry'}}}
+        '409': {description: The name has other content.}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/titles/{name}:
+    get:
+      summary: One entry.
+      x-access: server
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/CatalogueEntry'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/titles/{name}/location:
+    get:
+      summary: What a viewer at an IP address needs to start the title.
+      x-access: server
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: address, in: query, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Location'}}}
+        '410': {description: The title is withdrawn.}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/titles/{name}/explanation:
+    get:
+      summary: The ranking for a viewer at an IP address. It reserves nothing.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: address, in: query, required: true, schema: {type: string}}
+        - {name: piece, in: query, schema: {type: integer}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Explanation'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/titles/{name}/split:
+    put:
+      summary: Split the title now, and keep it split for hour_count hours.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Split'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/nodes/{id}/state:
+    put:
+      summary: Drain, resume or remove a tracker. The moves follow in the background.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/NodeState'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/recovery:
+    post:
+      summary: Force the groups of lost trackers to recover, and return their ids.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Recovery'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: array, items: {type: string}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/policy:
+    get:
+      summary: The policy.
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/policy/server-price:
+    put:
+      summary: Set the server price.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Price'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/policy/excluded-sources/{id}:
+    put:
+      summary: Stop assigning a server or a peer.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      summary: Undo that.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/policy/drained-groups/{name}:
+    put:
+      summary: Stop assigning the servers in a PID.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      summary: Undo that.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/policy/withdrawn-titles/{name}:
+    put:
+      summary: Withdraw a title.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      summary: Undo that.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/policy/server-only-isps/{name}:
+    put:
+      summary: Turn peer delivery off for an ISP.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      summary: Undo that.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/maps:
+    get:
+      summary: The active map's summary. maps.md describes the routes under /v1/maps and /alto.
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      summary: Push or patch maps. The body is the network document, then the cost document.
+      parameters:
+        - {name: network, in: query, schema: {type: string}}
+        - {name: costs, in: query, schema: {type: string}}
+        - {name: network_length, in: query, schema: {type: integer}}
+        - {name: isp, in: query, schema: {type: string}}
+        - {name: as_version, in: query, schema: {type: integer}}
+        - {name: if_version, in: query, schema: {type: integer}}
+        - {name: message, in: query, schema: {type: string}}
+        - {name: request_id, in: query, schema: {type: integer}}
+      requestBody:
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        '412': {description: if_version is not current.}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/maps/version:
+    get:
+      summary: The active version.
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/maps/history:
+    get:
+      summary: The stored versions.
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: array, items: {type: object}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/maps/diff:
+    get:
+      summary: The differences between two versions.
+      parameters:
+        - {name: from, in: query, schema: {type: integer}}
+        - {name: to, in: query, schema: {type: integer}}
+        - {name: limit, in: query, schema: {type: integer}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: array, items: {type: string}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/maps/revert:
+    post:
+      summary: Publish an earlier version under a new number.
+      parameters:
+        - {name: to, in: query, required: true, schema: {type: integer}}
+        - {name: if_version, in: query, schema: {type: integer}}
+        - {name: message, in: query, schema: {type: string}}
+        - {name: request_id, in: query, schema: {type: integer}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/maps/feed:
+    delete:
+      summary: Remove an ISP's feed.
+      parameters:
+        - {name: isp, in: query, required: true, schema: {type: string}}
+        - {name: if_version, in: query, schema: {type: integer}}
+        - {name: message, in: query, schema: {type: string}}
+        - {name: request_id, in: query, schema: {type: integer}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/maps/subscription:
+    put:
+      summary: Follow an ALTO server.
+      parameters:
+        - {name: isp, in: query, schema: {type: string}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      summary: Stop following it.
+      parameters:
+        - {name: isp, in: query, schema: {type: string}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/maps/replica/candidate:
+    put:
+      summary: Between trackers only. Store a version before its commit.
+      requestBody:
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/maps/replica/update:
+    get:
+      summary: Between trackers only. Fetch what follows a version.
+      parameters:
+        - {name: after, in: query, required: true, schema: {type: integer}}
+      responses:
+        '200':
+          description: OK
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        '204': {description: Nothing is newer.}
+        default: {$ref: '#/components/responses/Error'}
+  /alto/directory:
+    get:
+      summary: RFC 7285 directory.
+      x-access: server
+      responses:
+        '200':
+          description: OK
+          content: {application/alto-directory+json: {schema: {type: object}}}
+  /alto/network-map:
+    get:
+      summary: RFC 7285 network map.
+      x-access: server
+      responses:
+        '200':
+          description: OK
+          content: {application/alto-networkmap+json: {schema: {type: object}}}
+  /alto/cost-map:
+    get:
+      summary: RFC 7285 cost map.
+      x-access: server
+      responses:
+        '200':
+          description: OK
+          content: {application/alto-costmap+json: {schema: {type: object}}}
+  /alto/filtered-network-map:
+    post:
+      summary: RFC 7285 filtered network map.
+      x-access: server
+      requestBody:
+        required: true
+        content: {application/alto-networkmapfilter+json: {schema: {type: object}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/alto-networkmap+json: {schema: {type: object}}}
+  /alto/filtered-cost-map:
+    post:
+      summary: RFC 7285 filtered cost map.
+      x-access: server
+      requestBody:
+        required: true
+        content: {application/alto-costmapfilter+json: {schema: {type: object}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/alto-costmap+json: {schema: {type: object}}}
+  /alto/endpoint-property:
+    post:
+      summary: RFC 7285 endpoint property.
+      x-access: server
+      requestBody:
+        required: true
+        content: {application/alto-endpointpropparams+json: {schema: {type: object}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/alto-endpointprop+json: {schema: {type: object}}}
+  /alto/endpoint-cost:
+    post:
+      summary: RFC 7285 endpoint cost.
+      x-access: server
+      requestBody:
+        required: true
+        content: {application/alto-endpointcostparams+json: {schema: {type: object}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/alto-endpointcost+json: {schema: {type: object}}}
+  /alto/updates:
+    post:
+      summary: RFC 8895 update stream.
+      x-access: server
+      requestBody:
+        required: true
+        content: {application/alto-updatestreamparams+json: {schema: {type: object}}}
+      responses:
+        '200':
+          description: OK
+          content: {text/event-stream: {schema: {type: string}}}
+  /v1/exchange:
+    servers:
+      - {url: 'https://tracker.example', description: The listener at exchange.address.}
+    post:
+      summary: A viewer's or server's exchange, with its own credential. protocol.md specifies every field.
+      x-access: viewer
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Error'}
+components:
+  securitySchemes:
+    credential: {type: http, scheme: bearer, description: The output of `sowatch token`.}
+  responses:
+    Error:
+      description: >
+        400 for bad input, 401 without a valid credential, 403 for the wrong role, 404 for an unknown name,
+        and 503 if another tracker or a later attempt may succeed.
+      content: {application/json: {schema: {type: object, properties: {error: {type: string}}}}}
+  schemas:
+    Registration:
+      type: object
+      properties:
+        name: {type: string}
+        manifest_digest: {type: string}
+        byte_count: {type: integer}
+        piece_bytes: {type: integer}
+        piece_duration_ms: {type: integer}
+    CatalogueEntry:
+      type: object
+      properties:
+        name: {type: string}
+        title: {$ref: '#/components/schemas/Title'}
+        manifest_digest: {type: string}
+    Title:
+      type: object
+      properties:
+        id: {type: integer}
+        byte_count: {type: integer}
+        piece_bytes: {type: integer}
+        piece_duration_ms: {type: integer}
+    Directory:
+      type: object
+      properties:
+        routing_version: {type: integer}
+        shard_replicas: {type: array, items: {type: array, items: {type: string}}}
+    Location:
+      type: object
+      properties:
+        entry: {$ref: '#/components/schemas/CatalogueEntry'}
+        directory: {$ref: '#/components/schemas/Directory'}
+        servers: {type: array, items: {$ref: '#/components/schemas/Server'}}
+    Server:
+      type: object
+      properties:
+        server_id: {type: integer}
+        endpoint: {type: string}
+    Explanation:
+      type: object
+      properties:
+        shard_id: {type: integer}
+        leader_id: {type: integer}
+        ranking: {$ref: '#/components/schemas/Ranking'}
+    Ranking:
+      type: object
+      properties:
+        map_version: {type: integer}
+        viewer_group: {type: string}
+        free_range_count: {type: integer}
+        candidates: {type: array, items: {$ref: '#/components/schemas/Candidate'}}
+    Candidate:
+      type: object
+      properties:
+        source_id: {type: integer}
+        is_server: {type: boolean}
+        group: {type: string}
+        cost: {type: number}
+        score: {type: number}
+        end_piece: {type: integer}
+        free_slot_count: {type: integer}
+        load_percent: {type: integer}
+    Split:
+      type: object
+      properties:
+        partition_count: {type: integer}
+        hour_count: {type: integer}
+    NodeState:
+      type: object
+      properties:
+        state: {enum: [active, draining, removing]}
+    Recovery:
+      type: object
+      properties:
+        lost_node_ids: {type: array, items: {type: integer}}
+    Price:
+      type: object
+      properties:
+        server_price: {type: number}
+    Policy:
+      type: object
+      properties:
+        server_price: {type: number}
+        excluded_source_ids: {type: array, items: {type: integer}}
+        withdrawn_title_ids: {type: array, items: {type: integer}}
+        server_only_isps: {type: array, items: {type: string}}
+        drained_group_names: {type: array, items: {type: string}}
+    Status:
+      type: object
+      properties:
+        cluster_id: {type: string}
+        reporting_node_id: {type: integer}
+        routing_version: {type: integer}
+        is_ready: {type: boolean}
+        is_balanced: {type: boolean}
+        nodes: {type: array, items: {$ref: '#/components/schemas/Node'}}
+        groups: {type: array, items: {$ref: '#/components/schemas/Group'}}
+        hot_titles: {type: array, items: {$ref: '#/components/schemas/HotTitle'}}
+    Node:
+      type: object
+      properties:
+        id: {type: integer}
+        state: {enum: [active, draining, removing]}
+        health: {type: string}
+        datagram_address: {type: string}
+        admin_url: {type: string}
+        map_version: {type: integer}
+        replica_count: {type: integer}
+        leader_count: {type: integer}
+        key_ids: {type: array, items: {type: integer}}
+    Group:
+      type: object
+      properties:
+        id: {type: string}
+        leader_id: {type: integer}
+        term: {type: integer}
+        roles: {type: object, additionalProperties: {type: string}}
+        viewer_count: {type: integer}
+        lease_count: {type: integer}
+    HotTitle:
+      type: object
+      properties:
+        id: {type: integer}
+        name: {type: [string, 'null']}
+        viewer_count: {type: integer}
+        joins_per_second: {type: number}
+        partition_count: {type: integer}
+    Traffic:
+      type: object
+      properties:
+        rates: {type: object, additionalProperties: {type: number}}
+        isp_rates: {type: object, additionalProperties: {type: object, additionalProperties: {type: number}}}
