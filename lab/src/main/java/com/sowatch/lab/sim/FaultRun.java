@@ -1,0 +1,59 @@
+package com.sowatch.lab.sim;
+
+import com.google.common.base.Throwables;
+import com.sowatch.lab.baseline.Policy;
+import com.sowatch.lab.check.Measurements;
+import com.sowatch.lab.check.Metric;
+import com.sowatch.lab.scenario.Scenario;
+import com.sowatch.lab.scenario.TimelineEvent;
+import com.sowatch.lab.workload.World;
+import java.util.List;
+
+/**
+ * The result of one seeded fault schedule.
+ *
+ * @param failures the first violations of each promise, or the exception that ended the run
+ */
+public record FaultRun(
+    long seed,
+    List<TimelineEvent> timeline,
+    long pieceCount,
+    long checkedListingCount,
+    long auditCount,
+    List<String> failures) {
+  /** An audit withholds its source's exchanges, so the other half shows unaudited behaviour. */
+  private static final double AUDIT_SHARE = 0.5;
+
+  /** Runs {@code base} with the faults of {@code seed}, on the calling thread. */
+  public static FaultRun runSchedule(Scenario base, long seed) {
+    Scenario scenario = FaultSchedule.addFaults(base, seed);
+    Measurements measurements;
+    try {
+      World world = World.createWorld(scenario, seed);
+      measurements = Simulation.run(world, Policy.SOWATCH, AUDIT_SHARE, 1, _ -> {}).measurements();
+    } catch (RuntimeException e) {
+      return new FaultRun(
+          seed, scenario.timeline(), 0, 0, 0, List.of(Throwables.getStackTraceAsString(e)));
+    }
+    return new FaultRun(
+        seed,
+        scenario.timeline(),
+        measurements.getTotal(Metric.PIECES),
+        measurements.getTotal(Metric.CHECKED_LISTINGS),
+        measurements.getTotal(Metric.AUDITS),
+        measurements.getViolationExamples().stream()
+            .map(violation ->
+                "%s at %d ms of the run: %s"
+                    .formatted(
+                        violation.promise().getKey(), violation.timeMs(), violation.description()))
+            .toList());
+  }
+
+  /** Returns the seed, the failures and the timeline, one to a line. */
+  public String formatDetails() {
+    var text = new StringBuilder("seed " + seed + ":\n");
+    failures.forEach(failure -> text.append("  ").append(failure).append('\n'));
+    timeline.forEach(event -> text.append("    ").append(event).append('\n'));
+    return text.toString();
+  }
+}

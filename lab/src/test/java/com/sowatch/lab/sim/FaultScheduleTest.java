@@ -1,0 +1,31 @@
+package com.sowatch.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.lab.scenario.Scenario;
+import com.sowatch.lab.scenario.ScenarioLoader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class FaultScheduleTest {
+  @Test
+  void promisesHoldUnderRandomFaults() throws IOException {
+    Scenario base = ScenarioLoader.loadScenario(Path.of("../scenarios/fault-base.yaml"));
+
+    List<FaultRun> runs =
+        LongStream.rangeClosed(1, 40)
+            .parallel()
+            .mapToObj(seed -> FaultRun.runSchedule(base, seed))
+            .toList();
+
+    for (FaultRun run : runs) {
+      assertThat(run.failures()).withFailMessage(run::formatDetails).isEmpty();
+      assertThat(run.pieceCount()).isGreaterThan(1_000);
+      assertThat(run.checkedListingCount()).isGreaterThan(100);
+    }
+    assertThat(runs.stream().mapToLong(FaultRun::auditCount).sum()).isGreaterThan(1_000);
+  }
+}
