@@ -3,12 +3,14 @@ package com.sowatch.client.logic;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.HeldLease;
 import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.Usage;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,8 @@ public final class PieceFetcher {
   private static final int MIN_WAIT_MS = 300;
 
   private static final int MAX_SUSPECT_COPY_COUNT = 4;
+
+  private static final Comparator<PieceJob> PIECE_ORDER = Comparator.comparingInt(job -> job.piece);
 
   private final SourceSelector selector;
   private final TransferEnvironment environment;
@@ -260,6 +264,7 @@ public final class PieceFetcher {
     if (!jobs.isEmpty()) {
       current.applyStall(jobs.getFirst().piece, nowMs);
     }
+    rewindToEvictedPiece(current, nowMs);
     int slotCount = getSlotCount(current.title);
     for (current.skipHeldPieces(inventory);
         current.nextPiece < current.endPiece && jobs.size() <= 2 * slotCount;
@@ -269,9 +274,31 @@ public final class PieceFetcher {
       if (nowMs < startMs) {
         return startMs;
       }
-      jobs.add(new PieceJob(current.nextPiece++, turnMs, nowMs));
+      int piece = current.nextPiece++;
+      if (findJob(piece) == null) {
+        jobs.add(new PieceJob(piece, turnMs, nowMs));
+        jobs.sort(PIECE_ORDER);
+      }
     }
     return Long.MAX_VALUE;
+  }
+
+  /** A piece that was skipped because it was held can be evicted before it is played. */
+  private void rewindToEvictedPiece(Playback current, long nowMs) {
+    int titleId = current.title.id();
+    RangeSet held = inventory.getReportedPieces(titleId);
+    int unplayedPiece = current.findNextTurn(nowMs - Timing.PIECE_DEADLINE_MS);
+    if (!jobs.isEmpty()) {
+      unplayedPiece = Math.min(unplayedPiece, jobs.getFirst().piece);
+    }
+    for (int piece = held.findNextAbsent(unplayedPiece);
+        piece < current.skippedEndPiece;
+        piece = held.findNextAbsent(piece + 1)) {
+      if (findJob(piece) == null && !inventory.containsPiece(titleId, piece)) {
+        current.nextPiece = Math.min(current.nextPiece, piece);
+        current.skippedEndPiece = piece;
+      }
+    }
   }
 
   /** Starts a transfer if there is a source. Returns when the job next needs attention. */

@@ -16,6 +16,9 @@ final class Playback {
   /** Pieces from this one on are not fetched. */
   int endPiece;
 
+  /** No piece from this one on has been skipped because it was held. */
+  int skippedEndPiece;
+
   private int anchorPiece;
   private long anchorTurnMs;
 
@@ -31,6 +34,12 @@ final class Playback {
     return anchorTurnMs + (long) (piece - anchorPiece) * title.pieceDurationMs();
   }
 
+  /** Returns the first piece whose turn is at or after {@code nowMs}. */
+  int findNextTurn(long nowMs) {
+    long turnCount = Math.ceilDiv(nowMs - anchorTurnMs, title.pieceDurationMs());
+    return Math.clamp(anchorPiece + turnCount, anchorPiece, title.getPieceCount());
+  }
+
   void setTurn(int piece, long turnMs) {
     anchorPiece = piece;
     anchorTurnMs = turnMs;
@@ -42,6 +51,10 @@ final class Playback {
   }
 
   void skipHeldPieces(PieceInventory inventory) {
-    nextPiece = inventory.getReportedPieces(title.id()).findNextAbsent(nextPiece);
+    int absentPiece = inventory.getReportedPieces(title.id()).findNextAbsent(nextPiece);
+    if (absentPiece > nextPiece) {
+      nextPiece = absentPiece;
+      skippedEndPiece = absentPiece;
+    }
   }
 }

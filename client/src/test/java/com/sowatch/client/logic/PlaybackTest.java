@@ -52,6 +52,21 @@ class PlaybackTest extends ClusterFixture {
     assertThat(viewer.latePieceCount).isZero();
   }
 
+  @Test
+  void fetchesSkippedPieceThatIsEvictedBeforeItsTurn() {
+    viewer.inventory.addPieces(TITLE.id(), 0, 10);
+    viewer.play(TITLE, 0);
+    cluster.runFor(1_000);
+
+    viewer.inventory.removePiece(TITLE.id(), 5);
+    viewer.inventory.removePiece(TITLE.id(), 3);
+
+    viewer.pollAgent();
+
+    assertThat(viewer.fetchPieces(3)).extracting(Transfer::getPiece).containsExactly(3, 5, 10);
+    assertThat(viewer.latePieceCount).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {16_000, 2_000, 800})
   void playsEveryBitrateOnTime(int pieceDurationMs) {

@@ -97,6 +97,8 @@ class SourceLifecycleTest extends ClusterFixture {
   void evictedPiecesAreNotListedDespiteReplayedExchanges() {
     TestViewer seeder = cluster.addSeeder(TITLE, 1);
     List<Exchange> earlierExchanges = List.copyOf(seeder.sentExchanges);
+    // Otherwise it would fetch the evicted pieces again, to play them.
+    seeder.play(TITLE, TITLE.getPieceCount() - 1);
     seeder.inventory.setCapacity(500);
     cluster.runFor(5_000);
     cluster.getShard(TITLE, 0).electLeader();
