@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The shard's members and their durable holdings. */
 final class MemberRegistry {
   /**
-   * A member without holdings is kept until every stamp that its delayed exchanges could echo has
+   * A member without a record is kept until every stamp that its delayed exchanges could echo has
    * expired. Otherwise one of them could restore a budget that the source has moved.
    */
   private static final int TOMBSTONE_MS = Timing.STAMP_VALIDITY_MS + 5_000;
@@ -140,7 +140,8 @@ final class MemberRegistry {
     if (!member.isListable(nowMs)) {
       swarms.removeFromIndexes(member);
     }
-    boolean isRetained = member.holdings.length > 0 || member.isBanned;
+    // An empty record is an acknowledged eviction, which a delayed exchange must not undo.
+    boolean isRetained = member.hasRecord || member.isBanned;
     long removalMs =
         member.lastHeardMs + (isRetained ? Timing.HOLDINGS_RETENTION_MS : TOMBSTONE_MS);
     if (nowMs < removalMs || member.leaseCount > 0 || member.leases.length > 0) {

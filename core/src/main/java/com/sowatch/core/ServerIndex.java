@@ -4,10 +4,12 @@ import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.RangeSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The shard's servers, by site. A site is the servers of one group. */
 final class ServerIndex {
@@ -72,6 +74,16 @@ final class ServerIndex {
     sitesByGroup.clear();
     version++;
     servers.forEach(this::addServer);
+  }
+
+  /** Returns one holder of the swarm's title from each site that has no live server. */
+  Stream<Member> findSilentServers(Swarm swarm, long nowMs) {
+    return Arrays.stream(findSites(swarm))
+        .filter(site -> site.servers.stream().noneMatch(server -> server.isListable(nowMs)))
+        .flatMap(site ->
+            site.servers.stream()
+                .filter(server -> server.findEndPiece(swarm.titleId, 0) > 0)
+                .limit(1));
   }
 
   /** Returns the sites that may hold the swarm's title. */

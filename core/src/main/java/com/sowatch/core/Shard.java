@@ -20,6 +20,7 @@ import com.sowatch.protocol.Timing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -237,11 +238,14 @@ public final class Shard {
   }
 
   /**
-   * Returns one live server of each site that holds the title, nearest to {@code address} first.
+   * Returns one live server of each site that holds the title, nearest to {@code address} first,
+   * and then one of each silent site: a viewer keeps its descriptor for longer than an outage
+   * lasts.
    */
   public List<ServerAddress> findServers(Endpoint address, int titleId, long nowMs) {
-    return listCandidates(address, titleId, 0, nowMs).stream()
-        .filter(source -> source.isServer)
+    Stream<Member> live =
+        listCandidates(address, titleId, 0, nowMs).stream().filter(source -> source.isServer);
+    return Stream.concat(live, servers.findSilentServers(swarms.getSwarm(titleId), nowMs))
         .map(server ->
             new ServerAddress(server.peerId, server.getSender().getAddress().withPort(server.port)))
         .toList();

@@ -29,6 +29,35 @@ class ShardLivenessTest {
   }
 
   @Test
+  void descriptorNamesSilentServersAfterLiveOnes() {
+    ScriptedClient near = fixture.addServer(0, 5);
+    ScriptedClient far = fixture.addServer(5, 5);
+    fixture.sources.remove(near);
+    fixture.advanceTime(30_000);
+
+    assertThat(
+            fixture.shard.findServers(near.sender.getAddress(), ShardFixture.TITLE, fixture.nowMs))
+        .extracting(server -> server.serverId())
+        .containsExactly(far.peerId, near.peerId);
+  }
+
+  @Test
+  void delayedExchangeCannotUndoTheEvictionOfEverything() {
+    ScriptedClient peer = fixture.addViewer(0);
+    peer.slotCount = 5;
+    Exchange delayed = peer.reportHoldings(new Holding(ShardFixture.TITLE, RangeSet.of(0, 50)));
+    peer.reportHoldings(new Holding(ShardFixture.TITLE, RangeSet.EMPTY));
+    fixture.advanceTime(60_000);
+
+    fixture.deliverExchange(peer.sender, delayed);
+    peer.sendHeartbeat();
+
+    assertThat(
+            peer.send(peer.buildExchange(Purpose.AUDIT, null)).acknowledgement().storedHoldings())
+        .isEmpty();
+  }
+
+  @Test
   void replayedHeartbeatCannotKeepAPeerListed() {
     ScriptedClient peer = fixture.addPeer(0, 50, 0, 50);
     fixture.sources.clear();
