@@ -6,5 +6,11 @@ import picocli.CommandLine.Command;
 @Command(
     name = "lab",
     description = "Run scenarios, check the promises from outside, and report.",
-    subcommands = {RunCommand.class, HostCommand.class, MergeCommand.class, CompareCommand.class})
+    subcommands = {
+      RunCommand.class,
+      FaultsCommand.class,
+      HostCommand.class,
+      MergeCommand.class,
+      CompareCommand.class
+    })
 public final class LabCommand {}

@@ -107,6 +107,14 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
     return reply;
   }
 
+  /**
+   * Records a reply that the network will delay beyond the reply timeout, at the time at which it
+   * would normally arrive: a list is judged by when it was issued. Do not record its arrival.
+   */
+  public final void recordOverdueReply(Reply reply, long nowMs) {
+    onStaleReply(reply, nowMs);
+  }
+
   /** Call after any uploads beyond {@code newSlotCount} have ended. */
   public final void onSlotCountChanged(int newSlotCount, long nowMs) {
     if (newSlotCount > 0 || slotCount > 0) {

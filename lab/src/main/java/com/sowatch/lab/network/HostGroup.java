@@ -81,6 +81,26 @@ public final class HostGroup {
         });
   }
 
+  /** Like {@link #deliverReply}, for a reply that arrives too late to be used. */
+  public void deliverOverdueReply(long peerId, Reply reply, long sentMs, long arrivalMs) {
+    wheel.schedule(
+        sentMs,
+        nowMs -> {
+          Host host = hosts.get(peerId);
+          if (host != null) {
+            host.getRecorder().recordOverdueReply(reply, nowMs);
+          }
+        });
+    wheel.schedule(
+        arrivalMs,
+        nowMs -> {
+          Host host = hosts.get(peerId);
+          if (host != null) {
+            host.applyReply(reply, nowMs);
+          }
+        });
+  }
+
   /** Schedules the arrival of a message for one of this group's hosts. */
   public void deliverTransferMessage(TransferMessage message) {
     wheel.schedule(message.arrivalMs(), nowMs -> applyTransferMessage(message, nowMs));

@@ -11,5 +11,5 @@ sealed interface Datagram {
       implements Datagram {}
 
   /** A reply on its way to a host. */
-  record Outbound(long peerId, Reply reply, long arrivalMs) implements Datagram {}
+  record Outbound(long peerId, Reply reply, long sentMs, long arrivalMs) implements Datagram {}
 }

@@ -55,7 +55,8 @@ public final class FaultSchedule {
       atMs = random.nextBoolean() ? random.nextLong(periodMs) : atMs + random.nextLong(2_000);
       Duration at = Duration.ofMillis(atMs);
       Duration duration =
-          Duration.ofMillis((long) (100 * StrictMath.pow(MAX_FAULT_MS / 100.0, Math.sqrt(random.nextDouble()))));
+          Duration.ofMillis(
+              (long) (100 * StrictMath.pow(MAX_FAULT_MS / 100.0, Math.sqrt(random.nextDouble()))));
       switch (random.nextInt(8)) {
         case 0, 1, 2 -> addTrackerFault(at, duration);
         case 3, 4 -> events.add(drawViewerEvent(at, duration));
@@ -102,7 +103,8 @@ public final class FaultSchedule {
     return switch (random.nextInt(6)) {
       case 0 -> new ViewerEvent.Leave(at, select, SPREAD, random.nextBoolean());
       case 1 -> new ViewerEvent.SwitchTitle(at, select, SPREAD, drawTitle(), null);
-      case 2 -> new ViewerEvent.ChangeViewers(at, select, SPREAD, random.nextInt(4), null, null, null);
+      case 2 ->
+          new ViewerEvent.ChangeViewers(at, select, SPREAD, random.nextInt(4), null, null, null);
       case 3 ->
           new ViewerEvent.ChangeViewers(
               at, select, SPREAD, null, random.nextDouble(0.1, 20), null, random.nextInt(8, 40));

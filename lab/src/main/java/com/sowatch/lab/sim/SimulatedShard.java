@@ -160,7 +160,7 @@ final class SimulatedShard {
       replies.send(
           shardId,
           PeerIds.findHostGroup(peerId, groupCount),
-          new Datagram.Outbound(peerId, reply, nowMs + delayMs));
+          new Datagram.Outbound(peerId, reply, nowMs, nowMs + delayMs));
     }
   }
 }

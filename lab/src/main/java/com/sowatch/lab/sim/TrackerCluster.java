@@ -13,6 +13,7 @@ import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Refusal;
+import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.TrackerDirectory;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class TrackerCluster implements TrackerService {
   private static final int REPLICA_COUNT = 3;
   private static final int BUSIEST_PERIOD_MS = 5_000;
+
+  /** Past the reply timeout on any clock that the protocol allows. */
+  private static final int OVERDUE_DELAY_MS = Timing.REPLY_TIMEOUT_MS * 11 / 10;
 
   private final Scenario scenario;
   private final List<TrackerNode> nodes;
@@ -122,7 +126,14 @@ final class TrackerCluster implements TrackerService {
   public void deliverReplies(int groupIndex, HostGroup group) {
     replies.receive(
         groupIndex,
-        datagram -> group.deliverReply(datagram.peerId(), datagram.reply(), datagram.arrivalMs()));
+        datagram -> {
+          if (datagram.arrivalMs() - datagram.sentMs() > OVERDUE_DELAY_MS) {
+            group.deliverOverdueReply(
+                datagram.peerId(), datagram.reply(), datagram.sentMs(), datagram.arrivalMs());
+          } else {
+            group.deliverReply(datagram.peerId(), datagram.reply(), datagram.arrivalMs());
+          }
+        });
   }
 
   @Override

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 
 /** The server clusters, the titles that each holds over time, and the clusters of each event. */
 public final class ServerFleet {
-  /** Trackers leave a failed server out of descriptors after about this long. */
+  /** Trackers put a failed server last in descriptors after about this long. */
   private static final int FAILURE_DETECTION_MS = 4_000;
 
   private static final int DESCRIPTOR_SERVER_COUNT = 6;
@@ -82,20 +82,22 @@ public final class ServerFleet {
   }
 
   /**
-   * Returns a descriptor's servers: one of each of the nearest live clusters that hold the title,
-   * nearest first.
+   * Returns a descriptor's servers: one of each of the nearest clusters that hold the title, live
+   * ones first.
    *
    * @param machineSeed chooses the machine in each cluster
    */
   public List<ServerAddress> findServers(int titleId, int location, int machineSeed, long nowMs) {
     List<BitSet> placement = placements.floorEntry(nowMs).getValue();
     List<ServerAddress> servers = new ArrayList<>();
-    for (int index : clusterOrders[location]) {
-      if (placement.get(index).get(titleId) && !isKnownToBeDown(index, nowMs)) {
-        List<ServerAddress> machines = clusters.get(index).machines();
-        servers.add(machines.get(Math.floorMod(machineSeed, machines.size())));
+    for (boolean isDown : new boolean[] {false, true}) {
+      for (int index : clusterOrders[location]) {
         if (servers.size() == DESCRIPTOR_SERVER_COUNT) {
           break;
+        }
+        if (placement.get(index).get(titleId) && isKnownToBeDown(index, nowMs) == isDown) {
+          List<ServerAddress> machines = clusters.get(index).machines();
+          servers.add(machines.get(Math.floorMod(machineSeed, machines.size())));
         }
       }
     }

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.sowatch.lab.baseline.Policy;
-import com.sowatch.lab.report.Report;
-import com.sowatch.lab.report.RunDescription;
 import com.sowatch.lab.check.Measurements;
 import com.sowatch.lab.check.Metric;
+import com.sowatch.lab.report.Report;
+import com.sowatch.lab.report.RunDescription;
 import com.sowatch.lab.report.RunResult;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.ScenarioLoader;
@@ -49,8 +49,16 @@ class SimulationTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "steady", "flash-crowd", "cost-change", "mass-departure", "tracker-failure", "peak",
-        "lean-servers", "server-outage", "long-tail", "overload"
+        "steady",
+        "flash-crowd",
+        "cost-change",
+        "mass-departure",
+        "tracker-failure",
+        "peak",
+        "lean-servers",
+        "server-outage",
+        "long-tail",
+        "overload"
       })
   void referenceScenarioRunsWithoutViolation(String name) throws IOException {
     Scenario scenario =

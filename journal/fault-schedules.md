@@ -1,0 +1,20 @@
+# Seeded fault schedules
+
+## Problem
+The reference scenarios have one fault at a time, at round times. The bugs that break promises need faults that overlap. A schedule is 170 s
+of a 150-viewer world with 40-piece caches, clocks off by up to 1.9%, and 2 to 12 random events, half of them within 2 s of the previous one.
+It costs about 0.4 CPU-seconds. Of the first 150 seeds, 32 failed.
+
+## What they found
+| Finding | Cause | Fix |
+|---|---|---|
+| `live_source`: a viewer never fetched a piece (seeds 12, 16, 35, 42 and others) | The fetcher skipped a whole cached range at once. If one of its pieces was evicted before its turn, nothing went back for it | It rewinds to a skipped piece that is missing, until that piece's deadline. Fetched pieces are exempt, or a tiny cache would refetch in a loop |
+| `live_source`: a viewer starved while trackers were unreachable (21, 132, 160, 187) | Its descriptor dated from a server outage and named only the servers that were live then | Descriptors name silent sites too, last |
+| `durability`: an acknowledged eviction was undone (3) | A shard dropped an empty record after 20 s. A registration delayed by 30 s then restored the old holdings. They were never listed, for lack of a fresh echo | Empty records are kept as long as others |
+| `silence`, in the 11 failures with delays up to 40 s | The checker's error: it dated a discarded list by its arrival | The simulator shows it such a reply when it is sent. Every issued list is still checked, and the viewer still receives the late copy |
+
+My first fix of the skipped piece went back only to pieces whose turn was still ahead, and left seeds 35 and 52 failing: a piece is needed until its
+deadline, not only until its turn.
+
+## Not drawn
+Paused sources, changes of address, and the loss of more than one disk. Raft itself is modelled, so its faults are found only on real processes.

@@ -1,0 +1,51 @@
+# The simulator
+
+## Problem
+Ranking can be judged only at full size: the product leaves 31.5% of the bytes to servers at 40,000 viewers, 16.2% at 300,000 and 5.0% at
+2M. A full run is 400M pieces, each with a transfer and an exchange through production code, and it must be repeatable from a seed.
+All timings below are from a 32-core machine that other jobs kept at a load of 25 to 55, one run each, so they show only large effects.
+
+## Parallelism
+| Option | Verdict |
+|---|---|
+| One event queue | About 47 µs a piece on one core is 5 hours |
+| Partition by title, so that transfers stay inside a partition | One title has 9% of the viewers, every server serves all titles, and viewers change titles. Not built |
+| Optimistic (Time Warp) | Production state cannot be rolled back. Not built |
+| **Random host groups and one task per shard, in conservative 10 ms windows** | Balanced whatever the workload, and the same groups run in real time across machines |
+
+The shortest path (2.5 ms one way) would be the exact lookahead, with four times the barriers. Instead a message carries its true arrival
+time, and a rate change that is delivered late applies retroactively. Only a request inside one group (7.5 ms) starts up to 2.5 ms late.
+
+The number of groups depends on the scenario alone, and each pair of tasks has its own queue, so threads cannot affect the order of anything.
+A tracker's admission controller is shared by its shards; it runs between windows, and only if the scenario sets a limit.
+
+## Transfers
+A global max-min solver would couple all groups. Each link advertises its fair level, and a flow runs at the lesser of its two levels, which
+is exact when a viewer has one download and converges otherwise. Exact levels on a saturated server would change hundreds of rates at
+each arrival, so a link is reallocated only when it is off by 2%; on a peer's link any arrival exceeds that. Departed sources stay silent
+even after leaving with notice, which is pessimistic: a real host would often reset the connection.
+
+## Steady state
+Arrivals are run through the previous 12 mean session lengths, and the survivors are the initial viewers. This needs no formula for the joint
+distribution of position, cache and remaining time under seeks. Assignments still need to settle, because early viewers see few peers: at
+300,000 viewers the cross-ISP share of received bytes is 47% at 35 s, 40% at 75 s, 39.1% at 95 s and 38.7% at 115 s. The 90 s warm-up is
+therefore slightly pessimistic.
+
+## Speed
+The profile is flat and consists of first touches: a viewer with its checker and shard records is about 4.5 KB in dozens of objects, and
+is cold at each of its events. `steady` at 2M viewers, with 60 s scored, took 3,080 CPU-seconds and 18.1 GiB; 9 GiB of that is live.
+
+Three changes went in together, so their own gains are known only from the profile; together they took a 300,000-viewer run from 491 to 401 CPU-seconds:
+transparent huge pages; a field for the most recent title in `PieceInventory`, whose map lookup had 16% of the samples and now has 7%; and a two-level
+timer wheel. I expected the wheel to remove the 7% spent appending to 8,192 cold buckets; scheduling fell to 4%, but sorting pages costs 3%.
+
+## A wrong guess: the bound
+The first run had a server share of 31.5% under a bound of 34.2%. About 9% of viewers are replaying their own caches after a backward seek. They count in
+the bytes played, and I had left them out of the bound's denominator. Counting them as matched lowered the bound by that share (17.1% to 15.3% at 300,000).
+
+The bound is exact and unsampled. Greedy matching by interval end is optimal only if each peer holds one range, which seeks break, so augmenting
+phases follow; a test compares it with Kuhn's algorithm. It takes under 2% of a run.
+
+## Overload
+Three times the admission limit from joiners that wait and retry would be 5.5M more agents in memory. Each attempt is instead a new viewer that
+leaves when it is shed, which offers the trackers the same load. It does not load the servers' direct path as waiting viewers would.
