@@ -52,7 +52,7 @@ final class ClusterOptions {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Generator threads. Default: one for 50,000 viewers.")
+      description = "Generator threads. Default: one for 25,000 viewers.")
   @Nullable Integer threadCount;
 
   @Option(
@@ -61,10 +61,13 @@ final class ClusterOptions {
       description = "Keep maps, tracker data and logs here. Default: a temporary directory.")
   @Nullable Path directory;
 
+  @Option(names = "--audit-share", paramLabel = "F", description = "The share of sources audited after a tracker event. Default: 0.02.")
+  @Nullable Double auditShare;
+
   boolean isSet() {
     return !trackerUrls.isEmpty()
         || !trackerJvmOptions.isEmpty()
-        || Stream.of(keyFile, trustFile, threadCount, directory).anyMatch(Objects::nonNull);
+        || Stream.of(keyFile, trustFile, threadCount, directory, auditShare).anyMatch(Objects::nonNull);
   }
 
   /** Runs this host's part, on the given trackers or on new ones. */
@@ -82,7 +85,7 @@ final class ClusterOptions {
             threadCount != null
                 ? threadCount
                 : HostSettings.chooseThreadCount(scenario, run.hostCount()),
-            RecorderSettings.DEFAULT_AUDIT_SHARE,
+            Objects.requireNonNullElse(auditShare, RecorderSettings.DEFAULT_AUDIT_SHARE),
             sharing);
     progress.printStep("building the workload");
     World world = World.createWorld(scenario, run.seed());

@@ -66,7 +66,7 @@ final class RunCommand implements Callable<Integer> {
     }
     if (mode == Mode.SIM && clusterOptions.isSet()) {
       throw new IllegalArgumentException(
-          "options for trackers, threads and directories need real trackers, not --mode sim");
+          "options for trackers, threads, audits and directories do not apply to --mode sim");
     }
     Scenario scenario = scenarioOptions.loadScenario();
     ReportOptions.checkWritable(reportOptions.file);

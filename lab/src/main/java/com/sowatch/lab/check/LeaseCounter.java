@@ -74,7 +74,9 @@ final class LeaseCounter {
     return null;
   }
 
-  void removeLease(long viewerId, long leaseId) {
+  boolean isSaturated() { return leaseCount == slotCount; }
+
+ void removeLease(long viewerId, long leaseId) {
     for (int i = 0; i < leaseCount; i++) {
       if (leaseIds[i] == leaseId && leases[i].viewerId() == viewerId) {
         removeAt(i);

@@ -81,7 +81,7 @@ final class ListRecorder {
     if (reply.list() != null) {
       checkCoverage(exchange.demand(), reply.list(), reply.shardId(), nowMs);
       recordList(exchange, firstSentMs, reply.list(), nowMs);
-      measurements.add(Metric.LISTS, nowMs, 1);
+      partition.countList(reply.list().mapVersion(), nowMs);
       measurements.add(Metric.LIST_REQUESTS, nowMs, exchange.purpose().isListRequest() ? 1 : 0);
       endRequest(nowMs);
     } else if (!exchange.purpose().isListRequest()) {

@@ -33,7 +33,9 @@ public enum Metric {
   DEFERRED_LIST_REQUESTS,
   /** Assignments and range extensions that were checked against their source's record. */
   CHECKED_LISTINGS,
-  AUDITS;
+  /** Leases that brought a source exactly to its slots, where one more would be a violation. */
+ SATURATING_LEASES,
+ AUDITS;
 
   public String getKey() {
     return name().toLowerCase(Locale.ROOT);

@@ -1,4 +1,5 @@
 package com.sowatch.lab.check;
+import org.agrona.collections.Long2ObjectHashMap;
 
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.source.TrackerTransport;
@@ -26,7 +27,8 @@ public final class PartitionRecorder {
   private final Executor checkExecutor;
   private final List<ClientRecorder> clients = new ArrayList<>();
   private final Map<Endpoint, long[]> trackerSeries = new HashMap<>();
-  private long requestedSecondCount;
+  private final Long2ObjectHashMap<long[]> mapVersionSeries = new Long2ObjectHashMap<>();
+ private long requestedSecondCount;
   private long checkedSecondCount;
   private long secondEndMs = 1_000;
   private int trackerFaultCount;
@@ -97,6 +99,16 @@ public final class PartitionRecorder {
     if (counts == null) {
       counts = measurements.getSeries(Measurements.TRACKER_PREFIX + tracker);
       trackerSeries.put(tracker, counts);
+    }
+    measurements.add(counts, nowMs, 1);
+  }
+
+  void countList(long mapVersion, long nowMs) {
+    measurements.add(Metric.LISTS, nowMs, 1);
+    long[] counts = mapVersionSeries.get(mapVersion);
+    if (counts == null) {
+      counts = measurements.getSeries(Measurements.MAP_VERSION_PREFIX + mapVersion);
+      mapVersionSeries.put(mapVersion, counts);
     }
     measurements.add(counts, nowMs, 1);
   }

@@ -166,9 +166,10 @@ public final class ClusterRun {
     try (checks;
         var jobs = new JobGroup()) {
       var clockFuture = new CompletableFuture<RunClock>();
-      var unprepared = new CountDownLatch(host.threadCount());
+      var time = new HostTime(host.threadCount(), mesh == null);
+ var unprepared = new CountDownLatch(host.threadCount());
       for (int thread = 0; thread < host.threadCount(); thread++) {
-        PartitionRecorder partition = recorder.getPartition(thread);
+        int threadIndex = thread; PartitionRecorder partition = recorder.getPartition(thread);
         TransferRouter.Port port = router.openPort(thread, mesh);
         jobs.startJob(
             "generator-" + thread,
@@ -176,7 +177,7 @@ public final class ClusterRun {
               try (var generator =
                   new Generator(world, fleet.getKeyRing(), state, partition, port)) {
                 unprepared.countDown();
-                generator.runGroup(clockFuture.get());
+                generator.runGroup(clockFuture.get(), time, threadIndex);
               }
             });
       }

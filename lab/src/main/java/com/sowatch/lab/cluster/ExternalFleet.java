@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Trackers that someone else runs, and applies the timeline's tracker events to. */
 public final class ExternalFleet implements TrackerFleet {
-  private static final String CPU_METRIC = "process_cpu_seconds_total ";
+  private static final String CPU_METRIC = "sowatch_tracker_cpu_seconds_total ";
   private static final Duration METRICS_TIMEOUT = Duration.ofSeconds(1);
 
   private final KeyRing keyRing;

@@ -1,4 +1,6 @@
 package com.sowatch.lab.cluster;
+import java.util.ArrayList;
+import java.util.List;
 
 import com.sowatch.lab.check.Measurements;
 import com.sowatch.lab.check.PartitionRecorder;
@@ -30,7 +32,9 @@ final class Generator implements HostRuntime, AutoCloseable {
   /** The histogram of how long after its end each scored millisecond's work was done. */
   static final String LAG = "generator_lag";
 
-  /** The series of datagrams that the generators' own sockets discarded. */
+  static final String WARM_UP_LAG = "generator_warm_up_lag";
+
+/** The series of datagrams that the generators' own sockets discarded. */
   static final String DISCARDED_DATAGRAMS = "generator_discarded";
 
   /** Catching up in short steps keeps the socket drained. */
@@ -39,7 +43,9 @@ final class Generator implements HostRuntime, AutoCloseable {
   /** Beyond this lag, the run is certainly void, and its backlog would only grow. */
   private static final int MAX_LAG_MS = 30_000;
 
-  private final long endMs;
+  private record Arrival(long peerId, Reply reply) {}
+
+ private final long endMs;
   private final RunState state;
   private final PartitionRecorder recorder;
   private final TransferRouter.Port port;
@@ -47,7 +53,7 @@ final class Generator implements HostRuntime, AutoCloseable {
   private final TimerWheel departures = new TimerWheel();
   private final ClientSocket socket;
   private final HostGroup group;
-  private long arrivalMs;
+  private final List<Arrival> arrivals = new ArrayList<>();
   private int trackerFaultCount;
   private long discardedCount;
 
@@ -85,13 +91,17 @@ final class Generator implements HostRuntime, AutoCloseable {
   }
 
   /** Runs until the end of scoring. */
-  void runGroup(RunClock clock) throws InterruptedException {
+  void runGroup(RunClock clock, HostTime time, int thread) throws InterruptedException {
     Measurements measurements = recorder.getMeasurements();
     Histogram lags = measurements.getHistogram(LAG);
+ Histogram warmUpLags = measurements.getHistogram(WARM_UP_LAG);
     for (long doneMs = 0; doneMs < endMs; doneMs = group.getNowMs()) {
       waitUntil(clock, doneMs + 1);
-      long nowMs = clock.getNowMs();
-      if (nowMs - doneMs > MAX_LAG_MS) {
+      long nowMs = time.getNowMs(clock);
+      if (nowMs == doneMs) {
+        LockSupport.parkNanos(1_000_000); // Another thread is behind.
+      }
+      if (clock.getNowMs() - doneMs > MAX_LAG_MS) {
         throw new IllegalArgumentException(
             "the generator is over %d ms behind; use a lower --scale, more --threads or more hosts"
                 .formatted(MAX_LAG_MS));
@@ -103,13 +113,11 @@ final class Generator implements HostRuntime, AutoCloseable {
       port.receiveMessages(group::deliverTransferMessage);
       group.runUntil(Math.min(endMs, Math.min(nowMs, doneMs + MAX_STEP_MS)));
       port.flush();
-      arrivalMs = clock.getNowMs();
-      departures.runUntil(arrivalMs + 1);
-      socket.poll();
+      time.setProgress(thread, group.getNowMs());
+ departures.runUntil(time.getNowMs(clock) + 1); socket.poll(); deliverReplies(time.getNowMs(clock));
       for (long timeMs = doneMs; timeMs < group.getNowMs(); timeMs++) {
-        if (measurements.isScored(timeMs)) {
-          lags.recordValue(arrivalMs - timeMs - 1);
-        }
+        long lagMs = clock.getNowMs() - timeMs - 1;
+ (measurements.isScored(timeMs) ? lags : warmUpLags).recordValue(lagMs);
         if (timeMs % 1_000 == 999) {
           countDiscardedDatagrams(measurements, timeMs);
         }
@@ -145,8 +153,16 @@ final class Generator implements HostRuntime, AutoCloseable {
 
   private void receiveReply(long peerId, Endpoint tracker, Reply reply) {
     if (!state.mutedTrackers.contains(tracker)) {
-      forEachCopy(arrivalMs, timeMs -> group.deliverReply(peerId, reply, timeMs));
+      arrivals.add(new Arrival(peerId, reply));
     }
+  }
+
+  /** The time is read after the datagrams, so that no reply seems to precede its cause. */
+  private void deliverReplies(long nowMs) {
+    for (Arrival arrival : arrivals) {
+      forEachCopy(nowMs, timeMs -> group.deliverReply(arrival.peerId(), arrival.reply(), timeMs));
+    }
+    arrivals.clear();
   }
 
   /** Passes the time at which each copy of a datagram leaves the modelled network. */

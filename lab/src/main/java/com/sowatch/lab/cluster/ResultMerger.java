@@ -1,4 +1,5 @@
 package com.sowatch.lab.cluster;
+import com.sowatch.protocol.Timing;
 
 import com.sowatch.lab.check.Measurements;
 import com.sowatch.lab.check.Metric;
@@ -74,10 +75,14 @@ public final class ResultMerger {
     if (total.getTotal(Metric.LISTS) == 0) {
       voidReasons.add("no list was received while scoring");
     }
+    long maxLagMs = Math.max(total.getHistogram(Generator.LAG).getMaxValue(), total.getHistogram(Generator.WARM_UP_LAG).getMaxValue());
+    if (maxLagMs > Timing.DRIFT_MARGIN_MS && !total.getViolationExamples().isEmpty()) {
+      voidReasons.add("the generator lagged by up to " + maxLagMs + " ms, which exceeds the clock drift that the promises allow for");
+    }
     double seconds = total.getSettings().countSeconds();
     Map<String, Object> generator = new TreeMap<>();
     generator.put("lag_p99_ms", worstLagP99Ms);
-    generator.put("lag_max_ms", total.getHistogram(Generator.LAG).getMaxValue());
+    generator.put("lag_max_ms", maxLagMs);
     generator.put(
         "discarded_datagrams", Arrays.stream(total.getSeries(Generator.DISCARDED_DATAGRAMS)).sum());
     generator.put(

@@ -1,0 +1,39 @@
+package com.sowatch.cli.lab;
+
+import java.io.IOException;
+import tools.jackson.databind.JsonNode;
+import com.sowatch.cli.Main;
+import java.nio.file.Path;
+import java.io.PrintWriter;
+import com.sowatch.lab.report.Report;
+import java.util.stream.Stream;
+import java.io.StringWriter;
+import static org.assertj.core.api.Assertions.assertThat;
+/** The outcome of `sowatch lab` in this process. */
+record LabInvocation(int status, String output) {
+  static final Path SCENARIOS = Path.of("../lab/src/test/resources/checker");
+
+  static LabInvocation runLab(Object... arguments) {
+    var text = new StringWriter();
+    var writer = new PrintWriter(text, true);
+    int status =
+        Main.createCommandLine()
+            .setOut(writer)
+            .setErr(writer)
+            .execute(Stream.concat(Stream.of("lab"), Stream.of(arguments).map(String::valueOf)).toArray(String[]::new));
+    return new LabInvocation(status, text.toString());
+  }
+
+  /**
+   * Reads the report of a run that must have kept every promise. Lag voids a run's timings, but not
+   * its checks, and depends on the machine.
+   */
+  JsonNode readCleanReport(Path file) throws IOException {
+    assertThat(file).as(output).exists();
+    JsonNode report = Report.readReport(file).json();
+    assertThat(report.get("violation_count").asLong()).as(output).isZero();
+    assertThat(report.get("void_reasons")).as(output).allMatch(reason -> reason.asString().contains(" lagged "));
+    assertThat(status).as(output).isEqualTo(report.get("void_reasons").isEmpty() ? 0 : 1);
+    return report;
+  }
+}

@@ -1,0 +1,54 @@
+package com.sowatch.cli.lab;
+
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.time.Instant;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+import java.util.List;
+import com.sowatch.lab.launcher.LocalCluster;
+import java.nio.file.Path;
+import com.sowatch.lab.launcher.PortBlock;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Runs two hosts against the same trackers, and merges their results. */
+class MultiHostTest {
+  @Test
+  @Timeout(300)
+  void hostsShareOneWorkloadAndFailEachOthersTransfers(@TempDir Path directory) throws Exception {
+    try (var cluster = LocalCluster.start(new LocalCluster.Settings(directory.resolve("trackers"), 1, 2));
+        var executor = Executors.newCachedThreadPool()) {
+      PortBlock ports = cluster.reservePorts();
+      Instant startTime = Instant.now().plusSeconds(10);
+      List<Future<LabInvocation>> hosts =
+          IntStream.range(0, 2)
+              .mapToObj(index ->
+                  executor.submit(() ->
+                      LabInvocation.runLab(
+                          "host", LabInvocation.SCENARIOS.resolve("hosts.yaml"), "--host-index=" + index,
+                          "--host-count=2", "--host-addresses=" + ports.getAddress(0) + "," + ports.getAddress(1),
+                          "--start-time=" + startTime, "--trackers=" + cluster.getTracker(1).getAdminUrl(),
+                          "--key-file=" + cluster.getKeyFile(), "--result=" + directory.resolve("host-" + index))))
+              .toList();
+      for (Future<LabInvocation> host : hosts) {
+        assertThat(host.get().status()).as(host.get().output()).isZero();
+      }
+    }
+    Path file = directory.resolve("report.json");
+
+    JsonNode report =
+        LabInvocation.runLab("merge", directory.resolve("host-1"), directory.resolve("host-0"), "--report=" + file)
+            .readCleanReport(file);
+
+    assertThat(report.get("viewer_count").asInt()).isBetween(330, 480);
+    assertThat(report.at("/run/tracker_count").asInt()).isEqualTo(1);
+    assertThat(report.get("viewers_per_tracker_core").asLong()).isPositive();
+    assertThat(report.at("/totals/checked_listings").asLong()).isGreaterThan(200);
+    // Half of all transfers cross hosts, so losing their messages would leave half incomplete.
+    assertThat(report.at("/totals/incomplete_transfers").asLong())
+        .isBetween(20L, report.at("/totals/transfers").asLong() / 3);
+    assertThat(report.at("/totals/refused_transfers").asLong()).isPositive();
+  }
+}

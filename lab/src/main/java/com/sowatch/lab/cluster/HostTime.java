@@ -1,0 +1,34 @@
+package com.sowatch.lab.cluster;
+
+
+import java.util.concurrent.atomic.AtomicLongArray;
+/**
+ * The time that a process's simulated hosts see: the run's clock, except that it stops while any
+ * generator thread is too far behind. Otherwise a thread that lags by a retransmission timeout
+ * would see every reply as late, and never recover from the retransmissions. All threads share this
+ * time, so the order of events between them, on which the checker relies, is kept.
+ */
+final class HostTime {
+  private static final int MAX_SKEW_MS = 100;
+
+  private final AtomicLongArray progressMs;
+  private final boolean canStop;
+
+  /** {@code canStop} must be false if other processes take part, whose time would run on. */
+  HostTime(int threadCount, boolean canStop) {
+    progressMs = new AtomicLongArray(threadCount);
+    this.canStop = canStop;
+  }
+
+  void setProgress(int thread, long doneMs) {
+    progressMs.set(thread, doneMs);
+  }
+
+  long getNowMs(RunClock clock) {
+    long nowMs = clock.getNowMs();
+    for (int thread = 0; canStop && thread < progressMs.length(); thread++) {
+      nowMs = Math.min(nowMs, progressMs.get(thread) + MAX_SKEW_MS);
+    }
+    return nowMs;
+  }
+}
