@@ -61,13 +61,17 @@ final class ClusterOptions {
       description = "Keep maps, tracker data and logs here. Default: a temporary directory.")
   @Nullable Path directory;
 
-  @Option(names = "--audit-share", paramLabel = "F", description = "The share of sources audited after a tracker event. Default: 0.02.")
+  @Option(
+      names = "--audit-share",
+      paramLabel = "F",
+      description = "The share of sources audited after a tracker event. Default: 0.02.")
   @Nullable Double auditShare;
 
   boolean isSet() {
     return !trackerUrls.isEmpty()
         || !trackerJvmOptions.isEmpty()
-        || Stream.of(keyFile, trustFile, threadCount, directory, auditShare).anyMatch(Objects::nonNull);
+        || Stream.of(keyFile, trustFile, threadCount, directory, auditShare)
+            .anyMatch(Objects::nonNull);
   }
 
   /** Runs this host's part, on the given trackers or on new ones. */

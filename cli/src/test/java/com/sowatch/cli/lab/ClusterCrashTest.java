@@ -1,20 +1,23 @@
 package com.sowatch.cli.lab;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
-import java.util.stream.IntStream;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
 import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tools.jackson.databind.JsonNode;
+
 /**
  * Runs 500 viewers against three tracker processes through SIGKILL of a leader and of all of them.
- * The checker must find no violation, and each test shows that its promise was at stake in each phase.
+ * The checker must find no violation, and each test shows that its promise was at stake in each
+ * phase.
  */
 class ClusterCrashTest {
   /** Seconds of scoring in crashes.yaml. */
@@ -39,16 +42,26 @@ class ClusterCrashTest {
     Path file = directory.resolve("report.json");
     report =
         LabInvocation.runLab(
-                "run", LabInvocation.SCENARIOS.resolve("crashes.yaml"), "--mode=cluster", "--seed=1",
-                "--audit-share=1", "--tracker-jvm-option=-XX:TieredStopAtLevel=1",
-                "--tracker-jvm-option=-XX:+UseSerialGC", "--report=" + file)
+                "run",
+                LabInvocation.SCENARIOS.resolve("crashes.yaml"),
+                "--mode=cluster",
+                "--seed=1",
+                "--audit-share=1",
+                "--tracker-jvm-option=-XX:TieredStopAtLevel=1",
+                "--tracker-jvm-option=-XX:+UseSerialGC",
+                "--report=" + file)
             .readCleanReport(file);
   }
 
   @Test
   void killsALeaderAndThenEveryTracker() {
     List<String> kills =
-        report.get("applied_events").valueStream().map(JsonNode::asString).filter(event -> event.contains("kill_tracker")).toList();
+        report
+            .get("applied_events")
+            .valueStream()
+            .map(JsonNode::asString)
+            .filter(event -> event.contains("kill_tracker"))
+            .toList();
 
     assertThat(kills).hasSize(4);
     assertThat(kills.getFirst()).doesNotContain("led 0 viewers");
@@ -88,7 +101,8 @@ class ClusterCrashTest {
     int departureSecond = phase == Phase.AFTER_LEADER_KILL ? 4 : 31;
     assertThat(report.at("/series/viewers/" + departureSecond).asLong())
         .isLessThan(report.at("/series/viewers/" + (departureSecond - 1)).asLong() - 20);
-    assertThat(sumSeries("/checked_listings", departureSecond + 20, phase.endSecond)).isGreaterThan(100);
+    assertThat(sumSeries("/checked_listings", departureSecond + 20, phase.endSecond))
+        .isGreaterThan(100);
     assertThat(report.at("/violations/silence").asLong()).isZero();
   }
 
@@ -105,12 +119,16 @@ class ClusterCrashTest {
   }
 
   private static void assertKept(String promise, String evidence, Phase phase, long minimum) {
-    assertThat(sumSeries(evidence, phase.startSecond, phase.endSecond)).as(evidence).isGreaterThanOrEqualTo(minimum);
+    assertThat(sumSeries(evidence, phase.startSecond, phase.endSecond))
+        .as(evidence)
+        .isGreaterThanOrEqualTo(minimum);
     assertThat(report.get("violations").get(promise).asLong()).isZero();
   }
 
   private static long sumSeries(String pointer, int startSecond, int endSecond) {
     JsonNode series = report.requiredAt("/series" + pointer);
-    return IntStream.range(startSecond, endSecond).mapToLong(second -> series.get(second).asLong()).sum();
+    return IntStream.range(startSecond, endSecond)
+        .mapToLong(second -> series.get(second).asLong())
+        .sum();
   }
 }

@@ -1,14 +1,16 @@
 package com.sowatch.cli.lab;
 
-import java.io.IOException;
-import tools.jackson.databind.JsonNode;
-import com.sowatch.cli.Main;
-import java.nio.file.Path;
-import java.io.PrintWriter;
-import com.sowatch.lab.report.Report;
-import java.util.stream.Stream;
-import java.io.StringWriter;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.cli.Main;
+import com.sowatch.lab.report.Report;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
 /** The outcome of `sowatch lab` in this process. */
 record LabInvocation(int status, String output) {
   static final Path SCENARIOS = Path.of("../lab/src/test/resources/checker");
@@ -20,7 +22,9 @@ record LabInvocation(int status, String output) {
         Main.createCommandLine()
             .setOut(writer)
             .setErr(writer)
-            .execute(Stream.concat(Stream.of("lab"), Stream.of(arguments).map(String::valueOf)).toArray(String[]::new));
+            .execute(
+                Stream.concat(Stream.of("lab"), Stream.of(arguments).map(String::valueOf))
+                    .toArray(String[]::new));
     return new LabInvocation(status, text.toString());
   }
 
@@ -32,7 +36,9 @@ record LabInvocation(int status, String output) {
     assertThat(file).as(output).exists();
     JsonNode report = Report.readReport(file).json();
     assertThat(report.get("violation_count").asLong()).as(output).isZero();
-    assertThat(report.get("void_reasons")).as(output).allMatch(reason -> reason.asString().contains(" lagged "));
+    assertThat(report.get("void_reasons"))
+        .as(output)
+        .allMatch(reason -> reason.asString().contains(" lagged "));
     assertThat(status).as(output).isEqualTo(report.get("void_reasons").isEmpty() ? 0 : 1);
     return report;
   }

@@ -1,38 +1,40 @@
 package com.sowatch.cli.lab;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.lab.check.PartitionRecorder;
+import com.sowatch.lab.check.RecorderSettings;
+import com.sowatch.lab.check.RunRecorder;
+import com.sowatch.lab.check.ViewerRecorder;
+import com.sowatch.lab.cluster.HostResult;
+import com.sowatch.lab.report.Report;
+import com.sowatch.lab.report.RunDescription;
 import com.sowatch.protocol.Acknowledgement;
-import java.util.ArrayList;
-import java.util.Arrays;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
-import java.nio.file.Files;
 import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.HoldingsUpdate;
-import com.sowatch.lab.cluster.HostResult;
-import java.io.IOException;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
 import com.sowatch.protocol.Offer;
-import com.sowatch.lab.check.PartitionRecorder;
-import java.nio.file.Path;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RangeSet;
-import com.sowatch.lab.check.RecorderSettings;
 import com.sowatch.protocol.Reply;
-import com.sowatch.lab.report.Report;
-import com.sowatch.lab.report.RunDescription;
-import com.sowatch.lab.check.RunRecorder;
 import com.sowatch.protocol.SourceList;
 import com.sowatch.protocol.Stamp;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.Usage;
-import com.sowatch.lab.check.ViewerRecorder;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
 class MergeCommandTest {
   private static final Endpoint TRACKER = Endpoint.fromIpv4(1, 1);
   private static final Title TITLE = new Title(0, 1_000, 1_000, 4_000);
@@ -42,7 +44,8 @@ class MergeCommandTest {
 
   @Test
   void sumsAThousandResultsAndFindsAViolationThatNoHostCanSee() throws IOException {
-    List<Object> arguments = new ArrayList<>(List.of("merge", "--report=" + directory.resolve("report.json")));
+    List<Object> arguments =
+        new ArrayList<>(List.of("merge", "--report=" + directory.resolve("report.json")));
     for (int host = 0; host < 1_000; host++) {
       arguments.add(writeResult("run", host, 1_000));
     }
@@ -65,13 +68,16 @@ class MergeCommandTest {
   @Test
   void refusesIncompleteOrMixedResults() throws IOException {
     Path first = writeResult("run", 0, 2);
-    Path truncated = Files.write(directory.resolve("truncated"), Arrays.copyOf(Files.readAllBytes(first), 200));
+    Path truncated =
+        Files.write(directory.resolve("truncated"), Arrays.copyOf(Files.readAllBytes(first), 200));
 
     assertRefused(first, first, "two results of host 0");
     assertRefused(first, writeResult("other", 1, 2), "is of run other");
-    assertRefused(writeResult("three", 0, 3), writeResult("three", 2, 3), "the first is that of host 1");
+    assertRefused(
+        writeResult("three", 0, 3), writeResult("three", 2, 3), "the first is that of host 1");
     assertRefused(first, truncated, "not a complete lab result");
-    assertRefused(first, Files.writeString(directory.resolve("text"), "text"), "not a complete lab result");
+    assertRefused(
+        first, Files.writeString(directory.resolve("text"), "text"), "not a complete lab result");
   }
 
   @Test
@@ -95,18 +101,22 @@ class MergeCommandTest {
   }
 
   private LabInvocation mergeResults(Path first, Path second) {
-    return LabInvocation.runLab("merge", first, second, "--report=" + directory.resolve("report.json"));
+    return LabInvocation.runLab(
+        "merge", first, second, "--report=" + directory.resolve("report.json"));
   }
 
   /** Each host has one viewer, which leases a source on host 0. Every tenth misses its piece. */
   private Path writeResult(String runId, int host, int hostCount) throws IOException {
-    var recorder = new RunRecorder(new RecorderSettings(0, 12_000, 30, 0, new RecorderSettings.Export(1, 50)), 1);
+    var recorder =
+        new RunRecorder(
+            new RecorderSettings(0, 12_000, 30, 0, new RecorderSettings.Export(1, 50)), 1);
     PartitionRecorder partition = recorder.getPartition(0);
     if (host == 0) {
       ViewerRecorder source = partition.addViewer(SOURCE_ID, 999, true, (_, _) -> {}, 0);
       source.addCachedPieces(0, 0, 1);
       var update = new HoldingsUpdate(0, 1, true, List.of(new Holding(0, RangeSet.of(0, 1))));
-      source.sendExchange(TRACKER, createExchange(Purpose.HEARTBEAT, new Offer(1, 999, 999, 0, 0, update)), 0);
+      source.sendExchange(
+          TRACKER, createExchange(Purpose.HEARTBEAT, new Offer(1, 999, 999, 0, 0, update)), 0);
     }
     ViewerRecorder viewer = partition.addViewer(host, 0, true, (_, _) -> {}, 0);
     if (host % 10 > 0) {
@@ -114,19 +124,38 @@ class MergeCommandTest {
     }
     viewer.onPlay(TITLE, 0, 0);
     viewer.sendExchange(TRACKER, createExchange(Purpose.JOIN, null), 100);
-    var assignment = new Assignment(SOURCE_ID, false, TRACKER, 1, new Ticket(host, host, 0, 1, 0, 0, 0));
+    var assignment =
+        new Assignment(SOURCE_ID, false, TRACKER, 1, new Ticket(host, host, 0, 1, 0, 0, 0));
     viewer.receiveReply(
         new Reply(
-            0, 1, 1, new Acknowledgement(new Stamp(1, 0, 0), true, 4_000, 0, 0, 0, List.of(), List.of()),
-            new SourceList(1, 0, 0, List.of(assignment)), null, null),
+            0,
+            1,
+            1,
+            new Acknowledgement(new Stamp(1, 0, 0), true, 4_000, 0, 0, 0, List.of(), List.of()),
+            new SourceList(1, 0, 0, List.of(assignment)),
+            null,
+            null),
         130 + host % 100);
-    var run = new RunDescription("test", "cluster", "sowatch", 1, 1, 3, 3, hostCount, 0, 12, List.of(), false, List.of());
+    var run =
+        new RunDescription(
+            "test", "cluster", "sowatch", 1, 1, 3, 3, hostCount, 0, 12, List.of(), false,
+            List.of());
     Path file = directory.resolve(runId + "-" + host);
     new HostResult(runId, run, host, recorder.finish(), List.of(), List.of()).writeFile(file);
     return file;
   }
 
   private static Exchange createExchange(Purpose purpose, Offer offer) {
-    return new Exchange(0, 1, 1, purpose, Stamp.NONE, 1, offer, new Demand(0, 0, 1, 1, 0, false, false), Usage.NONE, 0);
+    return new Exchange(
+        0,
+        1,
+        1,
+        purpose,
+        Stamp.NONE,
+        1,
+        offer,
+        new Demand(0, 0, 1, 1, 0, false, false),
+        Usage.NONE,
+        0);
   }
 }

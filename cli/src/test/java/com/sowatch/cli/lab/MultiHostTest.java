@@ -1,24 +1,27 @@
 package com.sowatch.cli.lab;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.lab.launcher.LocalCluster;
+import com.sowatch.lab.launcher.PortBlock;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.time.Instant;
 import java.util.stream.IntStream;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
-import com.sowatch.lab.launcher.LocalCluster;
-import java.nio.file.Path;
-import com.sowatch.lab.launcher.PortBlock;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
 /** Runs two hosts against the same trackers, and merges their results. */
 class MultiHostTest {
   @Test
   @Timeout(300)
   void hostsShareOneWorkloadAndFailEachOthersTransfers(@TempDir Path directory) throws Exception {
-    try (var cluster = LocalCluster.start(new LocalCluster.Settings(directory.resolve("trackers"), 1, 2));
+    try (var cluster =
+            LocalCluster.start(new LocalCluster.Settings(directory.resolve("trackers"), 1, 2));
         var executor = Executors.newCachedThreadPool()) {
       PortBlock ports = cluster.reservePorts();
       Instant startTime = Instant.now().plusSeconds(10);
@@ -27,10 +30,15 @@ class MultiHostTest {
               .mapToObj(index ->
                   executor.submit(() ->
                       LabInvocation.runLab(
-                          "host", LabInvocation.SCENARIOS.resolve("hosts.yaml"), "--host-index=" + index,
-                          "--host-count=2", "--host-addresses=" + ports.getAddress(0) + "," + ports.getAddress(1),
-                          "--start-time=" + startTime, "--trackers=" + cluster.getTracker(1).getAdminUrl(),
-                          "--key-file=" + cluster.getKeyFile(), "--result=" + directory.resolve("host-" + index))))
+                          "host",
+                          LabInvocation.SCENARIOS.resolve("hosts.yaml"),
+                          "--host-index=" + index,
+                          "--host-count=2",
+                          "--host-addresses=" + ports.getAddress(0) + "," + ports.getAddress(1),
+                          "--start-time=" + startTime,
+                          "--trackers=" + cluster.getTracker(1).getAdminUrl(),
+                          "--key-file=" + cluster.getKeyFile(),
+                          "--result=" + directory.resolve("host-" + index))))
               .toList();
       for (Future<LabInvocation> host : hosts) {
         assertThat(host.get().status()).as(host.get().output()).isZero();
@@ -39,7 +47,11 @@ class MultiHostTest {
     Path file = directory.resolve("report.json");
 
     JsonNode report =
-        LabInvocation.runLab("merge", directory.resolve("host-1"), directory.resolve("host-0"), "--report=" + file)
+        LabInvocation.runLab(
+                "merge",
+                directory.resolve("host-1"),
+                directory.resolve("host-0"),
+                "--report=" + file)
             .readCleanReport(file);
 
     assertThat(report.get("viewer_count").asInt()).isBetween(330, 480);

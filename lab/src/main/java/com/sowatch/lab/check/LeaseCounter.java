@@ -74,9 +74,11 @@ final class LeaseCounter {
     return null;
   }
 
-  boolean isSaturated() { return leaseCount == slotCount; }
+  boolean isSaturated() {
+    return leaseCount == slotCount;
+  }
 
- void removeLease(long viewerId, long leaseId) {
+  void removeLease(long viewerId, long leaseId) {
     for (int i = 0; i < leaseCount; i++) {
       if (leaseIds[i] == leaseId && leases[i].viewerId() == viewerId) {
         removeAt(i);

@@ -28,9 +28,9 @@ public final class Measurements {
   public static final String REFUSAL_PREFIX = "refusal:";
 
   /** Starts the name of a series of lists of one map version. */
- public static final String MAP_VERSION_PREFIX = "map:";
+  public static final String MAP_VERSION_PREFIX = "map:";
 
- /** Starts the name of the list latency histogram of one interval. */
+  /** Starts the name of the list latency histogram of one interval. */
   public static final String LIST_LATENCY_PREFIX = "list:";
 
   /** The histogram of the time from a piece's first attempt to its acceptance. */

@@ -34,8 +34,8 @@ public enum Metric {
   /** Assignments and range extensions that were checked against their source's record. */
   CHECKED_LISTINGS,
   /** Leases that brought a source exactly to its slots, where one more would be a violation. */
- SATURATING_LEASES,
- AUDITS;
+  SATURATING_LEASES,
+  AUDITS;
 
   public String getKey() {
     return name().toLowerCase(Locale.ROOT);

@@ -1,5 +1,4 @@
 package com.sowatch.lab.check;
-import org.agrona.collections.Long2ObjectHashMap;
 
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.source.TrackerTransport;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /** Records the viewers and servers that one thread at a time runs. Its time must never fall. */
 public final class PartitionRecorder {
@@ -28,7 +28,7 @@ public final class PartitionRecorder {
   private final List<ClientRecorder> clients = new ArrayList<>();
   private final Map<Endpoint, long[]> trackerSeries = new HashMap<>();
   private final Long2ObjectHashMap<long[]> mapVersionSeries = new Long2ObjectHashMap<>();
- private long requestedSecondCount;
+  private long requestedSecondCount;
   private long checkedSecondCount;
   private long secondEndMs = 1_000;
   private int trackerFaultCount;

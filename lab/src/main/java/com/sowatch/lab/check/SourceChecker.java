@@ -69,7 +69,10 @@ final class SourceChecker {
         String excess = source.leases.addLease(grant, nowMs + toleranceMs);
         if (excess != null) {
           measurements.recordViolation(
-              Promise.SLOTS, nowMs, "source " + grant.sourceId() + " " + excess); } else if (source.leases.isSaturated()) { measurements.add(Metric.SATURATING_LEASES, nowMs, 1); }
+              Promise.SLOTS, nowMs, "source " + grant.sourceId() + " " + excess);
+        } else if (source.leases.isSaturated()) {
+          measurements.add(Metric.SATURATING_LEASES, nowMs, 1);
+        }
       }
       case Observation.LeaseReleased release ->
           source.leases.removeLease(release.viewerId(), release.leaseId());

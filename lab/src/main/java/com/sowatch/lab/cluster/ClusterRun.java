@@ -167,9 +167,10 @@ public final class ClusterRun {
         var jobs = new JobGroup()) {
       var clockFuture = new CompletableFuture<RunClock>();
       var time = new HostTime(host.threadCount(), mesh == null);
- var unprepared = new CountDownLatch(host.threadCount());
+      var unprepared = new CountDownLatch(host.threadCount());
       for (int thread = 0; thread < host.threadCount(); thread++) {
-        int threadIndex = thread; PartitionRecorder partition = recorder.getPartition(thread);
+        int threadIndex = thread;
+        PartitionRecorder partition = recorder.getPartition(thread);
         TransferRouter.Port port = router.openPort(thread, mesh);
         jobs.startJob(
             "generator-" + thread,

@@ -1,6 +1,4 @@
 package com.sowatch.lab.cluster;
-import java.util.ArrayList;
-import java.util.List;
 
 import com.sowatch.lab.check.Measurements;
 import com.sowatch.lab.check.PartitionRecorder;
@@ -20,6 +18,8 @@ import com.sowatch.protocol.auth.KeyRing;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import org.HdrHistogram.Histogram;
@@ -34,7 +34,7 @@ final class Generator implements HostRuntime, AutoCloseable {
 
   static final String WARM_UP_LAG = "generator_warm_up_lag";
 
-/** The series of datagrams that the generators' own sockets discarded. */
+  /** The series of datagrams that the generators' own sockets discarded. */
   static final String DISCARDED_DATAGRAMS = "generator_discarded";
 
   /** Catching up in short steps keeps the socket drained. */
@@ -45,7 +45,7 @@ final class Generator implements HostRuntime, AutoCloseable {
 
   private record Arrival(long peerId, Reply reply) {}
 
- private final long endMs;
+  private final long endMs;
   private final RunState state;
   private final PartitionRecorder recorder;
   private final TransferRouter.Port port;
@@ -94,7 +94,7 @@ final class Generator implements HostRuntime, AutoCloseable {
   void runGroup(RunClock clock, HostTime time, int thread) throws InterruptedException {
     Measurements measurements = recorder.getMeasurements();
     Histogram lags = measurements.getHistogram(LAG);
- Histogram warmUpLags = measurements.getHistogram(WARM_UP_LAG);
+    Histogram warmUpLags = measurements.getHistogram(WARM_UP_LAG);
     for (long doneMs = 0; doneMs < endMs; doneMs = group.getNowMs()) {
       waitUntil(clock, doneMs + 1);
       long nowMs = time.getNowMs(clock);
@@ -114,10 +114,12 @@ final class Generator implements HostRuntime, AutoCloseable {
       group.runUntil(Math.min(endMs, Math.min(nowMs, doneMs + MAX_STEP_MS)));
       port.flush();
       time.setProgress(thread, group.getNowMs());
- departures.runUntil(time.getNowMs(clock) + 1); socket.poll(); deliverReplies(time.getNowMs(clock));
+      departures.runUntil(time.getNowMs(clock) + 1);
+      socket.poll();
+      deliverReplies(time.getNowMs(clock));
       for (long timeMs = doneMs; timeMs < group.getNowMs(); timeMs++) {
         long lagMs = clock.getNowMs() - timeMs - 1;
- (measurements.isScored(timeMs) ? lags : warmUpLags).recordValue(lagMs);
+        (measurements.isScored(timeMs) ? lags : warmUpLags).recordValue(lagMs);
         if (timeMs % 1_000 == 999) {
           countDiscardedDatagrams(measurements, timeMs);
         }

@@ -34,11 +34,14 @@ public record HostSettings(int threadCount, double auditShare, @Nullable Sharing
   }
 
   /** Leaves a thread about half idle, for crowds and failovers. */
- private static final int VIEWERS_PER_THREAD = 25_000;
+  private static final int VIEWERS_PER_THREAD = 25_000;
 
   public HostSettings {
     Arguments.checkRange("the number of threads", threadCount, 1, 256);
- if (!(auditShare >= 0 && auditShare <= 1)) { throw new IllegalArgumentException("the audit share is " + auditShare + "; expected 0 to 1"); } }
+    if (!(auditShare >= 0 && auditShare <= 1)) {
+      throw new IllegalArgumentException("the audit share is " + auditShare + "; expected 0 to 1");
+    }
+  }
 
   /** Depends on the scenario alone, so that all hosts choose the same number. */
   public static int chooseThreadCount(Scenario scenario, int hostCount) {

@@ -1,7 +1,7 @@
 package com.sowatch.lab.cluster;
 
-
 import java.util.concurrent.atomic.AtomicLongArray;
+
 /**
  * The time that a process's simulated hosts see: the run's clock, except that it stops while any
  * generator thread is too far behind. Otherwise a thread that lags by a retransmission timeout

@@ -1,5 +1,4 @@
 package com.sowatch.lab.cluster;
-import com.sowatch.protocol.Timing;
 
 import com.sowatch.lab.check.Measurements;
 import com.sowatch.lab.check.Metric;
@@ -7,6 +6,7 @@ import com.sowatch.lab.report.Report;
 import com.sowatch.lab.report.RunDescription;
 import com.sowatch.lab.report.RunResult;
 import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Timing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -75,9 +75,15 @@ public final class ResultMerger {
     if (total.getTotal(Metric.LISTS) == 0) {
       voidReasons.add("no list was received while scoring");
     }
-    long maxLagMs = Math.max(total.getHistogram(Generator.LAG).getMaxValue(), total.getHistogram(Generator.WARM_UP_LAG).getMaxValue());
+    long maxLagMs =
+        Math.max(
+            total.getHistogram(Generator.LAG).getMaxValue(),
+            total.getHistogram(Generator.WARM_UP_LAG).getMaxValue());
     if (maxLagMs > Timing.DRIFT_MARGIN_MS && !total.getViolationExamples().isEmpty()) {
-      voidReasons.add("the generator lagged by up to " + maxLagMs + " ms, which exceeds the clock drift that the promises allow for");
+      voidReasons.add(
+          "the generator lagged by up to "
+              + maxLagMs
+              + " ms, which exceeds the clock drift that the promises allow for");
     }
     double seconds = total.getSettings().countSeconds();
     Map<String, Object> generator = new TreeMap<>();

@@ -75,8 +75,9 @@ final class Scores {
     }
     series.putPOJO("tracker_exchanges", measurements.findSeries(Measurements.TRACKER_PREFIX));
     series.putPOJO("tracker_cpu_ms", measurements.findSeries(Measurements.TRACKER_CPU_PREFIX));
-    series.putPOJO("lists_by_map_version", measurements.findSeries(Measurements.MAP_VERSION_PREFIX));
- series.put("latency_interval_seconds", Measurements.LATENCY_INTERVAL_SECONDS);
+    series.putPOJO(
+        "lists_by_map_version", measurements.findSeries(Measurements.MAP_VERSION_PREFIX));
+    series.put("latency_interval_seconds", Measurements.LATENCY_INTERVAL_SECONDS);
     for (int percentile : new int[] {50, 99}) {
       ArrayNode values = series.putArray("list_p" + percentile + "_ms");
       for (Histogram interval : measurements.getListLatencies()) {
