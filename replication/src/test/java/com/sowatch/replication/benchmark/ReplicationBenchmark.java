@@ -28,18 +28,18 @@ import org.apache.commons.io.FileUtils;
  * </ul>
  */
 final class ReplicationBenchmark {
-  private static final int NODE_COUNT = 3;
+  private static final int REPLICA_COUNT = 3;
   private static final int WINDOW_SECONDS = 10;
 
   private final int groupCount;
   private final Path directory = Files.createTempDirectory("replication-benchmark");
   private final List<String> ports = new ArrayList<>();
-  private final NodeProcess[] nodes = new NodeProcess[NODE_COUNT];
+  private final NodeProcess[] nodes = new NodeProcess[REPLICA_COUNT];
   private final BlockingQueue<LeaderStart> leaderStarts = new LinkedBlockingQueue<>();
 
   private ReplicationBenchmark(int groupCount) throws IOException {
     this.groupCount = groupCount;
-    while (ports.size() < NODE_COUNT) {
+    while (ports.size() < REPLICA_COUNT) {
       try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
         ports.add(String.valueOf(socket.getLocalPort()));
       }
@@ -96,13 +96,13 @@ final class ReplicationBenchmark {
 
   private void measureFailover(int faultCount) throws Exception {
     for (int fault = 0; fault < faultCount; fault++) {
-      int nodeId = fault % NODE_COUNT;
+      int nodeId = fault % REPLICA_COUNT;
       String signal = fault % 2 == 0 ? "KILL" : "STOP";
       TimeUnit.SECONDS.sleep(3);
       long[] appliedCounts = nodes[nodeId].readNumbers("counts");
       long startNanos = System.nanoTime();
       nodes[nodeId].sendSignal(signal);
-      reportElections("SIG" + signal, groupCount / NODE_COUNT, appliedCounts, startNanos);
+      reportElections("SIG" + signal, groupCount / REPLICA_COUNT, appliedCounts, startNanos);
       if (signal.equals("KILL")) {
         nodes[nodeId].kill();
         startNode(nodeId);
@@ -156,7 +156,7 @@ final class ReplicationBenchmark {
   }
 
   private void startAllNodes() throws IOException {
-    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+    for (int nodeId = 0; nodeId < REPLICA_COUNT; nodeId++) {
       startNode(nodeId);
     }
   }
