@@ -79,6 +79,7 @@ final class IspFeed {
         float feedCost = getFeedCost(feedGroups[source], feedGroups[destination]);
         if (!Float.isNaN(feedCost)) {
           double cost = operatorRange.getMin() + (feedCost - feedMin) * scale;
+          cost = operatorMaps.costType().isOrdinal() ? Math.rint(cost) : cost;
           costs.setCost(ispGroups[source], ispGroups[destination], (float) cost);
         }
       }

@@ -82,8 +82,6 @@ public record MapSources(SortedMap<String, SourceMaps> sourcesByName) {
     }
     CostMatrix.Editor costs = maps.costs().createEditor();
     getFeeds().forEach((name, feed) -> new IspFeed(maps, name, feed.maps()).refineCosts(costs));
-    // Scaled ranks are no longer integers.
-    CostType costType = new CostType(CostType.NUMERICAL, maps.costType().metric());
-    return new MapPair(maps.network(), costType, costs.build());
+    return maps.withCosts(costs.build());
   }
 }

@@ -37,6 +37,10 @@ public final class CsvImporter {
 
   /** With a null {@code decimalSeparator}, a number that has two readings is an error. */
   public CsvImporter(Charset charset, @Nullable Character decimalSeparator) {
+    if (decimalSeparator != null && decimalSeparator != '.' && decimalSeparator != ',') {
+      throw AltoException.forFieldValue(
+          "decimal separator", decimalSeparator, "is neither . nor ,");
+    }
     this.charset = charset;
     this.decimalSeparator = decimalSeparator;
   }

@@ -68,18 +68,30 @@ final class MapReplica {
   /** Verifies and durably stores a candidate for the version after the active one. */
   void stageVersion(MapFile file) throws IOException {
     MapVersion base = active;
-    if (base.info().equals(file.info())) {
+    if (!file.isApplicableTo(base.info())) {
+      checkActive(file.info());
       return;
     }
-    if (!file.isApplicableTo(base.info())) {
+    MapVersion version = MapVersion.createVersion(file.info(), file.readSources(base.sources()));
+    synchronized (this) {
+      // A slow tracker may have fetched and activated the committed version meanwhile.
+      if (!file.isApplicableTo(active.info())) {
+        checkActive(file.info());
+        return;
+      }
+      candidate = version;
+    }
+    store.stageFile(file);
+  }
+
+  private void checkActive(VersionInfo candidateInfo) throws HttpError {
+    VersionInfo activeInfo = active.info();
+    if (!activeInfo.equals(candidateInfo)) {
       throw new HttpError(
           409,
           "candidate %s does not follow the active version %s"
-              .formatted(file.info().formatTag(), base.info().formatTag()));
+              .formatted(candidateInfo.formatTag(), activeInfo.formatTag()));
     }
-    MapVersion version = MapVersion.createVersion(file.info(), file.readSources(base.sources()));
-    candidate = version;
-    store.stageFile(file);
   }
 
   /** Returns whether the version {@code tag} is active, superseded or ready to be activated. */

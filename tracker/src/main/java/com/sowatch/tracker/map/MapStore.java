@@ -2,7 +2,7 @@ package com.sowatch.tracker.map;
 
 import com.sowatch.alto.MapSources;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
+import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -204,8 +204,11 @@ final class MapStore {
     return new MapFile(path, file.info(), file.isSnapshot());
   }
 
+  /**
+   * Unlike a FileChannel, this ignores an interrupt, which would leave a rename out of the index.
+   */
   private static void syncFile(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+    try (var channel = AsynchronousFileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
     }
   }

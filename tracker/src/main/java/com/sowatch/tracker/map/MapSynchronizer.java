@@ -21,6 +21,7 @@ final class MapSynchronizer {
   private final MapReplica replica;
   private final MapCluster cluster;
   private final ReplicaClient peerClient;
+  private volatile boolean hasCaughtUp;
   private long lastProbeNs = System.nanoTime() - PROBE_INTERVAL_NS;
 
   MapSynchronizer(MapReplica replica, MapCluster cluster, ReplicaClient peerClient) {
@@ -29,9 +30,16 @@ final class MapSynchronizer {
     this.cluster = cluster;
   }
 
-  /** Returns the active version once it is the latest that this tracker knows of. */
+  /**
+   * Returns the active version once it is the latest that this tracker knows of. The first call
+   * asks the control group, since the tracker may have started from an old or empty disk.
+   */
   MapVersion awaitLocalHead() throws IOException, InterruptedException {
-    return replica.awaitHead(readLocalHead());
+    MapVersion version =
+        replica.awaitHead(
+            hasCaughtUp ? readLocalHead() : cluster.readLatestValue(MapPublisher.HEAD_KEY));
+    hasCaughtUp = true;
+    return version;
   }
 
   private @Nullable String readLocalHead() {

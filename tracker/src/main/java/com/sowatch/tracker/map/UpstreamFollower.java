@@ -53,6 +53,7 @@ final class UpstreamFollower {
   void followUpstream() {
     try {
       while (!isStopped) {
+        long startNs = System.nanoTime();
         try (UpstreamConnection connection = new UpstreamConnection(subscription, watchdog)) {
           runSession(connection);
         } catch (IOException | RuntimeException e) {
@@ -60,6 +61,9 @@ final class UpstreamFollower {
           needsFullMaps |= e instanceof AltoException;
           reportStatus(
               "retrying after: " + AltoException.sanitizeText(String.valueOf(e.getMessage())));
+        }
+        if (!needsFullMaps && (System.nanoTime() - startNs) / 1_000_000 > MAX_RETRY_DELAY_MS) {
+          retryDelayMs = MIN_RETRY_DELAY_MS;
         }
         Thread.sleep(retryDelayMs);
         retryDelayMs = Math.min(2 * retryDelayMs, MAX_RETRY_DELAY_MS);
@@ -81,18 +85,22 @@ final class UpstreamFollower {
       }
       return;
     }
-    SourceMaps base =
-        needsFullMaps
-            ? SourceMaps.EMPTY
-            : FollowedMaps.selectResumeBase(current, subscription.id());
-    try (InputStream stream = connection.openUpdateStream(streamUrl, resources, base)) {
+
+    try (InputStream stream =
+        connection.openUpdateStream(streamUrl, resources, selectResumeBase())) {
       reportStatus("streaming");
-      UpdateStreamClient client = new UpdateStreamClient(resources, base, stream);
+      UpdateStreamClient client = new UpdateStreamClient(resources, selectResumeBase(), stream);
       for (SourceMaps maps = client.readNextMaps(); maps != null; maps = client.readNextMaps()) {
         publishMaps(maps);
       }
     }
     throw new IOException("the server closed the update stream");
+  }
+
+  private SourceMaps selectResumeBase() {
+    return needsFullMaps
+        ? SourceMaps.EMPTY
+        : FollowedMaps.selectResumeBase(current, subscription.id());
   }
 
   private void publishMaps(SourceMaps received) throws IOException, InterruptedException {

@@ -143,6 +143,9 @@ class MapReplicationTest {
 
     cluster.assertConverges(20, 22);
     assertThat(third.directory.resolve("20.snapshot")).exists();
+    // It cannot yet know that its version is as new as those that it served before.
+    assertThatThrownBy(() -> third.admin.sendRequest("/alto/cost-map", _ -> {}))
+        .hasMessageContaining("control group");
   }
 
   @Test

@@ -59,6 +59,21 @@ class MapStoreTest {
   }
 
   @Test
+  void interruptDoesNotAbortACommit() throws IOException {
+    MapStore store = new MapStore(directory);
+    MapFile file = writeFile(store, createInfo(1), false);
+
+    Thread.currentThread().interrupt();
+    try {
+      store.commitFile(file);
+    } finally {
+      Thread.interrupted();
+    }
+
+    assertThat(store.listVersions()).containsExactly(createInfo(1));
+  }
+
+  @Test
   void longChainOfDeltasIsCompacted() throws IOException {
     MapStore store = new MapStore(directory);
     for (long version = 1; version <= 257; version++) {
