@@ -32,6 +32,7 @@ final class PieceTransfers {
   private final Downloader downloader;
   private final CacheWriter cacheWriter;
   private final ViewerListener listener;
+  private final ViewerInterceptor interceptor;
   private final Receiver receiver;
   private final Set<Transfer> activeTransfers = new HashSet<>();
 
@@ -40,11 +41,13 @@ final class PieceTransfers {
       Downloader downloader,
       CacheWriter cacheWriter,
       ViewerListener listener,
+      ViewerInterceptor interceptor,
       Receiver receiver) {
     this.driver = driver;
     this.downloader = downloader;
     this.cacheWriter = cacheWriter;
     this.listener = listener;
+    this.interceptor = interceptor;
     this.receiver = receiver;
   }
 
@@ -67,12 +70,13 @@ final class PieceTransfers {
                 driver.postEvent(nowMs -> onDownloadEnded(transfer, manifest, failure, nowMs)));
     transfer.setAttachment(download);
     activeTransfers.add(transfer);
+    interceptor.onTransferStarted(transfer);
     downloader.startDownload(download);
   }
 
   void cancelTransfer(Transfer transfer) {
     getDownload(transfer).cancel();
-    endTransfer(transfer, Outcome.CANCELLED);
+    endTransfer(transfer, Outcome.CANCELLED, null);
   }
 
   private void onDownloadEnded(
@@ -81,7 +85,7 @@ final class PieceTransfers {
       return;
     }
     if (failure != null) {
-      endTransfer(transfer, Outcome.FAILED);
+      endTransfer(transfer, Outcome.FAILED, failure);
       receiver.onTransferFailed(transfer, failure, nowMs);
       return;
     }
@@ -94,7 +98,7 @@ final class PieceTransfers {
                   if (error != null) {
                     receiver.onStoreFailed(error, storedMs);
                   } else if (endTransfer(
-                      transfer, isVerified ? Outcome.VERIFIED : Outcome.REJECTED)) {
+                      transfer, isVerified ? Outcome.VERIFIED : Outcome.REJECTED, null)) {
                     receiver.onTransferFinished(transfer, isVerified, storedMs);
                   }
                   cacheWriter.endStore(id);
@@ -114,10 +118,11 @@ final class PieceTransfers {
   }
 
   /** Returns false if the transfer had already ended. */
-  private boolean endTransfer(Transfer transfer, Outcome outcome) {
+  private boolean endTransfer(Transfer transfer, Outcome outcome, @Nullable FailureKind failure) {
     if (!activeTransfers.remove(transfer)) {
       return false;
     }
+    interceptor.onTransferEnded(transfer, getDownload(transfer), failure);
     Source source = transfer.getSource();
     listener.onTransferEnded(
         new ViewerListener.TransferReport(

@@ -66,7 +66,9 @@ public final class Viewer implements AutoCloseable {
       InetAddress host =
           Objects.requireNonNullElse(options.localAddress, InetAddress.getLoopbackAddress());
       var address = new InetSocketAddress(host, options.uploadPort);
-      var server = new PieceServer(address, options.slotCount, session, admission, threads);
+      var server =
+          new PieceServer(
+              address, options.slotCount, session, admission, threads, options.interceptor);
       uploadPort = resources.push(server).getAddress().getPort();
     } else {
       uploadPort = 0;

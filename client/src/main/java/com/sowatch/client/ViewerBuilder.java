@@ -23,6 +23,7 @@ public final class ViewerBuilder {
   Duration readTimeout = Duration.ofSeconds(60);
   @Nullable IoThreads threads;
   ViewerListener listener = new ViewerListener() {};
+  ViewerInterceptor interceptor = new ViewerInterceptor() {};
 
   ViewerBuilder(AccountClient account, Path stateDirectory) {
     this.account = account;
@@ -74,6 +75,11 @@ public final class ViewerBuilder {
 
   public ViewerBuilder setListener(ViewerListener newListener) {
     listener = newListener;
+    return this;
+  }
+
+  public ViewerBuilder setInterceptor(ViewerInterceptor newInterceptor) {
+    interceptor = newInterceptor;
     return this;
   }
 

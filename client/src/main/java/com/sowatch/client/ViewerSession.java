@@ -17,6 +17,7 @@ import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.TitleDescriptor;
+import com.sowatch.source.TrackerTransport;
 import com.sowatch.source.http.PieceStore;
 import com.sowatch.source.net.FallbackTransport;
 import com.sowatch.source.net.LogThrottle;
@@ -62,6 +63,7 @@ final class ViewerSession
   private final Downloader downloader;
   private final PieceTransfers transfers;
   private final FallbackTransport transport;
+  private final TrackerTransport agentTransport;
   private final LogThrottle damageThrottle = new LogThrottle();
 
   /** Null until the first descriptor names the trackers. */
@@ -89,7 +91,8 @@ final class ViewerSession
     driver = new AgentDriver(eventLoop, this::pollAgent);
     cacheWriter = new CacheWriter(cache, inventory, threads.getDiskExecutor());
     downloader = new Downloader(eventLoop, options.localAddress);
-    transfers = new PieceTransfers(driver, downloader, cacheWriter, listener, this);
+    transfers =
+        new PieceTransfers(driver, downloader, cacheWriter, listener, options.interceptor, this);
     var localAddress = new InetSocketAddress(options.localAddress, 0);
     transport =
         new FallbackTransport(
@@ -99,6 +102,7 @@ final class ViewerSession
             options.account::getHttpClient,
             MonotonicClock::readMs,
             this);
+    agentTransport = options.interceptor.wrapTransport(transport, eventLoop);
   }
 
   /** Returns the descriptor's manifest from the cache, or fetches and stores it. */
@@ -148,6 +152,7 @@ final class ViewerSession
     driver.postEvent(nowMs -> {
       if (playing != null && playing.title() == title) {
         playing.reads().playByClock(piece, nowMs);
+        options.interceptor.onPlay(title.getTitle(), piece);
       }
     });
   }
@@ -217,12 +222,13 @@ final class ViewerSession
 
   @Override
   public void send(Endpoint tracker, Exchange exchange) {
-    transport.send(tracker, exchange);
+    agentTransport.send(tracker, exchange);
   }
 
   @Override
   public void onReply(Reply reply) {
-    driver.postEvent(nowMs -> getAgent().onReply(reply, nowMs));
+    options.interceptor.interceptReply(
+        reply, passed -> driver.postEvent(nowMs -> getAgent().onReply(passed, nowMs)));
   }
 
   @Override
@@ -284,6 +290,7 @@ final class ViewerSession
 
   @Override
   public void onPieceAccepted(Transfer transfer, boolean isLate) {
+    options.interceptor.onPieceAccepted(transfer);
     listener.onPieceAccepted(transfer.getTitle().id(), transfer.getPiece(), isLate);
     byte[] bytes = PieceTransfers.getDownload(transfer).getBytes();
     Objects.requireNonNull(playing).reads().onPieceAccepted(transfer.getPiece(), bytes);
@@ -291,6 +298,7 @@ final class ViewerSession
 
   @Override
   public void onPieceEvicted(int titleId, int piece) {
+    options.interceptor.onPieceEvicted(titleId, piece);
     cacheWriter.deleteIfUnused(new PieceId(titleId, piece));
   }
 

@@ -13,6 +13,7 @@ import com.sowatch.source.net.LogThrottle;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.IoThreads;
 import com.sowatch.source.runtime.MonotonicClock;
+import com.sowatch.source.runtime.SourceInterceptor;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -53,7 +54,8 @@ public final class ContentServer implements AutoCloseable {
   private final HttpService health;
   private final LogThrottle throttle = new LogThrottle();
 
-  private ContentServer(ServerConfig config, CloseStack resources) throws IOException {
+  private ContentServer(ServerConfig config, SourceInterceptor interceptor, CloseStack resources)
+      throws IOException {
     this.config = config;
     this.resources = resources;
     credential = new ReloadingSecret<>(config.credentialFile(), ContentServer::parseCredential);
@@ -69,10 +71,13 @@ public final class ContentServer implements AutoCloseable {
     admission.setAccessKeys(accessKeys.readValue());
     InetSocketAddress address = config.listenAddress().toSocketAddress();
     pieceServer =
-        resources.push(new PieceServer(address, config.slotCount(), content, admission, threads));
+        resources.push(
+            new PieceServer(address, config.slotCount(), content, admission, threads, interceptor));
     EventLoop eventLoop = threads.getEventLoops().next();
     session =
-        resources.push(new TrackerSession(eventLoop, address.getAddress(), credential.readValue()));
+        resources.push(
+            new TrackerSession(
+                eventLoop, address.getAddress(), credential.readValue(), interceptor));
     health =
         resources.push(
             new HttpService(
@@ -87,7 +92,12 @@ public final class ContentServer implements AutoCloseable {
   }
 
   public static ContentServer start(ServerConfig config) throws IOException {
-    return CloseStack.createOrClose(resources -> new ContentServer(config, resources));
+    return start(config, SourceInterceptor.NONE);
+  }
+
+  public static ContentServer start(ServerConfig config, SourceInterceptor interceptor)
+      throws IOException {
+    return CloseStack.createOrClose(resources -> new ContentServer(config, interceptor, resources));
   }
 
   public Endpoint getAddress() {

@@ -4,10 +4,12 @@ import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.source.ServerAgent;
+import com.sowatch.source.TrackerTransport;
 import com.sowatch.source.net.LogThrottle;
 import com.sowatch.source.net.ReplyListener;
 import com.sowatch.source.net.UdpTrackerTransport;
 import com.sowatch.source.runtime.AgentDriver;
+import com.sowatch.source.runtime.SourceInterceptor;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -28,6 +30,8 @@ final class TrackerSession implements ReplyListener, AutoCloseable {
 
   private final AgentDriver driver;
   private final UdpTrackerTransport transport;
+  private final SourceInterceptor interceptor;
+  private final TrackerTransport agentTransport;
   private final LogThrottle throttle = new LogThrottle();
   private final CountDownLatch drained = new CountDownLatch(1);
   private volatile boolean isRegistered;
@@ -36,19 +40,26 @@ final class TrackerSession implements ReplyListener, AutoCloseable {
   private @Nullable ServerAgent agent;
   private boolean isDraining;
 
-  TrackerSession(EventLoop eventLoop, InetAddress localAddress, Credential credential)
+  TrackerSession(
+      EventLoop eventLoop,
+      InetAddress localAddress,
+      Credential credential,
+      SourceInterceptor interceptor)
       throws IOException {
+    this.interceptor = interceptor;
     driver = new AgentDriver(eventLoop, this::pollAgent);
     transport =
         new UdpTrackerTransport(
             eventLoop, new InetSocketAddress(localAddress, 0), credential, this);
+    agentTransport = interceptor.wrapTransport(transport, eventLoop);
   }
 
   void startAgent(long incarnation, int port, int slotCount, TrackerDirectory directory) {
     driver.postEvent(nowMs -> {
       if (!isDraining) {
         var random = new SplittableRandom(incarnation);
-        agent = new ServerAgent(incarnation, port, slotCount, directory, transport, random, nowMs);
+        agent =
+            new ServerAgent(incarnation, port, slotCount, directory, agentTransport, random, nowMs);
       }
     });
   }
@@ -86,7 +97,9 @@ final class TrackerSession implements ReplyListener, AutoCloseable {
 
   @Override
   public void onReply(Reply reply) {
-    driver.postEvent(nowMs -> Objects.requireNonNull(agent).onReply(reply, nowMs));
+    interceptor.interceptReply(
+        reply,
+        passed -> driver.postEvent(nowMs -> Objects.requireNonNull(agent).onReply(passed, nowMs)));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package com.sowatch.cli.lab;
 
 import com.sowatch.lab.baseline.Policy;
+import com.sowatch.lab.bytes.BytesRun;
 import com.sowatch.lab.cluster.ResultMerger;
 import com.sowatch.lab.report.Report;
 import com.sowatch.lab.report.RunDescription;
@@ -30,7 +31,8 @@ import picocli.CommandLine.Spec;
 final class RunCommand implements Callable<Integer> {
   enum Mode {
     SIM,
-    CLUSTER;
+    CLUSTER,
+    BYTES;
 
     @Override
     public String toString() {
@@ -44,7 +46,8 @@ final class RunCommand implements Callable<Integer> {
       names = "--mode",
       required = true,
       paramLabel = "MODE",
-      description = "sim (virtual time) or cluster (real trackers).")
+      description =
+          "sim (virtual time), cluster (real trackers) or bytes (real transfers; needs root).")
   Mode mode;
 
   @Mixin ReportOptions reportOptions;
@@ -64,9 +67,9 @@ final class RunCommand implements Callable<Integer> {
     if (policy != Policy.SOWATCH && mode != Mode.SIM) {
       throw new IllegalArgumentException("policy " + policyName + " runs only with --mode sim");
     }
-    if (mode == Mode.SIM && clusterOptions.isSet()) {
+    if (mode != Mode.CLUSTER && clusterOptions.isSet()) {
       throw new IllegalArgumentException(
-          "options for trackers, threads, audits and directories do not apply to --mode sim");
+          "options for trackers, threads, audits and directories do not apply to --mode " + mode);
     }
     Scenario scenario = scenarioOptions.loadScenario();
     ReportOptions.checkWritable(reportOptions.file);
@@ -79,6 +82,11 @@ final class RunCommand implements Callable<Integer> {
           case CLUSTER ->
               new ResultMerger(clusterOptions.runHost(scenario, run, null, progress))
                   .createReport();
+          case BYTES ->
+              Report.createReport(
+                  run,
+                  BytesRun.runScenario(
+                      scenarioOptions.file, scenario, run.seed(), progress::printStep, progress));
         });
   }
 }

@@ -142,7 +142,7 @@ public final class PieceCache {
     return directory.resolve(Integer.toString(titleId));
   }
 
-  private Path resolvePiece(PieceId id) {
+  public Path resolvePiece(PieceId id) {
     return resolveTitle(id.titleId()).resolve(Integer.toString(id.piece()));
   }
 

@@ -15,11 +15,9 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.service.Json;
 import com.sowatch.service.admin.AdminClient;
 import com.sowatch.service.admin.ClusterStatus;
-import com.sowatch.tracker.admin.PolicyRoutes;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Queue;
@@ -36,8 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterRun {
   /** Bounds the observations in all results together to a few million. */
   private static final double MAX_EXPORTED_VIEWER_SECONDS = 4e6;
-
-  private static final Duration MAP_TIMEOUT = Duration.ofMinutes(3);
 
   private final World world;
   private final Scenario scenario;
@@ -120,34 +116,7 @@ public final class ClusterRun {
 
   private MapPusher prepareTrackers(Path directory) throws IOException, InterruptedException {
     AdminClient admin = fleet.getAdminClient();
-    var maps =
-        new MapPusher(
-            admin,
-            world.mapUpdates().stream()
-                .filter(update -> update.timeMs() < scenario.getEndMs())
-                .toList(),
-            directory);
-    long version = maps.pushInitialMaps();
-    Double serverPrice = scenario.trackers().serverPrice();
-    if (serverPrice != null) {
-      admin.sendJson(
-          "PUT",
-          "/v1/policy/server-price",
-          new PolicyRoutes.PriceRequest(serverPrice),
-          Object.class);
-    }
-    Instant deadline = Instant.now().plus(MAP_TIMEOUT);
-    while (admin.getStatus().nodes().stream().anyMatch(node -> node.mapVersion() < version)) {
-      if (Instant.now().isAfter(deadline)) {
-        throw new IOException(
-            "map version "
-                + version
-                + " did not reach every tracker in "
-                + MAP_TIMEOUT.toSeconds()
-                + " s");
-      }
-      Thread.sleep(100);
-    }
+    MapPusher maps = MapPusher.prepareTrackers(admin, world, directory);
     state.directory = admin.getDirectory();
     return maps;
   }

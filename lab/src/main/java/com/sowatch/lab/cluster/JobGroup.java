@@ -10,9 +10,9 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 
 /** Threads that fail together: the first failure is thrown to the owner, who closes the rest. */
-final class JobGroup implements AutoCloseable {
+public final class JobGroup implements AutoCloseable {
   /** One thread's work. */
-  interface Job {
+  public interface Job {
     void run() throws Exception;
   }
 
@@ -21,12 +21,12 @@ final class JobGroup implements AutoCloseable {
   private final AtomicReference<Throwable> failure = new AtomicReference<>();
 
   /** Starts a job that {@link #waitForJobs} waits for. */
-  void startJob(String name, Job job) {
+  public void startJob(String name, Job job) {
     jobs.add(startThread(name, job));
   }
 
   /** Starts a job that may run until {@link #close} interrupts it. */
-  void startDaemon(String name, Job job) {
+  public void startDaemon(String name, Job job) {
     daemons.add(startThread(name, job));
   }
 
@@ -42,7 +42,7 @@ final class JobGroup implements AutoCloseable {
   }
 
   /** Throws the first failure, if there has been one. */
-  void checkJobs() throws IOException {
+  public void checkJobs() throws IOException {
     Throwable first = failure.get();
     if (first != null) {
       Throwables.throwIfInstanceOf(first, IOException.class);

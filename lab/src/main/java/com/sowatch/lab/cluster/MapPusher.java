@@ -4,8 +4,11 @@ import com.sowatch.alto.MapDiff;
 import com.sowatch.alto.MapPair;
 import com.sowatch.alto.json.MapWriter;
 import com.sowatch.alto.service.ResponseBody;
+import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.workload.MapUpdate;
+import com.sowatch.lab.workload.World;
 import com.sowatch.service.admin.AdminClient;
+import com.sowatch.tracker.admin.PolicyRoutes;
 import com.sowatch.tracker.map.MapClient;
 import com.sowatch.tracker.map.MapClient.Document;
 import com.sowatch.tracker.map.VersionInfo;
@@ -13,16 +16,19 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Publishes a run's maps. The documents are written first, so that an event only uploads them. */
-final class MapPusher {
+public final class MapPusher {
   /** Marks the lab's versions in the trackers' map history. */
   private static final String MESSAGE = "sowatch lab";
 
+  private static final Duration MAP_TIMEOUT = Duration.ofMinutes(3);
   private static final int RETRY_MS = 3_000;
 
   private record Upload(long timeMs, @Nullable Document network, Document costs) {}
@@ -32,7 +38,7 @@ final class MapPusher {
   private final List<Upload> uploads = new ArrayList<>();
 
   /** Writes full maps for the first of {@code updates}, and patches for the others. */
-  MapPusher(AdminClient admin, List<MapUpdate> updates, Path directory) throws IOException {
+  private MapPusher(AdminClient admin, List<MapUpdate> updates, Path directory) throws IOException {
     this.directory = directory;
     client = new MapClient(admin);
     MapPair previous = null;
@@ -64,8 +70,43 @@ final class MapPusher {
     }
   }
 
+  /** Sets the server price and the first maps, and waits until every tracker has the maps. */
+  public static MapPusher prepareTrackers(AdminClient admin, World world, Path directory)
+      throws IOException, InterruptedException {
+    Scenario scenario = world.scenario();
+    var maps =
+        new MapPusher(
+            admin,
+            world.mapUpdates().stream()
+                .filter(update -> update.timeMs() < scenario.getEndMs())
+                .toList(),
+            directory);
+    long version = maps.pushInitialMaps();
+    Double serverPrice = scenario.trackers().serverPrice();
+    if (serverPrice != null) {
+      admin.sendJson(
+          "PUT",
+          "/v1/policy/server-price",
+          new PolicyRoutes.PriceRequest(serverPrice),
+          Object.class);
+    }
+    Instant deadline = Instant.now().plus(MAP_TIMEOUT);
+    while (admin.getStatus().nodes().stream().anyMatch(node -> node.mapVersion() < version)) {
+      if (Instant.now().isAfter(deadline)) {
+        throw new IOException(
+            "map version "
+                + version
+                + " did not reach every tracker in "
+                + MAP_TIMEOUT.toSeconds()
+                + " s");
+      }
+      Thread.sleep(100);
+    }
+    return maps;
+  }
+
   /** Publishes the first maps, unless that would replace an operator's. Returns their version. */
-  long pushInitialMaps() throws IOException {
+  private long pushInitialMaps() throws IOException {
     VersionInfo active = client.getActiveVersion();
     if (active.version() > 0 && !active.description().contains(MESSAGE)) {
       throw new IllegalArgumentException(

@@ -5,21 +5,21 @@ import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 
 /** Monotonic milliseconds since the start of the run; negative before it. */
-record RunClock(long startNs) {
+public record RunClock(long startNs) {
   /** Returns a clock that starts at {@code start} by this machine's wall clock. */
   static RunClock startAt(Instant start) {
     return new RunClock(System.nanoTime() + Duration.between(Instant.now(), start).toNanos());
   }
 
-  long getNowMs() {
+  public long getNowMs() {
     return Math.floorDiv(System.nanoTime() - startNs, 1_000_000);
   }
 
-  long getRemainingNs(long timeMs) {
+  public long getRemainingNs(long timeMs) {
     return startNs + timeMs * 1_000_000 - System.nanoTime();
   }
 
-  void sleepUntil(long timeMs) throws InterruptedException {
+  public void sleepUntil(long timeMs) throws InterruptedException {
     while (getNowMs() < timeMs) {
       TimeUnit.NANOSECONDS.sleep(getRemainingNs(timeMs));
     }

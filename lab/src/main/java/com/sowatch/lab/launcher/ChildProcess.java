@@ -43,7 +43,18 @@ public final class ChildProcess implements AutoCloseable {
   public static ChildProcess start(
       String mainClassName, List<String> jvmOptions, List<String> arguments, Path logFile)
       throws IOException {
-    List<String> command = new ArrayList<>();
+    return start(List.of(), mainClassName, jvmOptions, arguments, logFile);
+  }
+
+  /** Starts the JVM through {@code wrapperCommand}, which must exec its arguments. */
+  public static ChildProcess start(
+      List<String> wrapperCommand,
+      String mainClassName,
+      List<String> jvmOptions,
+      List<String> arguments,
+      Path logFile)
+      throws IOException {
+    List<String> command = new ArrayList<>(wrapperCommand);
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(REQUIRED_JVM_OPTIONS);
     command.addAll(jvmOptions);

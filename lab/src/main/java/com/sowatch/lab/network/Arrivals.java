@@ -8,18 +8,27 @@ import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.lab.workload.Population;
 import com.sowatch.lab.workload.Session;
 import com.sowatch.lab.workload.ViewerProfile;
+import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Title;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
 
 /** Starts a host group's viewers: the initial ones, regular arrivals, and those of events. */
-final class Arrivals {
+public final class Arrivals {
   /** Servers register and move their budgets first. */
   private static final int FIRST_VIEWER_MS = 5_000;
 
-  private final HostGroup group;
+  private final World world;
+  private final int groupIndex;
+  private final int groupCount;
+  private final TimerWheel wheel;
+  private final LongSupplier exchangeCounter;
+  private final ObjLongConsumer<ViewerPlan> starter;
   private final Scenario scenario;
   private final Population population;
   private final RandomGenerator random;
@@ -27,24 +36,66 @@ final class Arrivals {
   private int nextSerial;
   private double steadyExchangesPerMs;
 
+  /** A viewer, and the run time at which it starts. */
+  public record Arrival(long timeMs, ViewerPlan plan) {}
+
   Arrivals(HostGroup group) {
-    this.group = group;
-    scenario = group.world.scenario();
-    population = group.world.population();
-    random = group.world.seeds().createRandom("arrivals", group.index);
+    this(
+        group.world,
+        group.index,
+        group.groupCount,
+        group.wheel,
+        group::getExchangeCount,
+        group::startViewer);
+  }
+
+  private Arrivals(
+      World world,
+      int groupIndex,
+      int groupCount,
+      TimerWheel wheel,
+      LongSupplier exchangeCounter,
+      ObjLongConsumer<ViewerPlan> starter) {
+    this.world = world;
+    this.groupIndex = groupIndex;
+    this.groupCount = groupCount;
+    this.wheel = wheel;
+    this.exchangeCounter = exchangeCounter;
+    this.starter = starter;
+    scenario = world.scenario();
+    population = world.population();
+    random = world.seeds().createRandom("arrivals", groupIndex);
     profiles = population.createProfileSampler(Selector.ALL);
     nextSerial =
-        Math.ceilDiv(group.world.servers().getMachineCount() + 1, group.groupCount)
-                * group.groupCount
-            + group.index;
+        Math.ceilDiv(world.servers().getMachineCount() + 1, groupCount) * groupCount + groupIndex;
+  }
+
+  /** Returns the viewers that a run with one host group starts, without those of join storms. */
+  public static List<Arrival> listArrivals(World world) {
+    List<Arrival> arrivals = new ArrayList<>();
+    var wheel = new TimerWheel();
+    new Arrivals(
+            world,
+            0,
+            1,
+            wheel,
+            () -> 0,
+            (plan, nowMs) -> {
+              if (nowMs < plan.session().endMs()) {
+                arrivals.add(new Arrival(nowMs, plan));
+              }
+            })
+        .scheduleArrivals();
+    wheel.runUntil(world.scenario().getEndMs());
+    return arrivals;
   }
 
   void scheduleArrivals() {
-    double viewerCount = scenario.getViewerCount() / group.groupCount;
+    double viewerCount = scenario.getViewerCount() / groupCount;
     // Spread over one refresh period, so that neither heartbeats nor refreshes are in phase.
     long spreadMs = Math.min(Timing.REFRESH_MS, scenario.getWarmUpMs() / 3);
     for (Session session : population.sampleRunningSessions(viewerCount, FIRST_VIEWER_MS, random)) {
-      group.wheel.schedule(
+      wheel.schedule(
           FIRST_VIEWER_MS + random.nextLong(spreadMs),
           nowMs ->
               startViewer(ViewerPlan.Kind.FIRST_START, profiles.apply(random), session, nowMs));
@@ -64,7 +115,7 @@ final class Arrivals {
       if (event instanceof ArrivalEvent.Join join) {
         scheduleJoins(join);
       } else if (event instanceof ArrivalEvent.JoinStorm storm) {
-        group.wheel.schedule(scenario.getStartMs(storm), nowMs -> startStorm(storm, nowMs));
+        wheel.schedule(scenario.getStartMs(storm), nowMs -> startStorm(storm, nowMs));
       }
     }
   }
@@ -72,25 +123,25 @@ final class Arrivals {
   private void measureSteadyLoad() {
     long periodMs = scenario.getSteadyLoadPeriodMs();
     long endMs = scenario.getWarmUpMs() - 1;
-    group.wheel.schedule(
+    wheel.schedule(
         endMs - periodMs,
         _ -> {
-          long startCount = group.getExchangeCount();
-          group.wheel.schedule(
+          long startCount = exchangeCounter.getAsLong();
+          wheel.schedule(
               endMs,
               _ ->
                   steadyExchangesPerMs =
-                      (double) (group.getExchangeCount() - startCount) / periodMs);
+                      (double) (exchangeCounter.getAsLong() - startCount) / periodMs);
         });
   }
 
   private void scheduleJoins(ArrivalEvent.Join join) {
     String titleName = join.select().title();
-    Title title = titleName == null ? null : group.world.titles().findTitle(titleName);
+    Title title = titleName == null ? null : world.titles().findTitle(titleName);
     var joinProfiles = population.createProfileSampler(join.select());
     long viewerCount = Math.round(join.viewers() * scenario.scale());
-    for (long i = group.index; i < viewerCount; i += group.groupCount) {
-      group.wheel.schedule(
+    for (long i = groupIndex; i < viewerCount; i += groupCount) {
+      wheel.schedule(
           scenario.getStartMs(join) + random.nextLong(join.over().toMillis() + 1),
           nowMs ->
               startViewer(
@@ -124,7 +175,7 @@ final class Arrivals {
       double previousMs, long endMs, double meanGapMs, TimerWheel.Task arrival) {
     double arrivalMs = previousMs + meanGapMs * random.nextExponential();
     if (arrivalMs < endMs) {
-      group.wheel.schedule(
+      wheel.schedule(
           (long) arrivalMs,
           nowMs -> {
             arrival.run(nowMs);
@@ -136,8 +187,8 @@ final class Arrivals {
   private void startViewer(
       ViewerPlan.Kind kind, ViewerProfile profile, Session session, long nowMs) {
     long peerId = PeerIds.createId(nextSerial, false, profile.location());
-    nextSerial = Math.addExact(nextSerial, group.groupCount);
+    nextSerial = Math.addExact(nextSerial, groupCount);
     List<Session.Run> cache = session.findPlayedRuns(nowMs, profile.cachePieceCount());
-    group.startViewer(new ViewerPlan(peerId, kind, profile, session, cache, 0), nowMs);
+    starter.accept(new ViewerPlan(peerId, kind, profile, session, cache, 0), nowMs);
   }
 }

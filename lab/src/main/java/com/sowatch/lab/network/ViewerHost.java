@@ -18,7 +18,6 @@ import com.sowatch.lab.workload.ViewerProfile.Behaviour;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.FailureKind;
-import com.sowatch.protocol.Hashing;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
@@ -215,21 +214,12 @@ final class ViewerHost extends Host implements ViewerEnvironment {
 
   @Override
   double getUplinkBytesPerMs(long nowMs) {
-    boolean isSlow =
-        profile.behaviour() == Behaviour.SLOW
-            && getSlowPhaseMs(nowMs) < profile.faults().slowDuration().toMillis();
-    return FairShare.toBytesPerMs(profile.uplinkMbit())
-        * (isSlow ? profile.faults().slowFactor() : 1);
+    return FairShare.toBytesPerMs(profile.getUplinkMbit(peerId, nowMs));
   }
 
   @Override
   long findUplinkChangeMs(long nowMs) {
-    if (profile.behaviour() != Behaviour.SLOW) {
-      return NEVER;
-    }
-    long phaseMs = getSlowPhaseMs(nowMs);
-    long slowMs = profile.faults().slowDuration().toMillis();
-    return nowMs - phaseMs + (phaseMs < slowMs ? slowMs : profile.faults().slowPeriod().toMillis());
+    return profile.findUplinkChangeMs(peerId, nowMs);
   }
 
   @Override
@@ -317,10 +307,5 @@ final class ViewerHost extends Host implements ViewerEnvironment {
       probe.onTransferEnded(
           download.transfer, byteCount, download.outcome, download.proximity, nowMs);
     }
-  }
-
-  private long getSlowPhaseMs(long nowMs) {
-    return Math.floorMod(
-        (Hashing.mixBits(peerId) >>> 2) + nowMs, profile.faults().slowPeriod().toMillis());
   }
 }

@@ -10,14 +10,15 @@ import java.util.List;
  * @param cache oldest first
  * @param mapVersion what an earlier process stored
  */
-record ViewerPlan(
+public record ViewerPlan(
     long peerId,
     Kind kind,
     ViewerProfile profile,
     Session session,
     List<Session.Run> cache,
     long mapVersion) {
-  enum Kind {
+  /** Why the process starts. */
+  public enum Kind {
     FIRST_START,
     RESTART,
     /** It is not scored, and leaves if its join is shed. */

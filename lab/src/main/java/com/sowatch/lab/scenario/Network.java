@@ -8,6 +8,7 @@ import java.time.Duration;
  * @param ispZipf the exponent by which the other ISPs divide the remaining viewers
  * @param groupSizeSigma of the lognormal distribution of group sizes within an ISP
  * @param costJitter the largest relative deviation of a pair's cost from its tier
+ * @param interIspMbit the capacity from each ISP to each other one; only bytes mode limits it
  * @param clockDrift the largest relative error of any host's clock rate
  */
 public record Network(
@@ -21,6 +22,7 @@ public record Network(
     @Range(max = 0.9) double costJitter,
     RoundTrips roundTrips,
     Datagrams datagrams,
+    @Default("10000") @Range(min = 0.1) double interIspMbit,
     @Default("0.0001") @Range(max = 0.5) double clockDrift) {
   public Network {
     if (groups < isps) {

@@ -1,6 +1,7 @@
 package com.sowatch.lab.workload;
 
 import com.sowatch.lab.scenario.Viewers;
+import com.sowatch.protocol.Hashing;
 
 /**
  * A viewer's equipment and behaviour.
@@ -42,5 +43,27 @@ public record ViewerProfile(
         newCachePieceCount,
         behaviour,
         faults);
+  }
+
+  /** Returns the uplink of viewer {@code peerId}, which is lower during its slow periods. */
+  public double getUplinkMbit(long peerId, long nowMs) {
+    boolean isSlow =
+        behaviour == Behaviour.SLOW
+            && getSlowPhaseMs(peerId, nowMs) < faults.slowDuration().toMillis();
+    return uplinkMbit * (isSlow ? faults.slowFactor() : 1);
+  }
+
+  /** Returns when {@link #getUplinkMbit} changes next, or {@code Long.MAX_VALUE}. */
+  public long findUplinkChangeMs(long peerId, long nowMs) {
+    if (behaviour != Behaviour.SLOW) {
+      return Long.MAX_VALUE;
+    }
+    long phaseMs = getSlowPhaseMs(peerId, nowMs);
+    long slowMs = faults.slowDuration().toMillis();
+    return nowMs - phaseMs + (phaseMs < slowMs ? slowMs : faults.slowPeriod().toMillis());
+  }
+
+  private long getSlowPhaseMs(long peerId, long nowMs) {
+    return Math.floorMod((Hashing.mixBits(peerId) >>> 2) + nowMs, faults.slowPeriod().toMillis());
   }
 }

@@ -1,6 +1,7 @@
 package com.sowatch.source.http;
 
 import com.sowatch.source.runtime.IoThreads;
+import com.sowatch.source.runtime.SourceInterceptor;
 import com.sowatch.source.storage.PieceVerifier;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -31,7 +32,8 @@ public final class PieceServer implements AutoCloseable {
       UploadAdmission admission,
       PieceVerifier verifier,
       Executor diskExecutor,
-      ConnectionLimiter limiter) {}
+      ConnectionLimiter limiter,
+      SourceInterceptor interceptor) {}
 
   private final Channel listener;
   private final ConnectionLimiter limiter;
@@ -46,11 +48,18 @@ public final class PieceServer implements AutoCloseable {
       int maxSlotCount,
       PieceStore store,
       UploadAdmission admission,
-      IoThreads threads)
+      IoThreads threads,
+      SourceInterceptor interceptor)
       throws IOException {
     limiter = new ConnectionLimiter(256 + 4 * maxSlotCount);
     var context =
-        new Context(store, admission, new PieceVerifier(), threads.getDiskExecutor(), limiter);
+        new Context(
+            interceptor.wrapStore(store),
+            admission,
+            new PieceVerifier(),
+            threads.getDiskExecutor(),
+            limiter,
+            interceptor);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(threads.getEventLoops())

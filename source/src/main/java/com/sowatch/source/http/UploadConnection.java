@@ -29,6 +29,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -120,6 +121,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     Upload admitted = new Upload(titleId, piece, range);
     admitted.expiryMs = server.admission().admitUpload(admitted, ticket, titleId);
     upload = admitted;
+    server.interceptor().onUploadStarted(titleId, piece.index());
     server.limiter().setIdle(channel, false);
     admitted.checkProgress();
     server.diskExecutor().execute(admitted::openFile);
@@ -180,6 +182,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
   private void endUpload(boolean isComplete) {
     if (upload != null) {
       upload.isEnded = true;
+      upload.reportEnd();
       server.admission().endUpload(upload, upload.getSentBytes(), isComplete);
       upload = null;
     }
@@ -205,6 +208,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     private final int titleId;
     private final StoredPiece piece;
     private final ByteRange range;
+    private final AtomicBoolean isEndReported = new AtomicBoolean();
     private volatile boolean isEnded;
     private @Nullable DefaultFileRegion region;
     private long expiryMs;
@@ -218,6 +222,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
 
     @Override
     public void abort() {
+      reportEnd();
       channel
           .eventLoop()
           .execute(() -> {
@@ -225,6 +230,12 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
               closeChannel();
             }
           });
+    }
+
+    void reportEnd() {
+      if (!isEndReported.getAndSet(true)) {
+        server.interceptor().onUploadEnded();
+      }
     }
 
     long getSentBytes() {

@@ -14,6 +14,7 @@ import com.sowatch.protocol.auth.TicketText;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.source.runtime.IoThreads;
 import com.sowatch.source.runtime.MonotonicClock;
+import com.sowatch.source.runtime.SourceInterceptor;
 import com.sowatch.source.storage.StoredPiece;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -95,7 +96,8 @@ class PieceServerTest {
             1,
             store,
             admission,
-            threads);
+            threads,
+            SourceInterceptor.NONE);
   }
 
   @AfterEach

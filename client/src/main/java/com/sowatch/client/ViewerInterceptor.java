@@ -1,0 +1,24 @@
+package com.sowatch.client;
+
+import com.sowatch.client.logic.Transfer;
+import com.sowatch.client.transfer.Download;
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Title;
+import com.sowatch.source.runtime.SourceInterceptor;
+import org.jspecify.annotations.Nullable;
+
+/** Shows the lab a viewer's internal events. Applications use {@link ViewerListener}. */
+public interface ViewerInterceptor extends SourceInterceptor {
+  /** {@link OpenTitle#playByClock} has taken effect, and has cancelled the earlier transfers. */
+  default void onPlay(Title title, int piece) {}
+
+  default void onTransferStarted(Transfer transfer) {}
+
+  /** {@code failure} is null if the transfer finished or was cancelled. */
+  default void onTransferEnded(
+      Transfer transfer, Download download, @Nullable FailureKind failure) {}
+
+  default void onPieceAccepted(Transfer transfer) {}
+
+  default void onPieceEvicted(int titleId, int piece) {}
+}

@@ -1,0 +1,79 @@
+package com.sowatch.lab.bytes;
+
+import com.sowatch.lab.cluster.RunClock;
+import com.sowatch.lab.launcher.ChildProcess;
+import com.sowatch.lab.launcher.Directories;
+import com.sowatch.lab.report.RunResult;
+import com.sowatch.lab.scenario.Scenario;
+import com.sowatch.lab.workload.World;
+import com.sowatch.source.runtime.CloseStack;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a scenario in {@code bytes} mode. It changes nothing in the caller's namespaces. */
+public final class BytesRun {
+  private static final int POLL_INTERVAL_MS = 100;
+
+  private BytesRun() {}
+
+  /** Returns what this machine lacks for the mode, or null. */
+  public static @Nullable String findMissingRequirement() throws InterruptedException {
+    try {
+      Commands.runCommand(
+          "unshare",
+          "--net",
+          "--mount",
+          "sh",
+          "-ec",
+          "ip link add name a type veth peer name b; tc qdisc add dev a root htb;"
+              + " mount -t tmpfs tmpfs /mnt");
+      return null;
+    } catch (IOException e) {
+      return "bytes mode needs Linux, root, and the programs ip, tc, mount and unshare: "
+          + e.getMessage();
+    }
+  }
+
+  /**
+   * Runs {@code scenario} to the end of scoring.
+   *
+   * @param scenarioFile what {@code scenario} was loaded from; only its scale, duration and tracker
+   *     count may have changed since
+   * @param steps receives a description of each step
+   * @param progress receives the run time
+   */
+  public static RunResult runScenario(
+      Path scenarioFile,
+      Scenario scenario,
+      long seed,
+      Consumer<String> steps,
+      LongConsumer progress)
+      throws IOException, InterruptedException {
+    ScenarioSupport.checkSupported(World.createWorld(scenario, seed));
+    String missingRequirement = findMissingRequirement();
+    if (missingRequirement != null) {
+      throw new IOException(missingRequirement);
+    }
+    var resources = new CloseStack();
+    var shutdownHook = new Thread(resources::close);
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+    try (resources) {
+      var files = new RunFiles(Files.createTempDirectory("sowatch-bytes"));
+      resources.<AutoCloseable>push(() -> Directories.deleteTree(files.directory()));
+      files.writeMessage(RunFiles.JOB, Job.describeJob(scenarioFile, scenario, seed));
+      steps.accept("creating the network, the trackers, the titles and the viewers' caches");
+      ChildProcess core = resources.push(CoreProcess.startProcess(files));
+      var clock = new RunClock(files.waitForMessage(RunFiles.START, Long.class, core::checkAlive));
+      while (clock.getNowMs() < scenario.getEndMs()) {
+        core.checkAlive();
+        progress.accept(Math.max(0, clock.getNowMs()));
+        Thread.sleep(POLL_INTERVAL_MS);
+      }
+      return files.waitForMessage(RunFiles.RESULT, RunResult.class, core::checkAlive);
+    }
+  }
+}
