@@ -16,5 +16,16 @@ It costs about 0.4 CPU-seconds. Of the first 150 seeds, 32 failed.
 My first fix of the skipped piece went back only to pieces whose turn was still ahead, and left seeds 35 and 52 failing: a piece is needed until its
 deadline, not only until its turn.
 
+With those fixes, seeds 1 to 500 passed, and 12 of the next 2,000 failed:
+
+| Finding | Cause | Fix |
+|---|---|---|
+| `map_version` (1829) | A viewer ignored the version of a list from a shard that it had just left, and then used an older list | Every timely list raises the stored version |
+| `hash`: a refetch from the corrupt peer (797) | The viewer was given that peer again, and only pending accusations kept a peer out | The piece's job remembers the peer |
+| `hash`: accepted before its last byte (894) | The checker's error: it forgot a running refetch when the piece's turn came | It keeps the record |
+| `live_source` after `move_title` (649, 834, 1015, 1282, 1334, 1816, 1837) | Judging by their timelines: the title left the servers of the viewer's descriptor, and no tracker answered | **Open.** A viewer would have to fetch a new descriptor when all its direct servers refuse |
+| `live_source` (2258) | A viewer that was cut off from all peers never took the direct path while lists kept naming a source | After four attempts at a late piece, it alternates with the direct path |
+| `hash` (2189) | The model's error: a false accuser skipped verification of a piece that really was corrupt | It falsely accuses sound transfers only |
+
 ## Not drawn
 Paused sources, changes of address, and the loss of more than one disk. Raft itself is modelled, so its faults are found only on real processes.

@@ -218,6 +218,11 @@ final class ListRequester implements TrackerClient.Delegate {
     if (reply.acknowledgement() != null) {
       leaseBook.applyAcknowledgement(link.getShardId(), exchange, reply.acknowledgement());
     }
+    // A list that is no longer needed has still been served, so no later one may be older.
+    if (reply.list() != null && reply.list().mapVersion() > mapVersion) {
+      mapVersionStore.accept(reply.list().mapVersion());
+      mapVersion = reply.list().mapVersion();
+    }
     if (isCurrent) {
       applyAnswer(link, exchange, firstSentMs, reply, nowMs);
     }
@@ -232,10 +237,6 @@ final class ListRequester implements TrackerClient.Delegate {
     isJoined |= reply.acknowledgement() != null;
     SourceList list = reply.list();
     if (list != null && list.mapVersion() >= mapVersion) {
-      if (list.mapVersion() > mapVersion) {
-        mapVersionStore.accept(list.mapVersion());
-        mapVersion = list.mapVersion();
-      }
       leaseBook.applyList(link.getShardId(), list, firstSentMs);
       isMoving = false;
     }

@@ -43,6 +43,9 @@ public final class PieceFetcher {
   /** The selector always gets this long, enough for one repair request. */
   private static final int MIN_WAIT_MS = 300;
 
+  /** After this many attempts at a late piece, lists alternate with the direct path. */
+  private static final int MAX_LATE_ATTEMPT_COUNT = 4;
+
   private static final int MAX_SUSPECT_COPY_COUNT = 4;
 
   private static final Comparator<PieceJob> PIECE_ORDER = Comparator.comparingInt(job -> job.piece);
@@ -316,7 +319,7 @@ public final class PieceFetcher {
         isCritical
             ? SourceSelector.Urgency.CRITICAL
             : isDue ? SourceSelector.Urgency.DUE : SourceSelector.Urgency.OPTIONAL;
-    Source source = selector.acquireSource(title.id(), job.piece, urgency, nowMs);
+    Source source = acquireSource(title, job, urgency, nowMs);
     if (source == null) {
       if (!isDue) {
         return job.turnMs - DUE_MS;
@@ -352,6 +355,29 @@ public final class PieceFetcher {
     return job.checkMs;
   }
 
+  /**
+   * Returns the selector's source, or null if there is none or a server is to be asked directly.
+   */
+  private @Nullable Source acquireSource(
+      Title title, PieceJob job, SourceSelector.Urgency urgency, long nowMs) {
+    if (job.attemptCount >= MAX_LATE_ATTEMPT_COUNT
+        && nowMs > job.getDeadlineMs()
+        && !job.hasDirectAttemptFailed
+        && directServers.selectServer() != null) {
+      return null;
+    }
+    Source source = selector.acquireSource(title.id(), job.piece, urgency, nowMs);
+    // Another shard, which has not heard the accusation, may list the corrupt peer again.
+    if (source == null
+        || job.corruptPeer == null
+        || source.getSourceId() != job.corruptPeer.getSourceId()) {
+      return source;
+    }
+    selector.discardSource(source, FailureKind.CORRUPT, nowMs);
+    selector.releaseSource(source, 0, nowMs);
+    return selector.acquireSource(title.id(), job.piece, urgency, nowMs);
+  }
+
   /** Releases the source, and keeps the received bytes for the next transfer to resume. */
   private void endTransfer(PieceJob job, Transfer transfer, long nowMs) {
     int receivedBytes = environment.getReceivedBytes(transfer);
@@ -377,6 +403,9 @@ public final class PieceFetcher {
     if (isStitched && job.suspectCopies.size() < MAX_SUSPECT_COPY_COUNT) {
       job.suspectCopies = new ArrayList<>(job.suspectCopies);
       job.suspectCopies.add(transfer);
+    }
+    if (!isStitched && !transfer.getSource().isServer()) {
+      job.corruptPeer = transfer.getSource();
     }
     job.hasFailedVerification = true;
     job.lastSegment = null;

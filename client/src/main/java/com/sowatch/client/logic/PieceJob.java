@@ -32,6 +32,9 @@ final class PieceJob {
 
   boolean hasFailedVerification;
 
+  /** The latest peer that supplied the whole piece, corrupt. */
+  @Nullable Source corruptPeer;
+
   /** The last segments of stitched copies that failed verification. */
   List<Transfer> suspectCopies = List.of();
 

@@ -88,7 +88,11 @@ final class PlaybackScorer {
       scorePiece(nextPiece, fetch, turnMs, fetch == null ? turnMs : fetch.acceptedMs);
       long stallMs = 0;
       if (fetch != null) {
-        fetches.remove(fetch);
+        // A running fetch of an accepted piece replaces an evicted copy, and is still to be
+        // checked.
+        if (!fetch.isRunning) {
+          fetches.remove(fetch);
+        }
         stallMs = Math.max(0, fetch.acceptedMs - turnMs - Timing.PIECE_DEADLINE_MS);
         measurements.add(Metric.STALL_MS, fetch.acceptedMs, stallMs);
       }

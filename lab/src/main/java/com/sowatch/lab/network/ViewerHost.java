@@ -169,6 +169,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
 
   void onDownloadFinished(Download download, long nowMs) {
     if (profile.behaviour() == Behaviour.FALSE_ACCUSATIONS
+        && !download.isCorrupt
         && !PeerIds.isServer(download.sourceId)) {
       failDownload(download, FailureKind.CORRUPT, nowMs);
       return;

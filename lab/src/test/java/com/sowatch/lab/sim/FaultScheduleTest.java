@@ -11,12 +11,15 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class FaultScheduleTest {
+  /** See journal/fault-schedules.md. */
+  private static final long[] REGRESSION_SEEDS = {797, 894, 1_829, 2_189, 2_258};
+
   @Test
   void promisesHoldUnderRandomFaults() throws IOException {
     Scenario base = ScenarioLoader.loadScenario(Path.of("../scenarios/fault-base.yaml"));
 
     List<FaultRun> runs =
-        LongStream.rangeClosed(1, 40)
+        LongStream.concat(LongStream.rangeClosed(1, 40), LongStream.of(REGRESSION_SEEDS))
             .parallel()
             .mapToObj(seed -> FaultRun.runSchedule(base, seed))
             .toList();
