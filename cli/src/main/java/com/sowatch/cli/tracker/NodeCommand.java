@@ -67,8 +67,8 @@ public final class NodeCommand {
         "Reports that only the lost trackers held are lost. Never start those trackers again."
       })
   void recoverQuorum(
-      @Parameters(arity = "1..*", paramLabel = "LOST_NODE_ID", description = "The lost trackers.")
-          List<Integer> lostIds,
+      @Parameters(arity = "0..*", paramLabel = "LOST_NODE_ID", description = "The lost trackers.")
+          @Nullable List<Integer> lostIds,
       @Option(names = "--accept-data-loss", required = true, description = "Confirm the above.")
           boolean isConfirmed,
       @Mixin AdminOptions admin,
@@ -78,12 +78,12 @@ public final class NodeCommand {
       throw new IllegalArgumentException("a forced recovery requires --accept-data-loss");
     }
     try (AdminClient client = admin.createClient()) {
-      var request = new ClusterRoutes.RecoveryRequest(Set.copyOf(lostIds));
+      var request = new ClusterRoutes.RecoveryRequest(lostIds == null ? Set.of() : Set.copyOf(lostIds));
       List<String> groupIds =
           List.of(client.sendJson("POST", "/v1/recovery", request, String[].class));
       output.printResult(
           groupIds,
-          "recovered groups %s; start new trackers to restore three replicas".formatted(groupIds));
+          "recovered groups %s; start a new tracker for each lost one".formatted(groupIds));
     }
   }
 

@@ -77,6 +77,28 @@ class ControlFailureTest {
     try (AdminClient client = createClient(5)) {
       assertThat(client.listTitles()).hasSize(12).containsAll(entries);
     }
+
+    restoreFromBackup(List.of(3, 4, 5));
+    assertThat(cluster.getAdminClient().registerTitle(createRegistration("last")).title().id()).isEqualTo(12);
+  }
+
+  /** Loses every disk, of a cluster whose groups have left their founders. */
+  private void restoreFromBackup(List<Integer> nodeIds) throws Exception {
+    cluster.getTrackers().forEach(LocalTracker::kill);
+    byte[] backup = Files.readAllBytes(getCopyFile(nodeIds.getLast()));
+    for (int nodeId : nodeIds) {
+      cluster.getTracker(nodeId).emptyDisk();
+      Files.createDirectories(getCopyFile(nodeId).getParent());
+      Files.write(getCopyFile(nodeId), backup);
+      cluster.getTracker(nodeId).start();
+    }
+    cluster.waitForStatus(s -> s.groups().stream().noneMatch(group -> group.roles().containsValue("unreachable")));
+    CommandRunner.forCluster(cluster).runCommand("node", "recover", "--accept-data-loss");
+    cluster.waitForStatus(ClusterStatus::isReady);
+  }
+
+  private Path getCopyFile(int nodeId) {
+    return cluster.getTracker(nodeId).getConfig().dataDirectory().resolve("control-table.gz");
   }
 
   /** Registers the same ten titles through every tracker at once. */

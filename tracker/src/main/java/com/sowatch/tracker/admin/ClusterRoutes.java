@@ -48,9 +48,9 @@ public final class ClusterRoutes {
   public record RecoveryRequest(Set<Integer> lostNodeIds) {
     public RecoveryRequest {
       if (lostNodeIds == null
-          || lostNodeIds.isEmpty()
+          
           || lostNodeIds.stream().anyMatch(Objects::isNull)) {
-        throw new IllegalArgumentException("lost_node_ids must list at least one node id");
+        throw new IllegalArgumentException("lost_node_ids must be a list of node ids");
       }
     }
   }

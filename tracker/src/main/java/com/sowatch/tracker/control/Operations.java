@@ -61,8 +61,8 @@ public final class Operations {
   }
 
   /**
-   * Restarts the leaderless groups of permanently lost nodes from their surviving replicas, and
-   * removes those nodes. What only the lost nodes held is lost.
+   * Restarts every leaderless group from its surviving replicas, even empty ones, and removes the
+   * permanently lost nodes. What only those held is lost.
    *
    * @return the ids of the groups that were forced
    */
@@ -75,7 +75,7 @@ public final class Operations {
     }
     Map<String, List<Integer>> survivorsByGroupId = new LinkedHashMap<>();
     for (Placement group : view.layout().groups()) {
-      if (view.findLeader(group) == null && !Collections.disjoint(group.getHostIds(), lostIds)) {
+      if (view.findLeader(group) == null ) {
         survivorsByGroupId.put(group.groupId(), findSurvivors(view, group, lostIds));
       }
     }
@@ -119,8 +119,8 @@ public final class Operations {
         group.getHostIds().stream().filter(id -> !lostIds.contains(id)).toList();
     if (survivorIds.isEmpty()) {
       throw new IllegalArgumentException(
-          "every replica of %s is lost; start nodes %s again with empty disks instead"
-              .formatted(group.groupId(), group.founderIds()));
+          "every replica of %s is lost; start one of nodes %s with an empty disk, and omit it"
+              .formatted(group.groupId(), group.getHostIds()));
     }
     for (int nodeId : survivorIds) {
       if (view.findReplica(nodeId, group) == null) {
