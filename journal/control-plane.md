@@ -31,7 +31,8 @@ in a group that waits for all of its members.
 
 **Leaders are balanced along chains.** Moving a leadership only between two replicas of one shard stops at counts like 3, 2, 1 when the ends share no
 shard. A breadth-first search finds the chain. A property test (3 to 8 founders, 1 to 24 shards, up to 5 added, one removed) checks that replicas and
-leaders end within one of each other. Counts stand in for load, which the split planner evens out.
+leaders end within one of each other. Counts stand in for load, which the split planner evens out. A node gets no leadership while its map is older
+than the leader's: a new tracker has its replicas before it has a full-size map, and would refuse every list in between.
 
 **A forced recovery takes back what it lost.** The survivor of the control group may be behind a copy on some other tracker. Reusing a title id would
 make servers deliver the wrong title, so every new leader compares its revision with the copies before it accepts writes, and imports the difference.

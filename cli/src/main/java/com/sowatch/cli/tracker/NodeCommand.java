@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -78,7 +79,8 @@ public final class NodeCommand {
       throw new IllegalArgumentException("a forced recovery requires --accept-data-loss");
     }
     try (AdminClient client = admin.createClient()) {
-      var request = new ClusterRoutes.RecoveryRequest(lostIds == null ? Set.of() : Set.copyOf(lostIds));
+      var request =
+          new ClusterRoutes.RecoveryRequest(lostIds == null ? Set.of() : Set.copyOf(lostIds));
       List<String> groupIds =
           List.of(client.sendJson("POST", "/v1/recovery", request, String[].class));
       output.printResult(

@@ -3,6 +3,7 @@ package com.sowatch.cli.tracker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.lab.launcher.LocalCluster;
+import com.sowatch.lab.launcher.LocalTracker;
 import com.sowatch.service.admin.AdminClient;
 import com.sowatch.service.admin.AdminSettings;
 import com.sowatch.service.admin.CatalogueEntry;
@@ -79,7 +80,8 @@ class ControlFailureTest {
     }
 
     restoreFromBackup(List.of(3, 4, 5));
-    assertThat(cluster.getAdminClient().registerTitle(createRegistration("last")).title().id()).isEqualTo(12);
+    assertThat(cluster.getAdminClient().registerTitle(createRegistration("last")).title().id())
+        .isEqualTo(12);
   }
 
   /** Loses every disk, of a cluster whose groups have left their founders. */
@@ -92,7 +94,8 @@ class ControlFailureTest {
       Files.write(getCopyFile(nodeId), backup);
       cluster.getTracker(nodeId).start();
     }
-    cluster.waitForStatus(s -> s.groups().stream().noneMatch(group -> group.roles().containsValue("unreachable")));
+    cluster.waitForStatus(
+        s -> s.groups().stream().noneMatch(group -> group.roles().containsValue("unreachable")));
     CommandRunner.forCluster(cluster).runCommand("node", "recover", "--accept-data-loss");
     cluster.waitForStatus(ClusterStatus::isReady);
   }

@@ -47,9 +47,8 @@ public final class ClusterRoutes {
   /** The body that forces a recovery. */
   public record RecoveryRequest(Set<Integer> lostNodeIds) {
     public RecoveryRequest {
-      if (lostNodeIds == null
-          
-          || lostNodeIds.stream().anyMatch(Objects::isNull)) {
+      if (lostNodeIds == null || lostNodeIds.stream().anyMatch(Objects::isNull)) {
+
         throw new IllegalArgumentException("lost_node_ids must be a list of node ids");
       }
     }

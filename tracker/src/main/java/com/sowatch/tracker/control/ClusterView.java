@@ -84,10 +84,19 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
         && layout.getNode(nodeId).state() == TrackerNode.State.ACTIVE;
   }
 
-  /** Returns the group's replicas that may lead it now. */
+  /**
+   * Returns the replicas that may lead now. One that is still loading the map would refuse lists.
+   */
   List<Integer> findEligibleLeaderIds(Placement group) {
+    long minMapVersion = getMapVersion(findLeaderId(group));
     return group.replicaIds().stream()
         .filter(nodeId -> isAvailable(nodeId) && isVoting(nodeId, group))
+        .filter(nodeId -> getMapVersion(nodeId) >= minMapVersion)
         .toList();
+  }
+
+  private long getMapVersion(int nodeId) {
+    NodeReport report = reports.get(nodeId);
+    return report == null ? 0 : report.mapVersion();
   }
 }

@@ -7,7 +7,6 @@ import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.TrackerDirectory;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -75,7 +74,7 @@ public final class Operations {
     }
     Map<String, List<Integer>> survivorsByGroupId = new LinkedHashMap<>();
     for (Placement group : view.layout().groups()) {
-      if (view.findLeader(group) == null ) {
+      if (view.findLeader(group) == null) {
         survivorsByGroupId.put(group.groupId(), findSurvivors(view, group, lostIds));
       }
     }

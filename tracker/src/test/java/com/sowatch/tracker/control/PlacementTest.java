@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 class PlacementTest {
   private final Map<String, Integer> leaderIds = new HashMap<>();
   private final Set<Integer> deadIds = new HashSet<>();
+  private final Map<Integer, Long> mapVersions = new HashMap<>();
   private Layout layout;
 
   @Property(tries = 40, seed = "1")
@@ -70,6 +71,16 @@ class PlacementTest {
 
     assertThat(layout.countReplicas(0)).isEqualTo(7);
     assertThat(leaderIds).doesNotContainValue(0);
+  }
+
+  @Test
+  void nodeThatIsBehindOnTheMapGetsNoLeadership() {
+    foundCluster(3, 6);
+    mapVersions.put(2, 0L);
+
+    runUntilBalanced(Set.of());
+
+    assertThat(leaderIds).containsValue(1).doesNotContainValue(2);
   }
 
   @Test
@@ -130,7 +141,17 @@ class PlacementTest {
               .filter(group -> group.getHostIds().contains(node.id()))
               .map(group -> createStatus(group, node.id()))
               .toList();
-      reports.put(node.id(), new NodeReport(node, "", false, 0, 0, List.of(), replicas, List.of()));
+      reports.put(
+          node.id(),
+          new NodeReport(
+              node,
+              "",
+              false,
+              0,
+              mapVersions.getOrDefault(node.id(), 1L),
+              List.of(),
+              replicas,
+              List.of()));
     }
     reports.keySet().removeAll(deadIds);
     return new ClusterView(layout, reports);
