@@ -156,7 +156,7 @@ public final class Tracker implements AutoCloseable {
         identity,
         this::resolveAddress,
         Duration.ofMillis(config.electionTimeoutMs()),
-        HostSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES);
+        (long) config.snapshotThresholdMib() << 20);
   }
 
   /** The seeds override the layout, so that an operator can move every tracker at once. */

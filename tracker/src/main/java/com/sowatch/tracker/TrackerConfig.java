@@ -1,5 +1,6 @@
 package com.sowatch.tracker;
 
+import com.sowatch.replication.HostSettings;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Limits;
@@ -44,6 +45,7 @@ public record TrackerConfig(
     @Nullable Integer admissionLimit,
     @Default("" + DataPlaneSettings.DEFAULT_BATCH_INTERVAL_MS) int batchIntervalMs,
     @Default("500") int electionTimeoutMs,
+    @Default("" + (HostSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES >> 20)) int snapshotThresholdMib,
     @Default("600") int replacementTimeoutSeconds) {
   public static final String ROLE = "tracker";
 
@@ -110,6 +112,7 @@ public record TrackerConfig(
       Arguments.checkRange("admissionLimit", admissionLimit, 1, Integer.MAX_VALUE);
     }
     Arguments.checkRange("batchIntervalMs", batchIntervalMs, 1, 100);
+    Arguments.checkRange("snapshotThresholdMib", snapshotThresholdMib, 1, 65_536);
     Arguments.checkRange("electionTimeoutMs", electionTimeoutMs, 50, 60_000);
     Arguments.checkRange(
         "replacementTimeoutSeconds", replacementTimeoutSeconds, 1, Integer.MAX_VALUE);

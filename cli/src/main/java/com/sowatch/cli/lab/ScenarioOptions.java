@@ -1,5 +1,6 @@
 package com.sowatch.cli.lab;
 
+import com.sowatch.lab.cluster.ProcessFaultSchedule;
 import com.sowatch.lab.baseline.Policy;
 import com.sowatch.lab.report.RunDescription;
 import com.sowatch.lab.scenario.Scenario;
@@ -43,6 +44,11 @@ final class ScenarioOptions {
       description = "Run this many trackers instead.")
   @Nullable Integer trackerCount;
 
+  @Option(
+      names = "--random-faults",
+      description = "Add tracker, source and map faults that are drawn from the seed.")
+  boolean hasRandomFaults;
+
   Scenario loadScenario() throws IOException {
     Scenario scenario = ScenarioLoader.loadScenario(file).withScale(scale);
     if (durationSeconds != null) {
@@ -53,7 +59,7 @@ final class ScenarioOptions {
       Arguments.checkRange("--tracker-count", trackerCount, 1, 1_000);
       scenario = scenario.withTrackerCount(trackerCount);
     }
-    return scenario;
+    return hasRandomFaults ? ProcessFaultSchedule.addFaults(scenario, seed) : scenario;
   }
 
   RunDescription describeRun(Scenario scenario, String mode, Policy policy, int hostCount) {
@@ -63,6 +69,9 @@ final class ScenarioOptions {
     }
     if (trackerCount != null) {
       overrides.add("--tracker-count " + trackerCount);
+    }
+    if (hasRandomFaults) {
+      overrides.add("--random-faults");
     }
     return RunDescription.describeRun(scenario, mode, policy.getName(), seed, hostCount, overrides);
   }

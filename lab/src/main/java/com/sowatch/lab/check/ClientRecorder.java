@@ -1,5 +1,6 @@
 package com.sowatch.lab.check;
 
+import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecorder {
   /** A client whose clock is slow accepts a reply for a little longer. */
   private static final int REPLY_TIMEOUT_MS = Timing.REPLY_TIMEOUT_MS * 105 / 100;
+
+  /** A source that sends nothing to a shard for this long has left it. */
+  private static final int MAX_LIVE_INTERVAL_MS = 10_000;
 
   final PartitionRecorder partition;
   final Measurements measurements;
@@ -56,6 +60,9 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
     }
     List<Holding> changes = List.of();
     if (exchange.sequence() > link.latestSequence) {
+      if (exchange.offer() == null || nowMs - link.firstSentMs >= MAX_LIVE_INTERVAL_MS) {
+        link.freshEcho = Stamp.NONE;
+      }
       link.latestSequence = exchange.sequence();
       link.pendingExchange = exchange;
       link.firstSentMs = nowMs;
@@ -96,6 +103,7 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
       return reply;
     }
     if (reply.acknowledgement() != null && exchange.offer() != null) {
+      countExpiry(link, exchange.echo(), reply.acknowledgement(), nowMs);
       onOfferAcknowledged(link, exchange.offer().update(), reply.acknowledgement(), nowMs);
     }
     if (nowMs - link.firstSentMs < REPLY_TIMEOUT_MS) {
@@ -182,6 +190,15 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
   final void recordViolation(Promise promise, long nowMs, String description) {
     String role = this instanceof ServerRecorder ? "server " : "viewer ";
     measurements.recordViolation(promise, nowMs, role + id + " " + description);
+  }
+
+  private void countExpiry(ShardLink link, Stamp echo, Acknowledgement acknowledgement, long nowMs) {
+    Stamp stamp = acknowledgement.stamp();
+    if (stamp.term() == link.freshEcho.term()
+        && stamp.timeMs() - link.freshEcho.timeMs() >= Timing.STAMP_VALIDITY_MS) {
+      measurements.add(Metric.EXPIRED_LIVE_SOURCES, nowMs, 1);
+    }
+    link.freshEcho = acknowledgement.isEchoFresh() ? echo : Stamp.NONE;
   }
 
   private void onOfferAcknowledged(

@@ -164,7 +164,7 @@ public final class Measurements {
     Arrays.setAll(sums, second -> sums[second] + values[second]);
   }
 
-  void add(Metric metric, long timeMs, long amount) {
+  public void add(Metric metric, long timeMs, long amount) {
     add(getSeries(metric), timeMs, amount);
   }
 

@@ -31,6 +31,12 @@ public enum Metric {
   LIST_REQUESTS,
   REFUSED_LIST_REQUESTS,
   DEFERRED_LIST_REQUESTS,
+  // In cluster mode, datagrams at the generators' sockets, retransmissions included.
+  SENT_EXCHANGES,
+  ACKNOWLEDGED_EXCHANGES,
+  REFUSED_EXCHANGES,
+  /** Sources whose echo ran out under one leader, although they kept sending. */
+  EXPIRED_LIVE_SOURCES,
   /** Assignments and range extensions that were checked against their source's record. */
   CHECKED_LISTINGS,
   /** Leases that brought a source exactly to its slots, where one more would be a violation. */

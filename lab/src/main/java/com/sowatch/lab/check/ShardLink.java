@@ -1,5 +1,6 @@
 package com.sowatch.lab.check;
 
+import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.HoldingsUpdate;
@@ -24,6 +25,9 @@ final class ShardLink {
 
   /** Exchanges above this number carry a change of slots that has not been acknowledged. */
   long slotsChangedSequence = Long.MAX_VALUE;
+
+  /** The source's latest echo that was acknowledged as fresh, unless it has been silent since. */
+  Stamp freshEcho = Stamp.NONE;
 
   int auditedFaultCount;
   @Nullable Audit audit;

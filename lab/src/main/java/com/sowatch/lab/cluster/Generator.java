@@ -1,6 +1,7 @@
 package com.sowatch.lab.cluster;
 
 import com.sowatch.lab.check.Measurements;
+import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.check.PartitionRecorder;
 import com.sowatch.lab.network.DatagramModel;
 import com.sowatch.lab.network.HostGroup;
@@ -36,6 +37,9 @@ final class Generator implements HostRuntime, AutoCloseable {
 
   /** The series of datagrams that the generators' own sockets discarded. */
   static final String DISCARDED_DATAGRAMS = "generator_discarded";
+
+  /** The histogram of {@link ShardGaps}. */
+  static final String SHARD_GAP = "shard_gap";
 
   /** Catching up in short steps keeps the socket drained. */
   private static final int MAX_STEP_MS = 2;
@@ -139,7 +143,7 @@ final class Generator implements HostRuntime, AutoCloseable {
           nowMs,
           timeMs ->
               departures.schedule(
-                  timeMs, _ -> socket.writeExchange(sender.peerId(), tracker, exchange)));
+                  timeMs, _ -> writeExchange(sender.peerId(), tracker, exchange, timeMs)));
     }
   }
 
@@ -153,6 +157,24 @@ final class Generator implements HostRuntime, AutoCloseable {
     socket.close();
   }
 
+  private void writeExchange(long peerId, Endpoint tracker, Exchange exchange, long nowMs) {
+    recorder.getMeasurements().add(Metric.SENT_EXCHANGES, nowMs, 1);
+    socket.writeExchange(peerId, tracker, exchange);
+  }
+
+  private void countReply(Reply reply, long nowMs) {
+    Measurements measurements = recorder.getMeasurements();
+    if (reply.acknowledgement() == null) {
+      measurements.add(Metric.REFUSED_EXCHANGES, nowMs, 1);
+      return;
+    }
+    measurements.add(Metric.ACKNOWLEDGED_EXCHANGES, nowMs, 1);
+    long gapMs = state.shardGaps.recordAcknowledgement(reply.shardId(), nowMs);
+    if (gapMs > 0 && measurements.isScored(nowMs)) {
+      measurements.getHistogram(SHARD_GAP).recordValue(gapMs);
+    }
+  }
+
   private void receiveReply(long peerId, Endpoint tracker, Reply reply) {
     if (!state.mutedTrackers.contains(tracker)) {
       arrivals.add(new Arrival(peerId, reply));
@@ -162,6 +184,7 @@ final class Generator implements HostRuntime, AutoCloseable {
   /** The time is read after the datagrams, so that no reply seems to precede its cause. */
   private void deliverReplies(long nowMs) {
     for (Arrival arrival : arrivals) {
+      countReply(arrival.reply(), nowMs);
       forEachCopy(nowMs, timeMs -> group.deliverReply(arrival.peerId(), arrival.reply(), timeMs));
     }
     arrivals.clear();

@@ -1,5 +1,6 @@
 package com.sowatch.lab.cluster;
 
+import org.HdrHistogram.Histogram;
 import com.sowatch.lab.check.Measurements;
 import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.report.Report;
@@ -96,6 +97,15 @@ public final class ResultMerger {
         Arrays.stream(total.getSeries(ClusterMonitor.GENERATOR_CPU)).sum() / 1e3 / seconds);
     Map<String, Object> extras =
         new TreeMap<>(Map.of("generator", generator, "applied_events", appliedEvents));
+    Histogram gaps = total.getHistogram(Generator.SHARD_GAP);
+    if (gaps.getTotalCount() > 0) {
+      extras.put(
+          "shard_gaps",
+          new TreeMap<>(Map.of(
+              "count", gaps.getTotalCount(),
+              "p50_ms", gaps.getValueAtPercentile(50),
+              "max_ms", gaps.getMaxValue())));
+    }
     double trackerCores =
         total.findSeries(Measurements.TRACKER_CPU_PREFIX).values().stream()
                 .flatMapToLong(Arrays::stream)

@@ -21,10 +21,12 @@ final class RunState {
   final AtomicInteger trackerFaultCount = new AtomicInteger();
   final Set<String> voidReasons = new ConcurrentSkipListSet<>();
   final Queue<String> appliedEvents = new ConcurrentLinkedQueue<>();
+  final ShardGaps shardGaps;
   volatile TrackerDirectory directory;
 
   RunState(TrackerDirectory directory) {
     this.directory = directory;
+    shardGaps = new ShardGaps(directory.getShardCount());
   }
 
   /** Notes what was done to the trackers at {@code scoredMs} after the start of scoring. */

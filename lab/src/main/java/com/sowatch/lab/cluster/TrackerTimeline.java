@@ -1,5 +1,8 @@
 package com.sowatch.lab.cluster;
 
+import com.sowatch.service.admin.ClusterStatus;
+import java.util.HashSet;
+import java.util.SplittableRandom;
 import com.sowatch.lab.launcher.ChildProcess;
 import com.sowatch.lab.launcher.LocalCluster;
 import com.sowatch.lab.launcher.LocalTracker;
@@ -28,15 +31,19 @@ final class TrackerTimeline {
   private record Step(long timeMs, int sequence, Action action) {}
 
   private final Scenario scenario;
+  private final TrackerFleet fleet;
   private final RunState state;
   private final ClusterMonitor monitor;
   private final Queue<Step> steps =
       new PriorityQueue<>(Comparator.comparingLong(Step::timeMs).thenComparingInt(Step::sequence));
+  private final Set<LocalTracker> fullTrackers = new HashSet<>();
   private List<Integer> previousTargets = List.of();
   private int stepCount;
+  private boolean isFaultUnfinished;
 
   TrackerTimeline(Scenario scenario, TrackerFleet fleet, RunState state, ClusterMonitor monitor) {
     this.scenario = scenario;
+    this.fleet = fleet;
     this.state = state;
     this.monitor = monitor;
     for (TrackerEvent event : listEvents(scenario)) {
@@ -77,6 +84,13 @@ final class TrackerTimeline {
       clock.sleepUntil(step.timeMs());
       step.action().run(clock.getNowMs());
     }
+    if (fleet instanceof LocalFleet(LocalCluster cluster)
+        && stepCount > 0
+        && !isFaultUnfinished
+        && fullTrackers.isEmpty()
+        && cluster.getTrackers().stream().allMatch(LocalTracker::isStarted)) {
+      checkRecovery(cluster, clock);
+    }
   }
 
   private void applyEvent(TrackerEvent event, LocalCluster cluster, long nowMs) throws IOException {
@@ -96,8 +110,14 @@ final class TrackerTimeline {
           "%s: node %d, which led %d viewers"
               .formatted(event.getLabel(), nodeId, monitor.countViewers(nodeId)));
       switch (event) {
-        case TrackerEvent.KillTracker _ -> tracker.kill();
-        case TrackerEvent.RestartTracker restart -> restartTracker(tracker, restart.disk());
+        case TrackerEvent.KillTracker _ -> killTracker(tracker);
+        case TrackerEvent.FillTrackerDisk _ -> {
+          if (tracker.isStarted() && tracker.getProcess().isAlive()) {
+            tracker.getProcess().failFileWrites();
+fullTrackers.add(tracker);
+          }
+        }
+        case TrackerEvent.RestartTracker restart -> restartTracker(tracker, restart);
         case TrackerEvent.PauseTracker pause -> {
           if (tracker.isStarted()) {
             ChildProcess process = tracker.getProcess();
@@ -124,14 +144,39 @@ final class TrackerTimeline {
     }
   }
 
-  private static void restartTracker(LocalTracker tracker, Disk disk) throws IOException {
+  /** A tracker that exited by itself must not pass for one that was killed. */
+  private void killTracker(LocalTracker tracker) {
+    if (tracker.isStarted()) {
+      try {
+        tracker.getProcess().checkAlive();
+      } catch (IOException e) {
+        state.voidReasons.add(e.toString());
+      }
+    }
     tracker.kill();
-    if (disk == Disk.EMPTY) {
-      tracker.emptyDisk();
-    } else if (disk == Disk.OLD) {
-      tracker.restoreDisk();
+fullTrackers.remove(tracker);
+  }
+
+  private void restartTracker(LocalTracker tracker, TrackerEvent.RestartTracker restart)
+      throws IOException {
+    killTracker(tracker);
+    switch (restart.disk()) {
+      case INTACT -> {}
+      case EMPTY -> tracker.emptyDisk();
+      case OLD -> tracker.restoreDisk();
+      case CORRUPT -> tracker.corruptDisk(new SplittableRandom(restart.at().toMillis()));
     }
     tracker.start();
+  }
+
+  /** Once the last fault has ended, every group must regain its leader and all its replicas. */
+  private void checkRecovery(LocalCluster cluster, RunClock clock) throws InterruptedException {
+    try {
+      cluster.waitForStatus(ClusterStatus::isReady);
+      state.recordEvent(clock.getNowMs() - scenario.getWarmUpMs(), "every group is ready");
+    } catch (IOException e) {
+      state.voidReasons.add("no recovery after the last fault: " + e.getMessage());
+    }
   }
 
   private static void saveDisks(LocalCluster cluster) throws IOException {
@@ -154,6 +199,8 @@ final class TrackerTimeline {
   private void addStep(long timeMs, Action action) {
     if (timeMs < scenario.getEndMs()) {
       steps.add(new Step(timeMs, stepCount++, action));
+    } else {
+      isFaultUnfinished = true;
     }
   }
 

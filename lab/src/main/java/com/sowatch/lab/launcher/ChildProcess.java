@@ -109,6 +109,13 @@ public final class ChildProcess implements AutoCloseable {
     sendSignal("CONT");
   }
 
+  /** Makes every later write to a file fail, as on a full disk. Needs util-linux's prlimit. */
+  public void failFileWrites() throws IOException {
+    if (startShell("prlimit --fsize=0 --pid \"$0\"", process).onExit().join().exitValue() != 0) {
+      throw new IOException("prlimit could not limit the file size of process " + process.pid());
+    }
+  }
+
   /** Sends SIGTERM and waits for the exit. A process that takes too long is killed. */
   public void stop() throws InterruptedException {
     getCpuTime();

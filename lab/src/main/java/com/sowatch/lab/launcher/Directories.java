@@ -1,5 +1,7 @@
 package com.sowatch.lab.launcher;
 
+import java.util.random.RandomGenerator;
+import java.io.RandomAccessFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +26,23 @@ public final class Directories {
     deleteTree(target);
     for (Path path : listTree(source)) {
       Files.copy(path, target.resolve(source.relativize(path)));
+    }
+  }
+
+  /** Inverts one random byte in each file below {@code directory} with the given probability. */
+  static void corruptTree(Path directory, double probability, RandomGenerator random)
+      throws IOException {
+    for (Path path : listTree(directory)) {
+      if (Files.isRegularFile(path) && Files.size(path) > 0 && random.nextDouble() < probability) {
+        try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+          // Log-uniform, because a preallocated file is mostly unused.
+          long offset = (long) Math.pow((double) file.length(), random.nextDouble()) - 1;
+          file.seek(offset);
+          int value = file.read();
+          file.seek(offset);
+          file.write(~value);
+        }
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package com.sowatch.lab.launcher;
 
+import java.util.random.RandomGenerator;
 import com.sowatch.service.config.ConfigLoader;
 import com.sowatch.tracker.TrackerConfig;
 import java.io.IOException;
@@ -109,6 +110,12 @@ public final class LocalTracker {
   public synchronized void restoreDisk() throws IOException {
     checkStopped();
     Directories.copyTree(configFile.resolveSibling("saved-data"), config.dataDirectory());
+  }
+
+  /** Changes a byte in about a third of the files of a stopped tracker. */
+  public synchronized void corruptDisk(RandomGenerator random) throws IOException {
+    checkStopped();
+    Directories.corruptTree(config.dataDirectory(), 1.0 / 3, random);
   }
 
   private void checkStopped() {

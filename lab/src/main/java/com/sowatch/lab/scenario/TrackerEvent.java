@@ -11,7 +11,9 @@ public sealed interface TrackerEvent extends TimelineEvent {
     INTACT,
     EMPTY,
     /** An earlier copy. */
-    OLD
+    OLD,
+    /** With a changed byte in some of its files. */
+    CORRUPT
   }
 
   /** Which traffic of a tracker a partition drops. */
@@ -31,6 +33,9 @@ public sealed interface TrackerEvent extends TimelineEvent {
   /** The process starts again, after being killed if it still runs. */
   record RestartTracker(Duration at, TrackerTarget tracker, @Default("intact") Disk disk)
       implements TrackerEvent {}
+
+  /** Writes to files fail until the process starts again. */
+  record FillTrackerDisk(Duration at, TrackerTarget tracker) implements TrackerEvent {}
 
   /** The process is suspended, while its clock runs on. */
   record PauseTracker(Duration at, TrackerTarget tracker, Duration duration)

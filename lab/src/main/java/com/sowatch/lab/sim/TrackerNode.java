@@ -88,7 +88,7 @@ final class TrackerNode {
 
   void applyEvent(TrackerEvent event, long nowMs) {
     switch (event) {
-      case TrackerEvent.KillTracker _ -> isRunning = false;
+      case TrackerEvent.KillTracker _, TrackerEvent.FillTrackerDisk _ -> isRunning = false;
       case TrackerEvent.RestartTracker restart -> {
         isRunning = true;
         pauseEndMs = 0;

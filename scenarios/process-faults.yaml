@@ -1,0 +1,11 @@
+# peak with hostile peers, clocks and datagrams, for `lab run --mode cluster --random-faults`.
+extends: peak.yaml
+name: process-faults
+warm_up: 30s
+network:
+  datagrams: {loss: 0.005, duplication: 0.005, reordering: 0.01, max_delay: 300ms}
+  clock_drift: 0.019
+viewers:
+  sessions: {mean_watch_time: 10m, titles: 3}
+  faults: {corrupt_share: 0.005, false_holdings_share: 0.005, false_accusation_share: 0.005}
+trackers: {count: 4, shards: 8}
