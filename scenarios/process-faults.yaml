@@ -3,6 +3,7 @@ extends: peak.yaml
 name: process-faults
 warm_up: 30s
 network:
+  groups: 1200 # A restarted tracker loads the map in a second.
   datagrams: {loss: 0.005, duplication: 0.005, reordering: 0.01, max_delay: 300ms}
   clock_drift: 0.019
 viewers:
