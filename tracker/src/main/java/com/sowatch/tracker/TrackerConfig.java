@@ -1,9 +1,9 @@
 package com.sowatch.tracker;
 
-import com.sowatch.replication.HostSettings;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Limits;
+import com.sowatch.replication.HostSettings;
 import com.sowatch.service.admin.AdminSettings;
 import com.sowatch.service.config.Default;
 import com.sowatch.service.http.TlsFiles;

@@ -1,7 +1,7 @@
 package com.sowatch.cli.lab;
 
-import com.sowatch.lab.cluster.ProcessFaultSchedule;
 import com.sowatch.lab.baseline.Policy;
+import com.sowatch.lab.cluster.ProcessFaultSchedule;
 import com.sowatch.lab.report.RunDescription;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.ScenarioLoader;

@@ -1,6 +1,5 @@
 package com.sowatch.lab.check;
 
-import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
@@ -10,6 +9,7 @@ import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Timing;
 import com.sowatch.source.TrackerTransport;
 import java.util.ArrayList;
@@ -192,7 +192,8 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
     measurements.recordViolation(promise, nowMs, role + id + " " + description);
   }
 
-  private void countExpiry(ShardLink link, Stamp echo, Acknowledgement acknowledgement, long nowMs) {
+  private void countExpiry(
+      ShardLink link, Stamp echo, Acknowledgement acknowledgement, long nowMs) {
     Stamp stamp = acknowledgement.stamp();
     if (stamp.term() == link.freshEcho.term()
         && stamp.timeMs() - link.freshEcho.timeMs() >= Timing.STAMP_VALIDITY_MS) {

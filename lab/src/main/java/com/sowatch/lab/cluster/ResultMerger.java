@@ -1,6 +1,5 @@
 package com.sowatch.lab.cluster;
 
-import org.HdrHistogram.Histogram;
 import com.sowatch.lab.check.Measurements;
 import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.report.Report;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.HdrHistogram.Histogram;
 
 /** Combines the results of a cluster run's hosts, one at a time, and scores the whole. */
 public final class ResultMerger {
@@ -101,10 +101,11 @@ public final class ResultMerger {
     if (gaps.getTotalCount() > 0) {
       extras.put(
           "shard_gaps",
-          new TreeMap<>(Map.of(
-              "count", gaps.getTotalCount(),
-              "p50_ms", gaps.getValueAtPercentile(50),
-              "max_ms", gaps.getMaxValue())));
+          new TreeMap<>(
+              Map.of(
+                  "count", gaps.getTotalCount(),
+                  "p50_ms", gaps.getValueAtPercentile(50),
+                  "max_ms", gaps.getMaxValue())));
     }
     double trackerCores =
         total.findSeries(Measurements.TRACKER_CPU_PREFIX).values().stream()

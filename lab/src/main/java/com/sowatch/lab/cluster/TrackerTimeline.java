@@ -1,8 +1,5 @@
 package com.sowatch.lab.cluster;
 
-import com.sowatch.service.admin.ClusterStatus;
-import java.util.HashSet;
-import java.util.SplittableRandom;
 import com.sowatch.lab.launcher.ChildProcess;
 import com.sowatch.lab.launcher.LocalCluster;
 import com.sowatch.lab.launcher.LocalTracker;
@@ -11,12 +8,15 @@ import com.sowatch.lab.scenario.TrackerEvent;
 import com.sowatch.lab.scenario.TrackerEvent.Disk;
 import com.sowatch.lab.scenario.TrackerEvent.Traffic;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.service.admin.ClusterStatus;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /** Applies a scenario's tracker events to real processes, and starts an audit after each. */
@@ -114,7 +114,7 @@ final class TrackerTimeline {
         case TrackerEvent.FillTrackerDisk _ -> {
           if (tracker.isStarted() && tracker.getProcess().isAlive()) {
             tracker.getProcess().failFileWrites();
-fullTrackers.add(tracker);
+            fullTrackers.add(tracker);
           }
         }
         case TrackerEvent.RestartTracker restart -> restartTracker(tracker, restart);
@@ -154,7 +154,7 @@ fullTrackers.add(tracker);
       }
     }
     tracker.kill();
-fullTrackers.remove(tracker);
+    fullTrackers.remove(tracker);
   }
 
   private void restartTracker(LocalTracker tracker, TrackerEvent.RestartTracker restart)

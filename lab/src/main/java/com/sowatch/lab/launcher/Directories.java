@@ -1,11 +1,11 @@
 package com.sowatch.lab.launcher;
 
-import java.util.random.RandomGenerator;
-import java.io.RandomAccessFile;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** Operations on whole directory trees. */

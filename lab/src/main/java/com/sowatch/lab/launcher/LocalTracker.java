@@ -1,6 +1,5 @@
 package com.sowatch.lab.launcher;
 
-import java.util.random.RandomGenerator;
 import com.sowatch.service.config.ConfigLoader;
 import com.sowatch.tracker.TrackerConfig;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One tracker of a {@link LocalCluster}, across its restarts. */
