@@ -29,3 +29,20 @@ These were compared by reasoning; only the last was built.
 - **The group of unmapped addresses is a sibling of the ISPs.** As a cluster at infinite distance it would take the first bit for itself, and the first split of a title would separate nobody.
 
 Groups deeper than 32 bits share a code. `LocalityCodesTest` checks the prefix property and stability under new jitter on random topologies.
+
+## Stateless codes were not stable enough
+
+I assumed that tolerance to jitter was enough. The `cost-change` scenario on real trackers (40,000 viewers) showed otherwise: it multiplies the largest ISP's costs by 0.5 to 2 for each pair of metros,
+the tiers then overlap, and thousands of codes can change. List p99 went from 25 ms to about 4.4 s and stayed there for the remaining 30 s of the run, while the viewers of split titles changed partition.
+
+A version with the same PIDs now keeps its predecessor's codes while they fit. Fit is the cost of the groups in search order, weighted by 1/rank, over 64 viewers, with the old codes relative to fresh ones:
+
+| Change | 100 groups | 300 | 6,000 | Codes that would change at 6,000 |
+|---|---|---|---|---|
+| Largest ISP repriced by 0.5 to 2 | 1.000 | 0.998 | 0.999 | 1,435 |
+| Repriced by 0.25 to 4 | 1.009 | 1.010 | 0.990 | 5,925 |
+| Flat costs replaced by real ones | 1.206 | 1.073 | 1.096 | 5,939 |
+| Groups permuted | 2.156 | 1.703 | 1.788 | 6,000 |
+
+So fresh codes gain nothing after a repricing. My first threshold, 1.15, kept the meaningless codes of a flat map; it is 1.05. Averaging logarithms separated the cases only slightly better.
+Codes now depend on history, so the publisher computes them once and they travel with the version. Adding or removing a PID still derives all codes afresh.

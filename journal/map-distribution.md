@@ -15,7 +15,7 @@ Only the last was built.
 | Commit first, then trackers pull from the publisher | If the publisher dies, the committed version exists nowhere |
 | **Store on a majority, then commit a tag by compare-and-set** | Chosen. The log carries about 20 bytes a version |
 
-Trackers decode a candidate and derive its locality codes *before* the commit, in parallel, so activation is a rename. A snapshot is a delta from the empty map, which leaves one format and one decoder.
+Trackers decode a candidate *before* the commit, in parallel, so activation is a rename. A snapshot is a delta from the empty map, which leaves one format and one decoder.
 
 ## Cases that shaped it
 

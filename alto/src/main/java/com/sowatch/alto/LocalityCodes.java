@@ -22,6 +22,11 @@ final class LocalityCodes {
   /** Consecutive ranks such as 3 and 4 are different tiers. */
   private static final float ORDINAL_TIER_RATIO = 1.1f;
 
+  /** Old codes are replaced once they make a search this much dearer than new ones would. */
+  private static final double MAX_SEARCH_COST_RATIO = 1.05;
+
+  private static final int SAMPLED_VIEWER_COUNT = 64;
+
   /** A range of {@code visitOrder}. */
   private record Cluster(int start, int end, int lowestGroup) {}
 
@@ -47,6 +52,33 @@ final class LocalityCodes {
     topClusters.add(new Cluster(size, size + 1, size));
     state.assignCodes(topClusters, 0, 0);
     return state.codes;
+  }
+
+  /** Returns whether {@code oldCodes} order the groups nearly as well as those of {@code next}. */
+  static boolean areCodesAdequate(int[] oldCodes, MapTopology next) {
+    return measureSearchCost(oldCodes, next)
+        <= MAX_SEARCH_COST_RATIO * measureSearchCost(next.getLocalityCodes().toArray(), next);
+  }
+
+  /**
+   * Sums the costs of the groups in the order in which a trie search meets them, for a sample of
+   * viewers. The weight 1/rank makes each level of the hierarchy count about equally.
+   */
+  private static double measureSearchCost(int[] codes, Topology topology) {
+    int pidCount = codes.length - 1;
+    long[] searchOrder = new long[pidCount];
+    double sum = 0;
+    for (int viewer = 0; viewer < pidCount; viewer += 1 + pidCount / SAMPLED_VIEWER_COUNT) {
+      for (int group = 0; group < pidCount; group++) {
+        searchOrder[group] =
+            (Integer.toUnsignedLong(codes[group] ^ codes[viewer]) << Character.SIZE) | group;
+      }
+      Arrays.sort(searchOrder);
+      for (int rank = 0; rank < pidCount; rank++) {
+        sum += topology.getCost((char) searchOrder[rank], viewer) / (rank + 1.0);
+      }
+    }
+    return sum;
   }
 
   private void visitGroups(CostMatrix costs) {

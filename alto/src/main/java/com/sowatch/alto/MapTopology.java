@@ -1,5 +1,6 @@
 package com.sowatch.alto;
 
+import com.google.common.primitives.ImmutableIntArray;
 import java.util.Arrays;
 
 /**
@@ -21,13 +22,19 @@ public final class MapTopology implements Topology {
   private final int[] localityCodes;
   private final String[] ispNames;
 
+  /** Derives the locality codes from the costs alone. */
   public MapTopology(long version, MapPair maps) {
+    this(version, maps, ImmutableIntArray.copyOf(LocalityCodes.computeCodes(maps)));
+  }
+
+  /** Takes the codes from {@link #getLocalityCodes} of a topology of the same maps. */
+  public MapTopology(long version, MapPair maps, ImmutableIntArray localityCodes) {
     this.version = version;
     this.maps = maps;
     this.costs = maps.costs();
     this.unmappedGroup = maps.network().getPidCount();
     this.defaults = new CostDefaults(costs);
-    this.localityCodes = LocalityCodes.computeCodes(maps);
+    this.localityCodes = localityCodes.toArray();
     this.ispNames = maps.network().getPids().stream().map(Pid::getIspName).toArray(String[]::new);
   }
 
@@ -38,7 +45,25 @@ public final class MapTopology implements Topology {
 
   /** Returns a builder for a later version, which shares the data that it leaves unchanged. */
   public TopologyBuilder toBuilder() {
-    return new TopologyBuilder(maps);
+    return new TopologyBuilder(this);
+  }
+
+  /**
+   * Returns a later version. If it has the same PIDs, it keeps these locality codes while they
+   * still fit its costs, because new codes move viewers between the partitions of every split
+   * title.
+   */
+  public MapTopology deriveVersion(long nextVersion, MapPair nextMaps) {
+    MapTopology next = new MapTopology(nextVersion, nextMaps);
+    boolean keepsCodes =
+        maps.network().hasSamePidNames(nextMaps.network())
+            && !Arrays.equals(localityCodes, next.localityCodes)
+            && LocalityCodes.areCodesAdequate(localityCodes, next);
+    return keepsCodes ? new MapTopology(nextVersion, nextMaps, getLocalityCodes()) : next;
+  }
+
+  public ImmutableIntArray getLocalityCodes() {
+    return ImmutableIntArray.copyOf(localityCodes);
   }
 
   public MapPair getMaps() {

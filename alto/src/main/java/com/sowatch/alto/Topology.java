@@ -36,8 +36,8 @@ public interface Topology {
   /**
    * Returns the path of {@code group} in a binary hierarchy derived from the costs, most
    * significant bit first. Groups that share a longer prefix are closer: the groups of a metro, and
-   * those of an ISP, are each exactly the groups under some prefix. Cost changes that keep the
-   * hierarchy keep the codes.
+   * those of an ISP, are each exactly the groups under some prefix. Cost changes keep the codes
+   * unless they no longer fit the costs.
    */
   int getLocalityCode(int group);
 

@@ -8,12 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds a {@link MapTopology} in code. The group of a PID is its index in order of addition. */
 public final class TopologyBuilder {
+  private final MapTopology previous;
   private final MapPair base;
   private final List<Pid> pids;
   private @Nullable CostFunction costFunction;
 
-  TopologyBuilder(MapPair base) {
-    this.base = base;
+  TopologyBuilder(MapTopology previous) {
+    this.previous = previous;
+    this.base = previous.getMaps();
     this.pids = new ArrayList<>(base.network().getPids());
   }
 
@@ -50,6 +52,6 @@ public final class TopologyBuilder {
     if (costFunction != null) {
       costs.setCosts(costFunction);
     }
-    return new MapTopology(version, maps.withCosts(costs.build()));
+    return previous.deriveVersion(version, maps.withCosts(costs.build()));
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.alto.SyntheticNetwork.TierCosts;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -54,6 +55,39 @@ class LocalityCodesTest {
     assertLabelsArePrefixes(topology, group -> group);
     MapTopology otherJitter = createNetwork(ispCount, groupCount, seed + 1).createTopology(2);
     assertThat(topology.hasSameLocations(otherJitter)).isTrue();
+  }
+
+  @Property(tries = 5, seed = "2")
+  void repricingTheLargestIspKeepsTheCodes(@ForAll long seed) {
+    SyntheticNetwork network = createNetwork(30, 1200, seed);
+    MapTopology topology = network.createTopology(1);
+    double[] factors =
+        new Random(seed).doubles(100 * 100, -1, 1).map(power -> Math.pow(2, power)).toArray();
+
+    MapTopology next =
+        topology.toBuilder()
+            .setCosts((source, destination) ->
+                network.getCost(source, destination)
+                    * (network.getIsp(source) == 0 || network.getIsp(destination) == 0
+                        ? (float)
+                            factors[100 * network.getMetro(source) + network.getMetro(destination)]
+                        : 1))
+            .build(2);
+
+    assertThat(next.hasSameLocations(topology)).isTrue();
+    assertThat(new MapTopology(2, next.getMaps()).hasSameLocations(topology)).isFalse();
+  }
+
+  @Test
+  void realCostsAfterFlatOnesReplaceTheCodes() {
+    SyntheticNetwork network = createNetwork(30, 300, 1);
+    MapPair maps = network.createMaps(0);
+    CostMatrix.Editor flatCosts = maps.costs().createEditor();
+    flatCosts.setCosts((_, _) -> 1);
+
+    MapTopology next = new MapTopology(1, maps.withCosts(flatCosts.build())).deriveVersion(2, maps);
+
+    assertLabelsArePrefixes(next, network::getIsp);
   }
 
   @Test

@@ -78,6 +78,7 @@ public record MapUpdate(long timeMs, MapTopology topology) {
       pids.set(
           cycle.get(i), Pid.of(oldPids.get(cycle.get(i)).name(), donor.streamPrefixes().toList()));
     }
-    return new MapTopology(previous.getVersion() + 1, maps.withNetwork(new NetworkMap(pids)));
+    return previous.deriveVersion(
+        previous.getVersion() + 1, maps.withNetwork(new NetworkMap(pids)));
   }
 }

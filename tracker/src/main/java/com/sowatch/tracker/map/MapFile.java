@@ -1,6 +1,7 @@
 package com.sowatch.tracker.map;
 
 import com.google.common.io.ByteStreams;
+import com.google.common.primitives.ImmutableIntArray;
 import com.sowatch.alto.MapDeltaCodec;
 import com.sowatch.alto.MapSources;
 import java.io.BufferedInputStream;
@@ -19,8 +20,9 @@ import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A version as it is stored and sent between trackers: a header, a {@link MapDeltaCodec} body and a
- * CRC-32C. The body of a snapshot applies to no maps, and that of a delta to the parent version.
+ * A version as it is stored and sent between trackers: a header, a {@link MapDeltaCodec} body, the
+ * locality codes if they changed, and a CRC-32C. The body of a snapshot applies to no maps, and
+ * that of a delta to the parent version.
  */
 record MapFile(Path path, VersionInfo info, boolean isSnapshot) {
   private static final int MAGIC = 0x53574d50; // "SWMP"
@@ -41,7 +43,7 @@ record MapFile(Path path, VersionInfo info, boolean isSnapshot) {
 
   /** Writes a delta from {@code parent}, or a snapshot if it is null. */
   static void writeVersion(
-      VersionInfo info, @Nullable MapSources parent, MapSources sources, OutputStream stream)
+      VersionInfo info, @Nullable MapContent parent, MapContent content, OutputStream stream)
       throws IOException {
     CheckedOutputStream checked = new CheckedOutputStream(stream, new CRC32C());
     DataOutputStream output = new DataOutputStream(new BufferedOutputStream(checked, BUFFER_SIZE));
@@ -54,7 +56,16 @@ record MapFile(Path path, VersionInfo info, boolean isSnapshot) {
     output.writeLong(info.timeMs());
     output.writeUTF(info.description());
     output.writeBoolean(parent == null);
-    MapDeltaCodec.writeDelta(parent == null ? MapSources.EMPTY : parent, sources, output);
+    MapContent base = parent == null ? MapContent.EMPTY : parent;
+    MapDeltaCodec.writeDelta(base.sources(), content.sources(), output);
+    int[] codes =
+        content.localityCodes().equals(base.localityCodes())
+            ? new int[0]
+            : content.localityCodes().toArray();
+    output.writeChar(codes.length);
+    for (int code : codes) {
+      output.writeInt(code);
+    }
     output.flush();
     output.writeInt((int) checked.getChecksum().getValue());
     output.flush();
@@ -101,17 +112,23 @@ record MapFile(Path path, VersionInfo info, boolean isSnapshot) {
   }
 
   /** Reads and verifies the body. A snapshot ignores {@code parent}. */
-  MapSources readSources(MapSources parent) throws IOException {
+  MapContent readContent(MapContent parent) throws IOException {
     try (CheckedInputStream checked =
         new CheckedInputStream(
             new BufferedInputStream(Files.newInputStream(path), BUFFER_SIZE), new CRC32C())) {
       DataInputStream input = new DataInputStream(checked);
       readHeader(path, input);
-      MapSources sources = MapDeltaCodec.readDelta(isSnapshot ? MapSources.EMPTY : parent, input);
+      MapContent base = isSnapshot ? MapContent.EMPTY : parent;
+      MapSources sources = MapDeltaCodec.readDelta(base.sources(), input);
+      int[] codes = new int[input.readChar()];
+      for (int index = 0; index < codes.length; index++) {
+        codes[index] = input.readInt();
+      }
       if ((int) checked.getChecksum().getValue() != input.readInt()) {
         throw new IOException(path + " has a wrong checksum");
       }
-      return sources;
+      return new MapContent(
+          sources, codes.length == 0 ? base.localityCodes() : ImmutableIntArray.copyOf(codes));
     } catch (IllegalArgumentException e) {
       throw new IOException(path + " is corrupt: " + e.getMessage(), e);
     }

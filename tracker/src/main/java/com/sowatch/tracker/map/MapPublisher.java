@@ -90,7 +90,8 @@ final class MapPublisher {
                 requestId,
                 System.currentTimeMillis(),
                 description);
-        if (proposeVersion(head, info, base.sources(), change.applyChange(base))) {
+        if (proposeVersion(
+            head, info, base.getContent(), base.deriveContent(change.applyChange(base)))) {
           return info;
         }
       }
@@ -113,7 +114,8 @@ final class MapPublisher {
     VersionInfo info =
         new VersionInfo(
             version, random.nextLong(), 0, requestId, System.currentTimeMillis(), description);
-    if (version <= currentVersion || !proposeVersion(head, info, null, sources)) {
+    if (version <= currentVersion
+        || !proposeVersion(head, info, null, MapVersion.EMPTY.deriveContent(sources))) {
       throw new HttpError(409, "version " + version + " is not above the current map version");
     }
     return info;
@@ -121,10 +123,10 @@ final class MapPublisher {
 
   /** Returns false if another version was committed first. */
   private boolean proposeVersion(
-      @Nullable String head, VersionInfo info, @Nullable MapSources base, MapSources sources)
+      @Nullable String head, VersionInfo info, @Nullable MapContent base, MapContent content)
       throws IOException, InterruptedException {
     try {
-      stageOnMajority(info, base, sources);
+      stageOnMajority(info, base, content);
     } catch (IOException e) {
       if (!Objects.equals(head, cluster.readLatestValue(HEAD_KEY))) {
         return false;
@@ -145,12 +147,12 @@ final class MapPublisher {
     }
   }
 
-  private void stageOnMajority(VersionInfo info, @Nullable MapSources base, MapSources sources)
+  private void stageOnMajority(VersionInfo info, @Nullable MapContent base, MapContent content)
       throws IOException, InterruptedException {
     Path path = store.createTemporaryFile();
     try {
       try (OutputStream output = Files.newOutputStream(path)) {
-        MapFile.writeVersion(info, base, sources, output);
+        MapFile.writeVersion(info, base, content, output);
       }
       List<URI> peers = cluster.getPeerUrls();
       CompletionService<Boolean> results = new ExecutorCompletionService<>(executor);

@@ -72,7 +72,7 @@ final class MapReplica {
       checkActive(file.info());
       return;
     }
-    MapVersion version = MapVersion.createVersion(file.info(), file.readSources(base.sources()));
+    MapVersion version = MapVersion.createVersion(file.info(), file.readContent(base.getContent()));
     synchronized (this) {
       // A slow tracker may have fetched and activated the committed version meanwhile.
       if (!file.isApplicableTo(active.info())) {
@@ -126,7 +126,7 @@ final class MapReplica {
     }
     MapVersion version = candidate;
     if (version == null || !version.info().equals(file.info())) {
-      version = MapVersion.createVersion(file.info(), file.readSources(base.sources()));
+      version = MapVersion.createVersion(file.info(), file.readContent(base.getContent()));
     }
     synchronized (this) {
       if (file.isApplicableTo(active.info())) {
@@ -148,7 +148,7 @@ final class MapReplica {
     if (delta != null && current.getVersion() - version <= MAX_DELTA_LAG) {
       Files.copy(delta.path(), output);
     } else {
-      MapFile.writeVersion(current.info(), null, current.sources(), output);
+      MapFile.writeVersion(current.info(), null, current.getContent(), output);
     }
   }
 
@@ -163,10 +163,10 @@ final class MapReplica {
       throw new IllegalArgumentException(
           "version " + version + " is not in this tracker's history; see 'sowatch map history'");
     }
-    MapSources sources = MapSources.EMPTY;
+    MapContent content = MapContent.EMPTY;
     for (MapFile file : chain) {
-      sources = file.readSources(sources);
+      content = file.readContent(content);
     }
-    return sources;
+    return content.sources();
   }
 }

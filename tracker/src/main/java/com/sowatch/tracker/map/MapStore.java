@@ -1,6 +1,5 @@
 package com.sowatch.tracker.map;
 
-import com.sowatch.alto.MapSources;
 import java.io.IOException;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Files;
@@ -84,14 +83,14 @@ final class MapStore {
   synchronized MapVersion recoverLatestVersion() throws IOException {
     while (true) {
       VersionInfo info = VersionInfo.EMPTY;
-      MapSources sources = MapSources.EMPTY;
+      MapContent content = MapContent.EMPTY;
       MapFile file = snapshots.isEmpty() ? deltas.get(1L) : snapshots.lastEntry().getValue();
       try {
         for (; file != null && file.isApplicableTo(info); file = deltas.get(info.version() + 1)) {
-          sources = file.readSources(sources);
+          content = file.readContent(content);
           info = file.info();
         }
-        return MapVersion.createVersion(info, sources);
+        return MapVersion.createVersion(info, content);
       } catch (IOException e) {
         MapFile corruptFile = Objects.requireNonNull(file);
         quarantineFile(corruptFile.path(), e);
@@ -180,7 +179,7 @@ final class MapStore {
             && deltaByteCount > Files.size(chain.getFirst().path()))) {
       Path path = createTemporaryFile();
       try (var output = Files.newOutputStream(path)) {
-        MapFile.writeVersion(version.info(), null, version.sources(), output);
+        MapFile.writeVersion(version.info(), null, version.getContent(), output);
         commitFile(new MapFile(path, version.info(), true));
       } finally {
         Files.deleteIfExists(path);

@@ -8,9 +8,22 @@ record MapVersion(VersionInfo info, MapSources sources, MapTopology topology) {
   static final MapVersion EMPTY =
       new MapVersion(VersionInfo.EMPTY, MapSources.EMPTY, MapTopology.EMPTY);
 
-  static MapVersion createVersion(VersionInfo info, MapSources sources) {
+  static MapVersion createVersion(VersionInfo info, MapContent content) {
+    MapSources sources = content.sources();
     return new MapVersion(
-        info, sources, new MapTopology(info.version(), sources.computeEffectiveMaps()));
+        info,
+        sources,
+        new MapTopology(info.version(), sources.computeEffectiveMaps(), content.localityCodes()));
+  }
+
+  MapContent getContent() {
+    return new MapContent(sources, topology.getLocalityCodes());
+  }
+
+  /** Returns the content of a successor that has {@code nextSources}. */
+  MapContent deriveContent(MapSources nextSources) {
+    MapTopology next = topology.deriveVersion(getVersion() + 1, nextSources.computeEffectiveMaps());
+    return new MapContent(nextSources, next.getLocalityCodes());
   }
 
   long getVersion() {

@@ -2,7 +2,6 @@ package com.sowatch.tracker.map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.alto.MapSources;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -21,7 +20,7 @@ class MapStoreTest {
       throws IOException {
     Path path = store.createTemporaryFile();
     try (OutputStream output = Files.newOutputStream(path)) {
-      MapFile.writeVersion(info, isSnapshot ? null : MapSources.EMPTY, MapSources.EMPTY, output);
+      MapFile.writeVersion(info, isSnapshot ? null : MapContent.EMPTY, MapContent.EMPTY, output);
     }
     return new MapFile(path, info, isSnapshot);
   }

@@ -18,9 +18,11 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -67,13 +69,16 @@ final class TestCluster implements AutoCloseable {
 
   /** Waits until every running node has {@code version}, and checks its first cost. */
   void assertConverges(long version, float cost) throws Exception {
+    Set<Object> codes = new HashSet<>();
     for (Node node : nodes) {
       if (node.service != null) {
         waitUntil(() -> node.service.getTopology().getVersion() >= version);
         assertThat(node.service.getTopology().getVersion()).isEqualTo(version);
         assertThat(node.service.getTopology().getCost(0, 1)).isEqualTo(cost);
+        codes.add(node.getTopology().getLocalityCodes());
       }
     }
+    assertThat(codes).hasSize(1);
   }
 
   @Override
