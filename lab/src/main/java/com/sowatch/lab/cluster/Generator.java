@@ -185,7 +185,15 @@ final class Generator implements HostRuntime, AutoCloseable {
   private void deliverReplies(long nowMs) {
     for (Arrival arrival : arrivals) {
       countReply(arrival.reply(), nowMs);
-      forEachCopy(nowMs, timeMs -> group.deliverReply(arrival.peerId(), arrival.reply(), timeMs));
+      forEachCopy(
+          nowMs,
+          timeMs -> {
+            if (timeMs - nowMs > HostGroup.OVERDUE_DELAY_MS) {
+              group.deliverOverdueReply(arrival.peerId(), arrival.reply(), nowMs, timeMs);
+            } else {
+              group.deliverReply(arrival.peerId(), arrival.reply(), timeMs);
+            }
+          });
     }
     arrivals.clear();
   }

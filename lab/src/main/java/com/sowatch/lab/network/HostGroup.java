@@ -11,6 +11,7 @@ import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Timing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,6 +24,9 @@ import org.agrona.collections.Long2ObjectHashMap;
  * real time. Not thread-safe.
  */
 public final class HostGroup {
+  /** Past the reply timeout on any clock that the protocol allows. */
+  public static final int OVERDUE_DELAY_MS = Timing.REPLY_TIMEOUT_MS * 11 / 10;
+
   final World world;
   final int index;
   final int groupCount;

@@ -13,7 +13,6 @@ import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Refusal;
-import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.TrackerDirectory;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class TrackerCluster implements TrackerService {
   private static final int REPLICA_COUNT = 3;
   private static final int BUSIEST_PERIOD_MS = 5_000;
-
-  /** Past the reply timeout on any clock that the protocol allows. */
-  private static final int OVERDUE_DELAY_MS = Timing.REPLY_TIMEOUT_MS * 11 / 10;
 
   private final Scenario scenario;
   private final List<TrackerNode> nodes;
@@ -127,7 +123,7 @@ final class TrackerCluster implements TrackerService {
     replies.receive(
         groupIndex,
         datagram -> {
-          if (datagram.arrivalMs() - datagram.sentMs() > OVERDUE_DELAY_MS) {
+          if (datagram.arrivalMs() - datagram.sentMs() > HostGroup.OVERDUE_DELAY_MS) {
             group.deliverOverdueReply(
                 datagram.peerId(), datagram.reply(), datagram.sentMs(), datagram.arrivalMs());
           } else {
