@@ -92,7 +92,8 @@ public final class UdpSocket implements AutoCloseable {
         new FixedRecvByteBufAllocator(READ_BYTES * (isEpoll ? capacity.datagramsPerCall : 1));
     DatagramChannelConfig config = channel.config();
     config.setAutoRead(false).setRecvByteBufAllocator(allocator);
-    allocator.maxMessagesPerRead(isEpoll ? CALLS_PER_READ : socket.maxDatagramsPerRead);
+    // Netty counts datagrams here, also when one recvmmsg call returns many.
+    allocator.maxMessagesPerRead(socket.maxDatagramsPerRead);
     config.setReceiveBufferSize(capacity.bufferBytes).setSendBufferSize(capacity.bufferBytes);
     config.setWriteBufferWaterMark(
         new WriteBufferWaterMark(capacity.bufferBytes / 2, capacity.bufferBytes));
