@@ -498,11 +498,13 @@ paths:
       x-access: viewer
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object}}}
+        content: {application/json: {schema: {$ref: '#/components/schemas/Exchange'}}}
       responses:
         '200':
-          description: OK
-          content: {application/json: {schema: {type: object}}}
+          description: A reply, which may be a refusal.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Reply'}}}
+        '504':
+          description: No reply, as for a lost datagram. The exchange may have been applied.
         default: {$ref: '#/components/responses/Error'}
 components:
   securitySchemes:
@@ -645,3 +647,145 @@ components:
       properties:
         rates: {type: object, additionalProperties: {type: number}}
         isp_rates: {type: object, additionalProperties: {type: object, additionalProperties: {type: number}}}
+    Int64:
+      description: A signed 64-bit integer. Trackers write a string, and read either form.
+      type: [string, integer]
+      pattern: '^-?[0-9]+$'
+    Exchange:
+      type: object
+      required: [shard_id, incarnation, sequence, purpose, echo, routing_version, usage, audit_first_scope]
+      properties:
+        shard_id: {type: integer}
+        incarnation: {$ref: '#/components/schemas/Int64'}
+        sequence: {$ref: '#/components/schemas/Int64'}
+        purpose: {enum: [JOIN, AUDIT, REFRESH, REPAIR, HEARTBEAT]}
+        echo: {$ref: '#/components/schemas/Stamp'}
+        routing_version: {$ref: '#/components/schemas/Int64'}
+        offer: {$ref: '#/components/schemas/Offer'}
+        demand: {$ref: '#/components/schemas/Demand'}
+        usage: {$ref: '#/components/schemas/Usage'}
+        audit_first_scope: {type: integer}
+    Stamp:
+      type: object
+      required: [term, time_ms, cookie]
+      properties:
+        term: {$ref: '#/components/schemas/Int64'}
+        time_ms: {$ref: '#/components/schemas/Int64'}
+        cookie: {$ref: '#/components/schemas/Int64'}
+    Offer:
+      type: object
+      required: [port, budget, lease_limit, load_percent, clock_ms, update]
+      properties:
+        port: {type: integer}
+        budget: {type: integer}
+        lease_limit: {type: integer}
+        load_percent: {type: integer}
+        clock_ms: {$ref: '#/components/schemas/Int64'}
+        update: {$ref: '#/components/schemas/HoldingsUpdate'}
+    HoldingsUpdate:
+      type: object
+      required: [base_sequence, sequence, is_complete, holdings]
+      properties:
+        base_sequence: {$ref: '#/components/schemas/Int64'}
+        sequence: {$ref: '#/components/schemas/Int64'}
+        is_complete: {type: boolean}
+        holdings: {type: array, items: {$ref: '#/components/schemas/Holding'}}
+    Holding:
+      type: object
+      required: [scope, items]
+      properties:
+        scope: {type: integer}
+        items: {type: array, items: {type: integer}}
+    Demand:
+      type: object
+      required: [title_id, first_piece, piece_count, slot_count, min_map_version, is_urgent, is_fallback]
+      properties:
+        title_id: {type: integer}
+        first_piece: {type: integer}
+        piece_count: {type: integer}
+        slot_count: {type: integer}
+        min_map_version: {$ref: '#/components/schemas/Int64'}
+        is_urgent: {type: boolean}
+        is_fallback: {type: boolean}
+    Usage:
+      type: object
+      required: [leases, failures, piece_count, late_piece_count, direct_kibibytes]
+      properties:
+        leases: {type: array, maxItems: 16, items: {$ref: '#/components/schemas/HeldLease'}}
+        failures: {type: array, maxItems: 8, items: {$ref: '#/components/schemas/SourceFailure'}}
+        piece_count: {type: integer}
+        late_piece_count: {type: integer}
+        direct_kibibytes: {type: integer}
+    HeldLease:
+      type: object
+      required: [lease_id, delivered_kibibytes]
+      properties:
+        lease_id: {$ref: '#/components/schemas/Int64'}
+        delivered_kibibytes: {type: integer}
+    SourceFailure:
+      type: object
+      required: [source_id, kind]
+      properties:
+        source_id: {$ref: '#/components/schemas/Int64'}
+        kind: {enum: [UNREACHABLE, SLOW, REFUSED, CORRUPT]}
+    Reply:
+      type: object
+      required: [shard_id, incarnation, sequence]
+      properties:
+        shard_id: {type: integer}
+        incarnation: {$ref: '#/components/schemas/Int64'}
+        sequence: {$ref: '#/components/schemas/Int64'}
+        acknowledgement: {$ref: '#/components/schemas/Acknowledgement'}
+        list: {$ref: '#/components/schemas/SourceList'}
+        refusal: {$ref: '#/components/schemas/Refusal'}
+        route: {$ref: '#/components/schemas/ShardRoute'}
+    Acknowledgement:
+      type: object
+      required: [stamp, is_echo_fresh, interval_ms, holdings_sequence, lease_count, demand_weight, extensions, stored_holdings]
+      properties:
+        stamp: {$ref: '#/components/schemas/Stamp'}
+        is_echo_fresh: {type: boolean}
+        interval_ms: {type: integer}
+        holdings_sequence: {$ref: '#/components/schemas/Int64'}
+        lease_count: {type: integer}
+        demand_weight: {type: integer}
+        extensions: {type: array, maxItems: 8, items: {$ref: '#/components/schemas/RangeExtension'}}
+        stored_holdings: {type: array, items: {$ref: '#/components/schemas/Holding'}}
+    RangeExtension:
+      type: object
+      required: [lease_id, end_piece]
+      properties:
+        lease_id: {$ref: '#/components/schemas/Int64'}
+        end_piece: {type: integer}
+    SourceList:
+      type: object
+      required: [map_version, title_id, first_piece, assignments]
+      properties:
+        map_version: {$ref: '#/components/schemas/Int64'}
+        title_id: {type: integer}
+        first_piece: {type: integer}
+        assignments: {type: array, maxItems: 8, items: {$ref: '#/components/schemas/Assignment'}}
+    Assignment:
+      type: object
+      required: [source_id, is_server, endpoint, end_piece, ticket]
+      properties:
+        source_id: {$ref: '#/components/schemas/Int64'}
+        is_server: {type: boolean}
+        endpoint: {type: string}
+        end_piece: {type: integer}
+        ticket: {type: string}
+    Refusal:
+      type: object
+      required: [reason, retry_after_ms, stamp]
+      properties:
+        reason: {enum: [NOT_LEADER, WRONG_SHARD, ECHO_REQUIRED, OVERLOADED, RATE_LIMITED, MAP_BEHIND, DEFERRED, NO_SOURCE, TITLE_WITHDRAWN, INVALID]}
+        retry_after_ms: {type: integer}
+        stamp: {$ref: '#/components/schemas/Stamp'}
+    ShardRoute:
+      type: object
+      required: [shard_id, routing_version, shard_count, replicas]
+      properties:
+        shard_id: {type: integer}
+        routing_version: {$ref: '#/components/schemas/Int64'}
+        shard_count: {type: integer}
+        replicas: {type: array, maxItems: 7, items: {type: string}}
