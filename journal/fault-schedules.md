@@ -23,7 +23,7 @@ With those fixes, seeds 1 to 500 passed, and 12 of the next 2,000 failed:
 | `map_version` (1829) | A viewer ignored the version of a list from a shard that it had just left, and then used an older list | Every timely list raises the stored version |
 | `hash`: a refetch from the corrupt peer (797) | The viewer was given that peer again, and only pending accusations kept a peer out | The piece's job remembers the peer |
 | `hash`: accepted before its last byte (894) | The checker's error: it forgot a running refetch when the piece's turn came | It keeps the record |
-| `live_source` after `move_title` (649, 834, 1015, 1282, 1334, 1816, 1837) | Judging by their timelines: the title left the servers of the viewer's descriptor, and no tracker answered | **Open.** A viewer would have to fetch a new descriptor when all its direct servers refuse |
+| `live_source` after `move_title` (649, 834, 1015, 1282, 1334, 1816, 1837) | Judging by their timelines: the title left the servers of the viewer's descriptor, and no tracker answered | A viewer fetches a new descriptor when all its direct servers have failed |
 | `live_source` (2258) | A viewer that was cut off from all peers never took the direct path while lists kept naming a source | After four attempts at a late piece, it alternates with the direct path |
 | `hash` (2189) | The model's error: a false accuser skipped verification of a piece that really was corrupt | It falsely accuses sound transfers only |
 

@@ -145,12 +145,7 @@ public final class Viewer implements AutoCloseable {
     session.applyCredential(credential);
     OpenTitle title = openTitle;
     if (title != null && title.isOpen()) {
-      TitleDescriptor descriptor = options.account.fetchDescriptor(title.getName(), credential);
-      if (!descriptor.title().equals(title.getTitle())
-          || !descriptor.matchesManifest(title.getManifest())) {
-        throw new IOException("the descriptor of title " + title.getTitle().id() + " has changed");
-      }
-      session.applyDescriptor(title, descriptor);
+      session.refreshDescriptor(title);
     }
   }
 }

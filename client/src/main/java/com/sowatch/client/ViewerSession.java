@@ -199,7 +199,14 @@ final class ViewerSession
     transport.setCredential(credential);
   }
 
-  void applyDescriptor(OpenTitle title, TitleDescriptor descriptor) {
+  /** Fetches and adopts the title's current descriptor. Blocks, so not for the event loop. */
+  void refreshDescriptor(OpenTitle title) throws IOException {
+    TitleDescriptor descriptor =
+        options.account.fetchDescriptor(title.getName(), credentials.getCredential());
+    if (!descriptor.title().equals(title.getTitle())
+        || !descriptor.matchesManifest(title.getManifest())) {
+      throw new IOException("the descriptor of title " + title.getTitle().id() + " has changed");
+    }
     title.setDescriptor(descriptor);
     driver.postEvent(_ -> {
       if (playing != null && playing.title() == title) {
@@ -250,6 +257,19 @@ final class ViewerSession
   public void startTransfer(Transfer transfer) {
     OpenTitle title = Objects.requireNonNull(playing).title();
     transfers.startTransfer(transfer, title.getManifest(), title.getDescriptor().accessPass());
+  }
+
+  @Override
+  public void requestDescriptor() {
+    OpenTitle title = Objects.requireNonNull(playing).title();
+    Thread.startVirtualThread(() -> {
+      try {
+        refreshDescriptor(title);
+      } catch (IOException e) {
+        LOGGER.warn(
+            "Every server has failed, and the descriptor is unavailable: {}", e.getMessage());
+      }
+    });
   }
 
   @Override

@@ -25,8 +25,11 @@ final class DirectServers {
     }
   }
 
+  private static final int DESCRIPTOR_REQUEST_SPACING_MS = 5_000;
+
   private List<ServerAddress> servers = List.of();
   private int index;
+  private long nextRequestMs = Long.MIN_VALUE;
 
   void setServers(List<ServerAddress> newServers) {
     if (!newServers.equals(servers)) {
@@ -39,9 +42,16 @@ final class DirectServers {
     return servers.isEmpty() ? null : new DirectSource(servers.get(index));
   }
 
-  void onServerFailed(Source server) {
-    if (!servers.isEmpty() && servers.get(index).serverId() == server.getSourceId()) {
-      index = (index + 1) % servers.size();
+  /** Moves to the next server. Returns whether it is time to ask for a new descriptor. */
+  boolean recordFailure(Source server, long nowMs) {
+    if (servers.isEmpty() || servers.get(index).serverId() != server.getSourceId()) {
+      return false;
     }
+    index = (index + 1) % servers.size();
+    if (index > 0 || nowMs < nextRequestMs) {
+      return false;
+    }
+    nextRequestMs = nowMs + DESCRIPTOR_REQUEST_SPACING_MS;
+    return true;
   }
 }

@@ -426,10 +426,10 @@ public final class PieceFetcher {
       PieceJob job, Source source, @Nullable FailureKind failure, long nowMs) {
     job.waitingSinceMs = nowMs;
     job.hasDirectAttemptFailed = source instanceof DirectServers.DirectSource;
-    if (job.hasDirectAttemptFailed) {
-      directServers.onServerFailed(source);
-    } else {
+    if (!job.hasDirectAttemptFailed) {
       selector.discardSource(source, failure, nowMs);
+    } else if (directServers.recordFailure(source, nowMs)) {
+      environment.requestDescriptor();
     }
   }
 

@@ -130,6 +130,17 @@ class SourceFailureTest extends ClusterFixture {
   }
 
   @Test
+  void directPathFindsServerThatIsNotInItsDescriptor() {
+    TestServer newServer = cluster.addServer(2);
+    server.isCrashed = true;
+    cluster.shards.forEach(shard -> shard.isReachable = false);
+    viewer.play(TITLE, 0);
+
+    assertThat(viewer.fetchPieces(2))
+        .allMatch(transfer -> transfer.getSource().getSourceId() == newServer.getPeerId());
+  }
+
+  @Test
   void viewerWithoutAnySourceRetriesAtBoundedRateAndRecovers() {
     seeder.isCrashed = true;
     server.isCrashed = true;

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class TestViewer extends TestNode implements ViewerEnvironment {
   private static final int STEP_MS = 50;
 
+  private boolean isDescriptorRequested;
+
   /** One transfer, as both of its ends see it. */
   private final class Download implements UploadGate.Upload {
     final Transfer transfer;
@@ -192,7 +194,16 @@ final class TestViewer extends TestNode implements ViewerEnvironment {
 
   @Override
   long pollAgent() {
+    if (isDescriptorRequested) {
+      isDescriptorRequested = false;
+      agent.applyDescriptor(cluster.directory, List.copyOf(cluster.servers));
+    }
     return agent.poll(cluster.nowMs);
+  }
+
+  @Override
+  public void requestDescriptor() {
+    isDescriptorRequested = true;
   }
 
   private ViewerAgent createAgent(boolean isRestart) {

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A simulated viewer: it follows its session, and is the environment of its policy's logic. */
 final class ViewerHost extends Host implements ViewerEnvironment {
+  /** A new HTTPS connection to the account service, and a request. */
+  private static final int DESCRIPTOR_DELAY_MS = 250;
+
   final ViewerLogic logic;
   final PieceInventory inventory;
   final ViewerProbe probe;
@@ -86,11 +89,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     nextChangeMs = session.findNextChangeMs(nowMs);
     if (step.title().id() != titleId) {
       titleId = step.title().id();
-      logic.applyDescriptor(
-          group
-              .world
-              .servers()
-              .findServers(titleId, profile.location(), group.random.nextInt(), nowMs));
+      applyDescriptor(nowMs);
     }
     // The logic first cancels its transfers, which belong to the previous playback.
     int piece = step.getPieceAt(nowMs);
@@ -263,6 +262,11 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   }
 
   @Override
+  public void requestDescriptor() {
+    group.wheel.schedule(group.getNowMs() + DESCRIPTOR_DELAY_MS, this::applyDescriptor);
+  }
+
+  @Override
   public void cancelTransfer(Transfer transfer) {
     endDownload(Download.findDownload(transfer), null, group.getNowMs());
   }
@@ -291,6 +295,14 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   @Override
   public void onPieceEvicted(int evictedTitleId, int piece) {
     recorder.onPieceEvicted(evictedTitleId, piece, group.getNowMs());
+  }
+
+  private void applyDescriptor(long nowMs) {
+    logic.applyDescriptor(
+        group
+            .world
+            .servers()
+            .findServers(titleId, profile.location(), group.random.nextInt(), nowMs));
   }
 
   private void failDownload(Download download, FailureKind failure, long nowMs) {
