@@ -34,3 +34,6 @@ Netty's `maxMessagesPerRead` counts datagrams, not `recvmmsg` calls, so each rea
 paused until the next batch: at most 3,200 datagrams a second with 20 ms batches. Viewers then retransmitted, and the generator spent
 its CPU on that. Reading the tracker's drop counter first would have saved four runs. Before the fix, three runs with 500,000 viewers
 ended within 60 s.
+
+After the fix, `peak` with 500,000 viewers used 8 cores in the generator and 4.7 in six trackers. The machine had no idle time (load
+average 89), and the generator was 30 s behind by the end of the warm-up. That run has not been repeated on a quiet machine.
