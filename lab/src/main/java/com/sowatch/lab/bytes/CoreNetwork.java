@@ -18,6 +18,9 @@ final class CoreNetwork {
   /** Bounds the packets that one delay holds. */
   static final int MAX_DELAYED_PACKET_COUNT = 30_000;
 
+  /** A write runs the receiver's TCP stack too, so one thread saturates at about 130 viewers. */
+  private static final int HOSTS_PER_DELAY_THREAD = 50;
+
   private final Topology topology;
   private final boolean hasNetem;
 
@@ -48,8 +51,10 @@ final class CoreNetwork {
       commands.addIpCommand("link set dev %s %s", delayDevice, Topology.LINK_OPTIONS);
       commands.addIpCommand("link set dev return%d %s", isp, Topology.LINK_OPTIONS);
     } else {
-      jobs.startDaemon(
-          delayDevice, new DelayLine(new TunDevice(delayDevice), topology)::forwardPackets);
+      int threadCount = Math.ceilDiv(topology.listLinks(isp).size() + 1, HOSTS_PER_DELAY_THREAD);
+for (int i = 0; i < threadCount; i++) {
+jobs.startDaemon(delayDevice, new DelayLine(new TunQueue(delayDevice), topology)::forwardPackets);
+}
       commands.addIpCommand(
           "link set dev %s txqueuelen %d up", delayDevice, MAX_DELAYED_PACKET_COUNT);
     }

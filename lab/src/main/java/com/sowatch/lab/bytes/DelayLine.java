@@ -22,20 +22,20 @@ final class DelayLine {
   /** Keeps a long backlog from delaying the packets that are due. */
   private static final int MAX_READS_PER_PASS = 256;
 
-  private static final int SOURCE_ADDRESS_OFFSET = TunDevice.HEADER_BYTES + 12;
-  private static final int DESTINATION_ADDRESS_OFFSET = TunDevice.HEADER_BYTES + 16;
+  private static final int SOURCE_ADDRESS_OFFSET = TunQueue.HEADER_BYTES + 12;
+  private static final int DESTINATION_ADDRESS_OFFSET = TunQueue.HEADER_BYTES + 16;
 
   private record Packet(long dueNs, ByteBuffer bytes) {}
 
-  private final TunDevice device;
+  private final TunQueue deviceQueue;
   private final Topology topology;
 
   /** A proximity has one delay, so each queue is in order of time. */
   private final Map<Geography.Proximity, Queue<Packet>> queues =
       new EnumMap<>(Geography.Proximity.class);
 
-  DelayLine(TunDevice device, Topology topology) {
-    this.device = device;
+  DelayLine(TunQueue deviceQueue, Topology topology) {
+    this.deviceQueue = deviceQueue;
     this.topology = topology;
   }
 
@@ -45,14 +45,14 @@ final class DelayLine {
     while (!Thread.currentThread().isInterrupted()) {
       int readCount = 0;
       for (byte[] packet;
-          readCount < MAX_READS_PER_PASS && (packet = device.readPacket()) != null;
+          readCount < MAX_READS_PER_PASS && (packet = deviceQueue.readPacket()) != null;
           readCount++) {
         addPacket(ByteBuffer.wrap(packet));
       }
       long nowNs = System.nanoTime();
       for (Queue<Packet> queue : queues.values()) {
         while (!queue.isEmpty() && queue.element().dueNs() - nowNs <= 0) {
-          device.writePacket(queue.remove().bytes().array());
+          deviceQueue.writePacket(queue.remove().bytes().array());
         }
       }
       if (readCount < MAX_READS_PER_PASS) {

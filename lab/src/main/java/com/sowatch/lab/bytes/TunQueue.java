@@ -14,11 +14,11 @@ import java.lang.invoke.MethodHandle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A non-blocking Linux TUN device, which lasts until the process ends. It accepts offloaded
+ * One non-blocking queue of a Linux TUN device, which lasts until the process ends. It accepts offloaded
  * checksums and segmentation, so a burst of TCP segments costs one read and one write.
  */
 @SuppressWarnings("restricted") // The JDK has no ioctl.
-final class TunDevice {
+final class TunQueue {
   /** Each packet follows a {@code virtio_net_hdr}, which describes its offloads. */
   static final int HEADER_BYTES = 10;
 
@@ -26,7 +26,7 @@ final class TunDevice {
   private static final int O_RDWR_NONBLOCK_CLOEXEC = 0x80802;
   private static final int IFREQ_BYTES = 40;
   private static final int IFREQ_FLAGS_OFFSET = 16;
-  private static final short IFF_TUN_NO_PI_VNET_HDR = 0x5001;
+  private static final short IFF_TUN_MULTI_QUEUE_NO_PI_VNET_HDR = 0x5101;
   private static final long TUNSETIFF = 0x400454ca;
   private static final long TUNSETOFFLOAD = 0x400454d0;
   private static final long TUN_F_CSUM_TSO4 = 0x3;
@@ -46,13 +46,13 @@ final class TunDevice {
   private final MemorySegment buffer = Arena.ofAuto().allocate(HEADER_BYTES + 65_536);
   private final int descriptor;
 
-  /** Creates the device {@code name} in the namespace of this process. */
-  TunDevice(String name) throws IOException {
+  /** Adds a queue to the device {@code name}, which is created if absent. Each flow uses one queue. */
+  TunQueue(String name) throws IOException {
     boolean isCreated;
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment request = arena.allocate(IFREQ_BYTES, Long.BYTES);
       request.setString(0, name);
-      request.set(ValueLayout.JAVA_SHORT, IFREQ_FLAGS_OFFSET, IFF_TUN_NO_PI_VNET_HDR);
+      request.set(ValueLayout.JAVA_SHORT, IFREQ_FLAGS_OFFSET, IFF_TUN_MULTI_QUEUE_NO_PI_VNET_HDR);
       descriptor =
           (int) OPEN.invokeExact(arena.allocateFrom("/dev/net/tun"), O_RDWR_NONBLOCK_CLOEXEC);
       isCreated =
