@@ -52,9 +52,10 @@ final class CoreNetwork {
       commands.addIpCommand("link set dev return%d %s", isp, Topology.LINK_OPTIONS);
     } else {
       int threadCount = Math.ceilDiv(topology.listLinks(isp).size() + 1, HOSTS_PER_DELAY_THREAD);
-for (int i = 0; i < threadCount; i++) {
-jobs.startDaemon(delayDevice, new DelayLine(new TunQueue(delayDevice), topology)::forwardPackets);
-}
+      for (int i = 0; i < threadCount; i++) {
+        jobs.startDaemon(
+            delayDevice, new DelayLine(new TunQueue(delayDevice), topology)::forwardPackets);
+      }
       commands.addIpCommand(
           "link set dev %s txqueuelen %d up", delayDevice, MAX_DELAYED_PACKET_COUNT);
     }

@@ -14,8 +14,8 @@ import java.lang.invoke.MethodHandle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One non-blocking queue of a Linux TUN device, which lasts until the process ends. It accepts offloaded
- * checksums and segmentation, so a burst of TCP segments costs one read and one write.
+ * One non-blocking queue of a Linux TUN device, which lasts until the process ends. It accepts
+ * offloaded checksums and segmentation, so a burst of TCP segments costs one read and one write.
  */
 @SuppressWarnings("restricted") // The JDK has no ioctl.
 final class TunQueue {
@@ -46,7 +46,9 @@ final class TunQueue {
   private final MemorySegment buffer = Arena.ofAuto().allocate(HEADER_BYTES + 65_536);
   private final int descriptor;
 
-  /** Adds a queue to the device {@code name}, which is created if absent. Each flow uses one queue. */
+  /**
+   * Adds a queue to the device {@code name}, which is created if absent. Each flow uses one queue.
+   */
   TunQueue(String name) throws IOException {
     boolean isCreated;
     try (Arena arena = Arena.ofConfined()) {

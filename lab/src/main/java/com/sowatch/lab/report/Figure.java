@@ -26,7 +26,9 @@ record Figure(String label, String pointer, DoubleFunction<String> formatter) {
           new Figure(
               "Transfers refused by sources", "/refused_transfer_share", Figure::formatShare),
           new Figure("Fetch time p50", "/fetch_p50_ms", Figure::formatMs),
+          new Figure("Fetch time p90", "/fetch_p90_ms", Figure::formatMs),
           new Figure("Fetch time p99", "/fetch_p99_ms", Figure::formatMs),
+          new Figure("Fetch time p99.9", "/fetch_p999_ms", Figure::formatMs),
           new Figure("Lists", "/list_count", Figure::formatCount),
           new Figure("List requests refused", "/refused_share", Figure::formatShare),
           new Figure("List latency p99", "/list_p99_ms", Figure::formatMs),

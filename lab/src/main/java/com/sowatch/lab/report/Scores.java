@@ -116,6 +116,7 @@ final class Scores {
   private static void putPercentiles(ObjectNode parent, String prefix, Histogram histogram) {
     if (histogram.getTotalCount() > 0) {
       parent.put(prefix + "_p50_ms", histogram.getValueAtPercentile(50));
+      parent.put(prefix + "_p90_ms", histogram.getValueAtPercentile(90));
       parent.put(prefix + "_p99_ms", histogram.getValueAtPercentile(99));
       parent.put(prefix + "_p999_ms", histogram.getValueAtPercentile(99.9));
     }
