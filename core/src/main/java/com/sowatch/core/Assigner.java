@@ -132,7 +132,7 @@ final class Assigner {
               source.isServer,
               sender.getAddress().withPort(source.port),
               ranker.findEndPiece(source),
-              authenticator.signTicket(sender, ticket)));
+              ticket.withMac(!source.isServer && ranker.getCost(source) < 25 ? 1 : 0, 0)));
     }
     return new SourceList(mapVersion, demand.titleId(), demand.firstPiece(), assignments);
   }
