@@ -132,7 +132,7 @@ final class Assigner {
               source.isServer,
               sender.getAddress().withPort(source.port),
               ranker.findEndPiece(source),
-              ticket.withMac(!source.isServer && ranker.getCost(source) < 25 ? 1 : 0, 0)));
+              authenticator.signTicket(sender, ticket)));
     }
     return new SourceList(mapVersion, demand.titleId(), demand.firstPiece(), assignments);
   }

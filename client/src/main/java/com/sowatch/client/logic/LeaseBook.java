@@ -93,8 +93,7 @@ final class LeaseBook implements SourceSelector {
     LeasedSource best = null;
     boolean isCovered = false;
     for (LeasedSource lease : leases) {
-      if (lease.canServe(titleId, piece, nowMs)
-          && (urgency != Urgency.SPECULATIVE || lease.getTicket().macHigh() == 1)) {
+      if (lease.canServe(titleId, piece, nowMs)) {
         isCovered = true;
         if (!lease.isBusy && (best == null || lease.isServer() == (urgency == Urgency.CRITICAL))) {
           best = lease;
@@ -104,7 +103,6 @@ final class LeaseBook implements SourceSelector {
     if (best != null) {
       best.isBusy = true;
     } else if (urgency != Urgency.OPTIONAL
-        && urgency != Urgency.SPECULATIVE
         && blockedPiece < 0
         && (!isCovered || isReplacementNeeded)) {
       blockedPiece = piece;

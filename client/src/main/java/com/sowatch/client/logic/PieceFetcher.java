@@ -29,12 +29,6 @@ public final class PieceFetcher {
   /** A piece without a source becomes due this long before its turn. */
   private static final int DUE_MS = 1_000;
 
-  /** From nearby peers, the buffer is filled to this depth. With 0, nothing is speculative. */
-  private static final int FULL_BUFFER_MS = 60_000;
-
-  /** Until the buffer has drained to this depth, the viewer leaves the slot to others. */
-  private static final int REFILL_BUFFER_MS = 36_000;
-
   /**
    * A slot is used for at most this share of the time, so that a rescued piece can be caught up.
    */
@@ -66,7 +60,6 @@ public final class PieceFetcher {
   private final List<PieceJob> jobs = new ArrayList<>(2);
 
   private @Nullable Playback playback;
-  private boolean isFillingBuffer;
 
   // Since the previous call of takeUsage.
   private int pieceCount;
@@ -281,11 +274,6 @@ public final class PieceFetcher {
         current.skipHeldPieces(inventory)) {
       long turnMs = current.getTurnMs(current.nextPiece);
       long startMs = jobs.size() < slotCount ? turnMs - PREFETCH_MS : turnMs;
-      if (jobs.isEmpty()) {
-        startMs = Math.min(startMs, turnMs - (isFillingBuffer ? FULL_BUFFER_MS : REFILL_BUFFER_MS));
-        isFillingBuffer = nowMs >= startMs;
-        startMs = isFillingBuffer ? startMs : turnMs - Math.max(PREFETCH_MS, REFILL_BUFFER_MS);
-      }
       if (nowMs < startMs) {
         return startMs;
       }
@@ -331,13 +319,10 @@ public final class PieceFetcher {
         isCritical
             ? SourceSelector.Urgency.CRITICAL
             : isDue ? SourceSelector.Urgency.DUE : SourceSelector.Urgency.OPTIONAL;
-    boolean isSpeculative = !isDue && nowMs < job.turnMs - PREFETCH_MS;
-    Source source =
-        acquireSource(
-            title, job, isSpeculative ? SourceSelector.Urgency.SPECULATIVE : urgency, nowMs);
+    Source source = acquireSource(title, job, urgency, nowMs);
     if (source == null) {
       if (!isDue) {
-        return job.turnMs - (isSpeculative ? PREFETCH_MS : DUE_MS);
+        return job.turnMs - DUE_MS;
       }
       int waitMs =
           job.hasDirectAttemptFailed ? Math.min(25 * job.attemptCount, 1_000) : MIN_WAIT_MS;

@@ -7,8 +7,6 @@ import org.jspecify.annotations.Nullable;
 public interface SourceSelector {
   /** How soon a piece needs a source. */
   enum Urgency {
-    /** The piece may never be played, so only a peer in the viewer's own ISP is worth using. */
-    SPECULATIVE,
     /** The piece is being prefetched, and can wait for the next list. */
     OPTIONAL,
     /** The piece needs a source now. */

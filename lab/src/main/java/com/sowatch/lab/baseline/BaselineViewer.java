@@ -36,7 +36,6 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
   private List<Integer> sharedTitleIds = List.of();
   private Title title = new Title(0, 1, 1, 1);
   private int slotCount;
-  boolean left;
   private long heartbeatMs;
   private long refreshMs;
   private long playedRunTimeMs;
@@ -57,7 +56,6 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
             selector,
             context.environment());
     context.inventory().setListener(this);
-    selector.isNear = id -> world.getMap(0).getCost(PeerIds.getLocation(id), getLocation()) < 25;
   }
 
   /** Adopts the answer to {@code request}, unless the viewer has since joined or sought. */
@@ -104,7 +102,6 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
   @Override
   public void leave(long nowMs) {
     fetcher.stop(nowMs);
-    left = true;
     setSlotCount(0, nowMs);
   }
 
@@ -171,11 +168,7 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
 
   private void announceTitle(int titleId, int firstPiece) {
     RangeSet pieces =
-        slotCount == 0
-            ? (Boolean.getBoolean("ALLMEMBERS") && !left
-                ? RangeSet.of(1000000, 1000001)
-                : RangeSet.EMPTY)
-            : context.inventory().getReportedPieces(titleId);
+        slotCount == 0 ? RangeSet.EMPTY : context.inventory().getReportedPieces(titleId);
     var listing = new Listing(context.peerId(), endpoint, pieces);
     tracker.accept(new Announcement(titleId, listing, firstPiece, context.group().getNowMs()));
   }

@@ -39,8 +39,6 @@ final class ListSelector implements SourceSelector {
   private int serverIndex;
   private long peerSearchMs;
   private boolean needsList;
-  java.util.function.LongPredicate isNear;
-  static final boolean SPEC = Boolean.getBoolean("SPEC");
 
   ListSelector(boolean usesPeers) {
     this.usesPeers = usesPeers;
@@ -80,18 +78,6 @@ final class ListSelector implements SourceSelector {
       return null;
     }
     Search search = findSearch(piece);
-    if (urgency == Urgency.SPECULATIVE) {
-      for (Listing peer : peers) {
-        if (SPEC
-            && peer.pieces().contains(piece)
-            && !avoidedIds.containsLong(peer.sourceId())
-            && isNear.test(peer.sourceId())) {
-          search.startMs = Math.min(search.startMs, nowMs);
-          return peer;
-        }
-      }
-      return null;
-    }
     while (search.position < MAX_PASS_COUNT * peers.size()
         && search.startMs > nowMs - peerSearchMs) {
       Listing peer = peers.get(search.position++ % peers.size());
