@@ -37,3 +37,8 @@ ended within 60 s.
 
 After the fix, `peak` with 500,000 viewers used 8 cores in the generator and 4.7 in six trackers. The machine had no idle time (load
 average 89), and the generator was 30 s behind by the end of the warm-up. That run has not been repeated on a quiet machine.
+
+`steady` with 100,000 viewers on 3 trackers then ran its 2 minutes with no violation and no late piece, at 47,183 viewers per tracker
+core, a list p50 of 18 ms and a p99 of 138 ms. It was void: the generator lagged 1,575 ms at p99, at a load average of 28 to 53. The
+cause of that lag is not known. Suspects are the other load and first-touch page faults as ZGC's heap grows, which are slow on this
+VM; `-Xms` with `-XX:+AlwaysPreTouch` would tell them apart.
