@@ -52,6 +52,7 @@ public final class TrackerLink {
   private int smoothedRoundTripMs;
   private long unansweredSinceMs = NEVER;
   private boolean hasFollowedHint;
+  private boolean isOutageExpected;
 
   TrackerLink(Route route, HoldingsLog holdings, SlotAllocator.Share share, long nowMs) {
     this.route = route;
@@ -99,9 +100,19 @@ public final class TrackerLink {
     return unansweredSinceMs != NEVER && nowMs - unansweredSinceMs >= UNREACHABLE_AFTER_MS;
   }
 
+  /** Until a leader answers, retransmits as slowly as to an unreachable shard. */
+  public void expectOutage() {
+    isOutageExpected = true;
+    sendCount = Math.max(sendCount, 1);
+  }
+
+  private boolean isBackedOff(long nowMs) {
+    return isOutageExpected || isUnreachable(nowMs);
+  }
+
   /** Sends a new exchange at the next poll, superseding any pending one. */
   public void requestExchange(long nowMs) {
-    if (!isUnreachable(nowMs)) {
+    if (!isBackedOff(nowMs)) {
       // The search for the leader continues, but the interrupted send has not timed out.
       if (pendingExchange != null && nowMs < dueMs) {
         sendCount = Math.max(0, sendCount - 1);
@@ -152,7 +163,7 @@ public final class TrackerLink {
       target =
           replicas.get(replicas.get(index).equals(target) ? (index + 1) % replicas.size() : index);
     }
-    dueMs = nowMs + (isUnreachable(nowMs) ? random.nextInt(1_000, 3_000) : getTimeoutMs());
+    dueMs = nowMs + (isBackedOff(nowMs) ? random.nextInt(1_000, 3_000) : getTimeoutMs());
     return target;
   }
 
@@ -168,7 +179,7 @@ public final class TrackerLink {
     sendCount = isNewHint ? 1 : 2;
     if (isNewHint && !hasFollowedHint) {
       dueMs = nowMs;
-    } else if (!isUnreachable(nowMs)) {
+    } else if (!isBackedOff(nowMs)) {
       dueMs = nowMs + Math.max(retryAfterMs, 100);
     }
     hasFollowedHint = true;
@@ -180,6 +191,7 @@ public final class TrackerLink {
     smoothedRoundTripMs += (sampleMs - smoothedRoundTripMs) / 4;
     sendCount = 0;
     hasFollowedHint = false;
+    isOutageExpected = false;
     pendingExchange = null;
     unansweredSinceMs = NEVER;
     dueMs = firstSentMs + intervalMs;

@@ -129,11 +129,17 @@ final class SwarmMembership {
     if (directory.findShard(titleId, fallbackRank) == primary.getShardId()) {
       return false;
     }
-    if (primary != home) {
+    boolean hasFallbackFailed = primary != home;
+    if (hasFallbackFailed) {
       withdrawTitle(primary, nowMs);
     }
     unreachableHome = home;
-    setPrimary(openLink(titleId, fallbackRank, nowMs), nowMs);
+    TrackerLink fallback = openLink(titleId, fallbackRank, nowMs);
+    setPrimary(fallback, nowMs);
+    if (hasFallbackFailed) {
+      // Every shard may be down. Searching each at the pace of a failover would be a retry storm.
+      fallback.expectOutage();
+    }
     return true;
   }
 

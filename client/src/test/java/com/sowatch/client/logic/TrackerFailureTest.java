@@ -61,6 +61,24 @@ class TrackerFailureTest extends ClusterFixture {
   }
 
   @Test
+  void totalOutageCausesNoRetryStorm() {
+    var largeCluster = new TestCluster(12, 1);
+    largeCluster.addServer(4);
+    largeCluster.runFor(10_000);
+    TestViewer node = largeCluster.addViewer(0);
+    node.play(TITLE, 0);
+    node.fetchPieces(2);
+    largeCluster.shards.forEach(shard -> shard.isReachable = false);
+    largeCluster.runFor(20_000);
+    node.sentExchanges.clear();
+
+    largeCluster.runFor(100_000);
+
+    // One probe of the home shard and one of a fallback, each about every 2 s.
+    assertThat(node.sentExchanges).hasSizeBetween(50, 150);
+  }
+
+  @Test
   void redirectedJoinSendsOneExchangeToWrongShard() {
     cluster.moveTitle(TITLE, 1);
     viewer.play(TITLE, 0);
