@@ -2,6 +2,10 @@
 extends: steady.yaml
 name: turnover
 warm_up: 30s
-duration: 22m
+duration: 21m
 viewers:
   sessions: {mean_watch_time: 5s}
+servers:
+  classes:
+    # A viewer that leaves without notice keeps its lease for six times its session.
+    standard: {slots: 10000, uplink_mbit: 100000}

@@ -1,11 +1,9 @@
 package com.sowatch.lab.launcher;
 
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** Operations on whole directory trees. */
@@ -29,24 +27,7 @@ public final class Directories {
     }
   }
 
-  /** Inverts one random byte in each file below {@code directory} with the given probability. */
-  static void corruptTree(Path directory, double probability, RandomGenerator random)
-      throws IOException {
-    for (Path path : listTree(directory)) {
-      if (Files.isRegularFile(path) && Files.size(path) > 0 && random.nextDouble() < probability) {
-        try (var file = new RandomAccessFile(path.toFile(), "rw")) {
-          // Log-uniform, because a preallocated file is mostly unused.
-          long offset = (long) Math.pow((double) file.length(), random.nextDouble()) - 1;
-          file.seek(offset);
-          int value = file.read();
-          file.seek(offset);
-          file.write(~value);
-        }
-      }
-    }
-  }
-
-  private static List<Path> listTree(Path directory) throws IOException {
+  static List<Path> listTree(Path directory) throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
       return paths.toList();
     }

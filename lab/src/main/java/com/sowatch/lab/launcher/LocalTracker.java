@@ -3,7 +3,9 @@ package com.sowatch.lab.launcher;
 import com.sowatch.service.config.ConfigLoader;
 import com.sowatch.tracker.TrackerConfig;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One tracker of a {@link LocalCluster}, across its restarts. */
 public final class LocalTracker {
+  private static final int MAP_HEADER_BYTES = 8;
+
   private final TrackerConfig config;
   private final Path configFile;
   private final List<String> jvmOptions;
@@ -112,10 +116,33 @@ public final class LocalTracker {
     Directories.copyTree(configFile.resolveSibling("saved-data"), config.dataDirectory());
   }
 
-  /** Changes a byte in about a third of the files of a stopped tracker. */
+  /**
+   * Changes a byte in about a third of the files of a stopped tracker. It spares the identity and
+   * the maps' format numbers: a tracker refuses to start on data that is not recognizably its own.
+   */
   public synchronized void corruptDisk(RandomGenerator random) throws IOException {
     checkStopped();
-    Directories.corruptTree(config.dataDirectory(), 1.0 / 3, random);
+    for (Path path : Directories.listTree(config.dataDirectory())) {
+      int headerBytes =
+          path.startsWith(config.dataDirectory().resolve("maps")) ? MAP_HEADER_BYTES : 0;
+      if (Files.isRegularFile(path)
+          && Files.size(path) > headerBytes
+          && !path.endsWith("identity")
+          && random.nextInt(3) == 0) {
+        // Log-uniform, because a preallocated file is mostly unused.
+        double span = (double) (Files.size(path) - headerBytes);
+        invertByte(path, headerBytes + (long) Math.pow(span, random.nextDouble()) - 1);
+      }
+    }
+  }
+
+  private static void invertByte(Path path, long offset) throws IOException {
+    try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.seek(offset);
+      int value = file.read();
+      file.seek(offset);
+      file.write(~value);
+    }
   }
 
   private void checkStopped() {
