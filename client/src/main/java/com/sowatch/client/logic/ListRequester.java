@@ -206,6 +206,16 @@ final class ListRequester implements TrackerClient.Delegate {
         : Purpose.HEARTBEAT;
   }
 
+  /** Handles any authenticated reply, also one to an exchange that the viewer has abandoned. */
+  void receiveReply(Reply reply, long nowMs) {
+    // A list that is no longer needed has still been served, so no later one may be older.
+    if (reply.list() != null && reply.list().mapVersion() > mapVersion) {
+      mapVersionStore.accept(reply.list().mapVersion());
+      mapVersion = reply.list().mapVersion();
+    }
+    client.onReply(reply, nowMs);
+  }
+
   @Override
   public void onReply(
       TrackerLink link, Exchange exchange, long firstSentMs, Reply reply, long nowMs) {
@@ -217,11 +227,6 @@ final class ListRequester implements TrackerClient.Delegate {
             && demand.titleId() == title.id();
     if (reply.acknowledgement() != null) {
       leaseBook.applyAcknowledgement(link.getShardId(), exchange, reply.acknowledgement());
-    }
-    // A list that is no longer needed has still been served, so no later one may be older.
-    if (reply.list() != null && reply.list().mapVersion() > mapVersion) {
-      mapVersionStore.accept(reply.list().mapVersion());
-      mapVersion = reply.list().mapVersion();
     }
     if (isCurrent) {
       applyAnswer(link, exchange, firstSentMs, reply, nowMs);

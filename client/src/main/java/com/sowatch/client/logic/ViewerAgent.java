@@ -105,7 +105,7 @@ public final class ViewerAgent {
 
   /** Handles an authenticated reply. */
   public void onReply(Reply reply, long nowMs) {
-    client.onReply(reply, nowMs);
+    requester.receiveReply(reply, nowMs);
   }
 
   /** See {@link PieceFetcher#onTransferFailed}. */

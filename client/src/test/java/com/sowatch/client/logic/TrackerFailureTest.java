@@ -134,7 +134,24 @@ class TrackerFailureTest extends ClusterFixture {
     viewer.persistedMapVersion = 2;
     viewer.restart();
     viewer.play(TITLE, 0);
+
+    receiveList(viewer.sentExchanges.getLast(), 1);
+
+    assertThat(viewer.startedTransfers).isEmpty();
+  }
+
+  @Test
+  void listFromAbandonedShardRaisesMapVersion() {
+    viewer.play(TITLE, 0);
     Exchange join = viewer.sentExchanges.getLast();
+    viewer.leave();
+
+    receiveList(join, 3);
+
+    assertThat(viewer.persistedMapVersion).isEqualTo(3);
+  }
+
+  private void receiveList(Exchange join, long mapVersion) {
     var assignment =
         new Assignment(
             server.getPeerId(),
@@ -150,11 +167,9 @@ class TrackerFailureTest extends ClusterFixture {
             join.incarnation(),
             join.sequence(),
             new Acknowledgement(new Stamp(1, 0, 0), false, 4_000, 0, 0, 1, List.of(), List.of()),
-            new SourceList(1, TITLE.id(), 0, List.of(assignment)),
+            new SourceList(mapVersion, TITLE.id(), 0, List.of(assignment)),
             null,
             null));
-
-    assertThat(viewer.startedTransfers).isEmpty();
   }
 
   private void assertSettledOnShard(int rank) {
