@@ -33,7 +33,7 @@ Groups deeper than 32 bits share a code. `LocalityCodesTest` checks the prefix p
 ## Stateless codes were not stable enough
 
 I assumed that tolerance to jitter was enough. The `cost-change` scenario on real trackers (40,000 viewers) showed otherwise: it multiplies the largest ISP's costs by 0.5 to 2 for each pair of metros,
-the tiers then overlap, and thousands of codes can change. List p99 went from 25 ms to about 4.4 s and stayed there for the remaining 30 s of the run, while the viewers of split titles changed partition.
+the tiers then overlap, and thousands of codes can change. List p99 went from 25 ms to about 4.4 s and stayed there for the remaining 30 s of the run. New codes move the viewers of split titles to other partitions, which is the likely cause.
 
 A version with the same PIDs now keeps its predecessor's codes while they fit. Fit is the cost of the groups in search order, weighted by 1/rank, over 64 viewers, with the old codes relative to fresh ones:
 
@@ -46,3 +46,4 @@ A version with the same PIDs now keeps its predecessor's codes while they fit. F
 
 So fresh codes gain nothing after a repricing. My first threshold, 1.15, kept the meaningless codes of a flat map; it is 1.05. Averaging logarithms separated the cases only slightly better.
 Codes now depend on history, so the publisher computes them once and they travel with the version. Adding or removing a PID still derives all codes afresh.
+In two later runs p99 was back under 30 ms within 10 s of the update. A cap on datagram reads was fixed in between, so that gain cannot be credited to this change alone.

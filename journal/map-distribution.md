@@ -30,6 +30,15 @@ Trackers decode a candidate *before* the commit, in parallel, so activation is a
 - **Slow readers.** A response holds its version in memory. An update stream has no queue but sends the difference from what it last sent, and readers of a fifth distinct version disconnect the oldest.
 - **All copies lost.** The committed tag would then block every later update, so `map push --as-version` publishes a snapshot that needs no parent.
 
+## Checks at full size
+
+One cluster of three followed another over an update stream; the first 1 GB copy took 23 s. Eight full cost replacements each had one SIGKILL: of an upstream tracker while it wrote or had staged the candidate,
+and of the upstream or a follower during the stream. Each push made exactly one version, and 15,641 samples of three columns from all six trackers showed no mixed map and no falling version.
+
+The protocol keeps maps away from Raft, but the collector does not: a new version is 144 MB of young objects that all survive. With a heap that grew and shrank on demand, the first full push gave G1 pauses of
+463 and 516 ms, and leaders lost their leases. With `-Xms2g -XX:+AlwaysPreTouch`, two runs had no pause above 100 ms and no lost lease. List p99 still reached 60 and 85 ms for 5 s during an update, on a busy machine;
+the cause was not isolated. Not tried: columns outside the heap, and ZGC.
+
 ## Known limits
 
 The majority is that of the members at the time of the update. Maps are not part of a membership change, so a joining tracker fetches by itself, within seconds; do not remove a majority of the trackers before their replacements show the map version.
