@@ -344,13 +344,7 @@ public final class PieceFetcher {
     job.attemptCount++;
     job.firstAttemptMs = Math.min(job.firstAttemptMs, nowMs);
     job.waitingSinceMs = Long.MAX_VALUE;
-    job.lastCheckMs = nowMs;
-    job.lastReceivedBytes = 0;
-    // Once the piece is late, a very slow path must get the time to deliver something.
-    job.checkMs =
-        nowMs
-            + (nowMs > job.getDeadlineMs() + Timing.PIECE_DEADLINE_MS ? 4 : 1)
-                * (long) DeadlineMonitor.FIRST_CHECK_MS;
+    monitor.onTransferStarted(job, nowMs);
     environment.startTransfer(transfer);
     return job.checkMs;
   }

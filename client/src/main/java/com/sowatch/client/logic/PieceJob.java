@@ -25,6 +25,10 @@ final class PieceJob {
   long checkMs;
   long lastCheckMs;
   int lastReceivedBytes;
+  double lastBytesPerMs;
+
+  /** Before this time, no check fails the transfer. */
+  long firstVerdictMs;
 
   // What earlier transfers have supplied.
   @Nullable Transfer lastSegment;

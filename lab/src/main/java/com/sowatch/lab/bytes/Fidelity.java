@@ -66,12 +66,13 @@ final class Fidelity {
       double p50Ms = histogram.getValueAtPercentile(50) / 1e3;
       double p99Ms = histogram.getValueAtPercentile(99) / 1e3;
       roundTrips.put(name, new RoundTrip(expectedMs, p50Ms, p99Ms, histogram.getTotalCount()));
+      // The histogram is exact to 1%.
+      double p50ToleranceMs = MAX_ROUND_TRIP_P50_ERROR_MS + 0.01 * expectedMs;
       // Between ISPs, a full link rightly adds queueing delay.
       boolean mayQueue = proximity == Geography.Proximity.OTHER_ISP;
       boolean isTooLong =
-          p50Ms > expectedMs + MAX_ROUND_TRIP_P50_ERROR_MS
-              || p99Ms > expectedMs + MAX_ROUND_TRIP_P99_ERROR_MS;
-      if (p50Ms < expectedMs - MAX_ROUND_TRIP_P50_ERROR_MS || (isTooLong && !mayQueue)) {
+          p50Ms > expectedMs + p50ToleranceMs || p99Ms > expectedMs + MAX_ROUND_TRIP_P99_ERROR_MS;
+      if (p50Ms < expectedMs - p50ToleranceMs || (isTooLong && !mayQueue)) {
         voidReasons.add(
             String.format(
                 Locale.ROOT,

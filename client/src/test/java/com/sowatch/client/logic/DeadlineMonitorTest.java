@@ -1,0 +1,78 @@
+package com.sowatch.client.logic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.ServerAddress;
+import com.sowatch.protocol.Title;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DeadlineMonitorTest {
+  private static final Title TITLE = new Title(0, 2_000_000, 2_000_000, 4_000);
+  private static final int INITIAL_WINDOW_BYTES = 14_480;
+
+  private record Verdict(FailureKind failure, long timeMs) {}
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 60, 80, 100, 120, 150, 180, 200})
+  void keepsHealthySourceThroughSlowStart(int roundTripMs) {
+    assertThat(findVerdict(timeMs -> countTcpBytes(roundTripMs, 1_200, timeMs))).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 25, 60})
+  void replacesSlowSourceAtFirstVerdict(int roundTripMs) {
+    assertThat(findVerdict(timeMs -> countTcpBytes(roundTripMs, 300, timeMs)))
+        .isEqualTo(new Verdict(FailureKind.SLOW, 700));
+  }
+
+  @Test
+  void replacesSilentSourceAtFirstVerdict() {
+    assertThat(findVerdict(_ -> 0)).isEqualTo(new Verdict(FailureKind.UNREACHABLE, 700));
+  }
+
+  @Test
+  void replacesSourceWhoseTrickleKeepsDoubling() {
+    assertThat(findVerdict(timeMs -> 1L << (timeMs / 200)))
+        .isEqualTo(new Verdict(FailureKind.SLOW, 1_450));
+  }
+
+  /** After two round trips, each one carries a window that doubles until it fills the link. */
+  private static long countTcpBytes(int roundTripMs, int linkBytesPerMs, long timeMs) {
+    long byteCount = 0;
+    long windowBytes = INITIAL_WINDOW_BYTES;
+    for (long startMs = 2L * roundTripMs; startMs < timeMs; startMs += roundTripMs) {
+      windowBytes = Math.min(windowBytes, (long) linkBytesPerMs * roundTripMs);
+      byteCount += windowBytes * Math.min(roundTripMs, timeMs - startMs) / roundTripMs;
+      windowBytes *= 2;
+    }
+    return byteCount;
+  }
+
+  /** Returns null if a transfer that starts at time 0 finishes without being replaced. */
+  private static @Nullable Verdict findVerdict(LongUnaryOperator receivedBytes) {
+    var servers = new DirectServers();
+    servers.setServers(List.of(new ServerAddress(1, Endpoint.fromIpv4(1, 1))));
+    var transfer =
+        new Transfer(TITLE, 0, 0, Objects.requireNonNull(servers.selectServer()), null, 0);
+    var monitor = new DeadlineMonitor(ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND);
+    var job = new PieceJob(0, 0, 0);
+    monitor.onTransferStarted(job, 0);
+    while (receivedBytes.applyAsLong(job.checkMs) < TITLE.pieceBytes()) {
+      long nowMs = job.checkMs;
+      FailureKind failure =
+          monitor.checkTransfer(job, transfer, (int) receivedBytes.applyAsLong(nowMs), nowMs);
+      if (failure != null) {
+        return new Verdict(failure, nowMs);
+      }
+    }
+    return null;
+  }
+}
