@@ -91,7 +91,10 @@ record MapFile(Path path, VersionInfo info, boolean isSnapshot) {
     }
     int formatVersion = input.readInt();
     if (formatVersion != FORMAT_VERSION) {
-      throw new UnknownFormatException(path, formatVersion);
+      throw hasValidChecksum(path)
+          ? new UnknownFormatException(path, formatVersion)
+          : new IOException(
+              "%s has map format %d and a wrong checksum".formatted(path, formatVersion));
     }
     VersionInfo info =
         new VersionInfo(
@@ -102,6 +105,14 @@ record MapFile(Path path, VersionInfo info, boolean isSnapshot) {
             input.readLong(),
             input.readUTF());
     return new MapFile(path, info, input.readBoolean());
+  }
+
+  /** Every format must end with this checksum, which tells another format from a damaged header. */
+  private static boolean hasValidChecksum(Path path) throws IOException {
+    try (var checked = new CheckedInputStream(Files.newInputStream(path), new CRC32C())) {
+      ByteStreams.exhaust(ByteStreams.limit(checked, Files.size(path) - Integer.BYTES));
+      return (int) checked.getChecksum().getValue() == new DataInputStream(checked).readInt();
+    }
   }
 
   /** Returns whether this file yields a later version when applied to {@code current}. */

@@ -13,12 +13,14 @@ import com.sowatch.service.http.HttpError;
 import com.sowatch.tracker.map.MapClient.ChangeOptions;
 import com.sowatch.tracker.map.TestCluster.Node;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -163,6 +165,16 @@ class MapReplicationTest {
 
     third.stopNode();
     bytes[7] = 2;
+    Files.write(file, bytes);
+    third.topologies.clear();
+    third.startNode();
+    cluster.assertConverges(1, 3);
+
+    // With a valid checksum, the same header is another release's format.
+    third.stopNode();
+    var checksum = new CRC32C();
+    checksum.update(bytes, 0, bytes.length - Integer.BYTES);
+    ByteBuffer.wrap(bytes).putInt(bytes.length - Integer.BYTES, (int) checksum.getValue());
     Files.write(file, bytes);
     assertThatThrownBy(third::startNode).hasMessageContaining("1.delta has map format 2");
   }
