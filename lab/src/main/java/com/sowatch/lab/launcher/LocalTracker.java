@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One tracker of a {@link LocalCluster}, across its restarts. */
 public final class LocalTracker {
-  private static final int MAP_HEADER_BYTES = 8;
-
   private final TrackerConfig config;
   private final Path configFile;
   private final List<String> jvmOptions;
@@ -117,21 +115,18 @@ public final class LocalTracker {
   }
 
   /**
-   * Changes a byte in about a third of the files of a stopped tracker. It spares the identity and
-   * the maps' format numbers: a tracker refuses to start on data that is not recognizably its own.
+   * Changes a byte in about a third of the files of a stopped tracker. It spares the identity: a
+   * tracker refuses to start on data that is not recognizably its own.
    */
   public synchronized void corruptDisk(RandomGenerator random) throws IOException {
     checkStopped();
     for (Path path : Directories.listTree(config.dataDirectory())) {
-      int headerBytes =
-          path.startsWith(config.dataDirectory().resolve("maps")) ? MAP_HEADER_BYTES : 0;
       if (Files.isRegularFile(path)
-          && Files.size(path) > headerBytes
+          && Files.size(path) > 0
           && !path.endsWith("identity")
           && random.nextInt(3) == 0) {
         // Log-uniform, because a preallocated file is mostly unused.
-        double span = (double) (Files.size(path) - headerBytes);
-        invertByte(path, headerBytes + (long) Math.pow(span, random.nextDouble()) - 1);
+        invertByte(path, (long) Math.pow((double) Files.size(path), random.nextDouble()) - 1);
       }
     }
   }

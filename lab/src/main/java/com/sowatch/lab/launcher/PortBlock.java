@@ -17,8 +17,10 @@ public final class PortBlock implements AutoCloseable {
   /** The number of usable ports, for TCP and for UDP. */
   public static final int PORT_COUNT = 15;
 
-  private static final int FIRST_PORT = 16_000;
-  private static final int BLOCK_COUNT = 1_000;
+  /** The blocks end below 16,384, where the ephemeral range starts on some systems. */
+  private static final int FIRST_PORT = 10_000;
+
+  private static final int BLOCK_COUNT = 399;
   private static final int MAX_ATTEMPT_COUNT = 100;
 
   private final ServerSocket reservation;
