@@ -1,0 +1,276 @@
+#!/usr/bin/env python3
+"""Joins a title over UDP, then fetches and verifies one piece.
+
+Implements "The shortest client" of docs/protocol.md, and docs/pieces.md. Requires the
+cryptography package. Set SSL_CERT_FILE to trust a self-signed account service.
+"""
+
+import argparse
+import base64
+import hashlib
+import ipaddress
+import json
+import os
+import secrets
+import socket
+import struct
+import sys
+import time
+import urllib.parse
+import urllib.request
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+JOIN, HEARTBEAT = 0, 4
+NOT_LEADER, WRONG_SHARD, ECHO_REQUIRED, TITLE_WITHDRAWN, INVALID = 0, 1, 2, 8, 9
+EXPIRY_NOTICE_TEMPLATE = 3
+ZERO_STAMP = bytes(24)
+RETRANSMIT_SECONDS = 0.5
+TIMEOUT_SECONDS = 30
+
+Endpoint = tuple[str, int]
+
+
+class ProtocolError(Exception):
+    """The tracker refused the exchange permanently, or a source sent invalid data."""
+
+
+@dataclass
+class Assignment:
+    source_id: int
+    endpoint: Endpoint
+    ticket: bytes
+
+
+@dataclass
+class Refusal:
+    reason: int
+    retry_after_ms: int
+    stamp: bytes
+
+
+@dataclass
+class Route:
+    shard_id: int
+    version: int
+    replicas: list[Endpoint]
+
+
+@dataclass
+class Reply:
+    sequence: int
+    stamp: bytes | None
+    assignments: list[Assignment]
+    refusal: Refusal | None
+    route: Route | None
+
+
+class MessageReader:
+    """Reads Simple Binary Encoding blocks, skipping fixed bytes that it does not know."""
+
+    def __init__(self, data: bytes) -> None:
+        self.data = data
+
+    def read_block(self, layout: str, byte_count: int) -> tuple[Any, ...]:
+        fields = struct.unpack_from(">" + layout, self.data)
+        self.data = self.data[byte_count:]
+        return fields
+
+    def read_group(self, layout: str) -> list[tuple[Any, ...]]:
+        """Reads a group whose entries have no nested group, or that has at most one entry."""
+        entry_bytes, entry_count = self.read_block("BB", 2)
+        return [self.read_block(layout, entry_bytes) for _ in range(entry_count)]
+
+
+def decode_endpoint(packed_address: bytes, port: int) -> Endpoint:
+    address = ipaddress.IPv6Address(packed_address)
+    return str(address.ipv4_mapped or address), port
+
+
+def parse_endpoint(text: str) -> Endpoint:
+    host, _, port = text.rpartition(":")
+    return host.strip("[]"), int(port)
+
+
+def decode_reply(plaintext: bytes) -> Reply:
+    reader = MessageReader(plaintext)
+    fixed_bytes, template_id = reader.read_block("HH", 8)
+    if template_id == EXPIRY_NOTICE_TEMPLATE:
+        raise ProtocolError("the credential has expired")
+    _, _, sequence = reader.read_block("Hqq", fixed_bytes)
+    reply = Reply(sequence, None, [], None, None)
+    for (stamp,) in reader.read_group("24s"):  # acknowledgement
+        reply.stamp = stamp
+        reader.read_group("")  # extensions
+        reader.read_block("", *reader.read_block("H", 2))  # stored_holdings
+    for _ in reader.read_group(""):  # list
+        reply.assignments = [
+            Assignment(source_id, decode_endpoint(address, port), ticket)
+            for source_id, _, address, port, _, ticket in reader.read_group("q?16sHi52s")
+        ]
+    for fields in reader.read_group("BH24s"):
+        reply.refusal = Refusal(*fields)
+    for shard_id, version in reader.read_group("Hq"):
+        replicas = [decode_endpoint(*fields) for fields in reader.read_group("16sH")]
+        reply.route = Route(shard_id, version, replicas)
+    return reply
+
+
+def compute_splitmix64(value: int) -> int:
+    mask = 2**64 - 1
+    value = (value + 0x9E3779B97F4A7C15) & mask
+    value = ((value ^ (value >> 30)) * 0xBF58476D1CE4E5B9) & mask
+    value = ((value ^ (value >> 27)) * 0x94D049BB133111EB) & mask
+    return value ^ (value >> 31)
+
+
+def find_home_route(title_id: int, trackers: dict[str, Any]) -> Route:
+    shards = trackers["shard_replicas"]
+    shard_id = max(range(len(shards)), key=lambda s: compute_splitmix64(title_id << 32 | s) >> 2)
+    replicas = [parse_endpoint(text) for text in shards[shard_id]]
+    return Route(shard_id, trackers["routing_version"], replicas)
+
+
+class TrackerSession:
+    """One incarnation of a viewer that uploads nothing."""
+
+    def __init__(self, credential: str, route: Route) -> None:
+        decoded = base64.urlsafe_b64decode(credential.removeprefix("sowatch1.") + "==")
+        self.token, session_key = decoded[:-32], decoded[-32:]
+        self.cipher = AESGCM(session_key[:16])
+        self.route = route
+        self.incarnation = secrets.randbits(63)
+        self.sequence = 0
+        self.echo = ZERO_STAMP
+
+    def encode_exchange(self, purpose: int, demand: bytes, piece_count: int) -> bytes:
+        self.sequence += 1
+        header = struct.pack(">4H", 63, 1, 1, 0)
+        identity = struct.pack(">Hqq", self.route.shard_id, self.incarnation, self.sequence)
+        fields = struct.pack(
+            ">B24sqiHHi", purpose, self.echo, self.route.version, 0, piece_count, 0, 0
+        )
+        # No offer, the demand if any, no leases and no failures.
+        groups = bytes([32, 0, 23, 1 if demand else 0]) + demand + bytes([12, 0, 9, 0])
+        # No padding: with its header, nonce and tag, the datagram has the minimum length.
+        return header + identity + fields + groups
+
+    def send_exchange(self, plaintext: bytes) -> Reply | None:
+        """Returns the reply, or None if no replica answers within 2 s."""
+        header, nonce = b"\x01\x01" + self.token, os.urandom(12)
+        datagram = header + nonce + self.cipher.encrypt(nonce, plaintext, header)
+        replicas = self.route.replicas
+        family = socket.AF_INET6 if ":" in replicas[0][0] else socket.AF_INET
+        with socket.socket(family, socket.SOCK_DGRAM) as udp_socket:
+            udp_socket.settimeout(RETRANSMIT_SECONDS)
+            for replica_index in (0, 0, 1, 2):
+                udp_socket.sendto(datagram, replicas[replica_index % len(replicas)])
+                try:
+                    sealed = udp_socket.recv(1400)
+                    reply = decode_reply(
+                        self.cipher.decrypt(sealed[10:22], sealed[22:], sealed[:10])
+                    )
+                except (TimeoutError, InvalidTag, ValueError):
+                    continue
+                if reply.sequence == self.sequence:
+                    self.echo = reply.stamp or self.echo
+                    return reply
+        return None
+
+    def join_title(self, title_id: int, piece_index: int) -> Assignment:
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        is_fallback = False
+        while time.monotonic() < deadline:
+            demand = struct.pack(">iiiBq??", title_id, piece_index, 1, 1, 0, False, is_fallback)
+            reply = self.send_exchange(self.encode_exchange(JOIN, demand, 0))
+            if reply is None:
+                continue
+            if reply.assignments:
+                return reply.assignments[0]
+            if reply.route and reply.route.shard_id != self.route.shard_id:
+                self.route, self.echo, is_fallback = reply.route, ZERO_STAMP, True
+            elif reply.route and reply.route.version >= self.route.version:
+                self.route = reply.route
+            if refusal := reply.refusal:
+                if refusal.reason in (TITLE_WITHDRAWN, INVALID):
+                    raise ProtocolError(
+                        f"the tracker refused the join with reason {refusal.reason}"
+                    )
+                if refusal.reason == ECHO_REQUIRED:
+                    self.echo = refusal.stamp
+                time.sleep(refusal.retry_after_ms / 1000)
+        raise TimeoutError(f"no list for title {title_id} within {TIMEOUT_SECONDS} s")
+
+    def release_lease(self) -> None:
+        """Frees the source's slot with a heartbeat that names no lease."""
+        self.send_exchange(self.encode_exchange(HEARTBEAT, b"", 1))
+
+
+def fetch_url(url: str, authorization: str | None, method: str = "GET") -> bytes:
+    headers = {"Authorization": authorization} if authorization else {}
+    request = urllib.request.Request(url, headers=headers, method=method)
+    with urllib.request.urlopen(request, timeout=TIMEOUT_SECONDS) as response:
+        return bytes(response.read())
+
+
+def verify_digest(name: str, content: bytes, expected_digest: bytes) -> None:
+    if hashlib.sha256(content).digest() != expected_digest:
+        raise ProtocolError(f"the SHA-256 of {name} is not {expected_digest.hex()}")
+
+
+def fetch_piece(account_url: str, title_name: str, piece_index: int) -> tuple[int, bytes]:
+    """Returns the id of the source that the tracker assigned, and the verified piece."""
+    credential = json.loads(fetch_url(f"{account_url}/v1/credentials", None, "POST"))["credential"]
+    query = urllib.parse.urlencode({"title": title_name})
+    descriptor = json.loads(
+        fetch_url(f"{account_url}/v1/descriptor?{query}", f"Bearer {credential}")
+    )
+    title_id = descriptor["title"]["id"]
+
+    manifest = fetch_url(
+        f"http://{descriptor['servers'][0]['endpoint']}/v1/titles/{title_id}/manifest",
+        f"Sowatch-Pass {descriptor['access_pass']}",
+    )
+    verify_digest("the manifest", manifest, bytes.fromhex(descriptor["manifest_digest"]))
+    if not manifest.startswith(b"SWMF\0\0\0\1"):
+        raise ProtocolError(f"unsupported manifest header {manifest[:8]!r}")
+    piece_digests = [digest for (digest,) in struct.iter_unpack("32s", manifest[20:])]
+    if not 0 <= piece_index < len(piece_digests):
+        raise ProtocolError(f"piece_index must be from 0 to {len(piece_digests) - 1}")
+
+    session = TrackerSession(credential, find_home_route(title_id, descriptor["trackers"]))
+    assignment = session.join_title(title_id, piece_index)
+    host, port = assignment.endpoint
+    authority = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+    piece = fetch_url(
+        f"http://{authority}/v1/titles/{title_id}/pieces/{piece_index}",
+        "Sowatch-Ticket " + base64.urlsafe_b64encode(assignment.ticket).decode().rstrip("="),
+    )
+    verify_digest(f"piece {piece_index}", piece, piece_digests[piece_index])
+    session.release_lease()
+    return assignment.source_id, piece
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("account_url")
+    parser.add_argument("title_name")
+    parser.add_argument("piece_index", type=int)
+    parser.add_argument("output_file", type=Path)
+    arguments = parser.parse_args()
+    try:
+        source_id, piece = fetch_piece(
+            arguments.account_url, arguments.title_name, arguments.piece_index
+        )
+        arguments.output_file.write_bytes(piece)
+    except (OSError, ProtocolError) as error:
+        sys.exit(f"fetch_piece: {error}")
+    print(f"Verified piece {arguments.piece_index}: {len(piece)} bytes from source {source_id}")
+
+
+if __name__ == "__main__":
+    main()
