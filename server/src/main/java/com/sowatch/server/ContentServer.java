@@ -14,6 +14,7 @@ import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.IoThreads;
 import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.source.runtime.SourceInterceptor;
+import com.sowatch.source.storage.ReloadingSecret;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -3,7 +3,7 @@ package com.sowatch.tracker;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectedException;
-import com.sowatch.protocol.auth.SecretFiles;
+import com.sowatch.source.storage.ReloadingSecret;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,12 +19,12 @@ final class KeyFile {
   private static final Logger LOG = LoggerFactory.getLogger(KeyFile.class);
   private static final Duration OWN_CREDENTIAL_VALIDITY = Duration.ofDays(1);
 
-  private final Path file;
+  private final ReloadingSecret<KeyRing> file;
   private volatile KeyRing keyRing;
 
   KeyFile(Path file) throws IOException {
-    this.file = file;
-    keyRing = SecretFiles.readSecret(file, KeyRing::parse);
+    this.file = new ReloadingSecret<>(file, KeyRing::parse);
+    keyRing = this.file.readValue();
   }
 
   KeyRing getKeyRing() {
@@ -32,8 +32,8 @@ final class KeyFile {
   }
 
   /** Returns whether the keys have changed. After a failure, the old ones stay in use. */
-  boolean reloadKeys() throws IOException {
-    KeyRing loaded = SecretFiles.readSecret(file, KeyRing::parse);
+  boolean reloadKeys() {
+    KeyRing loaded = file.readValue();
     if (loaded.toText().equals(keyRing.toText())) {
       return false;
     }

@@ -1,29 +1,20 @@
 package com.sowatch.protocol.content;
 
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.RecordJson;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.MapperFeature;
-import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.module.SimpleModule;
-import tools.jackson.databind.ser.std.ToStringSerializer;
 
 /** The JSON of the account service's answers. Every field is required; unknown ones are ignored. */
 final class DocumentCodec {
   private static final JsonMapper MAPPER =
-      JsonMapper.builder()
+      RecordJson.createMapperBuilder(new EndpointDeserializer())
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
-          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
-          .addModule(
-              new SimpleModule()
-                  .addSerializer(Endpoint.class, ToStringSerializer.instance)
-                  .addDeserializer(Endpoint.class, new EndpointDeserializer()))
           .build();
 
   private DocumentCodec() {}

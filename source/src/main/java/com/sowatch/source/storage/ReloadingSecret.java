@@ -1,8 +1,7 @@
-package com.sowatch.server;
+package com.sowatch.source.storage;
 
 import com.sowatch.protocol.auth.SecretFiles;
 import com.sowatch.source.net.LogThrottle;
-import com.sowatch.source.storage.FileStamp;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Function;
