@@ -1,5 +1,6 @@
 package com.sowatch.source.http;
 
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.source.runtime.IoThreads;
 import com.sowatch.source.runtime.SourceInterceptor;
 import com.sowatch.source.storage.PieceVerifier;
@@ -82,7 +83,11 @@ public final class PieceServer implements AutoCloseable {
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
       throw new IOException(
-          "cannot listen on " + address + ": " + binding.cause().getMessage(), binding.cause());
+          "cannot listen on "
+              + Endpoint.fromSocketAddress(address)
+              + ": "
+              + binding.cause().getMessage(),
+          binding.cause());
     }
     listener = binding.channel();
   }

@@ -1,5 +1,6 @@
 package com.sowatch.source.http;
 
+import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.auth.AccessKeys;
@@ -9,12 +10,22 @@ import com.sowatch.protocol.auth.TicketVerifier;
 import com.sowatch.source.UploadGate;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Checks each request's ticket or access pass, and puts it through the gate. Thread-safe. */
 public final class UploadAdmission {
+  /** An authenticated viewer, with its ticket unless it presented an access pass. */
+  record Requester(long viewerId, @Nullable Ticket ticket) {}
+
+  /** The most concurrent transfers that any bitrate needs. */
+  private static final int MAX_DIRECT_UPLOADS_PER_VIEWER = Limits.MAX_LIST_SIZE;
+
   private final UploadGate gate;
+  private final IdentityHashMap<UploadGate.Upload, Long> viewerIdsByDirectUpload =
+      new IdentityHashMap<>();
   private final TicketVerifier ticketVerifier;
   private final LongAdder unauthorizedCount = new LongAdder();
   private volatile @Nullable AccessKeys accessKeys;
@@ -61,18 +72,19 @@ public final class UploadAdmission {
         byteCount);
   }
 
-  /** Returns the authentic ticket in an Authorization header, or null for a valid access pass. */
-  @Nullable Ticket authenticateRequest(String authorization, int titleId) throws RefusedException {
+  /** Verifies the ticket or access pass in an Authorization header. */
+  Requester authenticateRequest(String authorization, int titleId) throws RefusedException {
     AccessKeys keys = accessKeys;
     try {
       if (authorization.startsWith(PieceProtocol.TICKET_PREFIX)) {
-        return ticketVerifier.verifyTicket(
-            authorization.substring(PieceProtocol.TICKET_PREFIX.length()));
+        Ticket ticket =
+            ticketVerifier.verifyTicket(
+                authorization.substring(PieceProtocol.TICKET_PREFIX.length()));
+        return new Requester(ticket.viewerId(), ticket);
       }
       if (keys != null && authorization.startsWith(PieceProtocol.PASS_PREFIX)) {
-        keys.verifyPass(
-            authorization.substring(PieceProtocol.PASS_PREFIX.length()), titleId, Instant.now());
-        return null;
+        String pass = authorization.substring(PieceProtocol.PASS_PREFIX.length());
+        return new Requester(keys.verifyPass(pass, titleId, Instant.now()), null);
       }
     } catch (RejectedException e) {
       throw refuseUnauthorized(String.valueOf(e.getMessage()));
@@ -82,8 +94,16 @@ public final class UploadAdmission {
   }
 
   /** Takes a slot for {@code upload}, and returns the time by which it must have ended. */
-  synchronized long admitUpload(UploadGate.Upload upload, @Nullable Ticket ticket, int titleId)
+  synchronized long admitUpload(UploadGate.Upload upload, Requester requester, int titleId)
       throws RefusedException {
+    Ticket ticket = requester.ticket();
+    if (ticket == null
+        && Collections.frequency(viewerIdsByDirectUpload.values(), requester.viewerId())
+            >= MAX_DIRECT_UPLOADS_PER_VIEWER) {
+      busyCount++;
+      throw new RefusedException(
+          503, "this viewer already has " + MAX_DIRECT_UPLOADS_PER_VIEWER + " direct uploads");
+    }
     long nowMs = MonotonicClock.readMs();
     UploadGate.Verdict verdict =
         ticket == null
@@ -99,6 +119,7 @@ public final class UploadAdmission {
     peakActiveCount = Math.max(peakActiveCount, gate.getUploadCount());
     if (ticket == null) {
       directCount++;
+      viewerIdsByDirectUpload.put(upload, requester.viewerId());
       return nowMs + Timing.LEASE_MS;
     }
     ticketedCount++;
@@ -108,6 +129,7 @@ public final class UploadAdmission {
   /** Call once for every admitted upload. */
   synchronized void endUpload(UploadGate.Upload upload, long sentBytes, boolean isComplete) {
     gate.releaseSlot(upload);
+    viewerIdsByDirectUpload.remove(upload);
     byteCount += sentBytes;
     abortedCount += isComplete ? 0 : 1;
   }

@@ -102,9 +102,10 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     }
     int titleId = Integer.parseInt(path.group(1));
     String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-    Ticket ticket = server.admission().authenticateRequest(authorization, titleId);
+    UploadAdmission.Requester requester =
+        server.admission().authenticateRequest(authorization, titleId);
     if (path.group(2) == null) {
-      sendManifest(titleId, ticket);
+      sendManifest(titleId, requester.ticket());
       return;
     }
     StoredPiece piece = server.store().findPiece(titleId, Integer.parseInt(path.group(2)));
@@ -119,7 +120,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
       return;
     }
     Upload admitted = new Upload(titleId, piece, range);
-    admitted.expiryMs = server.admission().admitUpload(admitted, ticket, titleId);
+    admitted.expiryMs = server.admission().admitUpload(admitted, requester, titleId);
     upload = admitted;
     server.interceptor().onUploadStarted(titleId, piece.index());
     server.limiter().setIdle(channel, false);

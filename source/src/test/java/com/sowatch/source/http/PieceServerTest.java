@@ -165,6 +165,25 @@ class PieceServerTest {
   }
 
   @Test
+  void oneViewerGetsAtMostEightDirectSlots() throws Exception {
+    admission.setSlotCount(20);
+    for (int i = 0; i < 8; i++) {
+      startUnreadUpload(createPass());
+    }
+
+    assertThat(fetchPiece(createPass()).statusCode()).isEqualTo(503);
+    assertThat(fetchPiece(createTicket(1, 30_000)).statusCode()).isEqualTo(200);
+    String otherPass = keyRing.deriveAccessKeys().issuePass(3, TITLE_ID, expiry);
+    assertThat(fetchPiece(PieceProtocol.PASS_PREFIX + otherPass).statusCode()).isEqualTo(200);
+
+    sockets.getFirst().close();
+    while (admission.getStatistics().activeCount() > 7) {
+      Thread.sleep(20);
+    }
+    assertThat(fetchPiece(createPass()).statusCode()).isEqualTo(200);
+  }
+
+  @Test
   void uploadEndsWithItsLease() throws Exception {
     Socket socket = startUnreadUpload(createTicket(1, 2_000));
 
