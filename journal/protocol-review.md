@@ -51,6 +51,5 @@ of a shared machine) and found nothing new. CI runs 50 seeds.
 - A shard remembers one released source per viewer, so a multi-slot viewer's late accusation can still be ignored.
 - A restarted server ends its hold once every shard that it knows has confirmed. That assumes that some shard tells it
   of any shard that its earlier process knew.
-- A viewer that is refused with `TITLE_WITHDRAWN` goes on by the direct path until the servers refuse it too.
 - A stall does not move the turns of pieces whose jobs already exist, so the viewer's own count of late pieces can be high.
 - The tests share one clock among all nodes, and the model has no drift.

@@ -21,6 +21,7 @@ import com.sowatch.cli.tracker.TrackerCommand;
 import com.sowatch.replication.ReplicationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /**
@@ -78,8 +80,16 @@ public final class Main {
     return new CommandLine(new Main())
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .registerConverter(URI.class, Main::parseUrl)
         .setParameterExceptionHandler(Main::reportUsageError)
         .setExecutionExceptionHandler(Main::reportFailure);
+  }
+
+  private static URI parseUrl(String text) {
+    if (!text.matches("https?://.+")) {
+      throw new TypeConversionException("'" + text + "' must start with https:// or http://");
+    }
+    return URI.create(text);
   }
 
   private static int reportUsageError(ParameterException error, String[] arguments) {

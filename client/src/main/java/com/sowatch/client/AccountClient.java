@@ -19,7 +19,11 @@ public interface AccountClient {
    */
   CredentialGrant fetchCredential(@Nullable Credential previous) throws IOException;
 
-  /** Returns a descriptor whose access pass is valid for as long as {@code credential}. */
+  /**
+   * Returns a descriptor whose access pass is valid for as long as {@code credential}.
+   *
+   * @throws TitleWithdrawnException if the title is withdrawn, which also stops its playback
+   */
   TitleDescriptor fetchDescriptor(String titleName, Credential credential) throws IOException;
 
   /** Returns the client for exchanges over HTTPS. It is asked for once, and only if UDP fails. */

@@ -2,6 +2,7 @@ package com.sowatch.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sowatch.protocol.ServiceRequests;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.CredentialGrant;
 import com.sowatch.protocol.content.TitleDescriptor;
@@ -12,7 +13,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -69,21 +69,20 @@ public final class HttpAccountClient implements AccountClient {
     String prefix = "account service " + serviceUri + ": ";
     HttpResponse<byte[]> response;
     try {
+      ServiceRequests.checkConfidential(serviceUri);
       var handler =
           HttpResponse.BodyHandlers.limiting(
               HttpResponse.BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES);
       response = Futures.awaitResult(httpClient.sendAsync(request.build(), handler), TIMEOUT);
     } catch (IOException e) {
-      throw new IOException(
-          prefix + "no response (" + Objects.requireNonNullElse(e.getCause(), e) + ")", e);
+      throw new IOException(prefix + ServiceRequests.describeFailure(e), e);
     }
-    if (response.statusCode() != 200) {
-      throw new IOException(
-          prefix
-              + "status "
-              + response.statusCode()
-              + ": "
-              + new String(response.body(), UTF_8).strip());
+    int status = response.statusCode();
+    if (status != 200) {
+      String message = ServiceRequests.describeResponse(status, response.body());
+      throw status == 410
+          ? new TitleWithdrawnException(message)
+          : new IOException(prefix + message);
     }
     try {
       return parser.apply(response.body());

@@ -8,14 +8,19 @@ import java.nio.channels.SeekableByteChannel;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The title that a {@link Viewer} is watching. Thread-safe. */
 public final class OpenTitle implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OpenTitle.class);
+
   private final ViewerSession session;
   private final Manifest manifest;
   private final Duration readTimeout;
   private volatile TitleDescriptor descriptor;
   private volatile boolean isOpen = true;
+  private volatile boolean isWithdrawn;
 
   OpenTitle(
       ViewerSession session, TitleDescriptor descriptor, Manifest manifest, Duration readTimeout) {
@@ -52,6 +57,7 @@ public final class OpenTitle implements AutoCloseable {
     session.playByClock(this, piece);
   }
 
+  /** Returns false after {@link #close}, and once the title is known to be withdrawn. */
   public boolean isOpen() {
     return isOpen;
   }
@@ -61,6 +67,18 @@ public final class OpenTitle implements AutoCloseable {
   public void close() {
     isOpen = false;
     session.closeTitle(this);
+  }
+
+  void closeAsWithdrawn() {
+    LOGGER.warn("Playback stops, because title {} is withdrawn", getTitle().id());
+    isWithdrawn = true;
+    close();
+  }
+
+  void checkNotWithdrawn() throws TitleWithdrawnException {
+    if (isWithdrawn) {
+      throw new TitleWithdrawnException("title \"" + getName() + "\" is withdrawn");
+    }
   }
 
   Manifest getManifest() {

@@ -113,6 +113,7 @@ final class TitleChannel implements SeekableByteChannel {
       } catch (CancellationException e) {
         throw (IOException) new AsynchronousCloseException().initCause(e);
       } catch (ClosedChannelException | InterruptedIOException e) {
+        openTitle.checkNotWithdrawn();
         throw e;
       } catch (IOException e) {
         throw new IOException(
@@ -121,7 +122,8 @@ final class TitleChannel implements SeekableByteChannel {
     }
   }
 
-  private void checkOpen() throws ClosedChannelException {
+  private void checkOpen() throws IOException {
+    openTitle.checkNotWithdrawn();
     if (!isOpen()) {
       throw new ClosedChannelException();
     }

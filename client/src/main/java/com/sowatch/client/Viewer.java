@@ -4,6 +4,7 @@ import com.sowatch.client.logic.ViewerAgent;
 import com.sowatch.client.logic.ViewerSettings;
 import com.sowatch.client.storage.PieceCache;
 import com.sowatch.client.storage.StateDirectory;
+import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.TitleDescriptor;
@@ -101,6 +102,18 @@ public final class Viewer implements AutoCloseable {
     session.joinTitle(title, buildSettings(descriptor), start);
     openTitle = title;
     return title;
+  }
+
+  /**
+   * Tells the trackers how busy this device is apart from its uploads, for example with other
+   * traffic or a low battery. They prefer sources with less load. It takes effect with the next
+   * heartbeat.
+   *
+   * @param loadPercent 0, the initial value, to 100
+   */
+  public void setLoadPercent(int loadPercent) {
+    Arguments.checkRange("loadPercent", loadPercent, 0, 100);
+    session.setLoadPercent(loadPercent);
   }
 
   public long getPeerId() {

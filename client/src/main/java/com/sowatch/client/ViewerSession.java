@@ -70,6 +70,7 @@ final class ViewerSession
   private @Nullable ViewerAgent agent;
 
   private @Nullable Playing playing;
+  private int loadPercent;
 
   ViewerSession(
       ViewerBuilder options,
@@ -128,6 +129,7 @@ final class ViewerSession
         var random = new SplittableRandom(start.incarnation());
         agent =
             new ViewerAgent(settings, start, descriptor.trackers(), inventory, this, random, nowMs);
+        agent.setLoadPercent(loadPercent);
       }
       useDescriptor(descriptor);
       int capacity =
@@ -195,14 +197,28 @@ final class ViewerSession
     return Optional.empty();
   }
 
+  void setLoadPercent(int newLoadPercent) {
+    driver.postEvent(_ -> {
+      loadPercent = newLoadPercent;
+      if (agent != null) {
+        agent.setLoadPercent(loadPercent);
+      }
+    });
+  }
+
   void applyCredential(Credential credential) {
     transport.setCredential(credential);
   }
 
   /** Fetches and adopts the title's current descriptor. Blocks, so not for the event loop. */
   void refreshDescriptor(OpenTitle title) throws IOException {
-    TitleDescriptor descriptor =
-        options.account.fetchDescriptor(title.getName(), credentials.getCredential());
+    TitleDescriptor descriptor;
+    try {
+      descriptor = options.account.fetchDescriptor(title.getName(), credentials.getCredential());
+    } catch (TitleWithdrawnException _) {
+      title.closeAsWithdrawn();
+      return;
+    }
     if (!descriptor.title().equals(title.getTitle())
         || !descriptor.matchesManifest(title.getManifest())) {
       throw new IOException("the descriptor of title " + title.getTitle().id() + " has changed");
@@ -314,6 +330,13 @@ final class ViewerSession
     listener.onPieceAccepted(transfer.getTitle().id(), transfer.getPiece(), isLate);
     byte[] bytes = PieceTransfers.getDownload(transfer).getBytes();
     Objects.requireNonNull(playing).reads().onPieceAccepted(transfer.getPiece(), bytes);
+  }
+
+  @Override
+  public void onTitleWithdrawn(int titleId) {
+    if (playing != null && playing.title().getTitle().id() == titleId) {
+      playing.title().closeAsWithdrawn();
+    }
   }
 
   @Override

@@ -5,24 +5,39 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.client.ViewerListener.Outcome;
 import com.sowatch.client.ViewerListener.TransferReport;
+import com.sowatch.client.storage.PieceCache;
+import com.sowatch.client.storage.StateDirectory;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.ServerAddress;
+import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.auth.RejectedException;
+import com.sowatch.protocol.auth.TicketSigner;
+import com.sowatch.protocol.auth.TicketText;
 import com.sowatch.protocol.content.CredentialGrant;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.TitleDescriptor;
+import com.sowatch.protocol.wire.TrackerCodec;
 import com.sowatch.source.http.ByteRange;
+import com.sowatch.source.http.PieceProtocol;
 import com.sowatch.source.runtime.CloseStack;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ClosedChannelException;
@@ -33,11 +48,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,9 +85,12 @@ class ViewerTest implements AccountClient, ViewerListener {
   private final List<ServerAddress> servers = new ArrayList<>();
   private final CloseStack resources = new CloseStack();
   private final AtomicInteger descriptorCount = new AtomicInteger();
+  private final List<Credential> credentials = new CopyOnWriteArrayList<>();
+  private final Semaphore credentialPermits = new Semaphore(1_000);
   @TempDir private Path stateDirectory;
   private Manifest manifest;
   private DatagramSocket silentTracker;
+  private volatile boolean isWithdrawn;
   private long peerId = 1;
   private long validitySeconds = 3_600;
 
@@ -202,6 +222,75 @@ class ViewerTest implements AccountClient, ViewerListener {
   }
 
   @Test
+  void ticketSurvivesOneCredentialRenewal() throws Exception {
+    startServer(Behavior.HONEST);
+    validitySeconds = 1;
+    credentialPermits.drainPermits();
+    credentialPermits.release();
+    readTitle(startViewer());
+    Exchange exchange = receiveOffer();
+
+    renewCredential();
+    assertThat(fetchFromViewer(exchange, credentials.get(0))).isEqualTo(200);
+    assertThat(fetchFromViewer(exchange, credentials.get(1))).isEqualTo(200);
+
+    renewCredential();
+    assertThat(fetchFromViewer(exchange, credentials.get(0))).isEqualTo(403);
+    assertThat(fetchFromViewer(exchange, credentials.get(2))).isEqualTo(200);
+  }
+
+  @Test
+  void offersCarryTheLoad() throws Exception {
+    startServer(Behavior.HONEST);
+    Viewer viewer = startViewer();
+    viewer.setLoadPercent(40);
+    readTitle(viewer);
+    assertThat(receiveOffer().offer().loadPercent()).isEqualTo(40);
+
+    viewer.setLoadPercent(90);
+    while (receiveOffer().offer().loadPercent() != 90) {
+      // The pending exchange is retransmitted unchanged before a new one replaces it.
+    }
+    assertThatThrownBy(() -> viewer.setLoadPercent(101)).hasMessageContaining("loadPercent is 101");
+  }
+
+  @Test
+  void withdrawalSeenAtARenewalEndsABlockedRead() throws IOException {
+    startServer(Behavior.STALL_HALFWAY);
+    validitySeconds = 1;
+    SeekableByteChannel channel = startViewer().openTitle("title").openChannel();
+    isWithdrawn = true;
+
+    assertThatThrownBy(() -> channel.read(ByteBuffer.allocate(1)))
+        .isInstanceOf(TitleWithdrawnException.class);
+  }
+
+  /** A change of format must keep this passing. */
+  @Test
+  void opensAStateDirectoryOfVersion1() throws IOException {
+    Files.writeString(stateDirectory.resolve("format"), "sowatch-viewer-state/1\n");
+    Files.writeString(stateDirectory.resolve("map-version"), "4\n");
+    Files.writeString(
+        stateDirectory.resolve("credential"),
+        "sowatch1.AAAAAAAAA-l3NZQAAAEAACuWyGe-gSBPV9TCRCYFlO9kGDNzyF08dDYhmwvHtJQG");
+    Path titleDirectory = Files.createDirectories(stateDirectory.resolve("cache/7"));
+    Files.write(
+        titleDirectory.resolve("manifest"),
+        HexFormat.of()
+            .parseHex(
+                "53574d4600000001000000000000000300000003"
+                    + "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad"));
+    Files.writeString(titleDirectory.resolve("0"), "abc");
+
+    try (StateDirectory state = StateDirectory.open(stateDirectory)) {
+      assertThat(state.readCredential().token().peerId()).isEqualTo(1001);
+      assertThat(state.readMapVersion()).isEqualTo(4);
+      assertThat(new PieceCache(state.getCacheDirectory()).loadPieces())
+          .containsExactly(new PieceCache.PieceId(7, 0));
+    }
+  }
+
+  @Test
   void refusesLockedForeignAndUnknownStateDirectories() throws IOException {
     try (Viewer _ = startViewer()) {
       assertThatThrownBy(this::startViewer).hasMessageContaining("in use");
@@ -213,16 +302,27 @@ class ViewerTest implements AccountClient, ViewerListener {
   }
 
   @Override
-  public CredentialGrant fetchCredential(Credential previous) {
+  public CredentialGrant fetchCredential(Credential previous) throws IOException {
+    try {
+      credentialPermits.acquire();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
     Instant expiry = previous == null ? Instant.now() : previous.token().getExpiry();
     Credential credential =
         keyRing.issueCredential(Role.VIEWER, peerId, expiry.plusSeconds(validitySeconds), null);
+    credentials.add(credential);
     return new CredentialGrant(credential, validitySeconds);
   }
 
   @Override
-  public TitleDescriptor fetchDescriptor(String titleName, Credential credential) {
+  public TitleDescriptor fetchDescriptor(String titleName, Credential credential)
+      throws IOException {
     descriptorCount.incrementAndGet();
+    if (isWithdrawn) {
+      throw new TitleWithdrawnException("withdrawn");
+    }
     Endpoint tracker =
         Endpoint.fromAddress(silentTracker.getLocalAddress(), silentTracker.getLocalPort());
     return new TitleDescriptor(
@@ -238,6 +338,46 @@ class ViewerTest implements AccountClient, ViewerListener {
   @Override
   public void onTransferEnded(TransferReport transfer) {
     transfers.add(transfer);
+  }
+
+  /** Returns once the viewer has applied the credential, which it does before the descriptor. */
+  private void renewCredential() throws InterruptedException {
+    int previousCount = descriptorCount.get();
+    credentialPermits.release();
+    while (descriptorCount.get() == previousCount) {
+      Thread.sleep(10);
+    }
+  }
+
+  private Exchange receiveOffer() throws IOException, RejectedException {
+    silentTracker.setSoTimeout(30_000);
+    Exchange exchange;
+    do {
+      var packet = new DatagramPacket(new byte[1_400], 1_400);
+      silentTracker.receive(packet);
+      ByteBuffer datagram = ByteBuffer.wrap(packet.getData(), 0, packet.getLength());
+      exchange = new TrackerCodec(keyRing).openExchange(datagram, 0).getExchange();
+    } while (exchange.offer() == null);
+    return exchange;
+  }
+
+  /** Returns the status of a request whose ticket is signed for {@code sourceCredential}. */
+  private static int fetchFromViewer(Exchange exchange, Credential sourceCredential)
+      throws IOException, InterruptedException {
+    long expiryMs = exchange.offer().clockMs() + 60_000;
+    Ticket ticket =
+        new TicketSigner()
+            .signTicket(
+                sourceCredential.sessionKey(),
+                new Ticket(1, 2, 5, exchange.incarnation(), expiryMs, 0, 0));
+    URI uri = URI.create("http://127.0.0.1:" + exchange.offer().port() + "/v1/titles/5/pieces/0");
+    HttpRequest request =
+        HttpRequest.newBuilder(uri)
+            .header("Authorization", PieceProtocol.TICKET_PREFIX + TicketText.formatTicket(ticket))
+            .build();
+    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+    }
   }
 
   private static Manifest createManifest(byte[] bytes) {

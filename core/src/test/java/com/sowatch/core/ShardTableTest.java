@@ -1,6 +1,7 @@
 package com.sowatch.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.SplittableRandom;
@@ -8,6 +9,12 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 class ShardTableTest {
+  @Test
+  void unknownFormatIsRefusedByName() {
+    assertThatThrownBy(() -> new ShardTable().apply(new byte[] {2}))
+        .hasMessageContaining("format version 2 is unknown");
+  }
+
   @Test
   void splitRecordsFitTheLimitAndHaveTheSameEffect() {
     RecordWriter writer = new RecordWriter();

@@ -1,6 +1,7 @@
 package com.sowatch.cli.media;
 
 import com.sowatch.client.OpenTitle;
+import com.sowatch.client.TitleWithdrawnException;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.service.admin.AdminClient;
 import com.sowatch.service.http.Access;
@@ -43,7 +44,8 @@ final class PlayerGateway implements AutoCloseable {
   /** The path is the title's name, because players infer the format from its extension. */
   URI getUri() {
     Endpoint address = Endpoint.fromSocketAddress(http.getLocalAddress());
-    return URI.create("http://" + address + "/" + AdminClient.encodeText(title.getName()));
+    String path = AdminClient.encodeText(title.getName()).replace("%2E", ".");
+    return URI.create("http://" + address + "/" + path);
   }
 
   @Override
@@ -77,13 +79,17 @@ final class PlayerGateway implements AutoCloseable {
         remainingBytes -= buffer.position();
         readChunk(channel, buffer, remainingBytes);
       }
+    } catch (TitleWithdrawnException e) {
+      throw new HttpError(410, String.valueOf(e.getMessage()));
     }
   }
 
   private static void readChunk(SeekableByteChannel channel, ByteBuffer buffer, long maxBytes)
-      throws HttpError {
+      throws HttpError, TitleWithdrawnException {
     try {
       channel.read(buffer.clear().limit((int) Math.min(BUFFER_BYTES, maxBytes)));
+    } catch (TitleWithdrawnException e) {
+      throw e;
     } catch (IOException e) {
       if (channel.isOpen() && !Thread.currentThread().isInterrupted()) {
         LOGGER.warn("A player's request failed: {}", e.getMessage());

@@ -3,11 +3,13 @@ package com.sowatch.cli.media;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sowatch.cli.Main;
 import com.sowatch.client.AccountClient;
 import com.sowatch.client.HttpAccountClient;
 import com.sowatch.client.OpenTitle;
+import com.sowatch.client.TitleWithdrawnException;
 import com.sowatch.client.Viewer;
 import com.sowatch.client.storage.StateDirectory;
 import com.sowatch.lab.launcher.ChildProcess;
@@ -52,6 +54,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -65,6 +68,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class DeliveryTest {
+  private record CommandResult(int status, String output) {}
+
   private static final HttpClient HTTP = HttpClient.newHttpClient();
 
   @TempDir private static Path directory;
@@ -145,6 +150,15 @@ class DeliveryTest {
         .isEqualTo(416);
     watch.stop();
     assertThat(directory.resolve("watch.log")).content().contains("0 rejected");
+    assertThat(url.group(1)).endsWith(".mp4");
+    // The name reaches no file path and no log.
+    try (Stream<Path> files = Stream.concat(Files.walk(directory), Files.walk(stateDirectory))) {
+      assertThat(files.toList())
+          .noneMatch(file -> file.toString().contains("film") || file.toString().contains("<1>"))
+          .filteredOn(file -> file.toString().endsWith(".log"))
+          .hasSizeGreaterThanOrEqualTo(5)
+          .allSatisfy(file -> assertThat(file).content().doesNotContain("<1>", "sowatch1."));
+    }
   }
 
   @Test
@@ -159,7 +173,9 @@ class DeliveryTest {
           .contains("already published with other content");
     }
     assertThat(publishFile(file, "--bitrate=0")).contains("--bitrate gives 0.0 Mbit/s");
-    assertThat(publishFile(file, "--name=")).contains("name must have");
+    for (String name : List.of("", "forged\nlog line", "undecodable \uFFFD")) {
+      assertThat(publishFile(file, "--name=" + name)).contains("name must have");
+    }
     assertThat(publishFile(Files.writeString(file, ""))).contains("at least one byte");
     assertThat(publishFile(stateDirectory.resolve("missing"))).contains("no such file");
     assertThat(delivery.getContentDirectory().toFile().list())
@@ -225,6 +241,49 @@ class DeliveryTest {
   }
 
   @Test
+  void pythonClientFetchesAndVerifiesAPiece() throws Exception {
+    // Debian's interpreter, which is the one that sees python3-cryptography. CI installs it.
+    assumeTrue(
+        Files.isDirectory(Path.of("/usr/lib/python3/dist-packages/cryptography")),
+        "python3-cryptography is not installed");
+    Path output = stateDirectory.resolve("piece");
+
+    assertThat(
+            runProgram(
+                List.of(
+                    "/usr/bin/python3",
+                    "../examples/python/fetch_piece.py",
+                    delivery.getAccountUri().toString(),
+                    "random",
+                    "3",
+                    output.toString())))
+        .startsWith("Verified piece 3");
+    assertThat(output).hasBinaryContent(Arrays.copyOfRange(content, 3_000_000, 4_000_000));
+  }
+
+  @Test
+  void withdrawnTitleStopsPlayingAndCannotBeOpened() throws Exception {
+    publishFile(directory.resolve("random"), "--name=withdrawn", "--piece-bytes=100000");
+
+    try (Viewer viewer = Viewer.createBuilder(account, stateDirectory).start()) {
+      OpenTitle title = viewer.openTitle("withdrawn");
+      SeekableByteChannel channel = title.openChannel();
+      channel.read(ByteBuffer.allocate(1));
+      title.playByClock(0);
+      assertThat(runCommand("policy", "withdraw-title", "withdrawn").status()).isZero();
+      while (title.isOpen()) {
+        Thread.sleep(20);
+      }
+
+      assertThatThrownBy(() -> channel.read(ByteBuffer.allocate(1)))
+          .isInstanceOf(TitleWithdrawnException.class)
+          .hasMessage("title \"withdrawn\" is withdrawn");
+      assertThatThrownBy(() -> viewer.openTitle("withdrawn"))
+          .isInstanceOf(TitleWithdrawnException.class);
+    }
+  }
+
+  @Test
   void accountServiceGivesAPeerIdOnlyToItsOwner() throws Exception {
     Instant yesterday = Instant.now().minus(Duration.ofDays(1));
     Credential expired = cluster.getKeyRing().issueCredential(Role.VIEWER, 77, yesterday, null);
@@ -239,10 +298,10 @@ class DeliveryTest {
     }
     for (Credential invalid : List.of(expired, forged, server)) {
       assertThatThrownBy(() -> account.fetchDescriptor("random", invalid))
-          .hasMessageContaining("401");
+          .hasMessageEndingWith(": an unexpired viewer credential is required");
     }
     assertThatThrownBy(() -> account.fetchDescriptor("unknown", renewed))
-        .hasMessageContaining("404");
+        .hasMessageEndingWith(": title \"unknown\" is not in the catalogue");
     assertThat(
             sendRequest(
                     "POST", delivery.getAccountUri().resolve("/v1/credentials?address=127.0.0.9"))
@@ -308,7 +367,7 @@ class DeliveryTest {
                   .servers())
           .isNotEmpty();
       assertThatThrownBy(() -> new HttpAccountClient(service.getUri()).fetchCredential(null))
-          .hasMessageContaining("SSLHandshakeException");
+          .hasMessageContaining("TLS certificate is not trusted");
     }
   }
 
@@ -398,10 +457,19 @@ class DeliveryTest {
   /** Returns the command's output and errors. */
   private static String publishFile(Path file, String... options) {
     List<String> arguments = new ArrayList<>(List.of("publish", file.toString()));
-    arguments.add("--trackers=" + cluster.getTracker(1).getAdminUrl());
-    arguments.add("--credential-file=" + cluster.getCredentialFile());
     arguments.add("--content-directory=" + delivery.getContentDirectory());
     arguments.addAll(List.of(options));
+    CommandResult result = runCommand(arguments.toArray(String[]::new));
+    assertThat(result.status())
+        .as(result.output())
+        .isEqualTo(result.output().startsWith("Published") ? 0 : 1);
+    return result.output();
+  }
+
+  private static CommandResult runCommand(String... commandArguments) {
+    List<String> arguments = new ArrayList<>(List.of(commandArguments));
+    arguments.add("--trackers=" + cluster.getTracker(1).getAdminUrl());
+    arguments.add("--credential-file=" + cluster.getCredentialFile());
     var output = new StringWriter();
     var writer = new PrintWriter(output);
     int status =
@@ -409,16 +477,17 @@ class DeliveryTest {
             .setOut(writer)
             .setErr(writer)
             .execute(arguments.toArray(String[]::new));
-    assertThat(status)
-        .as(output.toString())
-        .isEqualTo(output.toString().startsWith("Published") ? 0 : 1);
-    return output.toString();
+    return new CommandResult(status, output.toString());
   }
 
   private static String runFfmpeg(String... arguments) throws IOException, InterruptedException {
     List<String> command =
         new ArrayList<>(List.of("ffmpeg", "-nostdin", "-loglevel", "error", "-xerror"));
     command.addAll(List.of(arguments));
+    return runProgram(command);
+  }
+
+  private static String runProgram(List<String> command) throws IOException, InterruptedException {
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(output).isZero();

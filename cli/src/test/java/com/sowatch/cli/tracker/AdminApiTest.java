@@ -149,6 +149,26 @@ class AdminApiTest {
   }
 
   @Test
+  void commonMistakesNameTheirCause(@TempDir Path workDirectory) {
+    assertThat(tryLocal("tracker", "-c", workDirectory).errors())
+        .contains(workDirectory + ": is a directory");
+    assertThat(tryLocal("keys", "list", "--key-file", workDirectory).errors())
+        .contains(workDirectory + ": expected a file");
+    assertThat(tryLocal("keys", "generate", "--key-file", workDirectory.resolve("a/b")).errors())
+        .isEqualTo("sowatch: " + workDirectory.resolve("a") + ": no such file\n");
+    assertThat(tryLocal("status", "--trackers", "127.0.0.1:7402").errors())
+        .contains("must start with https://");
+  }
+
+  @Test
+  void keyRingSavedOnWindowsIsAccepted(@TempDir Path workDirectory) throws IOException {
+    String text = "\uFEFF" + Files.readString(single.getKeyFile()).replace("\n", "\r\n");
+    Path file = Files.writeString(workDirectory.resolve("keys"), text);
+
+    assertThat(runLocal("keys", "list", "--key-file", file)).contains("key 1 is active");
+  }
+
+  @Test
   void exampleConfigurationsAreValid() {
     for (String role : List.of("tracker", "server", "account")) {
       assertThat(runLocal(role, "-c", "../deploy/config/" + role + ".yaml", "--print-config"))

@@ -3,6 +3,7 @@ package com.sowatch.client.logic;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Route;
 import com.sowatch.protocol.SourceList;
@@ -12,7 +13,6 @@ import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.source.TrackerClient;
 import com.sowatch.source.TrackerLink;
 import java.util.Objects;
-import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +38,7 @@ final class ListRequester implements TrackerClient.Delegate {
 
   private final PieceFetcher fetcher;
   private final LeaseBook leaseBook;
-  private final LongConsumer mapVersionStore;
+  private final ViewerEnvironment environment;
   private final TrackerClient client;
   private final SwarmMembership membership;
   private long mapVersion;
@@ -72,7 +72,7 @@ final class ListRequester implements TrackerClient.Delegate {
       long nowMs) {
     this.fetcher = fetcher;
     this.leaseBook = leaseBook;
-    mapVersionStore = environment::persistMapVersion;
+    this.environment = environment;
     mapVersion = start.mapVersion();
     client =
         new TrackerClient(
@@ -210,7 +210,7 @@ final class ListRequester implements TrackerClient.Delegate {
   void receiveReply(Reply reply, long nowMs) {
     // A list that is no longer needed has still been served, so no later one may be older.
     if (reply.list() != null && reply.list().mapVersion() > mapVersion) {
-      mapVersionStore.accept(reply.list().mapVersion());
+      environment.persistMapVersion(reply.list().mapVersion());
       mapVersion = reply.list().mapVersion();
     }
     client.onReply(reply, nowMs);
@@ -248,6 +248,11 @@ final class ListRequester implements TrackerClient.Delegate {
     if (reply.refusal() != null && exchange.purpose().isListRequest()) {
       listNotBeforeMs = nowMs + reply.refusal().retryAfterMs();
       isListRefused = true;
+    }
+    if (title != null
+        && reply.refusal() != null
+        && reply.refusal().reason() == RefusalReason.TITLE_WITHDRAWN) {
+      environment.onTitleWithdrawn(title.id());
     }
     Route route = reply.route();
     if (route != null && route.shardId() != link.getShardId()) {

@@ -7,6 +7,9 @@ public interface ViewerEnvironment extends TransferEnvironment, TrackerTransport
   /** Stores the highest map version served so far. It must be durable when this returns. */
   void persistMapVersion(long mapVersion);
 
+  /** A tracker has refused the title as withdrawn. The host must then stop the agent's playback. */
+  void onTitleWithdrawn(int titleId);
+
   /** The piece has left the inventory, and its bytes can be deleted. */
   void onPieceEvicted(int titleId, int piece);
 }

@@ -173,6 +173,11 @@ final class TestViewer extends TestNode implements ViewerEnvironment {
   }
 
   @Override
+  public void onTitleWithdrawn(int titleId) {
+    throw new AssertionError("the test cluster never withdraws title " + titleId);
+  }
+
+  @Override
   public void onPieceEvicted(int titleId, int piece) {
     assertThat(inventory.containsPiece(titleId, piece)).isFalse();
   }

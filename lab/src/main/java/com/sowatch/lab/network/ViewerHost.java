@@ -293,6 +293,11 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   }
 
   @Override
+  public void onTitleWithdrawn(int withdrawnTitleId) {
+    throw new IllegalStateException("no scenario withdraws title " + withdrawnTitleId);
+  }
+
+  @Override
   public void onPieceEvicted(int evictedTitleId, int piece) {
     recorder.onPieceEvicted(evictedTitleId, piece, group.getNowMs());
   }

@@ -14,11 +14,14 @@ import java.util.function.Function;
 public final class SecretFiles {
   private static final int MAX_FILE_BYTES = 1 << 20;
 
+  /** Windows editors add one. */
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+
   private SecretFiles() {}
 
   /** Replaces {@code file} atomically and durably by one that only its owner can read. */
   public static void writeSecret(Path file, String text) throws IOException {
-    Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
+    Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent()).toRealPath();
     Path temporaryFile = Files.createTempFile(directory, ".secret", ".tmp");
     try {
       Files.writeString(temporaryFile, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
@@ -37,11 +40,12 @@ public final class SecretFiles {
    * @throws IOException naming the file, also if its content is malformed
    */
   public static <T> T readSecret(Path file, Function<String, T> parser) throws IOException {
-    if (Files.size(file) > MAX_FILE_BYTES) {
-      throw new IOException(file + ": larger than " + MAX_FILE_BYTES + " bytes");
+    if (Files.size(file) > MAX_FILE_BYTES || Files.isDirectory(file)) {
+      throw new IOException(file + ": expected a file of at most " + MAX_FILE_BYTES + " bytes");
     }
     try {
-      return parser.apply(new String(Files.readAllBytes(file), StandardCharsets.UTF_8));
+      String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+      return parser.apply(text.replace(BYTE_ORDER_MARK, ""));
     } catch (IllegalArgumentException e) {
       throw new IOException(file + ": " + e.getMessage(), e);
     }

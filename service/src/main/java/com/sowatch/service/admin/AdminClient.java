@@ -2,6 +2,7 @@ package com.sowatch.service.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sowatch.protocol.ServiceRequests;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.service.Json;
 import com.sowatch.service.http.HttpError;
@@ -9,7 +10,6 @@ import com.sowatch.service.http.TlsFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
-import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -122,8 +122,7 @@ public final class AdminClient implements AutoCloseable {
             || (e instanceof HttpError error && error.getStatus() != 503)) {
           throw e;
         }
-        String cause = e instanceof ConnectException ? "cannot connect" : e.getMessage();
-        failures.add(urls.get(index) + ": " + cause);
+        failures.add(urls.get(index) + ": " + ServiceRequests.describeFailure(e));
       }
     }
     throw new HttpError(503, "no tracker could answer (" + String.join("; ", failures) + ")");
@@ -132,10 +131,7 @@ public final class AdminClient implements AutoCloseable {
   /** Like {@link #sendRequest(String, Consumer)}, to the one tracker at {@code url}. */
   public HttpResponse<InputStream> sendRequest(
       URI url, String path, Consumer<HttpRequest.Builder> customizer) throws IOException {
-    if (url.getScheme().equals("http")
-        && !InetAddress.getByName(url.getHost()).isLoopbackAddress()) {
-      throw new IOException("a credential is sent beyond loopback only over https");
-    }
+    ServiceRequests.checkConfidential(url);
     HttpRequest.Builder request =
         HttpRequest.newBuilder(url.resolve(path))
             .header("Authorization", "Bearer " + credential.get());
@@ -174,13 +170,9 @@ public final class AdminClient implements AutoCloseable {
 
   private static HttpError readError(HttpResponse<InputStream> response) throws IOException {
     try (InputStream body = response.body()) {
-      String message = new String(body.readNBytes(MAX_ERROR_BYTES), UTF_8);
-      if (response.headers().allValues("Content-Type").contains("application/json")) {
-        message = Json.MAPPER.readTree(message).path("error").asString(message);
-      }
-      return new HttpError(response.statusCode(), message);
-    } catch (JacksonException _) {
-      return new HttpError(response.statusCode(), "HTTP status " + response.statusCode());
+      int status = response.statusCode();
+      return new HttpError(
+          status, ServiceRequests.describeResponse(status, body.readNBytes(MAX_ERROR_BYTES)));
     }
   }
 }

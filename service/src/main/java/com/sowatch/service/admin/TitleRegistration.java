@@ -6,12 +6,13 @@ import java.util.regex.Pattern;
 /**
  * What a publisher tells the catalogue about a title.
  *
- * @param name 1 to 200 characters, none of them a control character
+ * @param name 1 to 200 characters, none of them a control character, or the U+FFFD that a wrong
+ *     locale produces
  * @param manifestDigest the SHA-256 of the manifest, as 64 lowercase hexadecimal digits
  */
 public record TitleRegistration(
     String name, String manifestDigest, long byteCount, int pieceBytes, int pieceDurationMs) {
-  private static final Pattern NAME = Pattern.compile("[^\\p{Cc}\\p{Cs}]{1,200}");
+  private static final Pattern NAME = Pattern.compile("[^\\p{Cc}\\p{Cs}\\uFFFD]{1,200}");
   private static final Pattern DIGEST = Pattern.compile("[0-9a-f]{64}");
 
   public TitleRegistration {
@@ -23,7 +24,8 @@ public record TitleRegistration(
 
   public static void checkName(String name) {
     if (name == null || !NAME.matcher(name).matches()) {
-      throw new IllegalArgumentException("name must have 1 to 200 printable characters");
+      throw new IllegalArgumentException(
+          "name must have 1 to 200 printable characters in valid UTF-8");
     }
   }
 

@@ -95,6 +95,9 @@ public final class ConfigLoader {
   }
 
   private JsonNode parseFile() throws IOException {
+    if (Files.isDirectory(file)) {
+      throw new IOException(file + ": is a directory; expected a YAML file");
+    }
     byte[] content = Files.readAllBytes(file);
     try (JsonParser parser = YAML.createParser(content)) {
       for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {

@@ -1,0 +1,50 @@
+package com.sowatch.protocol;
+
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.URI;
+import java.nio.channels.UnresolvedAddressException;
+import java.security.cert.CertPathBuilderException;
+import java.util.Objects;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The checks and error messages that the clients of the admin and account APIs share. */
+public final class ServiceRequests {
+  private ServiceRequests() {}
+
+  /** Throws if a credential sent to {@code url} would cross a network unencrypted. */
+  public static void checkConfidential(URI url) throws IOException {
+    if (url.getScheme().equals("http")
+        && !InetAddress.getByName(url.getHost()).isLoopbackAddress()) {
+      throw new IOException("a credential is sent beyond loopback only over https");
+    }
+  }
+
+  /** Returns the {@code error} member of a JSON body, or else the status. */
+  public static String describeResponse(int status, byte[] body) {
+    String statusText = "HTTP status " + status;
+    try {
+      return JsonMapper.shared().readTree(body).path("error").asString(statusText);
+    } catch (JacksonException _) {
+      return statusText;
+    }
+  }
+
+  /** Describes a failure of the JDK's HTTP client, whose own messages are absent or obscure. */
+  public static String describeFailure(IOException failure) {
+    String description = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      description =
+          switch (cause) {
+            case ConnectException _ -> "cannot connect";
+            case UnresolvedAddressException _ -> "cannot resolve the host name";
+            case CertPathBuilderException _ ->
+                "its TLS certificate is not trusted; check the trust file";
+            default -> description;
+          };
+    }
+    return description;
+  }
+}
