@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Maps any number of concurrent readers onto the agent's one playback position. The agent follows
  * the reader that has waited longest, so overlapping readers never cancel a piece that another one
- * needs now. Prefetching ends a few seconds past the last read. Call it on the event loop.
+ * needs now. Prefetching ends a bounded time past the last read. Call it on the event loop.
  */
 final class ReadScheduler {
-  private static final int READ_AHEAD_MS = 12_000;
+  /** As deep as the viewer buffers where slots are scarce. */
+  private static final int READ_AHEAD_MS = 48_000;
 
   private record Waiter(int piece, CompletableFuture<Optional<byte[]>> result) {}
 

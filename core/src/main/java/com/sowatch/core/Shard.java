@@ -411,6 +411,10 @@ public final class Shard {
     if (source.isServer) {
       return Math.min(65_535, 2 + recentDemand);
     }
+    if (source.watchedTitleId >= 0
+        && swarms.getSwarm(source.watchedTitleId).scarcity.areSlotsScarce(nowMs)) {
+      return Acknowledgement.SCARCE_WEIGHT;
+    }
     return source.leaseCount >= source.budget && swarms.hasShortage(source, nowMs)
         ? SHORTAGE_WEIGHT
         : 1;

@@ -21,6 +21,11 @@ public record Acknowledgement(
     int demandWeight,
     List<RangeExtension> extensions,
     List<Holding> storedHoldings) {
+  /**
+   * From this {@code demandWeight} on, a viewer should fill a buffer and then give up its leases.
+   */
+  public static final int SCARCE_WEIGHT = 32;
+
   public Acknowledgement {
     Arguments.checkRange("intervalMs", intervalMs, 100, Timing.STAMP_VALIDITY_MS);
     Arguments.checkRange("leaseCount", leaseCount, 0, Limits.MAX_SLOT_COUNT);

@@ -84,6 +84,7 @@ final class LeaseBook implements SourceSelector {
   private boolean isBlockedPieceCritical;
 
   private int discardCount;
+  private boolean areSlotsScarce;
 
   /** A source was discarded, and no list has replaced it yet. */
   private boolean isReplacementNeeded;
@@ -93,7 +94,8 @@ final class LeaseBook implements SourceSelector {
     LeasedSource best = null;
     boolean isCovered = false;
     for (LeasedSource lease : leases) {
-      if (lease.canServe(titleId, piece, nowMs)) {
+      if (lease.canServe(titleId, piece, nowMs)
+          && !(urgency == Urgency.SPECULATIVE && lease.isServer())) {
         isCovered = true;
         if (!lease.isBusy && (best == null || lease.isServer() == (urgency == Urgency.CRITICAL))) {
           best = lease;
@@ -102,13 +104,18 @@ final class LeaseBook implements SourceSelector {
     }
     if (best != null) {
       best.isBusy = true;
-    } else if (urgency != Urgency.OPTIONAL
+    } else if ((urgency == Urgency.DUE || urgency == Urgency.CRITICAL)
         && blockedPiece < 0
         && (!isCovered || isReplacementNeeded)) {
       blockedPiece = piece;
       isBlockedPieceCritical = urgency == Urgency.CRITICAL;
     }
     return best;
+  }
+
+  @Override
+  public boolean areSlotsScarce() {
+    return areSlotsScarce;
   }
 
   @Override
@@ -195,6 +202,9 @@ final class LeaseBook implements SourceSelector {
     if (!failures.isEmpty()) {
       failures.removeIf(pending ->
           pending.shardId() == shardId && exchange.usage().failures().contains(pending.failure()));
+    }
+    if (exchange.demand() != null) {
+      areSlotsScarce = acknowledgement.demandWeight() >= Acknowledgement.SCARCE_WEIGHT;
     }
     for (RangeExtension extension : acknowledgement.extensions()) {
       LeasedSource lease = findLease(shardId, extension.leaseId());

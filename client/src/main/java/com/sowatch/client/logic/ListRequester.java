@@ -24,9 +24,6 @@ final class ListRequester implements TrackerClient.Delegate {
   /** A blocked viewer asks for less, so that a holder only just ahead qualifies. */
   private static final int REPAIR_HORIZON_MS = 2_500;
 
-  /** A viewer that needs no piece for this long gives up its leases. */
-  private static final int IDLE_HORIZON_MS = 20_000;
-
   /** A refresh rides on a heartbeat, so it becomes due half an interval early. */
   private static final int REFRESH_AGE_MS = Timing.REFRESH_MS - 2_000;
 
@@ -145,9 +142,11 @@ final class ListRequester implements TrackerClient.Delegate {
     int shardId = link.getShardId();
     int blockedPiece = leaseBook.getBlockedPiece();
     int firstPiece =
-        blockedPiece >= 0 ? blockedPiece : fetcher.findNextPiece(nowMs + IDLE_HORIZON_MS);
+        blockedPiece >= 0 ? blockedPiece : fetcher.findNextPiece(nowMs + BufferPolicy.REFILL_MS);
     if (firstPiece < 0) {
-      firstPiece = fetcher.findPieceBeyondWindow(nowMs - IDLE_HORIZON_MS, nowMs + IDLE_HORIZON_MS);
+      firstPiece =
+          fetcher.findPieceBeyondWindow(
+              nowMs - BufferPolicy.REFILL_MS, nowMs + BufferPolicy.REFILL_MS);
     }
     boolean isPrimary = link == membership.getPrimary();
     Purpose purpose = Purpose.HEARTBEAT;

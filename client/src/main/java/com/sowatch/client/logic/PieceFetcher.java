@@ -21,11 +21,6 @@ import org.jspecify.annotations.Nullable;
  * asks a server directly as a last resort. Call {@link #poll} after every other method.
  */
 public final class PieceFetcher {
-  /**
-   * A piece is fetched this long before its turn if a source is at hand, to ride out a failover.
-   */
-  private static final int PREFETCH_MS = 6_000;
-
   /** A piece without a source becomes due this long before its turn. */
   private static final int DUE_MS = 1_000;
 
@@ -55,6 +50,7 @@ public final class PieceFetcher {
   private final PieceInventory inventory;
   private final DeadlineMonitor monitor;
   private final DirectServers directServers = new DirectServers();
+  private final BufferPolicy bufferPolicy = new BufferPolicy();
 
   /** In ascending order of piece. */
   private final List<PieceJob> jobs = new ArrayList<>(2);
@@ -142,12 +138,13 @@ public final class PieceFetcher {
   public int findNextPiece(long timeMs) {
     for (PieceJob job : jobs) {
       if (job.isWaiting()) {
-        return job.piece;
+        return job.attemptCount > 0 || job.turnMs < timeMs ? job.piece : -1;
       }
     }
+    // A viewer that is filling its buffer keeps its leases for as long as they deliver.
     return playback != null
             && playback.nextPiece < playback.endPiece
-            && playback.getTurnMs(playback.nextPiece) < timeMs
+            && (!jobs.isEmpty() || playback.getTurnMs(playback.nextPiece) < timeMs)
         ? playback.nextPiece
         : -1;
   }
@@ -273,7 +270,11 @@ public final class PieceFetcher {
         current.nextPiece < current.endPiece && jobs.size() <= 2 * slotCount;
         current.skipHeldPieces(inventory)) {
       long turnMs = current.getTurnMs(current.nextPiece);
-      long startMs = jobs.size() < slotCount ? turnMs - PREFETCH_MS : turnMs;
+      long maxBufferMs = (long) inventory.getCapacity() * current.title.pieceDurationMs() / 2;
+      long startMs =
+          jobs.size() < slotCount
+              ? bufferPolicy.findStartMs(turnMs, selector.areSlotsScarce(), maxBufferMs, nowMs)
+              : turnMs;
       if (nowMs < startMs) {
         return startMs;
       }
@@ -315,14 +316,16 @@ public final class PieceFetcher {
         job.attemptCount >= 2
             || job.hasFailedVerification
             || (job.attemptCount == 1 && latestStartMs - nowMs < CRITICAL_SLACK_MS);
+    long prefetchMs = job.turnMs - BufferPolicy.PREFETCH_MS;
     SourceSelector.Urgency urgency =
-        isCritical
-            ? SourceSelector.Urgency.CRITICAL
-            : isDue ? SourceSelector.Urgency.DUE : SourceSelector.Urgency.OPTIONAL;
+        nowMs < prefetchMs ? SourceSelector.Urgency.SPECULATIVE : SourceSelector.Urgency.OPTIONAL;
+    if (isDue) {
+      urgency = isCritical ? SourceSelector.Urgency.CRITICAL : SourceSelector.Urgency.DUE;
+    }
     Source source = acquireSource(title, job, urgency, nowMs);
     if (source == null) {
       if (!isDue) {
-        return job.turnMs - DUE_MS;
+        return nowMs < prefetchMs ? prefetchMs : job.turnMs - DUE_MS;
       }
       int waitMs =
           job.hasDirectAttemptFailed ? Math.min(25 * job.attemptCount, 1_000) : MIN_WAIT_MS;

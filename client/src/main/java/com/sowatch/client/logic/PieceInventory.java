@@ -64,6 +64,10 @@ public final class PieceInventory {
     listener = newListener;
   }
 
+  int getCapacity() {
+    return capacity;
+  }
+
   public void setCapacity(int newCapacity) {
     Arguments.checkRange("capacity", newCapacity, 1, Integer.MAX_VALUE);
     capacity = newCapacity;

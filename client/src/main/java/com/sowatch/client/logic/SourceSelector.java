@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 public interface SourceSelector {
   /** How soon a piece needs a source. */
   enum Urgency {
+    /** The piece is far ahead and may never be played, so only a peer is worth using. */
+    SPECULATIVE,
     /** The piece is being prefetched, and can wait for the next list. */
     OPTIONAL,
     /** The piece needs a source now. */
@@ -20,6 +22,11 @@ public interface SourceSelector {
    * again at each poll, and eventually asks a server directly.
    */
   @Nullable Source acquireSource(int titleId, int piece, Urgency urgency, long nowMs);
+
+  /** Returns whether other viewers are waiting for the slots that this one has reserved. */
+  default boolean areSlotsScarce() {
+    return false;
+  }
 
   /** Ends the transfer for which {@code source} was acquired. */
   void releaseSource(Source source, int deliveredBytes, long nowMs);

@@ -3,6 +3,9 @@ package com.sowatch.client.logic;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,6 +23,30 @@ class PlaybackTest extends ClusterFixture {
         .hasSizeLessThan(30)
         .filteredOn(exchange -> exchange.purpose().isListRequest())
         .hasSizeBetween(4, 6);
+  }
+
+  @Test
+  void viewersTakeTurnsOnScarceSlots() {
+    cluster.addServer(200);
+    IntStream.range(0, 25).forEach(_ -> cluster.addSeeder(TITLE, 3));
+    List<TestViewer> viewers = new ArrayList<>();
+    for (int i = 0; i < 150; i++) {
+      viewers.add(cluster.addViewer(0));
+      viewers.getLast().play(TITLE, 0);
+      cluster.runFor(200);
+    }
+    cluster.runFor(120_000);
+    viewers.forEach(other -> other.acceptedTransfers.clear());
+
+    cluster.runFor(120_000);
+
+    // With 75 slots held all the time, half of the pieces would come from servers.
+    List<Transfer> transfers =
+        viewers.stream().flatMap(other -> other.acceptedTransfers.stream()).toList();
+    assertThat(transfers)
+        .filteredOn(transfer -> transfer.getSource().isServer())
+        .hasSizeLessThan(transfers.size() / 4);
+    assertThat(viewers).allMatch(other -> other.latePieceCount == 0);
   }
 
   @Test
