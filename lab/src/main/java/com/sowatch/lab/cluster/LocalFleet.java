@@ -31,7 +31,8 @@ public record LocalFleet(LocalCluster cluster) implements TrackerFleet {
           "-XX:+IgnoreUnrecognizedVMOptions",
           "-XX:+UseTransparentHugePages",
           "-XX:+UseCompactObjectHeaders",
-          "-XX:GCTimeRatio=99");
+          "-XX:InitialRAMPercentage=25",
+          "-XX:MaxHeapFreeRatio=100");
 
   /** Trackers share this machine, so each sizes its thread pools as for a machine of its own. */
   private static final int TRACKER_CORE_COUNT = 8;
