@@ -2,22 +2,32 @@ package com.sowatch.protocol;
 
 import java.io.IOException;
 import java.net.ConnectException;
-import java.net.InetAddress;
 import java.net.URI;
 import java.nio.channels.UnresolvedAddressException;
 import java.security.cert.CertPathBuilderException;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The checks and error messages that the clients of the admin and account APIs share. */
 public final class ServiceRequests {
+  private static final Pattern LOOPBACK_HOST =
+      Pattern.compile("localhost|127(\\.[0-9]{1,3}){3}|\\[[0:]+:1]");
+
   private ServiceRequests() {}
 
-  /** Throws if a credential sent to {@code url} would cross a network unencrypted. */
+  /** Returns false if a credential sent to {@code url} could cross a network unencrypted. */
+  public static boolean isConfidential(URI url) {
+    String host = url.getHost();
+    return host != null
+        && ("https".equals(url.getScheme())
+            || ("http".equals(url.getScheme()) && LOOPBACK_HOST.matcher(host).matches()));
+  }
+
+  /** Throws unless {@link #isConfidential}. */
   public static void checkConfidential(URI url) throws IOException {
-    if (url.getScheme().equals("http")
-        && !InetAddress.getByName(url.getHost()).isLoopbackAddress()) {
+    if (!isConfidential(url)) {
       throw new IOException("a credential is sent beyond loopback only over https");
     }
   }

@@ -12,7 +12,9 @@ import org.junit.jupiter.api.Test;
 class ServiceRequestsTest {
   @Test
   void plainHttpIsConfidentialOnlyOnLoopback() throws IOException {
-    ServiceRequests.checkConfidential(URI.create("http://127.0.0.1:7420"));
+    for (String host : List.of("127.0.0.1", "localhost", "[::1]", "[0:0:0:0:0:0:0:1]")) {
+      ServiceRequests.checkConfidential(URI.create("http://" + host + ":7420"));
+    }
     ServiceRequests.checkConfidential(URI.create("https://192.0.2.1:7420"));
 
     assertThatThrownBy(() -> ServiceRequests.checkConfidential(URI.create("http://192.0.2.1")))

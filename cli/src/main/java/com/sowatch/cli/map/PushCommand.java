@@ -9,12 +9,14 @@ import com.sowatch.tracker.map.MapClient.ChangeOptions;
 import com.sowatch.tracker.map.MapClient.Document;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** Uploads maps or patches. */
 @Command(
@@ -27,7 +29,7 @@ import picocli.CommandLine.Parameters;
       "  sowatch map push --isp acme acme-network.json acme-costs.json"
     })
 @SuppressWarnings("NullAway.Init") // Fields are set by picocli.
-final class PushCommand extends MapSubcommand {
+final class PushCommand implements Callable<Integer> {
   @Parameters(
       index = "0",
       arity = "0..1",
@@ -60,9 +62,10 @@ final class PushCommand extends MapSubcommand {
 
   @Mixin VersionOptions versionOptions;
   @Mixin AdminOptions admin;
+  @Spec CommandSpec spec;
 
   @Override
-  List<String> runCommand() throws IOException {
+  public Integer call() throws IOException {
     checkArgument(costFile == null || costOnlyFile == null, "give COST_MAP or --costs, not both");
     Document network = selectDocument(networkFile, patches.networkPatchFile);
     Document costs =
@@ -74,11 +77,12 @@ final class PushCommand extends MapSubcommand {
     try (AdminClient client = admin.createClient()) {
       MapClient maps = new MapClient(client);
       ChangeOptions options = versionOptions.getChangeOptions(newVersion);
-      return VersionOptions.describeResult(
+      versionOptions.printResult(
           isRemoval && ispName != null
               ? maps.removeFeed(ispName, options)
               : maps.pushMaps(network, costs, ispName, options));
     }
+    return 0;
   }
 
   private @Nullable Document selectDocument(@Nullable Path fullFile, @Nullable Path patchFile)
@@ -91,6 +95,6 @@ final class PushCommand extends MapSubcommand {
     Path file = fullFile == null ? patchFile : fullFile;
     return file == null
         ? null
-        : new MapFiles(getErrorWriter()).createDocument(file, fullFile == null);
+        : new MapFiles(spec.commandLine().getErr()).createDocument(file, fullFile == null);
   }
 }

@@ -4,7 +4,7 @@ import com.sowatch.cli.AdminOptions;
 import com.sowatch.service.admin.AdminClient;
 import com.sowatch.tracker.map.MapClient;
 import java.io.IOException;
-import java.util.List;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
     name = "revert",
     description = "Publish the maps and feeds of an earlier version as a new, higher version.")
 @SuppressWarnings("NullAway.Init") // Fields are set by picocli.
-final class RevertCommand extends MapSubcommand {
+final class RevertCommand implements Callable<Integer> {
   @Parameters(paramLabel = "VERSION", description = "A version from `map history`.")
   long version;
 
@@ -22,10 +22,11 @@ final class RevertCommand extends MapSubcommand {
   @Mixin AdminOptions admin;
 
   @Override
-  List<String> runCommand() throws IOException {
+  public Integer call() throws IOException {
     try (AdminClient client = admin.createClient()) {
-      return VersionOptions.describeResult(
+      versionOptions.printResult(
           new MapClient(client).revertMaps(version, versionOptions.getChangeOptions(null)));
     }
+    return 0;
   }
 }

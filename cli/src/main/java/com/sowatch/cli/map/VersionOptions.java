@@ -1,9 +1,10 @@
 package com.sowatch.cli.map;
 
+import com.sowatch.cli.OutputOptions;
 import com.sowatch.tracker.map.MapClient.ChangeOptions;
 import com.sowatch.tracker.map.VersionInfo;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of commands that publish a version. */
@@ -17,11 +18,13 @@ final class VersionOptions {
   @Option(names = "--message", paramLabel = "TEXT", description = "A note for the history.")
   @Nullable String message;
 
+  @Mixin final OutputOptions output = new OutputOptions();
+
   ChangeOptions getChangeOptions(@Nullable Long newVersion) {
     return new ChangeOptions(expectedVersion, newVersion, message);
   }
 
-  static List<String> describeResult(VersionInfo info) {
-    return List.of("published map version " + info.version());
+  void printResult(VersionInfo info) {
+    output.printResult(info, "published map version " + info.version());
   }
 }

@@ -1,5 +1,6 @@
 package com.sowatch.cli.lab;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.lab.check.PartitionRecorder;
@@ -31,6 +32,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -75,6 +77,11 @@ class MergeCommandTest {
     assertRefused(first, writeResult("other", 1, 2), "is of run other");
     assertRefused(
         writeResult("three", 0, 3), writeResult("three", 2, 3), "the first is that of host 1");
+    Path laterFormat = directory.resolve("later");
+    try (var output = new GZIPOutputStream(Files.newOutputStream(laterFormat))) {
+      output.write("sowatch-lab-result/2\n".getBytes(UTF_8));
+    }
+    assertRefused(first, laterFormat, "format is 'sowatch-lab-result/2'");
     assertRefused(first, truncated, "not a complete lab result");
     assertRefused(
         first, Files.writeString(directory.resolve("text"), "text"), "not a complete lab result");

@@ -10,6 +10,7 @@ import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.SecretFiles;
+import com.sowatch.service.Json;
 import com.sowatch.service.admin.AdminClient;
 import com.sowatch.service.admin.CatalogueEntry;
 import com.sowatch.service.admin.TitleRegistration;
@@ -166,6 +167,24 @@ class AdminApiTest {
     Path file = Files.writeString(workDirectory.resolve("keys"), text);
 
     assertThat(runLocal("keys", "list", "--key-file", file)).contains("key 1 is active");
+  }
+
+  @Test
+  void mapPushAndRevertPrintJson(@TempDir Path workDirectory) throws Exception {
+    Path maps = Path.of("src/main/resources/com/sowatch/cli/demo");
+    try (var tracker = new SingleTracker(workDirectory, false)) {
+      String pushed =
+          tracker.runner.runCommand(
+              "map",
+              "push",
+              maps.resolve("network-map.json"),
+              maps.resolve("cost-map.json"),
+              "--json");
+
+      assertThat(Json.MAPPER.readTree(pushed).get("version").asLong()).isOne();
+      String reverted = tracker.runner.runCommand("map", "revert", 1, "--json");
+      assertThat(Json.MAPPER.readTree(reverted).get("version").asLong()).isPositive();
+    }
   }
 
   @Test

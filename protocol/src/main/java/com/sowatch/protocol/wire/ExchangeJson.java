@@ -14,6 +14,7 @@ import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Route;
+import com.sowatch.protocol.ServiceRequests;
 import com.sowatch.protocol.SourceList;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.auth.TicketText;
@@ -53,10 +54,7 @@ public final class ExchangeJson {
 
   /** Refuses a base URL at which the bearer credential would cross a network in the clear. */
   public static void checkUrl(URI url) {
-    String host = url.getHost();
-    boolean isLoopback = host != null && host.matches("localhost|127(\\.[0-9]{1,3}){3}|\\[::1]");
-    if (host == null
-        || !("https".equals(url.getScheme()) || (isLoopback && "http".equals(url.getScheme())))) {
+    if (!ServiceRequests.isConfidential(url)) {
       throw new IllegalArgumentException(
           "exchange URL is " + url + "; expected https://HOST:PORT, or http on loopback");
     }

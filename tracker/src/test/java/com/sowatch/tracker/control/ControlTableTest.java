@@ -1,10 +1,12 @@
 package com.sowatch.tracker.control;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Random;
@@ -12,6 +14,14 @@ import org.junit.jupiter.api.Test;
 
 class ControlTableTest {
   private final ControlTable table = new ControlTable();
+
+  @Test
+  void logEntryOfAnUnknownFormatIsRefusedByName() {
+    ByteBuffer entry = UTF_8.encode("{\"format\": \"sowatch-control-entry/2\"}");
+
+    assertThatThrownBy(() -> new ControlMachine(() -> {}).applyEntry(entry))
+        .hasMessageContaining("sowatch-control-entry/2");
+  }
 
   @Test
   void staleExpectationChangesNothingEvenAfterDeletion() {
