@@ -7,7 +7,7 @@ slow transfer. Of the uploaders in the reference workload, 2% accept no connecti
 ## The time budget
 | Time | Event |
 |---|---|
-| 0.7 s | First check. No byte, or a projected finish past the deadline: ask for a repair. The slow transfer continues meanwhile |
+| 0.7 s | First verdict, on the rate since 0.45 s (bytes-mode.md). No byte, or a projected finish past the deadline: ask for a repair. The slow transfer continues meanwhile |
 | 0.8 s | Second source, a peer, resumes by byte range |
 | 1.5 s | If that fails too, the request is urgent, and the tracker gives a server |
 | 3.7 s | Finished, even at the slot rate |

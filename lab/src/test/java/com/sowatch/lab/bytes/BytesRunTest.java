@@ -57,8 +57,8 @@ class BytesRunTest {
     assertThat(report.at("/totals/checked_listings").asLong()).isPositive();
     assertThat(report.at("/totals/local_peer_bytes").asLong()).isPositive();
     assertThat(report.path("cross_isp_share").asDouble()).isPositive();
-    // 250,000 bytes take 200 ms on a downlink of 10 Mbit/s.
-    assertThat(report.path("fetch_p50_ms").asLong()).isGreaterThan(200);
+    // At 10 Mbit/s, a piece takes 200 ms, less one offloaded packet of 64 KB that may pass early.
+    assertThat(report.path("fetch_p50_ms").asLong()).isGreaterThan(148);
     assertThat(report.at("/network/round_trips/same_metro/p50_ms").asDouble()).isGreaterThan(9);
     assertThat(report.at("/network/round_trips/other_isp/p50_ms").asDouble()).isGreaterThan(59);
     // The namespaces are unnamed, so they end with the processes: core, tracker, account, 2 ISPs.
