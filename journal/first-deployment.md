@@ -19,6 +19,7 @@ but needed three guesses, which the page now answers: the first `routing_version
 | The URL of `watch` ended in `%2Emp4`, which hides the extension from a player | Dots stay literal |
 | A withdrawn title kept playing on the direct path | The SDK closes it at the refusal, or at a 410 for its descriptor. Failing only the waiting reads would not do: the next read joins again and can take the direct path before the next refusal |
 | One access pass could occupy every idle slot of a server | 8 for each viewer, the most that a demand can ask for. A share of the slots would refuse an honest high-bitrate viewer on a small server. It bounds one identity, and the reference account service gives out any number |
+| The stored data directory no longer opened: map files had gained locality codes under the same format number, so an older file passed for corrupt | Format 2, and format 1 stays readable. Regenerating the stored directory would have hidden what the test exists to find |
 
 ## Not fixed
 

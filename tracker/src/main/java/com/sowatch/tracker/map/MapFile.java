@@ -4,6 +4,7 @@ import com.google.common.io.ByteStreams;
 import com.google.common.primitives.ImmutableIntArray;
 import com.sowatch.alto.MapDeltaCodec;
 import com.sowatch.alto.MapSources;
+import com.sowatch.alto.MapTopology;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -26,7 +27,11 @@ import org.jspecify.annotations.Nullable;
  */
 record MapFile(Path path, VersionInfo info, boolean isSnapshot) {
   private static final int MAGIC = 0x53574d50; // "SWMP"
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
+  /** Still readable. Its locality codes follow from the costs alone. */
+  private static final int FORMAT_WITHOUT_CODES = 1;
+
   private static final int BUFFER_SIZE = 1 << 16;
 
   /** Above the encoding of any maps within the size limits. */
@@ -37,7 +42,12 @@ record MapFile(Path path, VersionInfo info, boolean isSnapshot) {
     private static final long serialVersionUID = 1;
 
     UnknownFormatException(Path path, int formatVersion) {
-      super(path + " has map format " + formatVersion + "; this release reads " + FORMAT_VERSION);
+      super(
+          path
+              + " has map format "
+              + formatVersion
+              + "; this release reads up to "
+              + FORMAT_VERSION);
     }
   }
 
@@ -81,21 +91,28 @@ record MapFile(Path path, VersionInfo info, boolean isSnapshot) {
   /** Reads only the header of {@code path}. */
   static MapFile openFile(Path path) throws IOException {
     try (InputStream stream = new BufferedInputStream(Files.newInputStream(path))) {
-      return readHeader(path, new DataInputStream(stream));
+      var input = new DataInputStream(stream);
+      readFormatVersion(path, input);
+      return readHeader(path, input);
     }
   }
 
-  private static MapFile readHeader(Path path, DataInputStream input) throws IOException {
+  private static int readFormatVersion(Path path, DataInputStream input) throws IOException {
     if (input.readInt() != MAGIC) {
       throw new IOException(path + " is not a map file");
     }
     int formatVersion = input.readInt();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion != FORMAT_VERSION && formatVersion != FORMAT_WITHOUT_CODES) {
       throw hasValidChecksum(path)
           ? new UnknownFormatException(path, formatVersion)
           : new IOException(
               "%s has map format %d and a wrong checksum".formatted(path, formatVersion));
     }
+    return formatVersion;
+  }
+
+  /** Reads the fields after the format version. */
+  private static MapFile readHeader(Path path, DataInputStream input) throws IOException {
     VersionInfo info =
         new VersionInfo(
             input.readLong(),
@@ -128,15 +145,20 @@ record MapFile(Path path, VersionInfo info, boolean isSnapshot) {
         new CheckedInputStream(
             new BufferedInputStream(Files.newInputStream(path), BUFFER_SIZE), new CRC32C())) {
       DataInputStream input = new DataInputStream(checked);
+      boolean hasCodes = readFormatVersion(path, input) != FORMAT_WITHOUT_CODES;
       readHeader(path, input);
       MapContent base = isSnapshot ? MapContent.EMPTY : parent;
       MapSources sources = MapDeltaCodec.readDelta(base.sources(), input);
-      int[] codes = new int[input.readChar()];
+      int[] codes = new int[hasCodes ? input.readChar() : 0];
       for (int index = 0; index < codes.length; index++) {
         codes[index] = input.readInt();
       }
       if ((int) checked.getChecksum().getValue() != input.readInt()) {
         throw new IOException(path + " has a wrong checksum");
+      }
+      if (!hasCodes) {
+        var topology = new MapTopology(info.version(), sources.computeEffectiveMaps());
+        return new MapContent(sources, topology.getLocalityCodes());
       }
       return new MapContent(
           sources, codes.length == 0 ? base.localityCodes() : ImmutableIntArray.copyOf(codes));

@@ -164,7 +164,7 @@ class MapReplicationTest {
     assertThat(third.getTopology().getMaps()).isEqualTo(first.getTopology().getMaps());
 
     third.stopNode();
-    bytes[7] = 2;
+    bytes[7] = 99;
     Files.write(file, bytes);
     third.topologies.clear();
     third.startNode();
@@ -176,7 +176,7 @@ class MapReplicationTest {
     checksum.update(bytes, 0, bytes.length - Integer.BYTES);
     ByteBuffer.wrap(bytes).putInt(bytes.length - Integer.BYTES, (int) checksum.getValue());
     Files.write(file, bytes);
-    assertThatThrownBy(third::startNode).hasMessageContaining("1.delta has map format 2");
+    assertThatThrownBy(third::startNode).hasMessageContaining("1.delta has map format 99");
   }
 
   @Test
