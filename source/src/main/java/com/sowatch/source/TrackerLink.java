@@ -18,6 +18,9 @@ public final class TrackerLink {
   private static final int MIN_TIMEOUT_MS = 250;
   private static final int MAX_TIMEOUT_MS = 1_500;
 
+  /** A viewer may be waiting for a list, so its first retransmission comes earlier. */
+  private static final int MIN_LIST_TIMEOUT_MS = 100;
+
   /**
    * An unanswered exchange is replaced by a current one, well before its reply would be too late.
    */
@@ -163,7 +166,14 @@ public final class TrackerLink {
       target =
           replicas.get(replicas.get(index).equals(target) ? (index + 1) % replicas.size() : index);
     }
-    dueMs = nowMs + (isBackedOff(nowMs) ? random.nextInt(1_000, 3_000) : getTimeoutMs());
+    int timeoutMs = getTimeoutMs();
+    if (sendCount == 1
+        && smoothedRoundTripMs > 0
+        && pendingExchange != null
+        && pendingExchange.purpose().isListRequest()) {
+      timeoutMs = Math.clamp(2L * smoothedRoundTripMs, MIN_LIST_TIMEOUT_MS, timeoutMs);
+    }
+    dueMs = nowMs + (isBackedOff(nowMs) ? random.nextInt(1_000, 3_000) : timeoutMs);
     return target;
   }
 
@@ -188,7 +198,7 @@ public final class TrackerLink {
   void onAnswered(long nowMs) {
     // The cap keeps a failover from inflating the estimate, yet lets it grow to fit a long path.
     int sampleMs = (int) Math.min(nowMs - firstSentMs, 2L * getTimeoutMs());
-    smoothedRoundTripMs += (sampleMs - smoothedRoundTripMs) / 4;
+    smoothedRoundTripMs += (sampleMs - smoothedRoundTripMs) / (smoothedRoundTripMs == 0 ? 1 : 4);
     sendCount = 0;
     hasFollowedHint = false;
     isOutageExpected = false;
