@@ -106,7 +106,9 @@ final class LeaseLedger {
       if (lease.isOfCurrentIncarnation()
           && lease.grantedSequence < viewer.lastSequence
           && findHeldLease(heldLeases, lease) == null) {
-        viewer.lastReleasedSourceId = lease.source.peerId;
+        if (!lease.source.isServer) {
+          viewer.lastReleasedSourceId = lease.source.peerId;
+        }
         releaseLease(lease, nowMs);
       }
     }

@@ -76,7 +76,7 @@ final class Member {
   Lease[] leases = NO_LEASES;
   int watchedTitleId = -1;
 
-  /** The source of the lease that the viewer gave up last. It can still be accused. */
+  /** The peer whose lease the viewer gave up last. It can still be accused. */
   long lastReleasedSourceId = NEVER;
 
   ClaimBroker.@Nullable Claim ownClaim;

@@ -93,7 +93,7 @@ public final class Shard {
     members = new MemberRegistry(table, writer, swarms, servers, nowMs);
     ledger = new LeaseLedger(shardId, table, writer, members, swarms, term, nowMs);
     guard = new SessionGuard(term, authenticator, nowMs);
-    usageProcessor = new UsageProcessor(members, swarms, locator, observer);
+    usageProcessor = new UsageProcessor(members, swarms, locator, observer, nowMs);
     ranker = new Ranker(locator, servers, swarms);
     listService =
         new ListService(

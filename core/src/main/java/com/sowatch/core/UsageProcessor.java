@@ -3,6 +3,7 @@ package com.sowatch.core;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.HeldLease;
 import com.sowatch.protocol.SourceFailure;
+import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Usage;
 import java.util.Arrays;
 
@@ -13,8 +14,16 @@ final class UsageProcessor {
   private final Locator locator;
   private final ShardObserver observer;
 
+  /** Until then, a report may be about a lease that an earlier leader has released. */
+  private final long historyCompleteMs;
+
   UsageProcessor(
-      MemberRegistry members, SwarmRegistry swarms, Locator locator, ShardObserver observer) {
+      MemberRegistry members,
+      SwarmRegistry swarms,
+      Locator locator,
+      ShardObserver observer,
+      long nowMs) {
+    historyCompleteMs = nowMs + Timing.LEASE_MS;
     this.members = members;
     this.swarms = swarms;
     this.locator = locator;
@@ -31,7 +40,8 @@ final class UsageProcessor {
     }
     for (SourceFailure failure : usage.failures()) {
       Member source = members.findMember(failure.sourceId());
-      if (source != null && wasAssigned(viewer, source, nowMs)) {
+      boolean isTrusted = failure.kind() == FailureKind.CORRUPT && nowMs < historyCompleteMs;
+      if (source != null && source != viewer && (isTrusted || wasAssigned(viewer, source, nowMs))) {
         recordFailure(viewer, source, failure.kind(), nowMs);
       }
     }

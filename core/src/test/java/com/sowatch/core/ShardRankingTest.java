@@ -9,6 +9,7 @@ import com.sowatch.protocol.RangeExtension;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -117,6 +118,7 @@ class ShardRankingTest {
   @Test
   void twoAccusersBanACorruptPeerForGoodAndOneCannot() {
     long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
+    fixture.advanceTime(30_000);
     ScriptedClient first = fixture.addViewer(0);
     first.requestList(Purpose.JOIN, 5);
     IntStream.range(0, 5).forEach(_ -> first.reportFailure(peerId, FailureKind.CORRUPT, 5));
@@ -129,6 +131,22 @@ class ShardRankingTest {
     second.reportFailure(peerId, FailureKind.CORRUPT, 5);
     fixture.electLeader();
     fixture.advanceTime(120_000);
+    assertThat(fixture.findSourceId(0, 5)).isZero();
+  }
+
+  @Test
+  void newLeaderCountsCorruptionUnderLeasesThatItsPredecessorReleased() {
+    long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
+    List<ScriptedClient> viewers = List.of(fixture.addViewer(0), fixture.addViewer(0));
+    for (ScriptedClient viewer : viewers) {
+      viewer.requestList(Purpose.JOIN, 5);
+      viewer.leases = List.of();
+      viewer.sendHeartbeat();
+    }
+    fixture.electLeader();
+
+    viewers.forEach(viewer -> viewer.reportFailure(peerId, FailureKind.CORRUPT, 99));
+    fixture.advanceTime(60_000);
     assertThat(fixture.findSourceId(0, 5)).isZero();
   }
 

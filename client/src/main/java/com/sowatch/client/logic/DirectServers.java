@@ -31,8 +31,9 @@ final class DirectServers {
   private int index;
   private long nextRequestMs = Long.MIN_VALUE;
 
+  /** An empty list is ignored: failures of the old servers are what prompts the next descriptor. */
   void setServers(List<ServerAddress> newServers) {
-    if (!newServers.equals(servers)) {
+    if (!newServers.isEmpty() && !newServers.equals(servers)) {
       servers = newServers;
       index = 0;
     }
@@ -48,7 +49,12 @@ final class DirectServers {
       return false;
     }
     index = (index + 1) % servers.size();
-    if (index > 0 || nowMs < nextRequestMs) {
+    return index == 0 && tryRequestDescriptor(nowMs);
+  }
+
+  /** Returns whether a descriptor may be requested now, and if so, counts it as requested. */
+  boolean tryRequestDescriptor(long nowMs) {
+    if (nowMs < nextRequestMs) {
       return false;
     }
     nextRequestMs = nowMs + DESCRIPTOR_REQUEST_SPACING_MS;

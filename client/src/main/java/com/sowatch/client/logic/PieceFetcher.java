@@ -3,7 +3,6 @@ package com.sowatch.client.logic;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.HeldLease;
 import com.sowatch.protocol.Limits;
-import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.Timing;
@@ -103,7 +102,7 @@ public final class PieceFetcher {
       job.turnMs = Math.min(job.turnMs, nowMs);
     } else if (piece < current.nextPiece - 1) {
       // After a backward jump into the cache, there may be gaps before nextPiece.
-      int firstGap = inventory.getReportedPieces(current.title.id()).findNextAbsent(piece);
+      int firstGap = inventory.findNextAbsent(current.title.id(), piece);
       if (firstGap < current.nextPiece && findJob(firstGap) == null) {
         stop(nowMs);
         playback = current;
@@ -290,15 +289,15 @@ public final class PieceFetcher {
   /** A piece that was skipped because it was held can be evicted before it is played. */
   private void rewindToEvictedPiece(Playback current, long nowMs) {
     int titleId = current.title.id();
-    RangeSet held = inventory.getReportedPieces(titleId);
+
     int unplayedPiece = current.findNextTurn(nowMs - Timing.PIECE_DEADLINE_MS);
     if (!jobs.isEmpty()) {
       unplayedPiece = Math.min(unplayedPiece, jobs.getFirst().piece);
     }
-    for (int piece = held.findNextAbsent(unplayedPiece);
+    for (int piece = inventory.findNextAbsent(titleId, unplayedPiece);
         piece < current.skippedEndPiece;
-        piece = held.findNextAbsent(piece + 1)) {
-      if (findJob(piece) == null && !inventory.containsPiece(titleId, piece)) {
+        piece = inventory.findNextAbsent(titleId, piece + 1)) {
+      if (findJob(piece) == null) {
         current.nextPiece = Math.min(current.nextPiece, piece);
         current.skippedEndPiece = piece;
       }
@@ -333,9 +332,15 @@ public final class PieceFetcher {
           Math.max(
               job.waitingSinceMs + waitMs,
               job.hasDirectAttemptFailed ? Long.MIN_VALUE : latestStartMs - DIRECT_SLACK_MS);
-      source = nowMs < directMs ? null : directServers.selectServer();
+      if (nowMs < directMs) {
+        return directMs;
+      }
+      source = directServers.selectServer();
       if (source == null) {
-        return nowMs < directMs ? directMs : nowMs + MIN_WAIT_MS;
+        if (directServers.tryRequestDescriptor(nowMs)) {
+          environment.requestDescriptor();
+        }
+        return nowMs + MIN_WAIT_MS;
       }
     }
     if (job.transfer != null) {

@@ -86,6 +86,16 @@ public final class PieceInventory {
     return false;
   }
 
+  /** Returns the first piece from {@code piece} on that is not held, whether reported or not. */
+  int findNextAbsent(int titleId, int piece) {
+    RangeSet reported = getReportedPieces(titleId);
+    int absentPiece = reported.findNextAbsent(piece);
+    while (!expiringPieces.isEmpty() && containsPiece(titleId, absentPiece)) {
+      absentPiece = reported.findNextAbsent(absentPiece + 1);
+    }
+    return absentPiece;
+  }
+
   public RangeSet getReportedPieces(int titleId) {
     return titleId == recentTitleId
         ? recentPieces

@@ -51,7 +51,7 @@ final class Playback {
   }
 
   void skipHeldPieces(PieceInventory inventory) {
-    int absentPiece = inventory.getReportedPieces(title.id()).findNextAbsent(nextPiece);
+    int absentPiece = inventory.findNextAbsent(title.id(), nextPiece);
     if (absentPiece > nextPiece) {
       nextPiece = absentPiece;
       skippedEndPiece = absentPiece;

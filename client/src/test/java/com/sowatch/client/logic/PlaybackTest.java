@@ -80,6 +80,15 @@ class PlaybackTest extends ClusterFixture {
   }
 
   @Test
+  void playsHeldPiecesThatAreNoLongerReported() {
+    viewer.inventory.setCapacity(20);
+    viewer.inventory.addPieces(TITLE.id(), 0, 20);
+    viewer.play(TITLE, 0);
+
+    assertThat(viewer.fetchPieces(1)).extracting(Transfer::getPiece).containsExactly(20);
+  }
+
+  @Test
   void fetchesSkippedPieceThatIsEvictedBeforeItsTurn() {
     viewer.inventory.addPieces(TITLE.id(), 0, 10);
     viewer.play(TITLE, 0);
