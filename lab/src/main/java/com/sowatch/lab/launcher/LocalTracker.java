@@ -120,7 +120,8 @@ public final class LocalTracker {
    */
   public synchronized void corruptDisk(RandomGenerator random) throws IOException {
     checkStopped();
-    for (Path path : Directories.listTree(config.dataDirectory())) {
+    // A tracker with an empty disk may have been killed before it created the directory.
+    for (Path path : Directories.listTree(Files.createDirectories(config.dataDirectory()))) {
       if (Files.isRegularFile(path)
           && Files.size(path) > 0
           && !path.endsWith("identity")
