@@ -1,0 +1,50 @@
+# Faults on real processes
+
+## Problem
+The simulator models Raft, disks and sockets, so it cannot find their bugs. The promises had to be checked from outside, against real trackers,
+by someone who had not written them. The results are in [docs/guarantees.md](../docs/guarantees.md).
+
+## Why a second schedule generator
+The simulator's generator suits a 170 s run of 150 viewers: its departures are permanent, and its crowds triple the population within a second.
+Repeated for minutes in real time, they would empty the population or outrun the generator. `ProcessFaultSchedule` draws the same event types at a steady
+rate, and adds corrupt and full disks.
+
+At the default threshold a scaled run takes no snapshot for over 10 minutes, so no fault would meet one. `snapshot_threshold_mib` exists for that.
+
+## Bugs in the product
+| Finding | Cause | Fix |
+|---|---|---|
+| Under turnover, each tracker dropped 5.8M datagrams in 5 minutes while its serving threads were 90% idle. After a power loss of all trackers, the peer share took 70 s to return, and live peers expired | Netty's `maxMessagesPerRead` counts datagrams, not `recvmmsg` calls. A read ended after 64, was taken for a drained socket, and the thread paused for 20 ms: 3,200 exchanges a second at most | The limit is in datagrams. `UdpSocketTest` |
+| With all trackers down, 20,000 viewers and their servers sent 95,800 datagrams a second, against 6,800 normally. The returning trackers took 33 s to be ready, and the peer share 70 s | Every 4 s a viewer opened a link to the next fallback shard, and each new link retransmitted every 250 ms, as for a failover | From the second fallback on, a link starts at the pace of an unreachable one. Now 24,600 a second, 28 s and under 60 s (one run each; the first was void from generator lag). `TrackerFailureTest` |
+| `map_version`, in simulated schedule 20, once that fix had changed the timing | A viewer dropped a link with an exchange in flight. It ignored the reply's newer map version, and then used an older list | Any authenticated list raises the stored version. `TrackerFailureTest` |
+| One changed byte in a map file's header kept a tracker from starting | It was taken for another release's format, which is fatal by design | The checksum decides between the two. `MapReplicationTest` |
+
+No run on real processes broke one of the five promises for a cause in the product. These bugs cost availability, and the first two fed each other.
+
+A damaged `identity` file also keeps a tracker from starting. That stays: the tracker cannot tell its own damaged data from another node's, and
+the error names the file. The schedule spares that one file.
+
+## Bugs in the lab
+| Finding | Cause | Fix |
+|---|---|---|
+| 33 `silence` violations in three runs | The modelled network delayed replies by up to 40 s, and cluster mode dated a list by its arrival | It is dated when it reaches the generator's socket, as in the simulator |
+| `slots` violations in a void run | The generator fell 20 s behind during the warm-up, so its viewers' clocks stood still | None: the run was rightly void. Trackers that restart often now run with `-XX:TieredStopAtLevel=1`, because their compilers starved the generator |
+| A restarted tracker found its port in use | The machines' ephemeral range began at 16,384, inside the launcher's range | The launcher stays below that |
+| A run ended when it corrupted a disk that had just been emptied | The tracker had not created its directory yet | The launcher creates it |
+| A tracker that crashed would have been hidden by the next scheduled kill, and nothing checked that groups recover | | Both make a run void |
+| Nothing measured goodput, silent drops, expiry of live peers or failover time | | Four series and `shard_gaps` |
+
+## Wrong guesses
+- When the first six runs all collapsed, I blamed slow page faults under ZGC, and then the machines. The collector made no difference. The trackers' own
+  drop counter, which I read ten minutes later, pointed at the read limit at once.
+- The first turnover scenario kept the reference's server slots. With 5 s sessions, the 32 s leases of viewers that left without notice need
+  over twice as many, so it has ten times the slots.
+- Late pieces grow with the length of a `process-faults` run. Probably a viewer whose clock is 1.9% slow falls behind the scorer's turns by
+  6 s in 5 minutes, which prefetching hides until an outage. I did not confirm it.
+
+## Open
+- The first 10 s of a total outage still carry 11 times the normal load: the home shard and the first fallback are each searched for 4 s at the pace of
+  a failover. Backing off after 2 s would halve that, but would delay a slow failover; I did not measure it.
+- The admission limit is a fixed rate. On a machine that saturates below it, the kernel drops the excess, heartbeats included. Shedding joins
+  while a socket stays undrained would adapt to the machine.
+- After a total outage, shards refuse with `NO_SOURCE` until servers have echoed. Viewers use the direct path meanwhile.
