@@ -1,5 +1,7 @@
 package com.sowatch.protocol;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -8,6 +10,7 @@ import java.security.cert.CertPathBuilderException;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The checks and error messages that the clients of the admin and account APIs share. */
@@ -32,11 +35,14 @@ public final class ServiceRequests {
     }
   }
 
-  /** Returns the {@code error} member of a JSON body, or else the status. */
+  /** Returns the {@code error} member, any other JSON object (as ALTO sends), or the status. */
   public static String describeResponse(int status, byte[] body) {
     String statusText = "HTTP status " + status;
     try {
-      return JsonMapper.shared().readTree(body).path("error").asString(statusText);
+      JsonNode document = JsonMapper.shared().readTree(body);
+      return document.isEmpty()
+          ? statusText
+          : document.path("error").asString(new String(body, UTF_8));
     } catch (JacksonException _) {
       return statusText;
     }
