@@ -20,7 +20,6 @@ import com.sowatch.protocol.Timing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +47,6 @@ public final class Shard {
   private static final int PAUSE_THRESHOLD_MS = 1_000;
 
   private static final int SHORTAGE_WEIGHT = 16;
-  private static final int EXPLAINED_CANDIDATE_COUNT = 20;
 
   private final int shardId;
   private final RandomGenerator random;
@@ -60,7 +58,7 @@ public final class Shard {
   private final LeaseLedger ledger;
   private final SessionGuard guard;
   private final UsageProcessor usageProcessor;
-  private final Ranker ranker;
+  private final RankingInspector inspector;
   private final ListService listService;
   private RoutingTable routing;
   private List<Batch.AddressedReply> replies = new ArrayList<>();
@@ -94,7 +92,8 @@ public final class Shard {
     ledger = new LeaseLedger(shardId, table, writer, members, swarms, term, nowMs);
     guard = new SessionGuard(term, authenticator, nowMs);
     usageProcessor = new UsageProcessor(members, swarms, locator, observer, nowMs);
-    ranker = new Ranker(locator, servers, swarms);
+    Ranker ranker = new Ranker(locator, servers, swarms);
+    inspector = new RankingInspector(locator, servers, swarms, ranker);
     listService =
         new ListService(
             table,
@@ -213,28 +212,7 @@ public final class Shard {
 
   /** Ranks the sources of a piece for a viewer at {@code address}, without reserving any. */
   public Explanation explain(Endpoint address, int titleId, int piece, long nowMs) {
-    Topology topology = locator.getTopology();
-    List<Explanation.Candidate> candidates =
-        listCandidates(address, titleId, piece, nowMs).stream()
-            .limit(EXPLAINED_CANDIDATE_COUNT)
-            .map(source ->
-                new Explanation.Candidate(
-                    source.peerId,
-                    source.isServer,
-                    topology.getGroupName(locator.locateMember(source)),
-                    ranker.getCost(source),
-                    ranker.scoreSource(source),
-                    ranker.findEndPiece(source),
-                    Math.max(0, source.budget - source.leaseCount),
-                    source.loadPercent))
-            .toList();
-    String viewerGroup =
-        topology.getGroupName(topology.findGroup(address.addressHigh(), address.addressLow()));
-    return new Explanation(
-        topology.getVersion(),
-        viewerGroup,
-        swarms.getSwarm(titleId).getHolders(locator, false).countRanges(),
-        candidates);
+    return inspector.explain(address, titleId, piece, nowMs);
   }
 
   /**
@@ -243,22 +221,7 @@ public final class Shard {
    * lasts.
    */
   public List<ServerAddress> findServers(Endpoint address, int titleId, long nowMs) {
-    Stream<Member> live =
-        listCandidates(address, titleId, 0, nowMs).stream().filter(source -> source.isServer);
-    return Stream.concat(live, servers.findSilentServers(swarms.getSwarm(titleId), nowMs))
-        .map(server ->
-            new ServerAddress(server.peerId, server.getSender().getAddress().withPort(server.port)))
-        .toList();
-  }
-
-  private List<Member> listCandidates(Endpoint address, int titleId, int piece, long nowMs) {
-    Member viewer = new Member(0, nowMs);
-    viewer.group = locator.getTopology().findGroup(address.addressHigh(), address.addressLow());
-    viewer.localityKey = LocalityKey.computeKey(locator.getTopology(), viewer.group, 0);
-    viewer.locationsVersion = locator.getLocationsVersion();
-    ranker.beginRequest(
-        viewer, new Demand(titleId, piece, 1, 1, 0, false, false), swarms.getSwarm(titleId), nowMs);
-    return ranker.listCandidates();
+    return inspector.findServers(address, titleId, nowMs);
   }
 
   private static boolean isValid(Member member, Sender sender, Exchange exchange) {

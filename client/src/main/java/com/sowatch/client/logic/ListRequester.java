@@ -145,8 +145,10 @@ final class ListRequester implements TrackerClient.Delegate {
         blockedPiece >= 0 ? blockedPiece : fetcher.findNextPiece(nowMs + BufferPolicy.REFILL_MS);
     if (firstPiece < 0) {
       firstPiece =
-          fetcher.findPieceBeyondWindow(
-              nowMs - BufferPolicy.REFILL_MS, nowMs + BufferPolicy.REFILL_MS);
+          fetcher
+              .getQueue()
+              .findPieceBeyondWindow(
+                  nowMs - BufferPolicy.REFILL_MS, nowMs + BufferPolicy.REFILL_MS);
     }
     boolean isPrimary = link == membership.getPrimary();
     Purpose purpose = Purpose.HEARTBEAT;
@@ -157,8 +159,11 @@ final class ListRequester implements TrackerClient.Delegate {
       purpose = choosePurpose(shardId, blockedPiece >= 0, nowMs);
       if (isJoined || purpose == Purpose.JOIN) {
         int pieceCount =
-            fetcher.countDuePieces(
-                firstPiece, nowMs + (blockedPiece >= 0 ? REPAIR_HORIZON_MS : HEARTBEAT_HORIZON_MS));
+            fetcher
+                .getQueue()
+                .countDuePieces(
+                    firstPiece,
+                    nowMs + (blockedPiece >= 0 ? REPAIR_HORIZON_MS : HEARTBEAT_HORIZON_MS));
         demand =
             new Demand(
                 title.id(),

@@ -5,11 +5,9 @@ import com.sowatch.protocol.HeldLease;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.SourceFailure;
-import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.Usage;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -42,19 +40,12 @@ public final class PieceFetcher {
 
   private static final int MAX_SUSPECT_COPY_COUNT = 4;
 
-  private static final Comparator<PieceJob> PIECE_ORDER = Comparator.comparingInt(job -> job.piece);
-
   private final SourceSelector selector;
   private final TransferEnvironment environment;
   private final PieceInventory inventory;
   private final DeadlineMonitor monitor;
   private final DirectServers directServers = new DirectServers();
-  private final BufferPolicy bufferPolicy = new BufferPolicy();
-
-  /** In ascending order of piece. */
-  private final List<PieceJob> jobs = new ArrayList<>(2);
-
-  private @Nullable Playback playback;
+  private final JobQueue queue;
 
   // Since the previous call of takeUsage.
   private int pieceCount;
@@ -69,6 +60,7 @@ public final class PieceFetcher {
     this.inventory = inventory;
     this.selector = selector;
     this.environment = environment;
+    queue = new JobQueue(inventory);
     monitor = new DeadlineMonitor(slotBitsPerSecond);
   }
 
@@ -79,9 +71,7 @@ public final class PieceFetcher {
 
   /** Joins or seeks: the turn of {@code piece} is now, and later turns follow by the clock. */
   public void play(Title title, int piece, long nowMs) {
-    Playback next = new Playback(title, piece, nowMs);
-    stop(nowMs);
-    playback = next;
+    restart(new Playback(title, piece, nowMs), nowMs);
   }
 
   /**
@@ -89,23 +79,22 @@ public final class PieceFetcher {
    * endPiece} on is fetched until the next call. A jump is a seek.
    */
   public void followReader(int piece, int endPiece, long nowMs) {
-    Playback current = Objects.requireNonNull(playback, "no title is playing");
-    PieceJob job = findJob(piece);
+    Playback current = Objects.requireNonNull(queue.getPlayback(), "no title is playing");
+    PieceJob job = queue.findJob(piece);
     boolean isInWindow =
         job != null
             || piece == current.nextPiece
             || (piece < current.nextPiece && inventory.containsPiece(current.title.id(), piece));
     if (!isInWindow) {
-      play(current.title, piece, nowMs);
-      current = Objects.requireNonNull(playback);
+      current = new Playback(current.title, piece, nowMs);
+      restart(current, nowMs);
     } else if (job != null) {
       job.turnMs = Math.min(job.turnMs, nowMs);
     } else if (piece < current.nextPiece - 1) {
       // After a backward jump into the cache, there may be gaps before nextPiece.
       int firstGap = inventory.findNextAbsent(current.title.id(), piece);
-      if (firstGap < current.nextPiece && findJob(firstGap) == null) {
-        stop(nowMs);
-        playback = current;
+      if (firstGap < current.nextPiece && queue.findJob(firstGap) == null) {
+        restart(current, nowMs);
         current.nextPiece = firstGap;
       }
     }
@@ -115,14 +104,26 @@ public final class PieceFetcher {
 
   /** Cancels all transfers. */
   public void stop(long nowMs) {
-    for (PieceJob job : jobs) {
+    restart(null, nowMs);
+  }
+
+  /** Returns the first piece that needs a source and has its turn before {@code timeMs}, or -1. */
+  public int findNextPiece(long timeMs) {
+    return queue.findNextPiece(timeMs);
+  }
+
+  JobQueue getQueue() {
+    return queue;
+  }
+
+  private void restart(@Nullable Playback playback, long nowMs) {
+    for (PieceJob job : queue.getJobs()) {
       if (job.transfer != null) {
         environment.cancelTransfer(job.transfer);
         endTransfer(job, job.transfer, nowMs);
       }
     }
-    jobs.clear();
-    playback = null;
+    queue.restart(playback);
   }
 
   /** Returns the concurrent transfers that the title's bitrate needs. */
@@ -131,48 +132,6 @@ public final class PieceFetcher {
         monitor.getSlotTimeMs(title.pieceBytes())
             / (MAX_SLOT_UTILIZATION * title.pieceDurationMs());
     return Math.clamp((long) Math.ceil(slotCount), 1, Limits.MAX_LIST_SIZE);
-  }
-
-  /** Returns the first piece that needs a source and has its turn before {@code timeMs}, or -1. */
-  public int findNextPiece(long timeMs) {
-    for (PieceJob job : jobs) {
-      if (job.isWaiting()) {
-        return job.attemptCount > 0 || job.turnMs < timeMs ? job.piece : -1;
-      }
-    }
-    // A viewer that is filling its buffer keeps its leases for as long as they deliver.
-    return playback != null
-            && playback.nextPiece < playback.endPiece
-            && (!jobs.isEmpty() || playback.getTurnMs(playback.nextPiece) < timeMs)
-        ? playback.nextPiece
-        : -1;
-  }
-
-  /**
-   * Returns the next missing piece beyond the reader's window if its turn is between {@code
-   * startMs} and {@code endMs}, or else -1. A reader that keeps its pace is about to ask for it.
-   */
-  int findPieceBeyondWindow(long startMs, long endMs) {
-    if (playback == null || playback.nextPiece >= playback.title.getPieceCount()) {
-      return -1;
-    }
-    long turnMs = playback.getTurnMs(playback.nextPiece);
-    return startMs < turnMs && turnMs < endMs ? playback.nextPiece : -1;
-  }
-
-  /**
-   * Returns how many consecutive missing pieces from {@code firstPiece} have a turn before {@code
-   * timeMs}.
-   */
-  int countDuePieces(int firstPiece, long timeMs) {
-    int piece = firstPiece;
-    while (playback != null
-        && piece < playback.endPiece
-        && playback.getTurnMs(piece) < timeMs
-        && !inventory.containsPiece(playback.title.id(), piece)) {
-      piece++;
-    }
-    return piece - firstPiece;
   }
 
   Usage takeUsage(List<HeldLease> leases, List<SourceFailure> failures) {
@@ -192,7 +151,7 @@ public final class PieceFetcher {
 
   /** The transfer ended before its last byte. */
   public void onTransferFailed(Transfer transfer, FailureKind failure, long nowMs) {
-    PieceJob job = findJob(transfer.getPiece());
+    PieceJob job = queue.findJob(transfer.getPiece());
     if (job != null && job.transfer == transfer) {
       if (!job.isWaiting()) {
         discardSource(job, transfer.getSource(), failure, nowMs);
@@ -209,7 +168,7 @@ public final class PieceFetcher {
    * @return whether the piece was accepted
    */
   public boolean onTransferFinished(Transfer transfer, boolean isVerified, long nowMs) {
-    PieceJob job = findJob(transfer.getPiece());
+    PieceJob job = queue.findJob(transfer.getPiece());
     if (job == null || job.transfer != transfer) {
       return false;
     }
@@ -219,8 +178,7 @@ public final class PieceFetcher {
       return false;
     }
     endTransfer(job, transfer, nowMs);
-    Objects.requireNonNull(playback).applyStall(jobs.getFirst().piece, nowMs);
-    jobs.remove(job);
+    queue.completeJob(job, nowMs);
     for (Transfer copy : job.suspectCopies) {
       blameSegments(copy, transfer, nowMs);
     }
@@ -234,11 +192,13 @@ public final class PieceFetcher {
 
   /** Starts, checks and replaces transfers, and returns when to poll next at the latest. */
   public long poll(long nowMs) {
+    Playback playback = queue.getPlayback();
     if (playback == null) {
       return Long.MAX_VALUE;
     }
-    long nextMs = createJobs(playback, nowMs);
-    for (PieceJob job : jobs) {
+    long nextMs =
+        queue.createJobs(playback, getSlotCount(playback.title), selector.areSlotsScarce(), nowMs);
+    for (PieceJob job : queue.getJobs()) {
       Transfer transfer = job.transfer;
       if (transfer != null && nowMs >= transfer.expiryMs) {
         environment.cancelTransfer(transfer);
@@ -256,52 +216,6 @@ public final class PieceFetcher {
           Math.min(nextMs, job.transfer == null ? jobMs : Math.min(jobMs, job.transfer.expiryMs));
     }
     return nextMs;
-  }
-
-  /** Returns when the next job is to be created, unless a piece completes first. */
-  private long createJobs(Playback current, long nowMs) {
-    if (!jobs.isEmpty()) {
-      current.applyStall(jobs.getFirst().piece, nowMs);
-    }
-    rewindToEvictedPiece(current, nowMs);
-    int slotCount = getSlotCount(current.title);
-    for (current.skipHeldPieces(inventory);
-        current.nextPiece < current.endPiece && jobs.size() <= 2 * slotCount;
-        current.skipHeldPieces(inventory)) {
-      long turnMs = current.getTurnMs(current.nextPiece);
-      long maxBufferMs = (long) inventory.getCapacity() * current.title.pieceDurationMs() / 2;
-      long startMs =
-          jobs.size() < slotCount
-              ? bufferPolicy.findStartMs(turnMs, selector.areSlotsScarce(), maxBufferMs, nowMs)
-              : turnMs;
-      if (nowMs < startMs) {
-        return startMs;
-      }
-      int piece = current.nextPiece++;
-      if (findJob(piece) == null) {
-        jobs.add(new PieceJob(piece, turnMs, nowMs));
-        jobs.sort(PIECE_ORDER);
-      }
-    }
-    return Long.MAX_VALUE;
-  }
-
-  /** A piece that was skipped because it was held can be evicted before it is played. */
-  private void rewindToEvictedPiece(Playback current, long nowMs) {
-    int titleId = current.title.id();
-
-    int unplayedPiece = current.findNextTurn(nowMs - Timing.PIECE_DEADLINE_MS);
-    if (!jobs.isEmpty()) {
-      unplayedPiece = Math.min(unplayedPiece, jobs.getFirst().piece);
-    }
-    for (int piece = inventory.findNextAbsent(titleId, unplayedPiece);
-        piece < current.skippedEndPiece;
-        piece = inventory.findNextAbsent(titleId, piece + 1)) {
-      if (findJob(piece) == null) {
-        current.nextPiece = Math.min(current.nextPiece, piece);
-        current.skippedEndPiece = piece;
-      }
-    }
   }
 
   /** Starts a transfer if there is a source. Returns when the job next needs attention. */
@@ -433,14 +347,5 @@ public final class PieceFetcher {
     } else if (directServers.recordFailure(source, nowMs)) {
       environment.requestDescriptor();
     }
-  }
-
-  private @Nullable PieceJob findJob(int piece) {
-    for (PieceJob job : jobs) {
-      if (job.piece == piece) {
-        return job;
-      }
-    }
-    return null;
   }
 }
