@@ -33,7 +33,8 @@ It failed 7 seeds that the first 2,500 had not reached.
 | Finding | Cause | Fix |
 |---|---|---|
 | `live_source` (5892, 9745) | The fix above, itself: a descriptor fetched while the title was on no server replaced the list with an empty one, and with no server left to fail, nothing asked again | An empty list is ignored, and having no server also prompts a request |
-| `live_source` (2787, 8911, 9260) | The three oldest cached pieces are held but no longer reported. The fetcher took them for missing and stalled on them during a server outage, while the player went on. Each refetch also evicted the next piece, so one seek refetched the whole cache | The fetcher skips every held piece |
+| `live_source` (8911, 9260) | The three oldest cached pieces are held but no longer reported. The fetcher took them for missing and stalled on them during a server outage, while the player went on. Each refetch also evicted the next piece, so one seek refetched the whole cache | The fetcher skips every held piece |
+| `live_source` (2787) | First taken for the same cause, wrongly. A smaller cache evicted a piece just after its turn; the fetcher paused its clock for the refetch, and so never reached the piece that the player needed | Such a refetch does not pause the clock |
 | `map_version` (2964) | A list arrived on a link that had just been closed, so its version was ignored | Every authenticated list raises the stored version |
 | `hash`: an offender still listed after four reports (8553) | Blame for a stitched piece comes after its lease has ended. Which leases a viewer had is leader-local, so after a failover the reports were ignored | For one lease duration, a new leader accepts reports of corruption without that proof |
 

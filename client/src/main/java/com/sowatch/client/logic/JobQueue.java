@@ -36,7 +36,7 @@ final class JobQueue {
   }
 
   void completeJob(PieceJob job, long nowMs) {
-    Objects.requireNonNull(playback).applyStall(jobs.getFirst().piece, nowMs);
+    applyStall(Objects.requireNonNull(playback), nowMs);
     jobs.remove(job);
   }
 
@@ -84,9 +84,7 @@ final class JobQueue {
 
   /** Returns when the next job is to be created, unless a piece completes first. */
   long createJobs(Playback current, int slotCount, boolean areSlotsScarce, long nowMs) {
-    if (!jobs.isEmpty()) {
-      current.applyStall(jobs.getFirst().piece, nowMs);
-    }
+    applyStall(current, nowMs);
     rewindToEvictedPiece(current, nowMs);
     for (current.skipHeldPieces(inventory);
         current.nextPiece < current.endPiece && jobs.size() <= 2 * slotCount;
@@ -102,8 +100,7 @@ final class JobQueue {
       }
       int piece = current.nextPiece++;
       if (findJob(piece) == null) {
-        jobs.add(new PieceJob(piece, turnMs, nowMs));
-        jobs.sort(PIECE_ORDER);
+        addJob(piece, turnMs, nowMs);
       }
     }
     return Long.MAX_VALUE;
@@ -113,17 +110,47 @@ final class JobQueue {
   private void rewindToEvictedPiece(Playback current, long nowMs) {
     int titleId = current.title.id();
     int unplayedPiece = current.findNextTurn(nowMs - Timing.PIECE_DEADLINE_MS);
-    if (!jobs.isEmpty()) {
-      unplayedPiece = Math.min(unplayedPiece, jobs.getFirst().piece);
+    PieceJob awaited = findAwaitedJob();
+    if (awaited != null) {
+      unplayedPiece = Math.min(unplayedPiece, awaited.piece);
     }
     for (int piece = inventory.findNextAbsent(titleId, unplayedPiece);
         piece < current.skippedEndPiece;
         piece = inventory.findNextAbsent(titleId, piece + 1)) {
-      if (findJob(piece) == null) {
+      if (findJob(piece) != null) {
+        continue;
+      }
+      if (current.getTurnMs(piece) < nowMs && (awaited == null || piece < awaited.piece)) {
+        // The player has probably read it already, and goes on, so the clock must go on too.
+        addJob(piece, current.getTurnMs(piece), nowMs).isAwaited = false;
+      } else {
         current.nextPiece = Math.min(current.nextPiece, piece);
         current.skippedEndPiece = piece;
       }
     }
+  }
+
+  private PieceJob addJob(int piece, long turnMs, long nowMs) {
+    PieceJob job = new PieceJob(piece, turnMs, nowMs);
+    jobs.add(job);
+    jobs.sort(PIECE_ORDER);
+    return job;
+  }
+
+  private void applyStall(Playback current, long nowMs) {
+    PieceJob awaited = findAwaitedJob();
+    if (awaited != null) {
+      current.applyStall(awaited.piece, nowMs);
+    }
+  }
+
+  private @Nullable PieceJob findAwaitedJob() {
+    for (PieceJob job : jobs) {
+      if (job.isAwaited) {
+        return job;
+      }
+    }
+    return null;
   }
 
   @Nullable PieceJob findJob(int piece) {

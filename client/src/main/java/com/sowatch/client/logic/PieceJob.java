@@ -12,6 +12,9 @@ final class PieceJob {
   /** {@link Long#MAX_VALUE} until the first transfer starts. */
   long firstAttemptMs = Long.MAX_VALUE;
 
+  /** Whether playback stalls while the piece is overdue. */
+  boolean isAwaited = true;
+
   int attemptCount;
 
   /** Since when the job has needed a source; {@link Long#MAX_VALUE} if it needs none. */
