@@ -214,7 +214,9 @@ class ScoringTest {
         new PieceFetcher(
             8_000_000,
             new PieceInventory(1),
-            Reflection.newProxy(SourceSelector.class, (_, _, _) -> null),
+            Reflection.newProxy(
+                SourceSelector.class,
+                (_, method, _) -> method.getReturnType() == boolean.class ? false : null),
             Reflection.newProxy(
                 TransferEnvironment.class,
                 (_, _, arguments) -> transfers.add((Transfer) arguments[0])));
