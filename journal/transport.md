@@ -37,7 +37,7 @@ The second column matters more than the first: below saturation, a server wakes 
 
 The default n is 7, a prime: a node that leads every third or sixth shard then leads them on different threads. Idle threads have no timer.
 
-Replies wait for a 10 ms Raft batch anyway. So a serving thread drains its socket, proposes, and does not look at the socket until the next
+Replies wait for a Raft batch anyway. So a serving thread drains its socket, proposes, and does not look at the socket until the next
 batch is due. That gives the saturated cost at any load, with no added latency: the datagram waits in the kernel and not in the batch. The
 price is a receive buffer that holds the pause, so the pause shrinks if the kernel grants a small one.
 

@@ -20,9 +20,10 @@ public record DataPlaneSettings(
   public static final int DEFAULT_THREAD_COUNT = 7;
   public static final int DEFAULT_BATCH_INTERVAL_MS = 20;
 
-  /** The admission limit of one serving thread, whatever the limit of the process. */
+  /** Three quarters of a serving thread's saturation; see journal/tracker-speed.md. */
   static final double MAX_THREAD_EXCHANGES_PER_SECOND = 60_000;
 
+  /** About 70% of what a busy core handles, with its share of the replicas. */
   private static final double DEFAULT_EXCHANGES_PER_CORE_SECOND = 25_000;
 
   public DataPlaneSettings {
