@@ -48,3 +48,13 @@ the error names the file. The schedule spares that one file.
 - The admission limit is a fixed rate. On a machine that saturates below it, the kernel drops the excess, heartbeats included. Shedding joins
   while a socket stays undrained would adapt to the machine.
 - After a total outage, shards refuse with `NO_SOURCE` until servers have echoed. Viewers use the direct path meanwhile.
+
+## Runs
+| Build | Valid seeds | Void or aborted |
+|---|---|---|
+| With the read limit | Separate machines, once | 15, 16 and 17: generator lag, and the 33 false `silence` violations. Others were stopped or fell behind |
+| Read limit fixed | 15, 24, 26 | 16 and 17: generator lag. 25: a damaged identity and map header. 27: port in use |
+| Retry storm fixed | 111, 114, 116, 124 to 127 | 115: port in use. 117: the emptied disk. Separate machines at 20,000 viewers: generator lag |
+| All four fixed | 211 to 217, 224 to 227; separate machines, once | None |
+
+The void runs of the last three builds that wrote a report had no violation either. Runs with seeds 27, 115 and 117 were not repeated.
