@@ -68,15 +68,18 @@ final class Ranker implements HolderIndex.Visitor {
 
   /** Returns whether the viewer may be given {@code source}, whatever it holds. */
   boolean isEligible(Member source) {
-    if (!source.isListable(nowMs)
-        || source == viewer
-        || (!policy.excludedSourceIds().isEmpty()
-            && policy.excludedSourceIds().contains(source.peerId))) {
+    if (!source.isListable(nowMs) || source == viewer || isExcluded(source)) {
       return false;
     }
     return source.isServer
-        ? !isDrained(source)
-        : !(viewer.isAvoiding(source, nowMs) || isServerOnly(source) || isServerOnly(viewer));
+        || !(viewer.isAvoiding(source, nowMs) || isServerOnly(source) || isServerOnly(viewer));
+  }
+
+  /** Returns whether the operator has blocked or drained {@code source}. */
+  boolean isExcluded(Member source) {
+    return (!policy.excludedSourceIds().isEmpty()
+            && policy.excludedSourceIds().contains(source.peerId))
+        || (source.isServer && isDrained(source));
   }
 
   int findEndPiece(Member source) {

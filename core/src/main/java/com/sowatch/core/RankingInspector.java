@@ -53,7 +53,12 @@ final class RankingInspector {
   List<ServerAddress> findServers(Endpoint address, int titleId, long nowMs) {
     Stream<Member> live =
         listCandidates(address, titleId, 0, nowMs).stream().filter(source -> source.isServer);
-    return Stream.concat(live, servers.findSilentServers(swarms.getSwarm(titleId), nowMs))
+    return Stream.concat(
+            live,
+            servers
+                .findSpareServers(swarms.getSwarm(titleId))
+                .filter(server -> !ranker.isExcluded(server)))
+        .distinct()
         .map(server ->
             new ServerAddress(server.peerId, server.getSender().getAddress().withPort(server.port)))
         .toList();

@@ -76,14 +76,13 @@ final class ServerIndex {
     servers.forEach(this::addServer);
   }
 
-  /** Returns one holder of the swarm's title from each site that has no live server. */
-  Stream<Member> findSilentServers(Swarm swarm, long nowMs) {
+  /** Returns two holders of the swarm's title from each site, live or not. */
+  Stream<Member> findSpareServers(Swarm swarm) {
     return Arrays.stream(findSites(swarm))
-        .filter(site -> site.servers.stream().noneMatch(server -> server.isListable(nowMs)))
         .flatMap(site ->
             site.servers.stream()
                 .filter(server -> server.findEndPiece(swarm.titleId, 0) > 0)
-                .limit(1));
+                .limit(2));
   }
 
   /** Returns the sites that may hold the swarm's title. */

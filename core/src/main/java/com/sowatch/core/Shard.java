@@ -217,8 +217,8 @@ public final class Shard {
 
   /**
    * Returns one live server of each site that holds the title, nearest to {@code address} first,
-   * and then one of each silent site: a viewer keeps its descriptor for longer than an outage
-   * lasts.
+   * and then their neighbours and silent servers: a viewer keeps its descriptor for longer than an
+   * outage lasts.
    */
   public List<ServerAddress> findServers(Endpoint address, int titleId, long nowMs) {
     return inspector.findServers(address, titleId, nowMs);

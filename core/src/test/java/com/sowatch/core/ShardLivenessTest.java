@@ -42,6 +42,18 @@ class ShardLivenessTest {
   }
 
   @Test
+  void descriptorNamesASecondServerOfASiteAfterTheOtherSites() {
+    ScriptedClient first = fixture.addServer(0, 5);
+    long secondId = fixture.addServer(0, 5).peerId;
+    long farId = fixture.addServer(4, 5).peerId;
+
+    assertThat(
+            fixture.shard.findServers(first.sender.getAddress(), ShardFixture.TITLE, fixture.nowMs))
+        .extracting(server -> server.serverId())
+        .containsExactly(first.peerId, farId, secondId);
+  }
+
+  @Test
   void delayedExchangeCannotUndoTheEvictionOfEverything() {
     ScriptedClient peer = fixture.addViewer(0);
     peer.slotCount = 5;
