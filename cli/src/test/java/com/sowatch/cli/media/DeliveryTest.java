@@ -204,11 +204,11 @@ class DeliveryTest {
   @Test
   void pausedReaderStopsFetchingAndKeepsItsPeerId() throws Exception {
     long peerId;
-    try (Viewer viewer = Viewer.createBuilder(account, stateDirectory).start()) {
+    try (Viewer viewer =
+        Viewer.createBuilder(account, stateDirectory).setCacheBytes(6_000_000).start()) {
       peerId = viewer.getPeerId();
       viewer.openTitle("random").openChannel().read(ByteBuffer.allocate(1));
-      // Pieces last 4 s, so 12 s of read-ahead end at piece 3; by the clock, piece 4 would follow 4
-      // s later.
+      // Read-ahead is half the cache, so it ends at piece 3. By the clock, piece 4 follows in 4 s.
       while (viewer.getStatistics().pieceCount() < 4) {
         Thread.sleep(50);
       }
@@ -419,7 +419,8 @@ class DeliveryTest {
   @Test
   @Order(Integer.MAX_VALUE)
   void newViewerPlaysWithNoTrackerAndOneServerStopped() throws Exception {
-    account.fetchDescriptor("random", account.fetchCredential(null).credential());
+    Credential credential = account.fetchCredential(null).credential();
+    assertThat(account.fetchDescriptor("random", credential).servers()).hasSize(2);
     cluster.getTracker(1).kill();
     ServerConfig config = loadServerConfig(1);
     delivery.getServer(2).stop();
