@@ -35,3 +35,60 @@ Chosen: claims with margin 0.25, lead term 0.3, scan 64.
 
 Wrong guesses: that the 4 s for which a replaced lease stays charged would matter (0.2 points, not worth an extra datagram), and
 that a larger scan would find better holders (64 ranges are as good as 192, because the trie yields the nearest first).
+
+## The simulator, at 2M viewers
+Seed 1, `steady`, 20 to 60 s scored. Shares are of bytes played, a tenth of which come from the viewer's own cache after a seek, so they
+are about a tenth lower than those above.
+
+The first run met every target but one: no late piece, 5.02% from servers against a bound of 4.28%, and a cost of 30.2%. But `viewer-ranked`
+cost 55.1%, not the 68% that the static models had suggested, so the ratio is 0.55 and the target is 0.5.
+
+**Why the ratio resists.** The baseline holds a slot only during a transfer, so it gets below the matching bound's assumption and uses
+fewer server bytes than we do (4.7%). And its tracker lists only peers that can upload. With a list of 50 members of any kind, a third of
+which have no slot, it costs 60.6% and the ratio is 0.499; the stronger baseline was kept. On our side, 27.7% of fetching viewers have no match in
+their own ISP under an optimal matching, and 26.2% have none even with unlimited slots (reduced model). An optimal matching would cost about
+27.5%, a ratio of 0.50. So ranking alone can at best touch the target.
+
+| Attempt | Server | Cross-ISP | Cost | Outcome |
+|---|---|---|---|---|
+| Defaults | 5.02% | 25.2% | 30.2% | |
+| Server price 1.2 | 5.30% | 24.9% | 30.2% | |
+| Server price 0.9 | 8.90% | 20.4% | 29.3% | Misses the offload target |
+| Server price 0.5 | 14.0% | 15.3% | 29.3% | The same. An in-ISP server byte and a cross-ISP peer byte both cost 1, so the price mostly trades one for the other |
+| Server price 0 | 65.8% | 15.1% | 81.0% | A near server beats most peers |
+| Prefetch 60 s from peers in the viewer's ISP | 4.64% | 23.7% | 28.4% | Not adopted; see below |
+| The same, 120 s | 4.67% | 23.4% | 28.1% | |
+| `viewer-ranked` with the 60 s prefetch | 4.97% | 38.8% | 43.7% | |
+
+The default price stays 2: the cost curve is flat within a point from 0.5 up, and only 1.2 and above keep server bytes within 1.25 times the bound.
+
+### Deep prefetch (commit 4527620, removed by 65c03a0)
+A viewer with a source in its own ISP buffers ahead, and rides out that source's departure without crossing ISPs. It lowers our cost by 6%,
+and would give a ratio of 0.515 against the unchanged baseline. But it belongs to the fetch logic that all policies share, and the baseline
+gains more from it (21%), because it sees a near peer only now and then. The honest ratio becomes 0.65. It also needs a "nearby" flag in
+each assignment, and in the reduced model it fetched 3% more bytes that were never played (8% at 120 s). It remains the largest known saving
+in absolute terms, for an operator whose viewers do not pay for data.
+
+### Taking turns on scarce slots
+A lease holds a slot that a 4 Mbit/s title uses 40% of the time. With the reference supply of 1.5 slots a viewer that hardly matters, which
+is why the first design ignored it. That was a wrong generalization: with 0.7 slots a viewer (20,000 viewers, 200 titles, 200 s scored),
+the product was worse than the baseline.
+
+| Policy | Server | Cross-ISP | Cost |
+|---|---|---|---|
+| `viewer-ranked` | 5.3% | 59.1% | 64.3% |
+| Leases held all the time | 26.6% | 57.3% | 83.9% |
+| **Buffer 48 s, release the slot until 20 s are left** | 9.2% | 43.9% | 53.1% |
+| The same with 80 s | 9.2% | 43.7% | 52.9% |
+
+Leases of a few seconds, scheduled by the tracker, would do the same with two more log records and a list for each piece. Buffering needs
+no new message: the shard sets a weight that the acknowledgement already had. It is on only in swarms that show a shortage, because a buffer
+is wasted at each seek. With the reference supply (50,000 viewers, 2,000 titles) it changed the cost from 46.5% to 45.9%.
+
+### Splitting hot titles
+`flash-crowd` at 2M. Without splits, the busiest shard had 2.52 times the mean exchange rate; with them, 1.19. Splitting costs offload
+only at first: in the crowd's first four 10 s intervals, servers sent 64, 26, 16 and 12% of the new title, against 58, 20, 13 and 11% unsplit,
+because each partition needs its own first viewers.
+
+### Cached titles
+`long-tail` at 2M, 30 s scored: 5.21% from servers without them and 1.68% with them. The price is 47% more heartbeats, for the extra shards.

@@ -1,5 +1,6 @@
 # SIGKILL of the busiest leader, which returns with an empty disk; then SIGKILL of every tracker.
-# A new map precedes both, and peers leave without notice just before each.
+# A new map precedes both, and peers leave without notice just before each. Viewers join before the
+# second, because by then the first corrupt peers have been banned.
 extends: small.yaml
 name: crashes
 warm_up: 12s
@@ -10,6 +11,7 @@ timeline:
   - {at: 4s, event: leave, select: {share: 0.1}}
   - {at: 5s, event: kill_tracker, tracker: busiest}
   - {at: 14s, event: restart_tracker, tracker: previous, disk: empty}
+  - {at: 20s, event: join, viewers: 200, over: 8s}
   - {at: 31s, event: leave, select: {share: 0.1}}
   - {at: 32s, event: kill_tracker, tracker: all}
   - {at: 34s, event: restart_viewers, select: {share: 0.1}}

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
  */
 final class RankingInspector {
   private static final int EXPLAINED_CANDIDATE_COUNT = 20;
+  private static final int MAX_SPARE_SERVER_COUNT = 64;
 
   private final Locator locator;
   private final ServerIndex servers;
@@ -57,7 +58,8 @@ final class RankingInspector {
             live,
             servers
                 .findSpareServers(swarms.getSwarm(titleId))
-                .filter(server -> !ranker.isExcluded(server)))
+                .filter(server -> !ranker.isExcluded(server))
+                .limit(MAX_SPARE_SERVER_COUNT))
         .distinct()
         .map(server ->
             new ServerAddress(server.peerId, server.getSender().getAddress().withPort(server.port)))
