@@ -55,6 +55,10 @@ the error names the file. The schedule spares that one file.
 | With the read limit | Separate machines, once | 15, 16 and 17: generator lag, and the 33 false `silence` violations. Others were stopped or fell behind |
 | Read limit fixed | 15, 24, 26 | 16 and 17: generator lag. 25: a damaged identity and map header. 27: port in use |
 | Retry storm fixed | 111, 114, 116, 124 to 127 | 115: port in use. 117: the emptied disk. Separate machines at 20,000 viewers: generator lag |
-| All four fixed | 211 to 217, 224 to 227; separate machines, once | None |
+| All four fixed | 211 to 217, 224 to 227, 911 to 914; separate machines, once | None |
 
 The void runs of the last three builds that wrote a report had no violation either. Runs with seeds 27, 115 and 117 were not repeated.
+
+The availability scenarios ran twice, before and after viewers began to take turns on slots. The longest failover gap was 0.79 and 0.88 s, and the lowest
+goodput 94% of the highest both times. The second `tracker-outage` run was void from generator lag, so the manual has the first. In the second runs the
+peer share swung between 53% and 69% for a minute after a recovery; before, it rose smoothly to 59%.
