@@ -140,7 +140,7 @@ public final class ClusterRun {
       for (int thread = 0; thread < host.threadCount(); thread++) {
         int threadIndex = thread;
         PartitionRecorder partition = recorder.getPartition(thread);
-        TransferRouter.Port port = router.openPort(thread, mesh);
+        TransferRouter.Port port = router.openPort(thread, mesh == null ? null : mesh::sendFrames);
         jobs.startJob(
             "generator-" + thread,
             () -> {

@@ -116,7 +116,7 @@ final class Generator implements HostRuntime, AutoCloseable {
       }
       port.receiveMessages(group::deliverTransferMessage);
       group.runUntil(Math.min(endMs, Math.min(nowMs, doneMs + MAX_STEP_MS)));
-      port.flush();
+      port.flush(group.getNowMs());
       time.setProgress(thread, group.getNowMs());
       departures.runUntil(time.getNowMs(clock) + 1);
       socket.poll();

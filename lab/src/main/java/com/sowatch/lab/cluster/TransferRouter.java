@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntObjConsumer;
 import org.agrona.concurrent.ManyToOneConcurrentArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -20,15 +21,19 @@ final class TransferRouter {
   /** Many seconds of one group's messages. */
   private static final int QUEUE_CAPACITY = 1 << 19;
 
+  /** Limits a group's socket writes, which otherwise approach one a message with many hosts. */
+  private static final int MAX_WRITES_PER_MS = 5;
+
   /** One group's end. Not thread-safe. */
   final class Port {
     private final int thread;
-    private final @Nullable HostMesh mesh;
+    private final @Nullable IntObjConsumer<ByteBuf> sender;
     private final Int2ObjectHashMap<ByteBuf> batchesByHost = new Int2ObjectHashMap<>();
+    private long flushedMs;
 
-    private Port(int thread, @Nullable HostMesh mesh) {
+    private Port(int thread, @Nullable IntObjConsumer<ByteBuf> sender) {
       this.thread = thread;
-      this.mesh = mesh;
+      this.sender = sender;
     }
 
     int getGroupIndex() {
@@ -49,12 +54,17 @@ final class TransferRouter {
       }
     }
 
-    /** Sends the messages for other hosts. */
-    void flush() {
-      if (mesh != null && !batchesByHost.isEmpty()) {
-        batchesByHost.forEachInt(mesh::sendFrames);
-        batchesByHost.clear();
+    /** Sends batches round-robin: each host's every {@code hostCount / MAX_WRITES_PER_MS} ms. */
+    void flush(long nowMs) {
+      long writeCount = Math.min(hostCount, (nowMs - flushedMs) * MAX_WRITES_PER_MS);
+      for (int write = 0; sender != null && write < writeCount; write++) {
+        int host = (int) ((flushedMs * MAX_WRITES_PER_MS + hostIndex + write) % hostCount);
+        ByteBuf batch = batchesByHost.remove(host);
+        if (batch != null) {
+          sender.accept(host, batch);
+        }
       }
+      flushedMs = nowMs;
     }
 
     void receiveMessages(Consumer<TransferMessage> consumer) {
@@ -77,9 +87,9 @@ final class TransferRouter {
             .toList();
   }
 
-  /** {@code mesh} is null if there is one host. */
-  Port openPort(int thread, @Nullable HostMesh mesh) {
-    return new Port(thread, mesh);
+  /** {@code sender} takes a host index and its frames; it is null if there is one host. */
+  Port openPort(int thread, @Nullable IntObjConsumer<ByteBuf> sender) {
+    return new Port(thread, sender);
   }
 
   /** Queues a message for one of this host's groups, from any thread. */

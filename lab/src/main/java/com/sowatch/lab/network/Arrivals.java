@@ -23,6 +23,9 @@ public final class Arrivals {
   /** Servers register and move their budgets first. */
   private static final int FIRST_VIEWER_MS = 5_000;
 
+  /** The part of a long warm-up in which no initial viewer starts. */
+  private static final int SETTLING_MS = 75_000;
+
   private final World world;
   private final int groupIndex;
   private final int groupCount;
@@ -92,8 +95,12 @@ public final class Arrivals {
 
   void scheduleArrivals() {
     double viewerCount = scenario.getViewerCount() / groupCount;
-    // Spread over one refresh period, so that neither heartbeats nor refreshes are in phase.
-    long spreadMs = Math.min(Timing.REFRESH_MS, scenario.getWarmUpMs() / 3);
+    // Spread over one refresh period, so that neither heartbeats nor refreshes are in phase. A
+    // long warm-up lowers the join rate instead, which real trackers need until they are compiled.
+    long spreadMs =
+        Math.max(
+            Math.min(Timing.REFRESH_MS, scenario.getWarmUpMs() / 3),
+            scenario.getWarmUpMs() - SETTLING_MS);
     for (Session session : population.sampleRunningSessions(viewerCount, FIRST_VIEWER_MS, random)) {
       wheel.schedule(
           FIRST_VIEWER_MS + random.nextLong(spreadMs),
