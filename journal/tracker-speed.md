@@ -50,6 +50,24 @@ Three alternating runs at 600,000 viewers, of 2116acf with the one-line fix agai
 gave up on the old commit all three times. The new one finished at 94,000, 95,000 and 82,000 viewers a core, void. The commits also differ in the
 viewers' retry logic and in the generator.
 
+## Against the baseline
+
+With 0.2% of round trips lost, nothing in the tracker can bring the p99.9 below the retransmission timeout, so 9f2f2dd lowered a list request's first timeout
+from 250 to 100 ms. Six runs at 500,000 viewers followed, in this order; [performance.md](../docs/performance.md) has the command. None was void.
+
+| Commit | Viewers a core | List p99 / p99.9, ms | vCPU-seconds spent waiting for the host |
+|---|---|---|---|
+| 9368451 | 102,991 | 56 / 271 | 750 |
+| 552eab9 | 111,790 | 40 / 119 | 587 |
+| 9368451 | 134,369 | 29 / 265 | 94 |
+| 552eab9 | 137,350 | 27 / 114 | 7 |
+| 9368451 | 130,257 | 28 / 265 | 8 |
+| 552eab9 | 129,738 | 28 / 115 | 2 |
+
+The p99.9 fell by 150 ms, as the timeout did. There is no CPU gain: the ratio of the medians is 0.996, and the two runs on a contended host were about 20% below
+the others. The baseline already has 20 ms batches and huge pages, and the larger initial heap shows no gain at this size. The baseline's recorded 45,003 viewers
+a core is for 100,000 viewers, and must not be compared with these figures. The commits also differ in the generator, so this does not isolate one change.
+
 ## Slot violations in void runs
 
 Five of the six void runs that finished reported 13 to 167 `slots` violations, and no valid run reported any. In each printed example the extra lease began 25 to
@@ -67,7 +85,6 @@ Next, in order of expected gain:
 1. Store a member's holdings in one array that is overwritten in place. Three objects now survive each heartbeat, and `findHoldingIndex` is the top method.
 2. Lengthen the batch interval of a lightly loaded shard, or use fewer shards: Raft is half of the cost at 300,000 viewers.
 3. The JDK's AES-GCM allocates 1.5 KB and expands the key for each message, twice an exchange.
-4. Retransmit a list request after about 110 ms. With 0.2% of round trips lost, nothing in the tracker can bring the p99.9 below the retransmission timeout.
 
 ## Admission limits
 
