@@ -8,11 +8,11 @@ most 64 datagrams for each batch, and the same load run collapsed into retransmi
 
 | Measure | Result |
 |---|---|
-| Demo (at 6715b39) | Exit 0 in 57 s; 0 of 120 pieces late; 81% of bytes from peers; 2 corrupt pieces rejected and refetched |
+| Demo | Exit 0 in 58 s; 0 of 120 pieces late; 79% of bytes from peers; 2 corrupt pieces rejected and refetched |
 | Mean viewers, on 3 trackers | 99,678 |
-| Late pieces; refused lists; violations | 0 of 2,989,311; 0 of 493,674; 0 |
-| `list_p99_ms`; p99.9 | 28; 265 |
-| `viewers_per_tracker_core` | 45,003 |
+| Late pieces; refused lists; violations | 0 of 2,988,308; 0 of 494,626; 0 |
+| `list_p99_ms`; p99.9 | 26; 265 |
+| `viewers_per_tracker_core` | 51,669 (45,003 on another VM, with a build a few commits older) |
 
 ```sh
 SOWATCH_JAVA_OPTIONS="-Xms8g -Xmx8g -XX:+AlwaysPreTouch" bin/sowatch lab run scenarios/steady.yaml \
@@ -20,8 +20,5 @@ SOWATCH_JAVA_OPTIONS="-Xms8g -Xmx8g -XX:+AlwaysPreTouch" bin/sowatch lab run sce
 ```
 
 One run each, on an AMD EPYC VM with 8 vCPUs that held the trackers and the generator. Trackers, Raft, fsync and datagrams were real;
-transfers and network delay were modelled. At this size most of the trackers' CPU is the fixed cost of Raft batches and of 300 servers'
-heartbeats, so the figure per core says little about 2M viewers.
-
-The load run's build was this change applied to an earlier parent, before it was rebased; the commits in between touch no tracker code
-that the run measures beyond what `git diff` shows for the SDK and the lab.
+transfers and network delay were modelled. At this size the fixed cost of 12 Raft groups weighs heavily; [performance.md](../docs/performance.md)
+has this commit at 500,000 viewers.

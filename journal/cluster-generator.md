@@ -42,3 +42,7 @@ average 89), and the generator was 30 s behind by the end of the warm-up. That r
 core, a list p50 of 18 ms and a p99 of 138 ms. It was void: the generator lagged 1,575 ms at p99, at a load average of 28 to 53. The
 cause of that lag is not known. Suspects are the other load and first-touch page faults as ZGC's heap grows, which are slow on this
 VM; `-Xms` with `-XX:+AlwaysPreTouch` would tell them apart.
+
+It was the other load. With a pre-touched heap, `peak` at 500,000 viewers was void while a test suite and builds ran beside it (lag 1,703 ms at p99, and
+1,415 slot violations in that void run; the five examples are from the warm-up, where the hosts' clocks stood still for longer than the drift margin allows). On the idle machine
+it lagged 2 ms at p99, with no violation.

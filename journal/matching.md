@@ -92,3 +92,6 @@ because each partition needs its own first viewers.
 
 ### Cached titles
 `long-tail` at 2M, 30 s scored: 5.21% from servers without them and 1.68% with them. The price is 47% more heartbeats, for the extra shards.
+
+### Not built
+Reserved standby sources were rejected by arithmetic ([deadline.md](deadline.md)), not by measurement: with repair on demand, fewer than one piece in 10 million is late.

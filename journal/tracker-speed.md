@@ -65,7 +65,7 @@ from 250 to 100 ms. Six runs at 500,000 viewers followed, in this order; [perfor
 | 552eab9 | 129,738 | 28 / 115 | 2 |
 
 The p99.9 fell by 150 ms, as the timeout did. There is no CPU gain: the ratio of the medians is 0.996, and the two runs on a contended host were about 20% below
-the others. The baseline already has 20 ms batches and huge pages, and the larger initial heap shows no gain at this size. The baseline's recorded 45,003 viewers
+the others. The baseline already has 20 ms batches and huge pages, and the larger initial heap shows no gain at this size. The baseline's recorded 51,669 viewers
 a core is for 100,000 viewers, and must not be compared with these figures. The commits also differ in the generator, so this does not isolate one change.
 
 ## Slot violations in void runs
