@@ -95,3 +95,7 @@ because each partition needs its own first viewers.
 
 ### Not built
 Reserved standby sources were rejected by arithmetic ([deadline.md](deadline.md)), not by measurement: with repair on demand, fewer than one piece in 10 million is late.
+
+### Open: a cold start looks like scarcity
+In a `peak` run on real trackers, peer bytes oscillated by about 15% with a period of 50 s before any event. The likely cause is that every viewer is on a server in the
+first seconds of a run, or after an outage, which turns on turn-taking for 10 minutes, in step. The detector should ignore a leader's warm-up, and the refill level needs jitter.
