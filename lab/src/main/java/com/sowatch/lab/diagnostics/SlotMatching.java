@@ -2,7 +2,9 @@ package com.sowatch.lab.diagnostics;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
 
 /**
  * An exact maximum matching of viewers' next pieces to the slots of peers that hold them.
@@ -11,7 +13,7 @@ import org.agrona.collections.IntArrayList;
  * the graph's edges are never listed. Matching intervals in order of their end is optimal if every
  * source has one interval. Augmenting paths (Pothen and Fan's depth-first phases) do the rest.
  */
-public final class SlotMatching {
+final class SlotMatching {
   private final int demandCount;
   private final int[] freeSlotCounts;
 
@@ -48,10 +50,14 @@ public final class SlotMatching {
     }
   }
 
-  private SlotMatching(List<SupplySnapshot> snapshots) {
+  private SlotMatching(
+      List<SupplySnapshot> snapshots,
+      Function<SupplySnapshot, LongArrayList> getDemandKeys,
+      long keyMask) {
     long[] demandKeys =
         snapshots.stream()
-            .flatMapToLong(snapshot -> Arrays.stream(snapshot.demandKeys.toLongArray()))
+            .flatMapToLong(snapshot -> Arrays.stream(getDemandKeys.apply(snapshot).toLongArray()))
+            .map(key -> key & keyMask)
             .toArray();
     Arrays.sort(demandKeys);
     demandCount = demandKeys.length;
@@ -73,23 +79,32 @@ public final class SlotMatching {
         firstIntervals[source + 1] = firstIntervals[source] + snapshot.sources.getInt(i + 1);
       }
       for (int i = 0; i < snapshot.rangeKeys.size(); i += 2, interval++) {
-        intervalStarts[interval] = countKeysBelow(demandKeys, snapshot.rangeKeys.getLong(i));
-        intervalEnds[interval] = countKeysBelow(demandKeys, snapshot.rangeKeys.getLong(i + 1));
+        intervalStarts[interval] =
+            countKeysBelow(demandKeys, snapshot.rangeKeys.getLong(i) & keyMask);
+        intervalEnds[interval] =
+            countKeysBelow(demandKeys, snapshot.rangeKeys.getLong(i + 1) & keyMask);
       }
     }
   }
 
-  /** Returns the share of the viewers that no matching can serve, or NaN if there are none. */
-  public static double computeUnmatchedShare(List<SupplySnapshot> snapshots) {
-    var matching = new SlotMatching(snapshots);
+  /**
+   * Returns the number of demands that a maximum matching leaves.
+   *
+   * @param isWithinIsp whether a source serves only the viewers of its own ISP
+   */
+  static int countUnmatchedDemands(
+      List<SupplySnapshot> snapshots,
+      Function<SupplySnapshot, LongArrayList> getDemandKeys,
+      boolean isWithinIsp) {
+    var matching =
+        new SlotMatching(snapshots, getDemandKeys, isWithinIsp ? -1 : SupplySnapshot.ANY_ISP_MASK);
     matching.matchGreedily();
     int previousCount;
     do {
       previousCount = matching.unmatchedCount;
       matching.runPhase();
     } while (matching.unmatchedCount < previousCount);
-    return (double) matching.unmatchedCount
-        / snapshots.stream().mapToInt(snapshot -> snapshot.viewerCount).sum();
+    return matching.unmatchedCount;
   }
 
   private void matchGreedily() {

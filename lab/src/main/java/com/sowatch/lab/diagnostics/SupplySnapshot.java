@@ -1,6 +1,7 @@
 package com.sowatch.lab.diagnostics;
 
 import com.sowatch.client.logic.PieceInventory;
+import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Title;
 import java.util.List;
@@ -12,8 +13,19 @@ public final class SupplySnapshot {
   /** A viewer that holds more than this many pieces ahead is playing from its cache. */
   private static final int MAX_PREFETCHED_PIECE_COUNT = 3;
 
+  private static final int TITLE_SHIFT =
+      Integer.SIZE - Integer.numberOfLeadingZeros(Limits.MAX_PIECE_COUNT);
+  private static final int ISP_SHIFT =
+      TITLE_SHIFT + Integer.SIZE - Integer.numberOfLeadingZeros(Limits.MAX_TITLE_ID);
+
+  /** Removes the ISP from a key. */
+  static final long ANY_ISP_MASK = (1L << ISP_SHIFT) - 1;
+
   /** The key of each viewer's next piece. */
   final LongArrayList demandKeys = new LongArrayList();
+
+  /** Those of the viewers whose ISP has no server with the title. */
+  final LongArrayList demandKeysWithoutLocalServer = new LongArrayList();
 
   /** For each source, its slots and then its number of ranges. */
   final IntArrayList sources = new IntArrayList();
@@ -34,22 +46,33 @@ public final class SupplySnapshot {
    * Adds a viewer whose current turn is {@code piece}, and returns whether it needs a source.
    *
    * @param slotCount 0 unless it is an honest, reachable source
+   * @param hasLocalServer whether a server in {@code isp} holds {@code title}
    */
-  public boolean addViewer(Title title, int piece, PieceInventory inventory, int slotCount) {
+  public boolean addViewer(
+      Title title,
+      int piece,
+      PieceInventory inventory,
+      int slotCount,
+      int isp,
+      boolean hasLocalServer) {
     viewerCount++;
     int nextPiece = inventory.getReportedPieces(title.id()).findNextAbsent(piece);
     boolean isFetching =
         nextPiece < title.getPieceCount() && nextPiece - piece <= MAX_PREFETCHED_PIECE_COUNT;
     if (isFetching) {
-      demandKeys.addLong(createKey(title.id(), nextPiece));
+      long key = createKey(isp, title.id(), nextPiece);
+      demandKeys.addLong(key);
+      if (!hasLocalServer) {
+        demandKeysWithoutLocalServer.addLong(key);
+      }
     }
     if (slotCount > 0) {
       int rangeCount = 0;
       for (int titleId : includesCachedTitles ? inventory.getTitleIds() : List.of(title.id())) {
         RangeSet pieces = inventory.getReportedPieces(titleId);
         for (int range = 0; range < pieces.getRangeCount(); range++, rangeCount++) {
-          rangeKeys.addLong(createKey(titleId, pieces.getStart(range)));
-          rangeKeys.addLong(createKey(titleId, pieces.getEnd(range)));
+          rangeKeys.addLong(createKey(isp, titleId, pieces.getStart(range)));
+          rangeKeys.addLong(createKey(isp, titleId, pieces.getEnd(range)));
         }
       }
       sources.addInt(slotCount);
@@ -58,8 +81,8 @@ public final class SupplySnapshot {
     return isFetching;
   }
 
-  /** Keys sort by title, then by piece. */
-  static long createKey(int titleId, int piece) {
-    return (long) titleId << Integer.SIZE | piece;
+  /** Keys sort by ISP, then by title, then by piece. */
+  private static long createKey(int isp, int titleId, int piece) {
+    return (long) isp << ISP_SHIFT | (long) titleId << TITLE_SHIFT | piece;
   }
 }

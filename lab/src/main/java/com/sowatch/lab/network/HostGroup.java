@@ -138,12 +138,15 @@ public final class HostGroup {
     var snapshot = new SupplySnapshot(world.scenario().viewers().shareCachedTitles());
     for (ViewerHost viewer : viewers) {
       Session.Step step = viewer.session.findStep(nowMs);
+      int isp = world.geography().getIsp(viewer.profile.location());
       boolean isFetching =
           snapshot.addViewer(
               step.title(),
               step.getPieceAt(nowMs),
               viewer.inventory,
-              viewer.isUsableSource(nowMs) ? viewer.profile.slotCount() : 0);
+              viewer.isUsableSource(nowMs) ? viewer.profile.slotCount() : 0,
+              isp,
+              world.servers().hasServerInIsp(step.title().id(), isp, nowMs));
       viewer.probe.countViewer(isFetching, viewer.mapVersion, nowMs);
     }
     return snapshot;

@@ -22,6 +22,7 @@ record Figure(String label, String pointer, DoubleFunction<String> formatter) {
           new Figure("Server share bound", "/server_share_bound", Figure::formatShare),
           new Figure("Cross-ISP share", "/cross_isp_share", Figure::formatShare),
           new Figure("Delivery cost", "/delivery_cost", Figure::formatShare),
+          new Figure("Delivery cost bound", "/delivery_cost_bound", Figure::formatShare),
           new Figure("Pieces by direct admission", "/direct_share", Figure::formatShare),
           new Figure(
               "Transfers refused by sources", "/refused_transfer_share", Figure::formatShare),

@@ -5,7 +5,7 @@ import com.sowatch.lab.check.RecorderSettings;
 import com.sowatch.lab.check.RunRecorder;
 import com.sowatch.lab.diagnostics.Diagnostics;
 import com.sowatch.lab.diagnostics.DiagnosticsReport;
-import com.sowatch.lab.diagnostics.SlotMatching;
+import com.sowatch.lab.diagnostics.MatchingBounds;
 import com.sowatch.lab.diagnostics.SupplySnapshot;
 import com.sowatch.lab.network.HostGroup;
 import com.sowatch.lab.network.HostIdentity;
@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ForkJoinTask;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 
 /**
  * Runs a scenario in virtual time, as a conservative parallel simulation. In each window, every
@@ -43,7 +44,7 @@ public final class Simulation {
   private final TrackerService trackers;
   private final Mailbox<TransferMessage> transfers;
   private final HostGroup[] groups;
-  private final List<ForkJoinTask<Double>> bounds = new ArrayList<>();
+  private final List<ForkJoinTask<MatchingBounds>> bounds = new ArrayList<>();
 
   private final class GroupRuntime implements HostRuntime {
     private final int groupIndex;
@@ -95,8 +96,8 @@ public final class Simulation {
   }
 
   /**
-   * Runs {@code scenario} on all processors. The result's extras are {@code server_share_bound} and
-   * {@code diagnostics}.
+   * Runs {@code scenario} on all processors. The result's extras are {@code server_share_bound},
+   * {@code delivery_cost_bound} and {@code diagnostics}.
    *
    * @param progress gets the run time once in each virtual second
    */
@@ -167,8 +168,7 @@ public final class Simulation {
     var snapshots = new SupplySnapshot[groups.length];
     runner.runTasks(groups.length, index -> snapshots[index] = groups[index].takeCensus());
     if (isScored) {
-      bounds.add(
-          runner.getPool().submit(() -> SlotMatching.computeUnmatchedShare(List.of(snapshots))));
+      bounds.add(runner.getPool().submit(() -> MatchingBounds.computeBounds(List.of(snapshots))));
     }
   }
 
@@ -180,12 +180,19 @@ public final class Simulation {
 
   private RunResult createResult() {
     Map<String, Object> extras = new LinkedHashMap<>();
-    List<Double> boundSeries =
-        bounds.stream().map(ForkJoinTask::join).filter(Double::isFinite).toList();
-    boundSeries.stream()
-        .mapToDouble(Double::doubleValue)
-        .average()
-        .ifPresent(bound -> extras.put("server_share_bound", bound));
+    List<MatchingBounds> boundSeries =
+        bounds.stream()
+            .map(ForkJoinTask::join)
+            .filter(bound -> Double.isFinite(bound.serverShare()))
+            .toList();
+    if (!boundSeries.isEmpty()) {
+      extras.put(
+          "server_share_bound",
+          boundSeries.stream().collect(Collectors.averagingDouble(MatchingBounds::serverShare)));
+      extras.put(
+          "delivery_cost_bound",
+          boundSeries.stream().collect(Collectors.averagingDouble(MatchingBounds::deliveryCost)));
+    }
 
     var sums = new Diagnostics(world);
     for (HostGroup group : groups) {
@@ -195,7 +202,10 @@ public final class Simulation {
     diagnostics.put("cohorts", DiagnosticsReport.describeCohorts(sums));
     diagnostics.put(
         "server_share_bound_each_10s",
-        boundSeries.stream().map(DiagnosticsReport::roundValue).toList());
+        boundSeries.stream()
+            .map(MatchingBounds::serverShare)
+            .map(DiagnosticsReport::roundValue)
+            .toList());
     diagnostics.putAll(trackers.describeLoad());
     extras.put("diagnostics", diagnostics);
     return new RunResult(recorder.finish(), extras, List.of());

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The server clusters, the titles that each holds over time, and the clusters of each event. */
@@ -29,6 +30,7 @@ public final class ServerFleet {
   private final Geography geography;
   private final Titles titles;
   private final List<Cluster> clusters = new ArrayList<>();
+  private final Map<Integer, List<Cluster>> clustersByIsp;
 
   /** From each run time on, the title ids of each cluster. */
   private final NavigableMap<Long, List<BitSet>> placements = new TreeMap<>();
@@ -46,6 +48,9 @@ public final class ServerFleet {
     this.titles = titles;
     RandomGenerator random = seeds.createRandom("servers", 0);
     createClusters(scenario, random);
+    clustersByIsp =
+        clusters.stream()
+            .collect(Collectors.groupingBy(cluster -> geography.getIsp(cluster.location())));
     placements.put(0L, placeCatalogue(scenario, random));
     for (TimelineEvent event : scenario.timeline()) {
       if (event instanceof ServerEvent serverEvent) {
@@ -75,6 +80,17 @@ public final class ServerFleet {
   /** Returns the title ids that the cluster holds. The caller must not modify them. */
   public BitSet getTitleIds(Cluster cluster, long nowMs) {
     return placements.floorEntry(nowMs).getValue().get(cluster.index());
+  }
+
+  /** Returns whether a cluster inside {@code isp} holds the title, even if it is down. */
+  public boolean hasServerInIsp(int titleId, int isp, long nowMs) {
+    List<BitSet> placement = placements.floorEntry(nowMs).getValue();
+    for (Cluster cluster : clustersByIsp.getOrDefault(isp, List.of())) {
+      if (placement.get(cluster.index()).get(titleId)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public boolean isTarget(ServerEvent event, Cluster cluster) {

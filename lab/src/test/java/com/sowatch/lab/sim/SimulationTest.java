@@ -104,6 +104,8 @@ class SimulationTest {
       assertThat(report.get("late_share").asDouble()).as(policy.getName()).isLessThan(0.001);
       if (policy == Policy.SOWATCH) {
         assertThat(report.get("server_share_bound").asDouble()).isBetween(0.01, serverShare);
+        assertThat(report.get("delivery_cost_bound").asDouble())
+            .isStrictlyBetween(report.get("server_share_bound").asDouble(), cost);
       }
       previousCost = cost;
     }
