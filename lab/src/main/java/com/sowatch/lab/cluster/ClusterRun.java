@@ -89,7 +89,7 @@ public final class ClusterRun {
             ? null
             : new HostMesh(sharing.addresses(), sharing.hostIndex(), runTag.asBytes())) {
       if (mesh != null) {
-        mesh.start(router::deliverMessage);
+        mesh.start(router);
       }
       MapPusher maps = host.getHostIndex() == 0 ? prepareTrackers(directory) : null;
       measurements = runThreads(router, mesh, maps, sharedClock, progress);
@@ -140,7 +140,7 @@ public final class ClusterRun {
       for (int thread = 0; thread < host.threadCount(); thread++) {
         int threadIndex = thread;
         PartitionRecorder partition = recorder.getPartition(thread);
-        TransferRouter.Port port = router.openPort(thread, mesh == null ? null : mesh::sendFrames);
+        TransferRouter.Port port = router.openPort(thread);
         jobs.startJob(
             "generator-" + thread,
             () -> {

@@ -47,6 +47,9 @@ final class Generator implements HostRuntime, AutoCloseable {
   /** Beyond this lag, the run is certainly void, and its backlog would only grow. */
   private static final int MAX_LAG_MS = 30_000;
 
+  /** A shorter lag cannot make a retransmission timeout expire before a received reply. */
+  private static final int MIN_SUSPENSION_MS = 10;
+
   private record Arrival(long peerId, Reply reply) {}
 
   private final long endMs;
@@ -116,7 +119,6 @@ final class Generator implements HostRuntime, AutoCloseable {
       }
       port.receiveMessages(group::deliverTransferMessage);
       group.runUntil(Math.min(endMs, Math.min(nowMs, doneMs + MAX_STEP_MS)));
-      port.flush(group.getNowMs());
       time.setProgress(thread, group.getNowMs());
       departures.runUntil(time.getNowMs(clock) + 1);
       socket.poll();
@@ -183,7 +185,12 @@ final class Generator implements HostRuntime, AutoCloseable {
 
   /** The time is read after the datagrams, so that no reply seems to precede its cause. */
   private void deliverReplies(long nowMs) {
+    boolean isLagging = nowMs - group.getNowMs() > MIN_SUSPENSION_MS;
     for (Arrival arrival : arrivals) {
+      if (isLagging) {
+        // The reply is queued behind the lag, so the host's timeout would otherwise expire first.
+        group.suspendHost(arrival.peerId(), nowMs);
+      }
       countReply(arrival.reply(), nowMs);
       forEachCopy(
           nowMs,

@@ -61,7 +61,7 @@ final class HostMesh implements AutoCloseable {
   }
 
   /** Listens on this host's address, and keeps trying to connect to the others. */
-  void start(Consumer<TransferMessage> receiver) throws IOException, InterruptedException {
+  void start(TransferRouter router) throws IOException, InterruptedException {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(loops)
@@ -74,7 +74,7 @@ final class HostMesh implements AutoCloseable {
                         .pipeline()
                         .addLast(
                             new LengthFieldBasedFrameDecoder(256, 0, 1, 0, 1),
-                            new Acceptor(receiver));
+                            new Acceptor(router::routeMessage));
                   }
                 })
             .bind(hosts.get(hostIndex).toSocketAddress())
@@ -85,6 +85,9 @@ final class HostMesh implements AutoCloseable {
           binding.cause());
     }
     IntStream.range(0, hosts.size()).filter(host -> host != hostIndex).forEach(this::connectHost);
+    int intervalMs = router.getFlushIntervalMs();
+    loops.scheduleWithFixedDelay(
+        () -> router.flushMessages(this::sendFrames), 0, intervalMs, TimeUnit.MILLISECONDS);
   }
 
   /** Waits until every other host has accepted the run's tag; throws at the start of the run. */
@@ -102,10 +105,10 @@ final class HostMesh implements AutoCloseable {
     }
   }
 
-  /** Sends and releases {@code frames}, from any thread. */
-  void sendFrames(int host, ByteBuf frames) {
+  /** Sends and releases {@code frames}. */
+  private void sendFrames(int host, ByteBuf frames) {
     Channel channel = channels.get(host);
-    if (channel.isWritable()) {
+    if (channel != null && channel.isWritable()) {
       channel.writeAndFlush(frames, channel.voidPromise());
       return;
     }

@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntObjConsumer;
 import org.agrona.concurrent.ManyToOneConcurrentArrayQueue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Carries the messages of modelled transfers between host groups: through a queue within a process,
@@ -21,19 +20,12 @@ final class TransferRouter {
   /** Many seconds of one group's messages. */
   private static final int QUEUE_CAPACITY = 1 << 19;
 
-  /** Limits a group's socket writes, which otherwise approach one a message with many hosts. */
-  private static final int MAX_WRITES_PER_MS = 5;
-
   /** One group's end. Not thread-safe. */
   final class Port {
     private final int thread;
-    private final @Nullable IntObjConsumer<ByteBuf> sender;
-    private final Int2ObjectHashMap<ByteBuf> batchesByHost = new Int2ObjectHashMap<>();
-    private long flushedMs;
 
-    private Port(int thread, @Nullable IntObjConsumer<ByteBuf> sender) {
+    private Port(int thread) {
       this.thread = thread;
-      this.sender = sender;
     }
 
     int getGroupIndex() {
@@ -45,26 +37,7 @@ final class TransferRouter {
     }
 
     void sendMessage(int groupIndex, TransferMessage message) {
-      int host = groupIndex / inboxes.size();
-      if (host == hostIndex) {
-        deliverMessage(message);
-      } else {
-        TransferCodec.writeFrame(
-            message, batchesByHost.computeIfAbsent(host, _ -> ByteBufAllocator.DEFAULT.ioBuffer()));
-      }
-    }
-
-    /** Sends batches round-robin: each host's every {@code hostCount / MAX_WRITES_PER_MS} ms. */
-    void flush(long nowMs) {
-      long writeCount = Math.min(hostCount, (nowMs - flushedMs) * MAX_WRITES_PER_MS);
-      for (int write = 0; sender != null && write < writeCount; write++) {
-        int host = (int) ((flushedMs * MAX_WRITES_PER_MS + hostIndex + write) % hostCount);
-        ByteBuf batch = batchesByHost.remove(host);
-        if (batch != null) {
-          sender.accept(host, batch);
-        }
-      }
-      flushedMs = nowMs;
+      queueMessage(groupIndex, message);
     }
 
     void receiveMessages(Consumer<TransferMessage> consumer) {
@@ -76,26 +49,53 @@ final class TransferRouter {
   private final int hostCount;
   private final RunState state;
   private final List<ManyToOneConcurrentArrayQueue<TransferMessage>> inboxes;
+  private final ManyToOneConcurrentArrayQueue<TransferMessage> outbox =
+      new ManyToOneConcurrentArrayQueue<>(QUEUE_CAPACITY);
+  private final HostGrid grid;
 
   TransferRouter(int hostIndex, int hostCount, int threadCount, RunState state) {
     this.hostIndex = hostIndex;
     this.hostCount = hostCount;
     this.state = state;
+    grid = new HostGrid(hostCount);
     inboxes =
         Stream.generate(() -> new ManyToOneConcurrentArrayQueue<TransferMessage>(QUEUE_CAPACITY))
             .limit(threadCount)
             .toList();
   }
 
-  /** {@code sender} takes a host index and its frames; it is null if there is one host. */
-  Port openPort(int thread, @Nullable IntObjConsumer<ByteBuf> sender) {
-    return new Port(thread, sender);
+  Port openPort(int thread) {
+    return new Port(thread);
   }
 
-  /** Queues a message for one of this host's groups, from any thread. */
-  void deliverMessage(TransferMessage message) {
-    int groupIndex = PeerIds.findHostGroup(message.recipientId(), hostCount * inboxes.size());
-    if (!inboxes.get(groupIndex % inboxes.size()).offer(message)) {
+  /** Queues a message from another host for its group or for its next hop, from any thread. */
+  void routeMessage(TransferMessage message) {
+    queueMessage(findGroup(message), message);
+  }
+
+  int getFlushIntervalMs() {
+    return grid.getFlushIntervalMs();
+  }
+
+  /** Passes each next hop's index and frames to {@code sender}. Only one thread may call it. */
+  void flushMessages(IntObjConsumer<ByteBuf> sender) {
+    var batchesByHost = new Int2ObjectHashMap<ByteBuf>();
+    outbox.drain(message -> {
+      int nextHop = grid.findNextHop(hostIndex, findGroup(message) / inboxes.size());
+      TransferCodec.writeFrame(
+          message,
+          batchesByHost.computeIfAbsent(nextHop, _ -> ByteBufAllocator.DEFAULT.ioBuffer()));
+    });
+    batchesByHost.forEachInt(sender);
+  }
+
+  private int findGroup(TransferMessage message) {
+    return PeerIds.findHostGroup(message.recipientId(), hostCount * inboxes.size());
+  }
+
+  private void queueMessage(int groupIndex, TransferMessage message) {
+    boolean isLocal = groupIndex / inboxes.size() == hostIndex;
+    if (!(isLocal ? inboxes.get(groupIndex % inboxes.size()) : outbox).offer(message)) {
       state.voidReasons.add("host " + hostIndex + " dropped transfer messages at a full queue");
     }
   }

@@ -20,6 +20,9 @@ abstract sealed class Host extends Alarm implements TrackerTransport
   /** Until then, datagrams to and from trackers are dropped. */
   long trackerPartitionEndMs;
 
+  /** Until then, the host's logic is not polled. See {@link HostGroup#suspendHost}. */
+  long suspensionEndMs;
+
   private final HostIdentity identity;
   private final HostClock clock;
 
@@ -59,7 +62,8 @@ abstract sealed class Host extends Alarm implements TrackerTransport
   }
 
   final void poll(long nowMs) {
-    long nextMs = Math.min(clock.toRunTime(pollLogic(nowMs)), getNextActionMs());
+    long pollMs = nowMs < suspensionEndMs ? suspensionEndMs : clock.toRunTime(pollLogic(nowMs));
+    long nextMs = Math.min(pollMs, getNextActionMs());
     setAlarm(group.wheel, Math.max(nextMs, nowMs + 1));
   }
 

@@ -85,6 +85,18 @@ public final class HostGroup {
         });
   }
 
+  /**
+   * Defers a host's timers until {@code endMs}. A runtime that lags calls it for each reply that it
+   * has received but not yet delivered; otherwise every exchange would be retransmitted, and that
+   * work would increase the lag.
+   */
+  public void suspendHost(long peerId, long endMs) {
+    Host host = hosts.get(peerId);
+    if (host != null) {
+      host.suspensionEndMs = endMs;
+    }
+  }
+
   /** Like {@link #deliverReply}, for a reply that arrives too late to be used. */
   public void deliverOverdueReply(long peerId, Reply reply, long sentMs, long arrivalMs) {
     wheel.schedule(
