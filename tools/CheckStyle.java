@@ -1,38 +1,77 @@
-import com.puppycrawl.tools.checkstyle.Main;
+import com.google.googlejavaformat.java.Main;
+import com.puppycrawl.tools.checkstyle.AbstractAutomaticBean.OutputStreamOptions;
+import com.puppycrawl.tools.checkstyle.Checker;
+import com.puppycrawl.tools.checkstyle.ConfigurationLoader;
+import com.puppycrawl.tools.checkstyle.DefaultLogger;
+import com.puppycrawl.tools.checkstyle.PropertiesExpander;
+import com.puppycrawl.tools.checkstyle.api.CheckstyleException;
+import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Runs google-java-format and Checkstyle on every Java file. The argument is check or format. */
+/**
+ * Runs google-java-format and Checkstyle on the Java files that have changed since the last
+ * successful run. The argument is check or format.
+ */
 final class CheckStyle {
+  private static final Path CHECKSTYLE_CONFIG = Path.of("config/checkstyle.xml");
+  private static final Path STAMP = Path.of("target/style-stamp");
+
   private CheckStyle() {}
 
   public static void main(String[] arguments) throws Exception {
-    List<String> files = findJavaFiles();
+    FileTime startTime = FileTime.from(Instant.now().minusSeconds(1)); // File times are coarse.
+    List<String> files = findChangedFiles();
+    if (files.isEmpty()) {
+      return;
+    }
     List<String> formatOptions =
         arguments[0].equals("format")
             ? List.of("--replace")
             : List.of("--dry-run", "--set-exit-if-changed");
     var formatter =
-        new com.google.googlejavaformat.java.Main(
-            new PrintWriter(System.out, true), new PrintWriter(System.err, true), System.in);
+        new Main(new PrintWriter(System.out, true), new PrintWriter(System.err, true), System.in);
     if (formatter.format(concatenate(formatOptions, files)) != 0) {
       System.err.println("The files above are not formatted. Run tools/format.");
       System.exit(1);
     }
-    Main.main(concatenate(List.of("-c", "config/checkstyle.xml"), files));
+    if (countViolations(files) > 0) {
+      System.exit(1);
+    }
+    Files.createDirectories(STAMP.getParent());
+    Files.setLastModifiedTime(Files.writeString(STAMP, ""), startTime);
   }
 
-  private static List<String> findJavaFiles() throws IOException {
+  private static int countViolations(List<String> files) throws CheckstyleException {
+    var checker = new Checker();
+    checker.setModuleClassLoader(Checker.class.getClassLoader());
+    checker.configure(
+        ConfigurationLoader.loadConfiguration(
+            CHECKSTYLE_CONFIG.toString(), new PropertiesExpander(System.getProperties())));
+    checker.addListener(new DefaultLogger(System.out, OutputStreamOptions.NONE));
+    return checker.process(files.stream().map(File::new).toList());
+  }
+
+  private static List<String> findChangedFiles() throws IOException {
+    boolean haveRulesChanged = isChanged(CHECKSTYLE_CONFIG) || isChanged(Path.of("pom.xml"));
     try (Stream<Path> paths = Files.walk(Path.of("."))) {
       return paths
           .map(Path::toString)
           .filter(path -> path.endsWith(".java") && !path.contains("/target/"))
+          .filter(path -> haveRulesChanged || isChanged(Path.of(path)))
           .toList();
     }
+  }
+
+  /** A missing stamp has the time 0. */
+  private static boolean isChanged(Path file) {
+    return file.toFile().lastModified() >= STAMP.toFile().lastModified();
   }
 
   private static String[] concatenate(List<String> options, List<String> files) {
