@@ -17,6 +17,7 @@ import java.net.URI;
 import java.net.URLConnection;
 import java.nio.ByteBuffer;
 import java.nio.channels.SeekableByteChannel;
+import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +27,9 @@ final class PlayerGateway implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PlayerGateway.class);
   private static final int BUFFER_BYTES = 128 * 1_024;
 
+  /** A paused player stops reading, and expects its connection to be open when it resumes. */
+  private static final Duration PLAYER_TIMEOUT = Duration.ofDays(365);
+
   private final OpenTitle title;
   private final HttpService http;
 
@@ -33,7 +37,10 @@ final class PlayerGateway implements AutoCloseable {
     this.title = title;
     http =
         new HttpService(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), port), null, _ -> null);
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+            null,
+            _ -> null,
+            PLAYER_TIMEOUT);
     for (String method : List.of("GET", "HEAD")) {
       http.addRoute(method, "/", Access.PUBLIC, this::sendTitle);
       http.addRoute(method, "/{name}", Access.PUBLIC, this::sendNamedTitle);
@@ -73,7 +80,7 @@ final class PlayerGateway implements AutoCloseable {
       range.writeHeaders(exchange.getResponseHeaders()::set);
       exchange.getResponseHeaders().set("Content-Type", findContentType());
       exchange.getResponseHeaders().set("Cache-Control", "no-store");
-      exchange.sendResponseHeaders(range.status(), remainingBytes == 0 ? -1 : remainingBytes);
+      call.sendHeaders(range.status(), remainingBytes == 0 ? -1 : remainingBytes);
       while (remainingBytes > 0) {
         exchange.getResponseBody().write(buffer.array(), 0, buffer.position());
         remainingBytes -= buffer.position();

@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URLDecoder;
+import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -19,10 +20,12 @@ public final class HttpCall {
 
   private final HttpExchange exchange;
   private final Map<String, String> pathParameters;
+  private final Duration clientTimeout;
 
-  HttpCall(HttpExchange exchange, Map<String, String> pathParameters) {
+  HttpCall(HttpExchange exchange, Map<String, String> pathParameters, Duration clientTimeout) {
     this.exchange = exchange;
     this.pathParameters = pathParameters;
+    this.clientTimeout = clientTimeout;
   }
 
   /** Returns the exchange, for headers, the client's address and the request's stream. */
@@ -75,6 +78,12 @@ public final class HttpCall {
     }
   }
 
+  /** As {@link HttpExchange#sendResponseHeaders}, which can block on the client, with a timeout. */
+  public void sendHeaders(int status, long bodyLength) throws IOException {
+    IdleWatchdog.runActionWithTimeout(
+        clientTimeout, () -> exchange.sendResponseHeaders(status, bodyLength));
+  }
+
   public void sendJson(Object body) throws IOException {
     sendJson(200, body);
   }
@@ -85,7 +94,7 @@ public final class HttpCall {
 
   public void sendBytes(int status, String contentType, byte[] body) throws IOException {
     exchange.getResponseHeaders().set("Content-Type", contentType);
-    exchange.sendResponseHeaders(status, body.length == 0 ? -1 : body.length);
+    sendHeaders(status, body.length == 0 ? -1 : body.length);
     exchange.getResponseBody().write(body);
   }
 
@@ -95,7 +104,7 @@ public final class HttpCall {
    */
   public OutputStream startStream(String contentType) throws IOException {
     exchange.getResponseHeaders().set("Content-Type", contentType);
-    exchange.sendResponseHeaders(200, 0);
+    sendHeaders(200, 0);
     return exchange.getResponseBody();
   }
 }

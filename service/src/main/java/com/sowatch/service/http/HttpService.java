@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,21 +27,27 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An HTTP server whose handlers block, each on its own virtual thread. Bodies are streams, and a
- * request has no time limit.
+ * An HTTP server whose handlers block, each on its own virtual thread. Bodies are streams. A
+ * request may take any time, but a client that stalls is disconnected.
  */
 public final class HttpService implements AutoCloseable {
+  static final int MAX_CONNECTION_COUNT = 4_096;
+
   private static final Logger LOG = LoggerFactory.getLogger(HttpService.class);
   private static final int BACKLOG = 1_024;
 
   static {
     // The JDK's server reads its settings from system properties, once.
     System.getProperties().putIfAbsent("sun.net.httpserver.nodelay", "true");
-    System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", "4096");
+    System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", "" + MAX_CONNECTION_COUNT);
+    // With the default of 200, all further clients would need a TLS handshake for each request.
+    System.getProperties()
+        .putIfAbsent("sun.net.httpserver.maxIdleConnections", "" + MAX_CONNECTION_COUNT / 2);
   }
 
   private final HttpServer server;
   private final CredentialVerifier verifier;
+  private final Duration clientTimeout;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final List<RouteHandler> routes = new CopyOnWriteArrayList<>();
 
@@ -77,14 +84,26 @@ public final class HttpService implements AutoCloseable {
     }
   }
 
+  public HttpService(InetSocketAddress address, @Nullable TlsFiles tls, CredentialVerifier verifier)
+      throws IOException {
+    this(address, tls, verifier, IdleWatchdog.DEFAULT_TIMEOUT);
+  }
+
   /**
    * Binds {@code address}. Requests wait until {@link #start}.
    *
    * @param tls null for plain HTTP, which is allowed on loopback only
+   * @param clientTimeout the longest wait for the TLS handshake and the request's headers together,
+   *     and for each 64 KiB of a body in either direction
    */
-  public HttpService(InetSocketAddress address, @Nullable TlsFiles tls, CredentialVerifier verifier)
+  public HttpService(
+      InetSocketAddress address,
+      @Nullable TlsFiles tls,
+      CredentialVerifier verifier,
+      Duration clientTimeout)
       throws IOException {
     this.verifier = verifier;
+    this.clientTimeout = clientTimeout;
     if (tls != null) {
       HttpsServer httpsServer = HttpsServer.create();
       httpsServer.setHttpsConfigurator(new HttpsConfigurator(tls.createServerContext()));
@@ -101,7 +120,7 @@ public final class HttpService implements AutoCloseable {
       throw new IOException(
           "cannot listen on " + Endpoint.fromSocketAddress(address) + ": " + e.getMessage(), e);
     }
-    server.setExecutor(executor);
+    server.setExecutor(task -> executor.execute(() -> runServerTask(task)));
     server.createContext("/", this::handleExchange);
   }
 
@@ -131,7 +150,30 @@ public final class HttpService implements AutoCloseable {
     executor.shutdownNow();
   }
 
+  /** The server's task reads a request's headers, calls {@link #handleExchange} and cleans up. */
+  private void runServerTask(Runnable task) {
+    IdleWatchdog.setDeadline(clientTimeout);
+    try {
+      task.run();
+    } finally {
+      IdleWatchdog.clearDeadline();
+    }
+  }
+
   private void handleExchange(HttpExchange exchange) throws IOException {
+    IdleWatchdog.clearDeadline();
+    try {
+      TimedBodies.replaceStreams(exchange, clientTimeout);
+      sendResponse(exchange);
+      // HttpExchange.close hides a failure from the server, which then counts the connection
+      // against MAX_CONNECTION_COUNT forever.
+      exchange.getResponseBody().close();
+    } finally {
+      IdleWatchdog.setDeadline(clientTimeout);
+    }
+  }
+
+  private void sendResponse(HttpExchange exchange) throws IOException {
     exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
     try {
       dispatchRequest(exchange);
@@ -151,9 +193,8 @@ public final class HttpService implements AutoCloseable {
         LOG.error("{} failed", exchange.getRequestURI().getRawPath(), e);
       }
       String message = Objects.requireNonNullElse(e.getMessage(), e.toString());
-      new HttpCall(exchange, Map.of()).sendJson(status, new HttpError.Body(message));
+      new HttpCall(exchange, Map.of(), clientTimeout).sendJson(status, new HttpError.Body(message));
     }
-    exchange.close();
   }
 
   private void dispatchRequest(HttpExchange exchange) throws IOException, InterruptedException {
@@ -166,7 +207,7 @@ public final class HttpService implements AutoCloseable {
       }
       if (route.method.equals(exchange.getRequestMethod())) {
         checkAccess(exchange, route.access);
-        route.handler.handleCall(new HttpCall(exchange, parameters));
+        route.handler.handleCall(new HttpCall(exchange, parameters, clientTimeout));
         return;
       }
       allowedMethods.add(route.method);
@@ -182,7 +223,7 @@ public final class HttpService implements AutoCloseable {
     if (access == Access.PUBLIC) {
       return;
     }
-    String credential = new HttpCall(exchange, Map.of()).findBearerCredential();
+    String credential = new HttpCall(exchange, Map.of(), clientTimeout).findBearerCredential();
     Role role = credential == null ? null : verifier.verifyCredential(credential);
     if (role == null) {
       exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");

@@ -30,8 +30,7 @@ record AdminRoutes(
     MapReplica replica,
     MapPublisher publisher,
     MapUpdater updater,
-    Subscriptions subscriptions,
-    IdleWatchdog watchdog) {
+    Subscriptions subscriptions) {
   static final String PATH = "/v1/maps";
 
   private static final int MAX_DETAIL_COUNT = 100_000;
@@ -85,8 +84,7 @@ record AdminRoutes(
       throw new HttpError(
           413, "the body exceeds the limit of " + JsonInput.MAX_DOCUMENT_LENGTH + " bytes");
     }
-    InputStream body =
-        watchdog.guardInput(call.getExchange().getRequestBody(), IdleWatchdog.DEFAULT_TIMEOUT);
+    InputStream body = call.getExchange().getRequestBody();
     try {
       String sourceName = getSourceName(call);
       MapUpdater.Request request = readRequest(call, "push " + sourceName);
@@ -155,7 +153,7 @@ record AdminRoutes(
     if (!sourceName.equals(MapSources.OPERATOR)) {
       publisher.readLatestVersion().sources().checkIspName(sourceName);
     }
-    try (UpstreamConnection connection = new UpstreamConnection(subscription, watchdog)) {
+    try (UpstreamConnection connection = new UpstreamConnection(subscription)) {
       connection.readDirectory();
     } catch (IOException e) {
       throw new HttpError(502, String.valueOf(e.getMessage()));

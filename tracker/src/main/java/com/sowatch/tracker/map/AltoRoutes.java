@@ -33,13 +33,11 @@ final class AltoRoutes {
 
   private final MapReplica replica;
   private final MapSynchronizer synchronizer;
-  private final IdleWatchdog watchdog;
   private final Map<Thread, Long> pinnedVersions = new HashMap<>();
 
-  AltoRoutes(MapReplica replica, MapSynchronizer synchronizer, IdleWatchdog watchdog) {
+  AltoRoutes(MapReplica replica, MapSynchronizer synchronizer) {
     this.replica = replica;
     this.synchronizer = synchronizer;
-    this.watchdog = watchdog;
   }
 
   void addRoutes(HttpService http, HandlerPool requestPool, HandlerPool streamPool) {
@@ -59,10 +57,7 @@ final class AltoRoutes {
       if (resource == AltoResource.UPDATES) {
         streamUpdates(new UpdateStream(readRequest(call)), call);
       } else {
-        ResponseBody body = createResponse(resource, call);
-        OutputStream output = watchdog.guardOutput(call.startStream(resource.getMediaType()));
-        body.writeTo(output);
-        output.flush();
+        createResponse(resource, call).writeTo(call.startStream(resource.getMediaType()));
       }
     } catch (AltoException e) {
       ByteArrayOutputStream body = new ByteArrayOutputStream();
@@ -92,8 +87,7 @@ final class AltoRoutes {
   }
 
   private JsonNode readRequest(HttpCall call) throws IOException {
-    return JsonInput.readSmallDocument(
-        watchdog.guardInput(call.getExchange().getRequestBody(), IdleWatchdog.DEFAULT_TIMEOUT));
+    return JsonInput.readSmallDocument(call.getExchange().getRequestBody());
   }
 
   /** Without a Host header, the directory has relative URIs, which RFC 7285 allows. */
@@ -106,8 +100,7 @@ final class AltoRoutes {
   private void streamUpdates(UpdateStream stream, HttpCall call)
       throws IOException, InterruptedException {
     synchronizer.awaitLocalHead();
-    OutputStream output =
-        watchdog.guardOutput(call.startStream(AltoResource.UPDATES.getMediaType()));
+    OutputStream output = call.startStream(AltoResource.UPDATES.getMediaType());
     stream.writeOpening(output);
     long sentVersion = 0;
     while (true) {

@@ -23,7 +23,6 @@ public final class MapService implements AutoCloseable {
 
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("map-", 0).daemon().factory());
-  private final IdleWatchdog watchdog = new IdleWatchdog();
   private final Map<String, RunningFollower> followers = new HashMap<>();
   private final List<RepeatingTask> tasks = new ArrayList<>();
   private final MapCluster cluster;
@@ -42,7 +41,7 @@ public final class MapService implements AutoCloseable {
   public MapService(
       Path directory, MapCluster cluster, AdminClient client, Consumer<Topology> listener)
       throws IOException {
-    ReplicaClient peerClient = new ReplicaClient(client, watchdog);
+    ReplicaClient peerClient = new ReplicaClient(client);
     this.cluster = cluster;
     store = new MapStore(directory);
     replica = new MapReplica(store, listener);
@@ -55,16 +54,15 @@ public final class MapService implements AutoCloseable {
   public void start(HttpService http) {
     MapUpdater updater = new MapUpdater(publisher, replica, subscriptions);
     // Separate pools, so that no kind of request can starve another.
-    new AdminRoutes(store, replica, publisher, updater, subscriptions, watchdog)
+    new AdminRoutes(store, replica, publisher, updater, subscriptions)
         .addRoutes(http, new HandlerPool(executor, 16));
-    new ReplicaRoutes(store, replica, watchdog)
+    new ReplicaRoutes(store, replica)
         .addRoutes(http, new HandlerPool(executor, 4), new HandlerPool(executor, 4));
-    new AltoRoutes(replica, synchronizer, watchdog)
+    new AltoRoutes(replica, synchronizer)
         .addRoutes(http, new HandlerPool(executor, 16), new HandlerPool(executor, 16));
     repeatTask("activation", 20, synchronizer::activateHead);
     repeatTask("catch-up", 100, synchronizer::fetchUpdates);
     repeatTask("subscriptions", 200, this::updateFollowers);
-    repeatTask("watchdog", 500, watchdog::interruptExpiredCalls);
     repeatTask("compaction", 2_000, () -> store.compactHistory(replica.getActive()));
   }
 
@@ -95,7 +93,7 @@ public final class MapService implements AutoCloseable {
 
   private RunningFollower startFollower(String sourceName, Subscription subscription) {
     UpstreamFollower follower =
-        new UpstreamFollower(sourceName, subscription, subscriptions, publisher, watchdog);
+        new UpstreamFollower(sourceName, subscription, subscriptions, publisher);
     return new RunningFollower(subscription, follower, executor.submit(follower::followUpstream));
   }
 

@@ -1,6 +1,7 @@
 package com.sowatch.tracker.map;
 
 import com.sowatch.service.admin.AdminClient;
+import com.sowatch.service.http.IdleWatchdog;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -12,7 +13,7 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the replication routes of other trackers. */
-record ReplicaClient(AdminClient client, IdleWatchdog watchdog) {
+record ReplicaClient(AdminClient client) {
   static final String CANDIDATE_PATH = "/v1/maps/replica/candidate";
   static final String UPDATE_PATH = "/v1/maps/replica/update";
   static final Duration STAGE_TIMEOUT = Duration.ofSeconds(60);
@@ -32,13 +33,13 @@ record ReplicaClient(AdminClient client, IdleWatchdog watchdog) {
   @Nullable InputStream fetchUpdate(URI peer, long version) throws IOException {
     // The timeout applies to each wait, since a snapshot may take long on a slow link.
     HttpResponse<InputStream> response =
-        watchdog.runWithTimeout(
+        IdleWatchdog.runWithTimeout(
             FETCH_TIMEOUT,
             () -> client.sendRequest(peer, UPDATE_PATH + "?after=" + version, _ -> {}));
     if (response.statusCode() == 204) {
       response.body().close();
       return null;
     }
-    return watchdog.guardInput(response.body(), FETCH_TIMEOUT);
+    return IdleWatchdog.guardInput(response.body(), FETCH_TIMEOUT);
   }
 }

@@ -5,7 +5,6 @@ import com.sowatch.service.http.HttpCall;
 import com.sowatch.service.http.HttpService;
 import com.sowatch.service.http.HttpService.Handler;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +12,7 @@ import java.time.Duration;
 import java.util.Map;
 
 /** The routes that {@link ReplicaClient} calls. */
-record ReplicaRoutes(MapStore store, MapReplica replica, IdleWatchdog watchdog) {
+record ReplicaRoutes(MapStore store, MapReplica replica) {
   private static final Duration PARENT_TIMEOUT = Duration.ofSeconds(20);
 
   void addRoutes(HttpService http, HandlerPool candidatePool, HandlerPool updatePool) {
@@ -31,7 +30,7 @@ record ReplicaRoutes(MapStore store, MapReplica replica, IdleWatchdog watchdog) 
           if (AdminRoutes.getNumber(call, "after") < replica.getActive().getVersion()) {
             sendUpdate.handleCall(call);
           } else {
-            call.getExchange().sendResponseHeaders(204, -1);
+            call.sendHeaders(204, -1);
           }
         });
   }
@@ -39,9 +38,7 @@ record ReplicaRoutes(MapStore store, MapReplica replica, IdleWatchdog watchdog) 
   private void receiveCandidate(HttpCall call) throws IOException, InterruptedException {
     Path path = store.createTemporaryFile();
     try {
-      InputStream body =
-          watchdog.guardInput(call.getExchange().getRequestBody(), IdleWatchdog.DEFAULT_TIMEOUT);
-      MapFile file = MapFile.receiveFile(body, path);
+      MapFile file = MapFile.receiveFile(call.getExchange().getRequestBody(), path);
       if (!file.isSnapshot()) {
         replica.awaitVersion(file.info().version() - 1, PARENT_TIMEOUT);
       }
@@ -53,8 +50,7 @@ record ReplicaRoutes(MapStore store, MapReplica replica, IdleWatchdog watchdog) 
   }
 
   private void sendUpdate(HttpCall call) throws IOException {
-    OutputStream output = watchdog.guardOutput(call.startStream("application/octet-stream"));
+    OutputStream output = call.startStream("application/octet-stream");
     replica.writeUpdate(AdminRoutes.getNumber(call, "after"), output);
-    output.flush();
   }
 }

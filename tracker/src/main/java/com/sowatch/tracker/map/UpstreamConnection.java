@@ -7,6 +7,7 @@ import com.sowatch.alto.json.MapDraft;
 import com.sowatch.alto.service.AltoResource;
 import com.sowatch.alto.service.UpdateStreamClient;
 import com.sowatch.alto.service.UpstreamResources;
+import com.sowatch.service.http.IdleWatchdog;
 import com.sowatch.service.http.TlsFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,12 +26,10 @@ import java.nio.file.Path;
 /** HTTP requests to the ALTO server of a {@link Subscription}. */
 final class UpstreamConnection implements AutoCloseable {
   private final Subscription subscription;
-  private final IdleWatchdog watchdog;
   private final HttpClient client;
 
-  UpstreamConnection(Subscription subscription, IdleWatchdog watchdog) throws IOException {
+  UpstreamConnection(Subscription subscription) throws IOException {
     this.subscription = subscription;
-    this.watchdog = watchdog;
     HttpClient.Builder builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -94,12 +93,13 @@ final class UpstreamConnection implements AutoCloseable {
       request.header("Authorization", "Bearer " + subscription.credential());
     }
     HttpResponse<InputStream> response =
-        watchdog.runWithTimeout(IdleWatchdog.DEFAULT_TIMEOUT, () -> awaitResponse(request.build()));
+        IdleWatchdog.runWithTimeout(
+            IdleWatchdog.DEFAULT_TIMEOUT, () -> awaitResponse(request.build()));
     if (response.statusCode() != 200) {
       response.body().close();
       throw new IOException(url + " answered with HTTP status " + response.statusCode());
     }
-    return watchdog.guardInput(response.body(), IdleWatchdog.DEFAULT_TIMEOUT);
+    return IdleWatchdog.guardInput(response.body(), IdleWatchdog.DEFAULT_TIMEOUT);
   }
 
   private HttpResponse<InputStream> awaitResponse(HttpRequest request) throws IOException {

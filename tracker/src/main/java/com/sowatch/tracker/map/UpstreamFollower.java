@@ -23,7 +23,6 @@ final class UpstreamFollower {
   private final Subscription subscription;
   private final Subscriptions subscriptions;
   private final MapPublisher publisher;
-  private final IdleWatchdog watchdog;
   private volatile boolean isStopped;
   private long retryDelayMs = MIN_RETRY_DELAY_MS;
   private boolean needsFullMaps;
@@ -36,13 +35,11 @@ final class UpstreamFollower {
       String sourceName,
       Subscription subscription,
       Subscriptions subscriptions,
-      MapPublisher publisher,
-      IdleWatchdog watchdog) {
+      MapPublisher publisher) {
     this.sourceName = sourceName;
     this.subscription = subscription;
     this.subscriptions = subscriptions;
     this.publisher = publisher;
-    this.watchdog = watchdog;
   }
 
   /** The caller also interrupts the thread. */
@@ -54,7 +51,7 @@ final class UpstreamFollower {
     try {
       while (!isStopped) {
         long startNs = System.nanoTime();
-        try (UpstreamConnection connection = new UpstreamConnection(subscription, watchdog)) {
+        try (UpstreamConnection connection = new UpstreamConnection(subscription)) {
           runSession(connection);
         } catch (IOException | RuntimeException e) {
           // Resuming from the stored tags could bring the same invalid patch again.

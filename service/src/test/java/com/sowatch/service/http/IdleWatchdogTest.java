@@ -1,4 +1,4 @@
-package com.sowatch.tracker.map;
+package com.sowatch.service.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sowatch.protocol.Role;
 import com.sowatch.service.admin.AdminClient;
 import com.sowatch.service.admin.AdminSettings;
-import com.sowatch.service.http.Access;
-import com.sowatch.service.http.HttpService;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -15,18 +13,13 @@ import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class IdleWatchdogTest {
   @Test
   void stalledResponseTimesOutAndLeavesTheThreadUsable() throws Exception {
-    IdleWatchdog watchdog = new IdleWatchdog();
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    try (HttpService http = new HttpService(address, null, _ -> Role.OPERATOR);
-        var timer = Executors.newSingleThreadScheduledExecutor()) {
-      timer.scheduleAtFixedRate(watchdog::interruptExpiredCalls, 0, 10, TimeUnit.MILLISECONDS);
+    try (HttpService http = new HttpService(address, null, _ -> Role.OPERATOR)) {
       http.addRoute(
           "GET",
           "/",
@@ -39,7 +32,7 @@ class IdleWatchdogTest {
       URI url = URI.create("http://127.0.0.1:" + http.getLocalAddress().getPort());
       try (var client = new AdminClient(new AdminSettings(List.of(url), null), () -> "token")) {
         InputStream body =
-            watchdog.guardInput(client.sendRequest("/", _ -> {}).body(), Duration.ofMillis(50));
+            IdleWatchdog.guardInput(client.sendRequest("/", _ -> {}).body(), Duration.ofMillis(50));
 
         assertThatThrownBy(body::read).isInstanceOf(SocketTimeoutException.class);
         assertThat(Thread.currentThread().isInterrupted()).isFalse();
