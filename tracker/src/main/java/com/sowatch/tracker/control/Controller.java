@@ -28,11 +28,6 @@ final class Controller implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
   private static final int POLL_INTERVAL_MS = 500;
 
-  /** A new leader lists a source only after its next heartbeat, so busy shards move in turn. */
-  private static final int TRANSFER_INTERVAL_MS = 5_000;
-
-  private static final int BUSY_VIEWER_COUNT = 100;
-
   private final ControlSettings settings;
   private final ControlServer server;
   private final Setting<Layout> layout;
@@ -42,11 +37,11 @@ final class Controller implements AutoCloseable {
   private final Set<String> busyGroupIds = ConcurrentHashMap.newKeySet();
   private final Map<String, String> lastFailureByGroupId = new ConcurrentHashMap<>();
   private final Map<Integer, Long> lastSeenMs = new HashMap<>();
+  private final TransferPacer transferPacer = new TransferPacer();
   private SplitPlanner splitPlanner = new SplitPlanner();
   private List<Integer> leaderHints = List.of();
   private long nextPollMs = Long.MIN_VALUE;
   private long nextSplitMs = Long.MIN_VALUE;
-  private long nextTransferMs = Long.MIN_VALUE;
 
   Controller(
       ControlSettings settings,
@@ -136,20 +131,13 @@ final class Controller implements AutoCloseable {
   }
 
   private void transferLeaders(ClusterView view, long nowMs) {
+    transferPacer.recordView(view, nowMs);
     if (!busyGroupIds.isEmpty()
         && view.layout().groups().stream().noneMatch(Placement::isChanging)) {
       return; // The reports do not show the outcome of the running transfers yet.
     }
-    Map<Integer, NodeReport.LedShard> shards = view.findLedShards();
-    for (Map.Entry<Placement, Integer> transfer : LeaderPlanner.planTransfers(view).entrySet()) {
+    for (var transfer : transferPacer.selectTransfers(view, nowMs).entrySet()) {
       Placement group = transfer.getKey();
-      NodeReport.LedShard shard = shards.get(view.layout().groups().indexOf(group));
-      if (shard != null && shard.load().viewerCount() >= BUSY_VIEWER_COUNT) {
-        if (nowMs < nextTransferMs) {
-          continue;
-        }
-        nextTransferMs = nowMs + TRANSFER_INTERVAL_MS;
-      }
       var command = new LocalReplicas.GroupCommand(group.groupId(), List.of(transfer.getValue()));
       startCommand(
           group,

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
 
 /**
  * The members of the cluster, and where its groups and split titles are.
@@ -37,14 +36,37 @@ public record Layout(
     int replicaCount = Math.min(Placement.REPLICA_COUNT, nodeIds.size());
     List<Placement> groups = new ArrayList<>();
     for (int shardId = 0; shardId < shardCount; shardId++) {
-      List<Integer> replicaIds =
-          IntStream.range(shardId * replicaCount, (shardId + 1) * replicaCount)
-              .mapToObj(i -> nodeIds.get(i % nodeIds.size()))
-              .toList();
+      List<Integer> replicaIds = new ArrayList<>();
+      while (replicaIds.size() < replicaCount) {
+        replicaIds.add(
+            nodeIds.stream()
+                .filter(id -> !replicaIds.contains(id))
+                .min(createHostComparator(groups, replicaIds))
+                .orElseThrow());
+      }
       groups.add(Placement.foundGroup(DataPlane.getGroupId(shardId), replicaIds));
     }
     groups.add(Placement.foundGroup(CONTROL_GROUP_ID, chooseControlFounders(nodeIds)));
     return new Layout(nodes, groups, Map.of(), Map.of());
+  }
+
+  /**
+   * Orders the nodes that could join {@code memberIds} in a shard: by replica count, then by the
+   * shards that they share with those members, so that many nodes share the load of a failover.
+   */
+  static Comparator<Integer> createHostComparator(List<Placement> shards, List<Integer> memberIds) {
+    return Comparator.<Integer>comparingLong(id -> countSharedShards(shards, id, id))
+        .thenComparingLong(id ->
+            memberIds.stream()
+                .mapToLong(memberId -> countSharedShards(shards, id, memberId))
+                .sum());
+  }
+
+  private static long countSharedShards(List<Placement> shards, int firstId, int secondId) {
+    return shards.stream()
+        .filter(
+            shard -> shard.replicaIds().contains(firstId) && shard.replicaIds().contains(secondId))
+        .count();
   }
 
   static List<Integer> chooseControlFounders(Collection<Integer> seedIds) {

@@ -65,7 +65,7 @@ final class ReplicaPlanner {
         .filter(_ -> keptIds.size() >= Placement.REPLICA_COUNT)
         .ifPresent(keptIds::remove);
     if (keptIds.size() < Placement.REPLICA_COUNT) {
-      findTarget(group).ifPresent(targetId -> startChange(group, keptIds, targetId));
+      findTarget(group, keptIds).ifPresent(targetId -> startChange(group, keptIds, targetId));
     }
   }
 
@@ -80,17 +80,17 @@ final class ReplicaPlanner {
             Comparator.comparingInt(this::countShards)
                 .thenComparing(id -> id != view.findLeaderId(group)));
     List<Integer> keptIds = group.replicaIds().stream().filter(id -> !id.equals(sourceId)).toList();
-    findTarget(group)
+    findTarget(group, keptIds)
         .filter(targetId -> countShards(targetId) <= countShards(sourceId) - 2)
         .ifPresent(targetId -> startChange(group, keptIds, targetId));
   }
 
-  private Optional<Integer> findTarget(Placement group) {
+  private Optional<Integer> findTarget(Placement group, List<Integer> keptIds) {
     return layout.getMemberIds().stream()
         .filter(id -> view.isAvailable(id) && !group.replicaIds().contains(id))
         // A node that still runs an earlier replica of the group must delete it first.
         .filter(id -> view.findReplica(id, group) == null)
-        .min(Comparator.comparingInt(this::countShards));
+        .min(Layout.createHostComparator(layout.getShards(), keptIds));
   }
 
   private void startChange(Placement group, List<Integer> keptIds, int targetId) {

@@ -1,7 +1,11 @@
 package com.sowatch.tracker.control;
 
+import static com.sowatch.tracker.control.TransferPacer.STABLE_PERIOD_MS;
+import static com.sowatch.tracker.control.TransferPacer.TRANSFER_INTERVAL_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.core.ShardLoad;
+import com.sowatch.core.ShardStatistics;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.replication.ReplicaStatus;
 import java.net.URI;
@@ -19,12 +23,17 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs both planners against a model cluster in which every command succeeds. */
 class PlacementTest {
   private final Map<String, Integer> leaderIds = new HashMap<>();
   private final Set<Integer> deadIds = new HashSet<>();
   private final Map<Integer, Long> mapVersions = new HashMap<>();
+  private final Map<String, Long> terms = new HashMap<>();
+  private final TransferPacer pacer = new TransferPacer();
+  private boolean hasSamples = true;
   private Layout layout;
 
   @Property(tries = 40, seed = "1")
@@ -95,6 +104,73 @@ class PlacementTest {
     assertThat(planned.getShards().getFirst().replicaIds()).containsExactly(0, 1, 2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"6, 12, 5", "24, 48, 6", "48, 96, 6"})
+  void foundersShareShardsWithManyNodes(int nodeCount, int shardCount, int minNeighbourCount) {
+    foundCluster(nodeCount, shardCount);
+
+    for (int nodeId : layout.getMemberIds()) {
+      assertThat(
+              layout.getShards().stream()
+                  .filter(shard -> shard.replicaIds().contains(nodeId))
+                  .flatMap(shard -> shard.replicaIds().stream())
+                  .filter(id -> id != nodeId)
+                  .distinct())
+          .hasSizeGreaterThanOrEqualTo(minNeighbourCount);
+    }
+  }
+
+  @Test
+  void balancingWaitsUntilNoElectionHasOccurredForTheStablePeriod() {
+    foundCluster(3, 9);
+    assertThat(runPacer(0)).isEmpty();
+    terms.put("shard-1", 2L);
+    assertThat(runPacer(STABLE_PERIOD_MS)).isEmpty();
+
+    assertThat(runPacer(2 * STABLE_PERIOD_MS)).hasSize(1);
+    assertThat(runPacer(2 * STABLE_PERIOD_MS + 1)).isEmpty();
+    assertThat(runPacer(2 * STABLE_PERIOD_MS + TRANSFER_INTERVAL_MS)).hasSize(1);
+  }
+
+  @Test
+  void balancingWaitsAfterNodeFailure() {
+    foundCluster(3, 9);
+    runPacer(0);
+    deadIds.add(2);
+
+    assertThat(runPacer(STABLE_PERIOD_MS)).isEmpty();
+    assertThat(runPacer(2 * STABLE_PERIOD_MS)).hasSize(1);
+  }
+
+  @Test
+  void shardThatIsLoadingIsNotBalanced() {
+    foundCluster(3, 9);
+    hasSamples = false;
+    runPacer(0);
+
+    assertThat(runPacer(STABLE_PERIOD_MS)).isEmpty();
+  }
+
+  @Test
+  void drainingDoesNotWaitForTheStablePeriod() {
+    foundCluster(3, 1);
+    layout = layout.withNode(layout.getNode(0).withState(TrackerNode.State.DRAINING));
+
+    assertThat(runPacer(0)).hasSize(2);
+  }
+
+  /** Performs and returns the transfers that start at {@code nowMs}. */
+  private Map<Placement, Integer> runPacer(long nowMs) {
+    ClusterView view = createView();
+    pacer.recordView(view, nowMs);
+    Map<Placement, Integer> transfers = pacer.selectTransfers(view, nowMs);
+    transfers.forEach((group, targetId) -> {
+      leaderIds.put(group.groupId(), targetId);
+      terms.put(group.groupId(), terms.getOrDefault(group.groupId(), 1L) + 1);
+    });
+    return transfers;
+  }
+
   private void foundCluster(int nodeCount, int shardCount) {
     leaderIds.clear();
     deadIds.clear();
@@ -151,7 +227,7 @@ class PlacementTest {
               mapVersions.getOrDefault(node.id(), 1L),
               List.of(),
               replicas,
-              List.of()));
+              hasSamples ? createSamples() : List.of()));
     }
     reports.keySet().removeAll(deadIds);
     return new ClusterView(layout, reports);
@@ -161,7 +237,24 @@ class PlacementTest {
     int leaderId = leaderIds.get(group.groupId());
     var role = leaderId == nodeId ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER;
     List<Integer> memberIds = group.isChanging() ? group.founderIds() : group.replicaIds();
-    return new ReplicaStatus(group.groupId(), role, 1, leaderId, memberIds, 0, 0, "");
+    return new ReplicaStatus(
+        group.groupId(),
+        role,
+        terms.getOrDefault(group.groupId(), 1L),
+        leaderId,
+        memberIds,
+        0,
+        0,
+        "");
+  }
+
+  /** Large shards whose new leaders have not yet measured any viewer. */
+  private List<NodeReport.LedShard> createSamples() {
+    return IntStream.range(0, layout.getShards().size())
+        .mapToObj(shardId ->
+            new NodeReport.LedShard(
+                new ShardLoad(shardId, 0, 0, List.of()), new ShardStatistics(10_000, 0, 0, 1)))
+        .toList();
   }
 
   private static TrackerNode createNode(int id) {

@@ -1,0 +1,78 @@
+package com.sowatch.tracker.control;
+
+import com.sowatch.replication.ReplicaStatus;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when the transfers of {@link LeaderPlanner} start. A new leader loads its shard and needs
+ * an echo from every source, so large shards move one at a time, and not during a failover.
+ */
+final class TransferPacer {
+  static final int TRANSFER_INTERVAL_MS = 5_000;
+
+  /** Balancing waits this long after an election, or after a node has stopped or resumed. */
+  static final int STABLE_PERIOD_MS = 20_000;
+
+  private static final int MIN_LARGE_MEMBER_COUNT = 100;
+
+  /** By group id, the term of the last leader that was seen or that a transfer will produce. */
+  private final Map<String, Long> expectedTerms = new HashMap<>();
+
+  private Set<Integer> reportingIds = Set.of();
+  private long nextBalancingMs = Long.MIN_VALUE;
+  private long nextTransferMs = Long.MIN_VALUE;
+
+  /** Call with every view, in order. */
+  void recordView(ClusterView view, long nowMs) {
+    boolean isChanged = !view.reports().keySet().equals(reportingIds);
+    reportingIds = Set.copyOf(view.reports().keySet());
+    for (Placement group : view.layout().groups()) {
+      ReplicaStatus leader = view.findLeader(group);
+      if (leader != null && leader.term() > expectedTerms.getOrDefault(group.groupId(), 0L)) {
+        expectedTerms.put(group.groupId(), leader.term());
+        isChanged = true;
+      }
+    }
+    if (isChanged) {
+      nextBalancingMs = nowMs + STABLE_PERIOD_MS;
+    }
+  }
+
+  /** Returns the new leader of each group whose transfer the caller must start now. */
+  Map<Placement, Integer> selectTransfers(ClusterView view, long nowMs) {
+    Map<Integer, NodeReport.LedShard> shards = view.findLedShards();
+    Map<Placement, Integer> transfers = new LinkedHashMap<>();
+    LeaderPlanner.planTransfers(view)
+        .forEach((group, targetId) -> {
+          NodeReport.LedShard shard = shards.get(view.layout().groups().indexOf(group));
+          ReplicaStatus leader = view.findLeader(group);
+          if (leader != null && tryStartTransfer(view, group, shard, nowMs)) {
+            transfers.put(group, targetId);
+            expectedTerms.put(group.groupId(), leader.term() + 1);
+          }
+        });
+    return transfers;
+  }
+
+  private boolean tryStartTransfer(
+      ClusterView view, Placement group, NodeReport.@Nullable LedShard shard, long nowMs) {
+    int leaderId = view.findLeaderId(group);
+    boolean isBalancing = view.findEligibleLeaderIds(group).contains(leaderId);
+    if (shard == null) {
+      // A leader has no sample until it has loaded its shard, whose size is therefore unknown.
+      return !isBalancing;
+    }
+    if (shard.statistics().memberCount() < MIN_LARGE_MEMBER_COUNT) {
+      return true;
+    }
+    if (nowMs < nextTransferMs || (isBalancing && nowMs < nextBalancingMs)) {
+      return false;
+    }
+    nextTransferMs = nowMs + TRANSFER_INTERVAL_MS;
+    return true;
+  }
+}
