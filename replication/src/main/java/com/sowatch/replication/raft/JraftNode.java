@@ -59,7 +59,7 @@ final class JraftNode {
         new DefaultFixedThreadsExecutorGroup(new ExecutorService[] {host.workers()}));
 
     RaftOptions raftOptions = options.getRaftOptions();
-    raftOptions.setMaxElectionDelayMs(timeoutMillis * 2 / 5);
+    raftOptions.setMaxElectionDelayMs(timeoutMillis / 5);
     raftOptions.setElectionHeartbeatFactor(HEARTBEATS_PER_ELECTION_TIMEOUT);
     raftOptions.setDisruptorBufferSize(2 * Leadership.MAX_PENDING_ENTRIES);
     raftOptions.setMaxLogsInMemoryBytes(2L * Leadership.MAX_PENDING_BYTES);
@@ -78,7 +78,7 @@ final class JraftNode {
     }
     // JRaft looks for a silent leader once per timeout, which can double the time to notice one.
     // The first call shortens that period; the second restores the timeout and leaves the period.
-    node.resetElectionTimeoutMs(timeoutMillis / 5);
+    node.resetElectionTimeoutMs(timeoutMillis / 10);
     options.setElectionTimeoutMs(timeoutMillis);
     return true;
   }

@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.sowatch.replication.ProposalCallback;
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicaStatus;
@@ -13,6 +14,7 @@ import com.sowatch.replication.ReplicationException;
 import com.sowatch.replication.StateMachine;
 import com.sowatch.replication.storage.ReplicaStorage;
 import com.sowatch.replication.transport.Transport;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -32,6 +34,7 @@ public final class RaftReplica implements Replica {
   private final Set<Integer> initialMemberIds;
   private final JraftNode node;
   private final RecoveryGate gate = new RecoveryGate();
+  private final PreVoteFilter preVotes;
   private final Quarantine quarantine;
   private final Snapshots snapshots;
   private final ApplyAdapter applier;
@@ -57,6 +60,13 @@ public final class RaftReplica implements Replica {
     this.storage = storage;
     this.initialMemberIds = Set.copyOf(initialMemberIds);
     node = new JraftNode(groupId, host, storage);
+    Duration timeout = host.settings().electionTimeout();
+    preVotes =
+        new PreVoteFilter(
+            selfId,
+            timeout,
+            nodeId -> host.transport().isListening(nodeId, timeout.dividedBy(5)),
+            System::nanoTime);
     quarantine = new Quarantine(node, host.workers());
     snapshots = new Snapshots(host, node, storage.getSnapshots(), quarantine);
     applier = new ApplyAdapter(host, node, stateMachine, snapshots, quarantine);
@@ -68,7 +78,7 @@ public final class RaftReplica implements Replica {
   /** Restores the snapshot. {@code mayCreateGroup} is false if the group is known to exist. */
   public void start(boolean mayCreateGroup) {
     boolean isFounder = mayCreateGroup && initialMemberIds.contains(host.settings().nodeId());
-    var rpcClient = new ReplicaRpcClient(host, gate, snapshots);
+    var rpcClient = new ReplicaRpcClient(host, gate, preVotes, snapshots);
     if (!node.start(isFounder ? initialMemberIds : Set.of(), applier, rpcClient)) {
       stop();
       throw new ReplicationException(
@@ -180,6 +190,16 @@ public final class RaftReplica implements Replica {
 
   long getTerm() {
     return node.getTerm();
+  }
+
+  void recordLeaderContact(int leaderId) {
+    preVotes.recordLeaderContact(leaderId);
+  }
+
+  /** JRaft would let a leader grant the pre-vote of a follower that has just resumed. */
+  boolean allowPreVote(int candidateId, RequestVoteRequest request) {
+    return !getNode().isLeader(false)
+        && preVotes.allowInbound(candidateId, request, node.getLastLogId());
   }
 
   void checkRunning() {

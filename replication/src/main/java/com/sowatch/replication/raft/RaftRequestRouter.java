@@ -62,6 +62,9 @@ public final class RaftRequestRouter {
       int senderId, AppendEntriesRequest request) {
     RaftReplica replica = findReplica(request.getGroupId(), senderId);
     replica.getGate().checkTermKnown();
+    if (request.getTerm() >= replica.getTerm()) {
+      replica.recordLeaderContact(senderId);
+    }
     Supplier<CompletableFuture<byte[]>> handler =
         () -> invokeJraft(done -> replica.getNode().handleAppendEntriesRequest(request, done));
     // A new term is synced to disk before the call returns; entries are only queued.
@@ -70,14 +73,18 @@ public final class RaftRequestRouter {
 
   private CompletableFuture<byte[]> handleRequestVote(int senderId, RequestVoteRequest request) {
     RaftReplica replica = findReplica(request.getGroupId(), senderId);
-    if (!replica.getGate().isVoteAllowed(request)) {
-      var refusal = RequestVoteResponse.newBuilder().setTerm(replica.getTerm()).setGranted(false);
-      return completedFuture(refusal.build().toByteArray());
-    }
-    return invokeJraftBlocking(_ ->
-        request.getPreVote()
-            ? replica.getNode().handlePreVoteRequest(request)
-            : replica.getNode().handleRequestVoteRequest(request));
+    return invokeJraftBlocking(_ -> {
+      if (!replica.getGate().isVoteAllowed(request)
+          || (request.getPreVote() && !replica.allowPreVote(senderId, request))) {
+        return RequestVoteResponse.newBuilder()
+            .setTerm(replica.getTerm())
+            .setGranted(false)
+            .build();
+      }
+      return request.getPreVote()
+          ? replica.getNode().handlePreVoteRequest(request)
+          : replica.getNode().handleRequestVoteRequest(request);
+    });
   }
 
   private CompletableFuture<byte[]> handleTimeoutNow(int senderId, TimeoutNowRequest request) {

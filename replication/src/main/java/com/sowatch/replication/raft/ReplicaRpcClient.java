@@ -26,13 +26,16 @@ final class ReplicaRpcClient implements RpcClient {
 
   private final HostContext host;
   private final RecoveryGate gate;
+  private final PreVoteFilter preVotes;
   private final Snapshots snapshots;
 
   private record Call(int nodeId, Message request, InvokeCallback callback, Duration timeout) {}
 
-  ReplicaRpcClient(HostContext host, RecoveryGate gate, Snapshots snapshots) {
+  ReplicaRpcClient(
+      HostContext host, RecoveryGate gate, PreVoteFilter preVotes, Snapshots snapshots) {
     this.host = host;
     this.gate = gate;
+    this.preVotes = preVotes;
     this.snapshots = snapshots;
   }
 
@@ -58,9 +61,13 @@ final class ReplicaRpcClient implements RpcClient {
           Executor executor = lag <= MAX_CACHED_LAG_ENTRIES ? Runnable::run : workers;
           sendCall(call, RaftMethod.APPEND_ENTRIES, Lane.LOG, executor);
         }
-        case RequestVoteRequest _ -> {
+        case RequestVoteRequest vote -> {
           gate.checkRecovered();
-          sendCall(call, RaftMethod.REQUEST_VOTE, Lane.CONTROL, workers);
+          if (vote.getPreVote()) {
+            workers.execute(() -> sendPreVote(call, vote));
+          } else {
+            sendCall(call, RaftMethod.REQUEST_VOTE, Lane.CONTROL, workers);
+          }
         }
         case TimeoutNowRequest _ -> sendCall(call, RaftMethod.TIMEOUT_NOW, Lane.CONTROL, workers);
         case GetFileRequest _ -> sendCall(call, RaftMethod.GET_FILE, Lane.SNAPSHOT, workers);
@@ -102,6 +109,17 @@ final class ReplicaRpcClient implements RpcClient {
 
   @Override
   public void shutdown() {}
+
+  private void sendPreVote(Call call, RequestVoteRequest request) {
+    try {
+      if (!preVotes.allowOutbound(request)) {
+        throw new ReplicationException("the pre-vote is deferred");
+      }
+      sendCall(call, RaftMethod.REQUEST_VOTE, Lane.CONTROL, host.workers());
+    } catch (ReplicationException e) {
+      call.callback().complete(null, e);
+    }
+  }
 
   /** Verifies first, so that a leader's corrupt snapshot does not replace a follower's data. */
   private void offerSnapshot(Call call, InstallSnapshotRequest request) {

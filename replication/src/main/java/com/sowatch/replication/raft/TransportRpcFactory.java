@@ -13,10 +13,21 @@ import com.alipay.sofa.jraft.util.SPI;
 public final class TransportRpcFactory implements RaftRpcFactory {
   /** The options are all that JRaft passes from a node to this JVM-wide factory. */
   static final class ReplicaOptions extends NodeOptions {
+    private static final int STEP_DOWN_TIMEOUT_FACTOR = 6;
+
     private final ReplicaRpcClient client;
 
     ReplicaOptions(ReplicaRpcClient client) {
       this.client = client;
+    }
+
+    /**
+     * Without lease reads, JRaft uses this only to step down when a quorum is silent. Where the one
+     * live follower is paused, nobody else could lead, and a new term would only add work.
+     */
+    @Override
+    public int getLeaderLeaseTimeoutMs() {
+      return STEP_DOWN_TIMEOUT_FACTOR * getElectionTimeoutMs();
     }
   }
 

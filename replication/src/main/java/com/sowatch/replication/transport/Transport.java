@@ -21,6 +21,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 
-/** Named requests between the nodes of a cluster. No method waits for the network. */
+/** Named requests between the nodes of a cluster. No request waits for the network. */
 public final class Transport implements AutoCloseable {
   private static final int EVENT_LOOP_COUNT = 2;
   private static final int MAX_INBOUND_CONNECTIONS = 4096;
@@ -134,6 +135,20 @@ public final class Transport implements AutoCloseable {
       callback.onFailure(e);
     }
     return result;
+  }
+
+  /** Returns whether {@code nodeId} accepts a TCP connection. Blocks for up to {@code timeout}. */
+  public boolean isListening(int nodeId, Duration timeout) {
+    InetSocketAddress address = settings.resolver().resolveAddress(nodeId);
+    if (address == null) {
+      return false;
+    }
+    try (var socket = new Socket()) {
+      socket.connect(address, Math.toIntExact(timeout.toMillis()));
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   @Override
