@@ -173,6 +173,6 @@ final class Assigner {
   private static boolean isAboutToHold(Member source, Demand demand) {
     return demand.pieceCount() == 0
         && source.watchedTitleId == demand.titleId()
-        && source.getItems(demand.titleId()).contains(demand.firstPiece() - 1);
+        && source.hasPiece(demand.titleId(), demand.firstPiece() - 1);
   }
 }

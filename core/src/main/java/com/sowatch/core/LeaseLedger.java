@@ -158,7 +158,7 @@ final class LeaseLedger {
         remaining[remainingCount++] = other;
       }
     }
-    lease.viewer.leases = remaining;
+    lease.viewer.leases = remainingCount == 0 ? Member.NO_LEASES : remaining;
     setRetired(lease, false);
     lease.isReleased = true;
     if (lease.source.claimableLease == lease) {

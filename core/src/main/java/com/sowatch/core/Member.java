@@ -1,8 +1,6 @@
 package com.sowatch.core;
 
-import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.Limits;
-import com.sowatch.protocol.RangeSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Member {
   static final long NEVER = Long.MIN_VALUE;
-  static final Holding[] NO_HOLDINGS = {};
   static final Lease[] NO_LEASES = {};
 
   final long peerId;
@@ -38,8 +35,11 @@ final class Member {
   long holdingsIncarnation;
   long holdingsSequence;
 
-  /** In ascending order of scope; none is empty. */
-  Holding[] holdings = NO_HOLDINGS;
+  /** A peer's holdings, for {@link PieceRanges}. */
+  long[] ranges = PieceRanges.NONE;
+
+  /** A server's holdings, once it has reported any. */
+  @Nullable TitleSet titles;
 
   boolean isBanned;
   long listableUntilMs = NEVER;
@@ -56,7 +56,7 @@ final class Member {
   int recentDemand;
   @Nullable Reputation reputation;
 
-  /** One entry for each range of {@code holdings}, in order, while the peer can take a lease. */
+  /** One entry for each of {@code ranges}, in order, while the peer can take a lease. */
   HolderIndex.Entry @Nullable [] indexEntries;
 
   /** Whether those entries are in the index of claimable peers, instead of that of free ones. */
@@ -129,34 +129,14 @@ final class Member {
 
   /** Returns the exclusive end of the reported pieces from {@code piece} on. */
   int findEndPiece(int titleId, int piece) {
-    if (isServer) {
-      RangeSet titles = getItems(titleId / Limits.TITLES_PER_SCOPE);
-      return titles.contains(titleId % Limits.TITLES_PER_SCOPE) ? Limits.MAX_PIECE_COUNT : piece;
+    if (titles != null) {
+      return titles.containsTitle(titleId) ? Limits.MAX_PIECE_COUNT : piece;
     }
-    return getItems(titleId).findNextAbsent(piece);
+    return PieceRanges.findEndPiece(ranges, titleId, piece);
   }
 
-  RangeSet getItems(int scope) {
-    int index = findHoldingIndex(scope);
-    return index < 0 ? RangeSet.EMPTY : holdings[index].items();
-  }
-
-  /** Returns the index of {@code scope}, or its insertion point as {@code -index - 1}. */
-  int findHoldingIndex(int scope) {
-    int low = 0;
-    int high = holdings.length - 1;
-    while (low <= high) {
-      int middle = (low + high) >>> 1;
-      int difference = holdings[middle].scope() - scope;
-      if (difference == 0) {
-        return middle;
-      } else if (difference < 0) {
-        low = middle + 1;
-      } else {
-        high = middle - 1;
-      }
-    }
-    return -low - 1;
+  boolean hasPiece(int titleId, int piece) {
+    return piece >= 0 && findEndPiece(titleId, piece) > piece;
   }
 
   boolean isAvoiding(Member source, long nowMs) {

@@ -7,8 +7,8 @@ import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Timing;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,7 @@ final class MemberRegistry {
   private static final int TOMBSTONE_MS = Timing.STAMP_VALIDITY_MS + 5_000;
 
   /** Bounds the record that each heartbeat of a peer rewrites. */
-  private static final int MAX_PEER_HOLDINGS_BYTES = 32_768;
+  private static final int MAX_PEER_RANGE_TOTAL = 8_192;
 
   private static final int MAX_EXPIRIES_PER_TICK = 1_000;
   private static final int RECORD_PREFIX_BYTES = 17;
@@ -82,13 +82,15 @@ final class MemberRegistry {
       if (!isValid) {
         return false;
       }
-      isAddingScope |= !items.isEmpty() && member.findHoldingIndex(holding.scope()) < 0;
+      isAddingScope |=
+          !items.isEmpty() && !PieceRanges.containsTitle(member.ranges, holding.scope());
     }
     return isServer
         || !isAddingScope
         || update.baseSequence() == 0
-        || (member.holdings.length < Limits.MAX_SCOPE_COUNT
-            && getEncodedLength(member.holdings) < MAX_PEER_HOLDINGS_BYTES);
+        || member.ranges.length < Limits.MAX_SCOPE_COUNT
+        || (member.ranges.length < MAX_PEER_RANGE_TOTAL
+            && PieceRanges.countTitles(member.ranges) < Limits.MAX_SCOPE_COUNT);
   }
 
   /** Stores {@code update} unless it is a replay or follows a gap. */
@@ -97,37 +99,37 @@ final class MemberRegistry {
     if (update.sequence() <= storedSequence || update.baseSequence() > storedSequence) {
       return;
     }
-    if (update.baseSequence() == 0) {
-      swarms.removeFromIndexes(source);
-      source.holdings = Member.NO_HOLDINGS;
-    }
-    for (Holding holding : update.holdings()) {
-      replaceHolding(source, holding);
-    }
     source.holdingsIncarnation = source.incarnation;
     source.holdingsSequence = update.sequence();
-    writeRecord(source);
+    if (source.isServer) {
+      applyServerUpdate(source, update);
+    } else {
+      applyPeerUpdate(source, update);
+    }
   }
 
   void banPeer(Member peer) {
     if (!peer.isBanned) {
       peer.isBanned = true;
-      writeRecord(peer);
+      writePeerRecord(peer);
     }
   }
 
   /** Returns the holdings from {@code firstScope} on that fit in one reply. */
   static List<Holding> getHoldingsPage(Member member, int firstScope) {
+    Stream<Holding> holdings =
+        member.titles == null
+            ? PieceRanges.streamHoldings(member.ranges, firstScope)
+            : member.titles.streamHoldings(firstScope);
     List<Holding> page = new ArrayList<>();
     int byteCount = 0;
-    for (Holding holding : member.holdings) {
-      if (holding.scope() >= firstScope) {
-        byteCount += holding.getEncodedLength();
-        if (byteCount > Limits.MAX_HOLDINGS_BYTES) {
-          break;
-        }
-        page.add(holding);
+    for (var iterator = holdings.iterator(); iterator.hasNext(); ) {
+      Holding holding = iterator.next();
+      byteCount += holding.getEncodedLength();
+      if (byteCount > Limits.MAX_HOLDINGS_BYTES) {
+        break;
       }
+      page.add(holding);
     }
     return page;
   }
@@ -156,37 +158,65 @@ final class MemberRegistry {
     }
   }
 
-  private void replaceHolding(Member source, Holding holding) {
-    int index = source.findHoldingIndex(holding.scope());
-    swarms.onHoldingReplaced(source, index, holding.items());
-    if (source.site != null) {
-      servers.addTitles(source.site, holding);
+  private void applyPeerUpdate(Member peer, HoldingsUpdate update) {
+    if (update.baseSequence() == 0) {
+      swarms.removeFromIndexes(peer);
+      peer.ranges = PieceRanges.NONE;
     }
-    if (index >= 0 && !holding.items().isEmpty()) {
-      source.holdings[index] = holding;
-      return;
+    for (Holding holding : update.holdings()) {
+      long[] ranges = PieceRanges.replaceHolding(peer.ranges, holding);
+      if (ranges.length == peer.ranges.length) {
+        SwarmRegistry.updateIndexedRanges(peer, holding);
+      } else {
+        swarms.removeFromIndexes(peer);
+        peer.ranges = ranges;
+      }
     }
-    List<Holding> holdings = new ArrayList<>(Arrays.asList(source.holdings));
-    if (index >= 0) {
-      holdings.remove(index);
-    } else if (!holding.items().isEmpty()) {
-      holdings.add(-index - 1, holding);
-    }
-    source.holdings = holdings.toArray(Member.NO_HOLDINGS);
+    writePeerRecord(peer);
   }
 
-  private void writeRecord(Member source) {
-    ByteBuffer value =
-        writer.putRecord(
-            ShardTable.Kind.SOURCE,
-            source.peerId,
-            RECORD_PREFIX_BYTES + getEncodedLength(source.holdings));
-    value.put((byte) ((source.isServer ? SERVER_FLAG : 0) | (source.isBanned ? BANNED_FLAG : 0)));
-    value.putLong(source.holdingsIncarnation).putLong(source.holdingsSequence);
-    for (Holding holding : source.holdings) {
-      holding.encode(value);
+  /** Logs only the changed scopes: a new title reaches every server's record at once. */
+  private void applyServerUpdate(Member server, HoldingsUpdate update) {
+    TitleSet previousTitles = update.baseSequence() == 0 ? null : server.titles;
+    TitleSet titles = previousTitles == null ? new TitleSet() : previousTitles;
+    server.titles = titles;
+    update.holdings().forEach(titles::replaceHolding);
+    servers.addTitles(server);
+    if (previousTitles == null) {
+      titles.encode(startRecord(server, titles.getEncodedLength()));
+      return;
     }
+    int scopeCount = update.holdings().size();
+    writer.patchRecord(
+        ShardTable.Kind.SOURCE,
+        server.peerId,
+        1 + scopeCount,
+        RECORD_PREFIX_BYTES + scopeCount * TitleSet.BLOCK_BYTES);
+    writePrefix(server, writer.startPatchPart(0, RECORD_PREFIX_BYTES));
+    for (Holding holding : update.holdings()) {
+      int offset = RECORD_PREFIX_BYTES + titles.getBlockOffset(holding.scope());
+      titles.encodeBlock(holding.scope(), writer.startPatchPart(offset, TitleSet.BLOCK_BYTES));
+    }
+  }
+
+  private void writePeerRecord(Member peer) {
+    ByteBuffer value = startRecord(peer, peer.ranges.length * Long.BYTES);
+    for (long range : peer.ranges) {
+      value.putLong(range);
+    }
+  }
+
+  private ByteBuffer startRecord(Member source, int holdingsBytes) {
     source.hasRecord = true;
+    return writePrefix(
+        source,
+        writer.putRecord(
+            ShardTable.Kind.SOURCE, source.peerId, RECORD_PREFIX_BYTES + holdingsBytes));
+  }
+
+  private static ByteBuffer writePrefix(Member source, ByteBuffer value) {
+    value.put((byte) ((source.isServer ? SERVER_FLAG : 0) | (source.isBanned ? BANNED_FLAG : 0)));
+    return value.putLong(source.holdingsIncarnation).putLong(source.holdingsSequence);
   }
 
   private static void readRecord(Member source, ByteBuffer value) {
@@ -195,21 +225,16 @@ final class MemberRegistry {
     source.isBanned = (flags & BANNED_FLAG) != 0;
     source.holdingsIncarnation = value.getLong();
     source.holdingsSequence = value.getLong();
-    List<Holding> holdings = new ArrayList<>(1);
-    while (value.hasRemaining()) {
-      holdings.add(Holding.decode(value));
+    if (source.isServer) {
+      source.titles = TitleSet.decode(value);
+    } else {
+      source.ranges = new long[value.remaining() / Long.BYTES];
+      for (int i = 0; i < source.ranges.length; i++) {
+        source.ranges[i] = value.getLong();
+      }
     }
-    source.holdings = holdings.toArray(Member.NO_HOLDINGS);
     source.hasRecord = true;
     source.hasIncarnation = true;
     source.incarnation = source.holdingsIncarnation;
-  }
-
-  private static int getEncodedLength(Holding[] holdings) {
-    int length = 0;
-    for (Holding holding : holdings) {
-      length += holding.getEncodedLength();
-    }
-    return length;
   }
 }

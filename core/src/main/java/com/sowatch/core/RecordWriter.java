@@ -9,11 +9,23 @@ final class RecordWriter {
 
   /** Starts a record. The caller writes exactly {@code length} bytes to the result. */
   ByteBuffer putRecord(ShardTable.Kind kind, long key, int length) {
-    int requiredBytes = ShardTable.HEADER_BYTES + Math.max(0, length);
-    if (buffer.remaining() < requiredBytes) {
-      buffer = ByteBuffer.allocate(2 * (buffer.position() + requiredBytes)).put(buffer.flip());
-    }
-    return buffer.put(kind.code).putLong(key).putInt(length);
+    return startRecord(kind.code, key, length);
+  }
+
+  /**
+   * Starts a patch of a stored record. The caller writes {@code partCount} parts, each with {@link
+   * #startPatchPart}, whose lengths add up to {@code totalLength}.
+   */
+  void patchRecord(ShardTable.Kind kind, long key, int partCount, int totalLength) {
+    startRecord(
+        kind.code | ShardTable.PATCH_FLAG,
+        key,
+        partCount * ShardTable.PATCH_PART_HEADER_BYTES + totalLength);
+  }
+
+  /** The caller writes exactly {@code length} bytes to the result. */
+  ByteBuffer startPatchPart(int offset, int length) {
+    return buffer.putInt(offset).putInt(length);
   }
 
   void deleteRecord(ShardTable.Kind kind, long key) {
@@ -28,5 +40,13 @@ final class RecordWriter {
     byte[] records = Arrays.copyOf(buffer.array(), buffer.position());
     buffer.position(1);
     return records;
+  }
+
+  private ByteBuffer startRecord(int kindCode, long key, int length) {
+    int requiredBytes = ShardTable.HEADER_BYTES + Math.max(0, length);
+    if (buffer.remaining() < requiredBytes) {
+      buffer = ByteBuffer.allocate(2 * (buffer.position() + requiredBytes)).put(buffer.flip());
+    }
+    return buffer.put((byte) kindCode).putLong(key).putInt(length);
   }
 }

@@ -1,11 +1,7 @@
 package com.sowatch.core;
 
-import com.sowatch.protocol.Holding;
-import com.sowatch.protocol.Limits;
-import com.sowatch.protocol.RangeSet;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,7 +16,7 @@ final class ServerIndex {
     final Reputation reputation = new Reputation();
 
     /** A superset of the servers' titles. */
-    private final BitSet titleIds = new BitSet();
+    private final TitleSet titles = new TitleSet();
 
     private Site(int group) {
       this.group = group;
@@ -38,9 +34,7 @@ final class ServerIndex {
   void addServer(Member server) {
     server.site = sitesByGroup.computeIfAbsent(locator.locateMember(server), Site::new);
     server.site.servers.add(server);
-    for (Holding holding : server.holdings) {
-      addTitles(server.site, holding);
-    }
+    addTitles(server);
   }
 
   void removeServer(Member server) {
@@ -55,16 +49,12 @@ final class ServerIndex {
     }
   }
 
-  void addTitles(Site site, Holding holding) {
-    int firstTitleId = holding.scope() * Limits.TITLES_PER_SCOPE;
-    RangeSet items = holding.items();
-    for (int i = 0; i < items.getRangeCount(); i++) {
-      int start = firstTitleId + items.getStart(i);
-      int end = firstTitleId + items.getEnd(i);
-      if (site.titleIds.nextClearBit(start) < end) {
-        site.titleIds.set(start, end);
-        version++;
-      }
+  /** Adds the server's titles to its site, if it has one. */
+  void addTitles(Member server) {
+    if (server.site != null
+        && server.titles != null
+        && server.site.titles.addTitles(server.titles)) {
+      version++;
     }
   }
 
@@ -91,7 +81,7 @@ final class ServerIndex {
       swarm.sitesVersion = version;
       swarm.sites =
           sitesByGroup.values().stream()
-              .filter(site -> site.titleIds.get(swarm.titleId))
+              .filter(site -> site.titles.containsTitle(swarm.titleId))
               .toArray(Site[]::new);
     }
     return swarm.sites;

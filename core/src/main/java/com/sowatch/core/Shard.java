@@ -141,17 +141,7 @@ public final class Shard {
               0,
               List.of(),
               page);
-      queueReply(
-          sender,
-          new Reply(
-              shardId,
-              exchange.incarnation(),
-              exchange.sequence(),
-              acknowledgement,
-              null,
-              null,
-              null),
-          nowMs);
+      queueReply(sender, exchange, acknowledgement, ListService.Answer.NONE, null);
       return null;
     }
     Route redirect = findRedirect(sender, exchange);
@@ -312,17 +302,7 @@ public final class Shard {
         redirect == null && exchange.routingVersion() < routing.directory().routingVersion()
             ? routing.directory().getRoute(shardId)
             : redirect;
-    queueReply(
-        sender,
-        new Reply(
-            shardId,
-            exchange.incarnation(),
-            exchange.sequence(),
-            acknowledgement,
-            answer.list(),
-            answer.refusal(),
-            route),
-        nowMs);
+    queueReply(sender, exchange, acknowledgement, answer, route);
   }
 
   private void updateSession(Member member, Sender sender, Exchange exchange, Stamp stamp) {
@@ -383,10 +363,24 @@ public final class Shard {
         : 1;
   }
 
-  private void queueReply(Sender recipient, Reply reply, long nowMs) {
+  private void queueReply(
+      Sender recipient,
+      Exchange exchange,
+      Acknowledgement acknowledgement,
+      ListService.Answer answer,
+      @Nullable Route route) {
     if (replies.isEmpty()) {
-      batchOpenedMs = nowMs;
+      batchOpenedMs = acknowledgement.stamp().timeMs();
     }
+    var reply =
+        new Reply(
+            shardId,
+            exchange.incarnation(),
+            exchange.sequence(),
+            acknowledgement,
+            answer.list(),
+            answer.refusal(),
+            route);
     replies.add(new Batch.AddressedReply(recipient, reply));
   }
 

@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * The replicated state of a shard: opaque records by kind and key. Applying a batch decides nothing
@@ -12,12 +11,16 @@ import org.agrona.collections.Long2ObjectHashMap;
  * {@link Shard} from the table. Not thread-safe.
  *
  * <p>A batch and a snapshot have one format: a version byte, then for each record its kind (1
- * byte), key (8) and length (4; -1 deletes it), and its value, all big-endian.
+ * byte), key (8) and length (4; -1 deletes it), and its value, all big-endian. In a batch, a kind
+ * with {@link #PATCH_FLAG} changes parts of a stored value instead: for each part, the record has
+ * its offset (4), length (4) and bytes.
  */
 public final class ShardTable {
-  static final byte FORMAT_VERSION = 1;
+  static final byte FORMAT_VERSION = 2;
   static final int HEADER_BYTES = 13;
   static final int DELETED = -1;
+  static final int PATCH_FLAG = 0x40;
+  static final int PATCH_PART_HEADER_BYTES = 8;
 
   enum Kind {
     MAP_VERSION(0),
@@ -31,14 +34,7 @@ public final class ShardTable {
     }
   }
 
-  /** Receives a record's key and value. */
-  interface RecordConsumer {
-    void accept(long key, ByteBuffer value);
-  }
-
-  private final List<Long2ObjectHashMap<byte[]>> recordsByKind =
-      Arrays.stream(Kind.values()).map(_ -> new Long2ObjectHashMap<byte[]>()).toList();
-  private int snapshotBytes = 1;
+  private RecordStore[] storesByKind = createStores();
 
   /** Applies the records of one {@link Batch}. */
   public void apply(byte[] records) {
@@ -53,21 +49,18 @@ public final class ShardTable {
           "shard record format version " + version + " is unknown; expected " + FORMAT_VERSION);
     }
     while (records.hasRemaining()) {
-      Long2ObjectHashMap<byte[]> recordsByKey = recordsByKind.get(records.get());
+      int kind = records.get();
+      RecordStore store = storesByKind[kind & ~PATCH_FLAG];
       long key = records.getLong();
       int length = records.getInt();
-      byte[] value = length == DELETED ? recordsByKey.remove(key) : recordsByKey.get(key);
-      if (value != null) {
-        snapshotBytes -= HEADER_BYTES + value.length;
-      }
-      if (length != DELETED) {
-        // Most updates keep their length; overwriting them keeps garbage out of the old generation.
-        if (value == null || value.length != length) {
-          value = new byte[length];
-          recordsByKey.put(key, value);
+      if (length == DELETED) {
+        store.removeValue(key);
+      } else if ((kind & PATCH_FLAG) == 0) {
+        store.putValue(key, records, length);
+      } else {
+        for (int end = records.position() + length; records.position() < end; ) {
+          store.patchValue(key, records.getInt(), records, records.getInt());
         }
-        records.get(value);
-        snapshotBytes += HEADER_BYTES + length;
       }
     }
   }
@@ -98,35 +91,37 @@ public final class ShardTable {
 
   /** Returns a copy of the whole table, for {@link #restore}. */
   public byte[] takeSnapshot() {
-    ByteBuffer snapshot = ByteBuffer.allocate(snapshotBytes).put(FORMAT_VERSION);
-    for (int kind = 0; kind < recordsByKind.size(); kind++) {
-      byte kindByte = (byte) kind;
-      recordsByKind
-          .get(kind)
-          .forEachLong(
-              (key, value) -> snapshot.put(kindByte).putLong(key).putInt(value.length).put(value));
+    int valueBytes = Arrays.stream(storesByKind).mapToInt(RecordStore::getValueBytes).sum();
+    ByteBuffer snapshot =
+        ByteBuffer.allocate(1 + HEADER_BYTES * getRecordCount() + valueBytes).put(FORMAT_VERSION);
+    for (Kind kind : Kind.values()) {
+      forEachRecord(
+          kind,
+          (key, value) ->
+              snapshot.put(kind.code).putLong(key).putInt(value.remaining()).put(value));
     }
     return snapshot.array();
   }
 
   /** Replaces the table's content. */
   public void restore(byte[] snapshot) {
-    recordsByKind.forEach(Long2ObjectHashMap::clear);
-    snapshotBytes = 1;
+    storesByKind = createStores();
     apply(snapshot);
   }
 
   public int getRecordCount() {
-    return recordsByKind.stream().mapToInt(Long2ObjectHashMap::size).sum();
+    return Arrays.stream(storesByKind).mapToInt(RecordStore::getRecordCount).sum();
   }
 
   int getRecordCount(Kind kind) {
-    return recordsByKind.get(kind.code).size();
+    return storesByKind[kind.code].getRecordCount();
   }
 
-  void forEachRecord(Kind kind, RecordConsumer consumer) {
-    recordsByKind
-        .get(kind.code)
-        .forEachLong((key, value) -> consumer.accept(key, ByteBuffer.wrap(value)));
+  void forEachRecord(Kind kind, RecordStore.RecordConsumer consumer) {
+    storesByKind[kind.code].forEachRecord(consumer);
+  }
+
+  private static RecordStore[] createStores() {
+    return Arrays.stream(Kind.values()).map(_ -> new RecordStore()).toArray(RecordStore[]::new);
   }
 }

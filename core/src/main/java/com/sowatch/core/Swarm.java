@@ -1,6 +1,5 @@
 package com.sowatch.core;
 
-import com.sowatch.protocol.RangeSet;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -80,10 +79,12 @@ final class Swarm {
     nextShortageIndex = (nextShortageIndex + 1) % SHORTAGE_COUNT;
   }
 
-  /** Returns whether a holder of {@code pieces} could have relieved a recent shortage. */
-  boolean hasShortage(RangeSet pieces, long nowMs) {
+  /** Returns whether a holder of the range could have relieved a recent shortage. */
+  boolean hasShortage(int startPiece, int endPiece, long nowMs) {
     for (int i = 0; i < SHORTAGE_COUNT; i++) {
-      if (nowMs < shortageExpiriesMs[i] && pieces.contains(shortagePieces[i])) {
+      if (nowMs < shortageExpiriesMs[i]
+          && shortagePieces[i] >= startPiece
+          && shortagePieces[i] < endPiece) {
         return true;
       }
     }

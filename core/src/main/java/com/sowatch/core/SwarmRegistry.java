@@ -46,15 +46,15 @@ final class SwarmRegistry {
     if (isIndexed && source.indexEntries == null) {
       source.isIndexedAsClaimable = isBusy;
       locator.locateMember(source);
-      List<HolderIndex.Entry> entries = new ArrayList<>(2);
-      for (Holding holding : source.holdings) {
-        HolderIndex index = getSwarm(holding.scope()).getHolders(locator, isBusy);
-        for (int i = 0; i < holding.items().getRangeCount(); i++) {
-          entries.add(
-              index.addRange(source, holding.items().getStart(i), holding.items().getEnd(i)));
-        }
+      HolderIndex.Entry[] entries = new HolderIndex.Entry[source.ranges.length];
+      for (int i = 0; i < entries.length; i++) {
+        long range = source.ranges[i];
+        entries[i] =
+            getSwarm(PieceRanges.getTitleId(range))
+                .getHolders(locator, isBusy)
+                .addRange(source, PieceRanges.getStart(range), PieceRanges.getEnd(range));
       }
-      source.indexEntries = entries.toArray(new HolderIndex.Entry[0]);
+      source.indexEntries = entries;
     }
   }
 
@@ -67,31 +67,24 @@ final class SwarmRegistry {
     }
   }
 
-  /** Moves the entries of a holding in place if it keeps its range count, else removes them. */
-  void onHoldingReplaced(Member source, int holdingIndex, RangeSet pieces) {
-    if (source.indexEntries == null) {
-      return;
-    }
-    if (holdingIndex < 0
-        || source.holdings[holdingIndex].items().getRangeCount() != pieces.getRangeCount()) {
-      removeFromIndexes(source);
-      return;
-    }
-    int firstEntryIndex = 0;
-    for (int i = 0; i < holdingIndex; i++) {
-      firstEntryIndex += source.holdings[i].items().getRangeCount();
-    }
-    for (int i = 0; i < pieces.getRangeCount(); i++) {
-      HolderIndex.updateRange(
-          source.indexEntries[firstEntryIndex + i], pieces.getStart(i), pieces.getEnd(i));
+  /** Moves the entries of a holding that has kept its range count. */
+  static void updateIndexedRanges(Member peer, Holding holding) {
+    if (peer.indexEntries != null) {
+      RangeSet pieces = holding.items();
+      int firstIndex = PieceRanges.findFirstIndex(peer.ranges, holding.scope());
+      for (int i = 0; i < pieces.getRangeCount(); i++) {
+        HolderIndex.updateRange(
+            peer.indexEntries[firstIndex + i], pieces.getStart(i), pieces.getEnd(i));
+      }
     }
   }
 
   /** Returns whether {@code peer} holds a piece for which a viewer recently found no peer. */
   boolean hasShortage(Member peer, long nowMs) {
-    for (Holding holding : peer.holdings) {
-      Swarm swarm = swarms.get(holding.scope());
-      if (swarm != null && swarm.hasShortage(holding.items(), nowMs)) {
+    for (long range : peer.ranges) {
+      Swarm swarm = swarms.get(PieceRanges.getTitleId(range));
+      if (swarm != null
+          && swarm.hasShortage(PieceRanges.getStart(range), PieceRanges.getEnd(range), nowMs)) {
         return true;
       }
     }

@@ -44,6 +44,7 @@ final class ShardFixture {
   ShardTable table = new ShardTable();
   Shard shard;
   long nowMs = 1_000;
+  long loggedBytes;
   private long term;
   private long lastPeerId;
 
@@ -130,6 +131,7 @@ final class ShardFixture {
       return List.of();
     }
     table.apply(batch.records());
+    loggedBytes += batch.records().length;
     return batch.replies();
   }
 

@@ -3,7 +3,10 @@ package com.sowatch.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -11,8 +14,45 @@ import org.junit.jupiter.api.Test;
 class ShardTableTest {
   @Test
   void unknownFormatIsRefusedByName() {
-    assertThatThrownBy(() -> new ShardTable().apply(new byte[] {2}))
-        .hasMessageContaining("format version 2 is unknown");
+    assertThatThrownBy(() -> new ShardTable().apply(new byte[] {9}))
+        .hasMessageContaining("format version 9 is unknown");
+  }
+
+  @Test
+  void snapshotHasTheEffectOfEveryPutPatchAndDeletion() {
+    RecordWriter writer = new RecordWriter();
+    Map<Long, ByteBuffer> expected = new HashMap<>();
+    RandomGenerator random = new SplittableRandom(1);
+    for (int i = 0; i < 5_000; i++) {
+      long key = random.nextLong(-50, 50);
+      byte[] bytes = new byte[random.nextInt(100)];
+      random.nextBytes(bytes);
+      ByteBuffer stored = expected.get(key);
+      if (random.nextInt(3) == 0) {
+        writer.deleteRecord(ShardTable.Kind.SOURCE, key);
+        expected.remove(key);
+      } else if (stored != null && random.nextBoolean()) {
+        int offset = random.nextInt(stored.capacity() + 1);
+        writer.patchRecord(ShardTable.Kind.SOURCE, key, 1, bytes.length);
+        writer.startPatchPart(offset, bytes.length).put(bytes);
+        int length = Math.max(stored.capacity(), offset + bytes.length);
+        expected.put(key, ByteBuffer.allocate(length).put(0, stored.array()).put(offset, bytes));
+      } else {
+        writer.putRecord(ShardTable.Kind.SOURCE, key, bytes.length).put(bytes);
+        expected.put(key, ByteBuffer.wrap(bytes));
+      }
+    }
+    ShardTable table = new ShardTable();
+    table.apply(writer.takeRecords());
+
+    table.restore(table.takeSnapshot());
+
+    Map<Long, ByteBuffer> actual = new HashMap<>();
+    table.forEachRecord(
+        ShardTable.Kind.SOURCE,
+        (key, value) -> actual.put(key, ByteBuffer.allocate(value.remaining()).put(value).flip()));
+    assertThat(actual).isEqualTo(expected);
+    assertThat(table.getRecordCount()).isEqualTo(expected.size());
   }
 
   @Test

@@ -2,6 +2,7 @@ package com.sowatch.protocol;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,17 @@ public final class RangeSet {
       Arguments.checkRange("bound", bounds[i], i == 0 ? 0 : bounds[i - 1] + 1L, Integer.MAX_VALUE);
     }
     return new RangeSet(bounds.clone());
+  }
+
+  /** Returns the indexes of the set bits. */
+  public static RangeSet fromBits(BitSet bits) {
+    IntStream.Builder bounds = IntStream.builder();
+    for (int start = bits.nextSetBit(0);
+        start >= 0;
+        start = bits.nextSetBit(bits.nextClearBit(start))) {
+      bounds.add(start).add(bits.nextClearBit(start));
+    }
+    return new RangeSet(bounds.build().toArray());
   }
 
   public int getRangeCount() {

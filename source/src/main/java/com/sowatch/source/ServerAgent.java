@@ -128,12 +128,6 @@ public final class ServerAgent implements TrackerClient.Delegate {
   private static Holding buildHolding(BitSet titleIds, int scope) {
     BitSet items =
         titleIds.get(scope * Limits.TITLES_PER_SCOPE, (scope + 1) * Limits.TITLES_PER_SCOPE);
-    IntStream.Builder bounds = IntStream.builder();
-    for (int start = items.nextSetBit(0);
-        start >= 0;
-        start = items.nextSetBit(items.nextClearBit(start))) {
-      bounds.add(start).add(items.nextClearBit(start));
-    }
-    return new Holding(scope, RangeSet.of(bounds.build().toArray()));
+    return new Holding(scope, RangeSet.fromBits(items));
   }
 }
