@@ -3,6 +3,7 @@ package com.sowatch.core;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Timing;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a shard decided in one interval. The runtime proposes {@code records}, even if there are
@@ -14,8 +15,8 @@ import java.util.List;
  */
 @SuppressWarnings("ArrayRecordComponent") // The bytes are handed to the log without a copy.
 public record Batch(byte[] records, List<AddressedReply> replies, long openedMs) {
-  /** A reply and its destination. */
-  public record AddressedReply(Sender recipient, Reply reply) {}
+  /** A reply, its destination, and the result of {@link Authenticator#sealReply}. */
+  public record AddressedReply(Sender recipient, Reply reply, byte @Nullable [] datagram) {}
 
   /** Returns whether the replies may still be sent. After a pause they may name silent sources. */
   public boolean isDeliverable(long nowMs) {

@@ -50,6 +50,7 @@ public final class Shard {
 
   private final int shardId;
   private final RandomGenerator random;
+  private final Authenticator authenticator;
   private final RecordWriter writer = new RecordWriter();
   private final Locator locator;
   private final SwarmRegistry swarms;
@@ -85,6 +86,7 @@ public final class Shard {
     this.shardId = shardId;
     this.routing = routing;
     this.random = random;
+    this.authenticator = authenticator;
     locator = new Locator(topology);
     swarms = new SwarmRegistry(locator, nowMs);
     servers = new ServerIndex(locator);
@@ -381,7 +383,7 @@ public final class Shard {
             answer.list(),
             answer.refusal(),
             route);
-    replies.add(new Batch.AddressedReply(recipient, reply));
+    replies.add(new Batch.AddressedReply(recipient, reply, authenticator.sealReply(recipient, reply)));
   }
 
   private void detectPause(long nowMs) {

@@ -27,8 +27,10 @@ final class DatagramCipher {
   private final UnsafeBuffer plaintextView = new UnsafeBuffer(plaintext);
   private final ByteBuffer input = ByteBuffer.allocate(Datagrams.MAX_BYTES);
   private final ByteBuffer output = ByteBuffer.allocate(Datagrams.MAX_BYTES);
-  private final Cipher sealer = createCipher();
-  private final Cipher opener = createCipher();
+
+  /** One for both directions: it skips the key expansion when it gets the same key again. */
+  private final Cipher cipher = createCipher();
+
   private final NonceSequence nonces;
 
   DatagramCipher(NonceSequence nonces) {
@@ -53,8 +55,8 @@ final class DatagramCipher {
     Arrays.fill(plaintext, plaintextLength, paddedLength, (byte) 0);
     nonces.writeNext(output);
     try {
-      initCipher(sealer, Cipher.ENCRYPT_MODE, key, output.array(), headerLength);
-      int length = sealer.doFinal(plaintext, 0, paddedLength, output.array(), output.position());
+      initCipher(Cipher.ENCRYPT_MODE, key, output.array(), headerLength);
+      int length = cipher.doFinal(plaintext, 0, paddedLength, output.array(), output.position());
       return output.limit(output.position() + length).position(0);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(TRANSFORMATION + " failed to encrypt", e);
@@ -75,8 +77,8 @@ final class DatagramCipher {
     }
     int offset = input.position() + NonceSequence.NONCE_BYTES;
     try {
-      initCipher(opener, Cipher.DECRYPT_MODE, key, input.array(), input.position());
-      int length = opener.doFinal(input.array(), offset, input.limit() - offset, plaintext, 0);
+      initCipher(Cipher.DECRYPT_MODE, key, input.array(), input.position());
+      int length = cipher.doFinal(input.array(), offset, input.limit() - offset, plaintext, 0);
       plaintextView.wrap(plaintext, 0, length);
       return plaintextView;
     } catch (AEADBadTagException e) {
@@ -86,8 +88,7 @@ final class DatagramCipher {
     }
   }
 
-  private static void initCipher(
-      Cipher cipher, int mode, SessionKey key, byte[] datagram, int headerLength)
+  private void initCipher(int mode, SessionKey key, byte[] datagram, int headerLength)
       throws GeneralSecurityException {
     cipher.init(
         mode,

@@ -24,6 +24,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -152,7 +153,7 @@ final class ServingThread implements UdpSocket.Receiver {
     FutureSender sender = new FutureSender(request.getCredential(), origin, future);
     if (!callPermits.tryAcquire()) {
       node.metrics.exchanges.incrementCount(exchange.purpose());
-      sendReply(sender, refuseAsOverloaded(exchange));
+      sendReply(sender, refuseAsOverloaded(exchange), null);
       return;
     }
     execute(() -> {
@@ -203,16 +204,27 @@ final class ServingThread implements UdpSocket.Receiver {
 
   void sendReplies(List<Batch.AddressedReply> replies) {
     for (Batch.AddressedReply addressed : replies) {
-      sendReply((ClientSender) addressed.recipient(), addressed.reply());
+      sendReply((ClientSender) addressed.recipient(), addressed.reply(), addressed.datagram());
     }
     socket.flush();
+  }
+
+  /** Returns null for a recipient that is not answered with a datagram. */
+  byte @Nullable [] sealReply(ClientSender recipient, Reply reply) {
+    if (!(recipient instanceof DatagramSender)) {
+      return null;
+    }
+    ByteBuffer sealed = codec.sealReply(recipient.getPeerId(), recipient.getSessionKey(), reply);
+    byte[] datagram = new byte[sealed.remaining()];
+    sealed.get(datagram);
+    return datagram;
   }
 
   private void handleExchange(ClientSender sender, Exchange exchange) {
     node.metrics.exchanges.incrementCount(exchange.purpose());
     Reply refusal = dispatchExchange(sender, exchange, MonotonicClock.readMs());
     if (refusal != null) {
-      sendReply(sender, refusal);
+      sendReply(sender, refusal, sealReply(sender, refusal));
     }
   }
 
@@ -238,12 +250,12 @@ final class ServingThread implements UdpSocket.Receiver {
     return Reply.refuse(exchange, new Refusal(RefusalReason.OVERLOADED, retryAfterMs), null);
   }
 
-  private void sendReply(ClientSender recipient, Reply reply) {
+  private void sendReply(ClientSender recipient, Reply reply, byte @Nullable [] sealed) {
     node.metrics.recordReply(reply);
     switch (recipient) {
       case FutureSender sender -> sender.completeReply(reply);
       case DatagramSender sender -> {
-        ByteBuffer datagram = codec.sealReply(sender.getPeerId(), sender.getSessionKey(), reply);
+        ByteBuffer datagram = ByteBuffer.wrap(Objects.requireNonNull(sealed));
         if (datagram.remaining() > Datagrams.MAX_AMPLIFICATION * sender.requestLength) {
           node.metrics.drops.incrementCount(DropCause.OVERSIZED);
         } else {

@@ -2,14 +2,21 @@ package com.sowatch.tracker.shard;
 
 import com.sowatch.core.Authenticator;
 import com.sowatch.core.Sender;
+import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Ticket;
+import org.jspecify.annotations.Nullable;
 import com.sowatch.protocol.auth.CookieGenerator;
 import com.sowatch.protocol.auth.TicketSigner;
 
-/** The cookies and ticket MACs of one leadership. */
+/** The cookies, ticket MACs and sealed replies of one leadership. */
 final class ShardAuthenticator implements Authenticator {
   private final CookieGenerator cookies = new CookieGenerator();
   private final TicketSigner signer = new TicketSigner();
+  private final ServingThread thread;
+
+  ShardAuthenticator(ServingThread thread) {
+    this.thread = thread;
+  }
 
   @Override
   public long computeCookie(Sender sender) {
@@ -19,5 +26,10 @@ final class ShardAuthenticator implements Authenticator {
   @Override
   public Ticket signTicket(Sender source, Ticket ticket) {
     return signer.signTicket(((ClientSender) source).getSessionKey(), ticket);
+  }
+
+  @Override
+  public byte @Nullable [] sealReply(Sender recipient, Reply reply) {
+    return thread.sealReply((ClientSender) recipient, reply);
   }
 }

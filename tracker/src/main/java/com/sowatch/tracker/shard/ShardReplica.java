@@ -77,7 +77,7 @@ final class ShardReplica implements StateMachine {
             table,
             node.topology,
             Objects.requireNonNull(node.routing),
-            new ShardAuthenticator(),
+            new ShardAuthenticator(thread),
             observer,
             new SplittableRandom(),
             startMs);
