@@ -95,6 +95,15 @@ final class HolderIndex {
     }
   }
 
+  /** For {@link MemberPrefetcher}: reads the entry, its leaf or its range, by {@code depth}. */
+  static int readEntry(Entry entry, int depth) {
+    return switch (depth) {
+      case 0 -> entry.index;
+      case 1 -> entry.leaf.maxEnd;
+      default -> entry.leaf.ranges[entry.index * STRIDE];
+    };
+  }
+
   static void removeRange(Entry entry) {
     Node leaf = entry.leaf;
     int last = --leaf.size;

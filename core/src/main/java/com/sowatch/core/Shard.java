@@ -56,6 +56,7 @@ public final class Shard {
   private final SwarmRegistry swarms;
   private final ServerIndex servers;
   private final MemberRegistry members;
+  private final MemberPrefetcher prefetcher;
   private final LeaseLedger ledger;
   private final SessionGuard guard;
   private final UsageProcessor usageProcessor;
@@ -91,6 +92,7 @@ public final class Shard {
     swarms = new SwarmRegistry(locator, nowMs);
     servers = new ServerIndex(locator);
     members = new MemberRegistry(table, writer, swarms, servers, nowMs);
+    prefetcher = new MemberPrefetcher(members, swarms);
     ledger = new LeaseLedger(shardId, table, writer, members, swarms, term, nowMs);
     guard = new SessionGuard(term, authenticator, nowMs);
     usageProcessor = new UsageProcessor(members, swarms, locator, observer, nowMs);
@@ -105,6 +107,14 @@ public final class Shard {
             new Assigner(ranker, ledger, new ClaimBroker(ranker, swarms), authenticator));
     listService.startWarmUp(nowMs + WARM_UP_MS);
     lastActiveMs = nowMs;
+  }
+
+  /**
+   * Makes the coming exchanges of the first {@code count} of {@code peerIds} faster. It changes
+   * nothing, so the ids need not be authenticated.
+   */
+  public void prefetchMembers(long[] peerIds, int count) {
+    prefetcher.prefetchMembers(peerIds, count);
   }
 
   /**
@@ -383,7 +393,8 @@ public final class Shard {
             answer.list(),
             answer.refusal(),
             route);
-    replies.add(new Batch.AddressedReply(recipient, reply, authenticator.sealReply(recipient, reply)));
+    replies.add(
+        new Batch.AddressedReply(recipient, reply, authenticator.sealReply(recipient, reply)));
   }
 
   private void detectPause(long nowMs) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The shard's swarms, the peers' entries in their indexes, and the load that they cause. */
 final class SwarmRegistry {
@@ -29,6 +30,10 @@ final class SwarmRegistry {
 
   Swarm getSwarm(int titleId) {
     return swarms.computeIfAbsent(titleId, Swarm::new);
+  }
+
+  @Nullable Swarm findSwarm(int titleId) {
+    return swarms.get(titleId);
   }
 
   int getSwarmCount() {

@@ -64,6 +64,8 @@ final class ServingThread implements UdpSocket.Receiver {
   private final RandomGenerator random = new SplittableRandom();
   private final AdmissionController admission;
   private final Semaphore callPermits = new Semaphore(MAX_WAITING_CALL_COUNT);
+  private final DatagramQueue received =
+      new DatagramQueue(this::prefetchMembers, this::handleDatagram);
 
   /** Changed only on the loop. */
   private final Map<Integer, ShardLeader> leaders = new ConcurrentHashMap<>();
@@ -167,24 +169,12 @@ final class ServingThread implements UdpSocket.Receiver {
 
   @Override
   public void onDatagram(ByteBuffer datagram, InetSocketAddress origin) {
-    AuthorizedExchange request;
-    try {
-      request = getCodec().openExchange(datagram, System.currentTimeMillis() / 1_000);
-    } catch (RejectedException e) {
-      node.metrics.getRejections().recordRejection(e, origin);
-      if (e.getRejectionCause() == RejectionCause.EXPIRED) {
-        writeDatagram(codec.sealExpiryNotice(datagram), origin);
-      }
-      return;
-    }
-    var sender =
-        new DatagramSender(
-            request.getCredential(), Endpoint.fromSocketAddress(origin), datagram.remaining());
-    handleExchange(sender, request.getExchange());
+    received.addDatagram(datagram, origin);
   }
 
   @Override
   public void onReadComplete(boolean isDrained) {
+    received.drainDatagrams();
     socket.flush();
     // Before a pause, this is the last chance to fill the batch.
     requestCycle(isDrained ? readPauseMs : 0);
@@ -218,6 +208,29 @@ final class ServingThread implements UdpSocket.Receiver {
     byte[] datagram = new byte[sealed.remaining()];
     sealed.get(datagram);
     return datagram;
+  }
+
+  private void prefetchMembers(long[] peerIds, int count) {
+    for (ShardLeader leader : leaders.values()) {
+      leader.prefetchMembers(peerIds, count);
+    }
+  }
+
+  private void handleDatagram(ByteBuffer datagram, InetSocketAddress origin) {
+    AuthorizedExchange request;
+    try {
+      request = getCodec().openExchange(datagram, System.currentTimeMillis() / 1_000);
+    } catch (RejectedException e) {
+      node.metrics.getRejections().recordRejection(e, origin);
+      if (e.getRejectionCause() == RejectionCause.EXPIRED) {
+        writeDatagram(codec.sealExpiryNotice(datagram), origin);
+      }
+      return;
+    }
+    var sender =
+        new DatagramSender(
+            request.getCredential(), Endpoint.fromSocketAddress(origin), datagram.remaining());
+    handleExchange(sender, request.getExchange());
   }
 
   private void handleExchange(ClientSender sender, Exchange exchange) {

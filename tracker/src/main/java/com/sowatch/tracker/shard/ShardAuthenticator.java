@@ -4,9 +4,9 @@ import com.sowatch.core.Authenticator;
 import com.sowatch.core.Sender;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Ticket;
-import org.jspecify.annotations.Nullable;
 import com.sowatch.protocol.auth.CookieGenerator;
 import com.sowatch.protocol.auth.TicketSigner;
+import org.jspecify.annotations.Nullable;
 
 /** The cookies, ticket MACs and sealed replies of one leadership. */
 final class ShardAuthenticator implements Authenticator {

@@ -82,6 +82,10 @@ final class ShardLeader {
             || pendingBytes >= MAX_PENDING_BYTES);
   }
 
+  void prefetchMembers(long[] peerIds, int count) {
+    shard.prefetchMembers(peerIds, count);
+  }
+
   /** Returns a refusal to send at once, or null if any reply follows a commit. */
   @Nullable Reply handleExchange(ClientSender sender, Exchange exchange, long nowMs) {
     try {

@@ -1,0 +1,85 @@
+package com.sowatch.core;
+
+import com.sowatch.protocol.Role;
+
+/**
+ * Loads into the CPU's caches what the next exchanges will read. One exchange follows a chain of
+ * about six pointers, and each cache miss waits for the one before it. Reading one link of many
+ * chains in one loop lets their misses overlap. See journal/tracker-speed.md.
+ */
+final class MemberPrefetcher {
+  private final MemberRegistry registry;
+  private final SwarmRegistry swarms;
+  private final Member placeholder = new Member(0, 0);
+
+  /** Stored so that the JIT compiler keeps the reads. */
+  @SuppressWarnings("unused")
+  private long checksum;
+
+  MemberPrefetcher(MemberRegistry registry, SwarmRegistry swarms) {
+    this.registry = registry;
+    this.swarms = swarms;
+  }
+
+  void prefetchMembers(long[] peerIds, int count) {
+    // A local array, because storing into an old one costs a collector barrier for each element.
+    Member[] members = new Member[count];
+    for (int i = 0; i < count; i++) {
+      Member member = registry.findMember(peerIds[i]);
+      members[i] = member == null ? placeholder : member;
+    }
+    long sum = 0;
+    for (Member member : members) {
+      sum += readFields(member);
+    }
+    for (Member member : members) {
+      Swarm swarm = swarms.findSwarm(member.watchedTitleId);
+      sum += readReferences(member) + member.leases.length + (swarm == null ? 0 : swarm.joinCount);
+      sum += member.indexEntries == null ? 0 : member.indexEntries.length;
+    }
+    for (Member member : members) {
+      for (Lease lease : member.leases) {
+        sum += lease.id + (lease.isRetired ? 1 : 0);
+      }
+      sum += readIndexEntries(member, 0);
+    }
+    for (Member member : members) {
+      for (Lease lease : member.leases) {
+        sum += readFields(lease.source);
+      }
+      sum += readIndexEntries(member, 1);
+    }
+    for (Member member : members) {
+      for (Lease lease : member.leases) {
+        sum += readReferences(lease.source);
+      }
+      sum += readIndexEntries(member, 2);
+    }
+    checksum = sum;
+  }
+
+  /** A member spans four cache lines. The JVM orders fields by size, with references last. */
+  private static long readFields(Member member) {
+    return member.peerId
+        + member.holdingsIncarnation
+        + member.budget
+        + (member.avoidedSources == null ? 0 : 1);
+  }
+
+  private static long readReferences(Member member) {
+    return member.ranges.length
+        + (member.sender == null ? 0 : member.sender.getPeerId() + getRoleCode(member.sender))
+        + (member.reputation != null && member.reputation.isOnProbation() ? 1 : 0);
+  }
+
+  private static int getRoleCode(Sender sender) {
+    return sender.getRole() == Role.SERVER ? 1 : 0;
+  }
+
+  private static int readIndexEntries(Member member, int depth) {
+    HolderIndex.Entry[] entries = member.indexEntries;
+    return entries == null || entries.length == 0
+        ? 0
+        : HolderIndex.readEntry(entries[entries.length - 1], depth);
+  }
+}
