@@ -15,6 +15,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.sowatch</groupId>
+      <artifactId>sowatch-protocol</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
       <version>33.5.0-jre</version>

@@ -1,24 +1,24 @@
 package com.sowatch.alto;
 
 import com.google.common.net.InetAddresses;
+import com.sowatch.protocol.Endpoint;
 import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 
-/** An IPv6 address as two big-endian longs. An IPv4 address is stored IPv4-mapped. */
+/** An IPv6 address as two big-endian longs. IPv4 is mapped as in {@link Endpoint}. */
 public record Address(long high, long low) {
-  private static final long IPV4_MAPPED_BITS = 0xffffL << 32;
-
   public static Address fromIpv4(int bits) {
-    return new Address(0, IPV4_MAPPED_BITS | Integer.toUnsignedLong(bits));
+    return fromEndpoint(Endpoint.fromIpv4(bits, 0));
   }
 
   public static Address fromInetAddress(InetAddress address) {
-    ByteBuffer bytes = ByteBuffer.wrap(address.getAddress());
-    return bytes.remaining() == Integer.BYTES
-        ? fromIpv4(bytes.getInt())
-        : new Address(bytes.getLong(), bytes.getLong());
+    return fromEndpoint(Endpoint.fromAddress(address, 0));
+  }
+
+  private static Address fromEndpoint(Endpoint endpoint) {
+    return new Address(endpoint.addressHigh(), endpoint.addressLow());
   }
 
   /** Parses an address literal strictly. An error names {@code field}. */
@@ -30,7 +30,7 @@ public record Address(long high, long low) {
   }
 
   public boolean isIpv4() {
-    return high == 0 && (low & ~0xffffffffL) == IPV4_MAPPED_BITS;
+    return equals(fromIpv4((int) low));
   }
 
   /** Returns the RFC 5952 text of all 128 bits. */
