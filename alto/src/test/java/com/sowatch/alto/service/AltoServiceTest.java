@@ -5,8 +5,10 @@ import static com.sowatch.alto.TestMaps.loadExample;
 import static com.sowatch.alto.TestMaps.parseJson;
 import static com.sowatch.alto.TestMaps.readMaps;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sowatch.alto.Address;
 import com.sowatch.alto.AltoException;
 import java.io.IOException;
@@ -16,8 +18,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.opendaylight.alto.core.northbound.api.utils.rfc7285.RFC7285IRD;
 import org.opendaylight.alto.core.northbound.api.utils.rfc7285.RFC7285JSONMapper;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 class AltoServiceTest {
   private static final String COST_TYPE =
@@ -127,7 +131,6 @@ class AltoServiceTest {
     assertThat(meta.path("field").asString("")).isEqualTo(field);
   }
 
-  /** Its class for directory entries cannot be instantiated, so it can parse no directory. */
   @Test
   void openDaylightParsesMapsAndEndpointResponses() throws Exception {
     RFC7285JSONMapper mapper = new RFC7285JSONMapper();
@@ -148,6 +151,37 @@ class AltoServiceTest {
     assertThat(properties.answer.get("ipv4:203.0.113.1"))
         .isEqualTo(Map.of("network-map.pid", "PID1"));
     assertThat(endpointCosts.answer.get("ipv4:198.51.100.200")).containsEntry("ipv4:192.0.2.1", 12);
+  }
+
+  /**
+   * OpenDaylight's entry class is an inner class, which Jackson cannot instantiate as a map value,
+   * so it fails on every directory with a resource. The test supplies the instances.
+   */
+  @Test
+  void openDaylightParsesTheDirectoryEntryByEntry() throws Exception {
+    RFC7285JSONMapper mapper = new RFC7285JSONMapper();
+    var document = (ObjectNode) parseJson(formatBody(service.getDirectory(DIRECTORY_URI)));
+    var resources = (ObjectNode) document.remove("resources");
+    resources.remove("updates"); // RFC 8895 is later than this parser.
+
+    RFC7285IRD directory = mapper.asIRD(document.toString());
+    for (var resource : resources.properties()) {
+      RFC7285IRD.Entry entry = directory.new Entry();
+      entry.capabilities = directory.new Capability();
+      var reader = new ObjectMapper().setDefaultMergeable(true).readerForUpdating(entry);
+      directory.resources.put(resource.getKey(), reader.readValue(resource.getValue().toString()));
+    }
+
+    assertThatThrownBy(() -> mapper.asIRD("{\"resources\":{\"any\":{}}}"))
+        .hasMessageContaining("non-static inner class");
+    assertThat(directory.resources).hasSize(6);
+    assertThat(directory.resources.get(directory.meta.defaultAltoNetworkMap).mediaType)
+        .isEqualTo("application/alto-networkmap+json");
+    RFC7285IRD.Entry costMap = directory.resources.get("cost-map");
+    assertThat(costMap.uses).containsExactly("network-map");
+    assertThat(directory.meta.costTypes.get(costMap.capabilities.costTypeNames.getFirst()).metric)
+        .isEqualTo("routingcost");
+    assertThat(directory.resources.get("endpoint-cost").capabilities.costConstraints).isTrue();
   }
 
   @Test
