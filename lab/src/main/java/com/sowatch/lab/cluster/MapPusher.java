@@ -13,7 +13,12 @@ import com.sowatch.tracker.map.MapClient;
 import com.sowatch.tracker.map.MapClient.Document;
 import com.sowatch.tracker.map.VersionInfo;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.channels.Channels;
+import java.nio.channels.Pipe;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,7 +28,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Publishes a run's maps. The documents are written first, so that an event only uploads them. */
+/** Publishes a run's maps. The patches are written first, so that an event only uploads them. */
 public final class MapPusher {
   /** Marks the lab's versions in the trackers' map history. */
   private static final String MESSAGE = "sowatch lab";
@@ -37,51 +42,26 @@ public final class MapPusher {
   private final Path directory;
   private final List<Upload> uploads = new ArrayList<>();
 
-  /** Writes full maps for the first of {@code updates}, and patches for the others. */
-  private MapPusher(AdminClient admin, List<MapUpdate> updates, Path directory) throws IOException {
+  private MapPusher(AdminClient admin, Path directory) {
     this.directory = directory;
     client = new MapClient(admin);
-    MapPair previous = null;
-    for (MapUpdate update : updates) {
-      MapPair maps = update.topology().getMaps();
-      JsonNode networkMeta = MapWriter.createNetworkMeta(maps.network());
-      JsonNode costMeta = MapWriter.createCostMeta(maps.network(), maps.costType());
-      if (previous == null) {
-        uploads.add(
-            new Upload(
-                update.timeMs(),
-                writeDocument(
-                    false,
-                    output ->
-                        MapWriter.writeNetworkMap(networkMeta, maps.network().getPids(), output)),
-                writeDocument(false, output -> MapWriter.writeCostMap(costMeta, maps, output))));
-      } else {
-        var diff = new MapDiff(previous, maps);
-        uploads.add(
-            new Upload(
-                update.timeMs(),
-                diff.findChangedPids().isEmpty()
-                    ? null
-                    : writeDocument(
-                        true, output -> MapWriter.writeNetworkPatch(networkMeta, diff, output)),
-                writeDocument(true, output -> MapWriter.writeCostPatch(costMeta, diff, output))));
-      }
-      previous = maps;
-    }
   }
 
   /** Sets the server price and the first maps, and waits until every tracker has the maps. */
   public static MapPusher prepareTrackers(AdminClient admin, World world, Path directory)
       throws IOException, InterruptedException {
     Scenario scenario = world.scenario();
-    var maps =
-        new MapPusher(
-            admin,
-            world.mapUpdates().stream()
-                .filter(update -> update.timeMs() < scenario.getEndMs())
-                .toList(),
-            directory);
-    long version = maps.pushInitialMaps();
+    List<MapUpdate> updates =
+        world.mapUpdates().stream()
+            .filter(update -> update.timeMs() < scenario.getEndMs())
+            .toList();
+    var maps = new MapPusher(admin, directory);
+    long version;
+    try (var jobs = new JobGroup()) {
+      jobs.startJob("map-patches", () -> maps.writePatches(updates));
+      version = maps.pushInitialMaps(updates.getFirst().topology().getMaps());
+      jobs.waitForJobs(() -> {});
+    }
     Double serverPrice = scenario.trackers().serverPrice();
     if (serverPrice != null) {
       admin.sendJson(
@@ -106,19 +86,66 @@ public final class MapPusher {
   }
 
   /** Publishes the first maps, unless that would replace an operator's. Returns their version. */
-  private long pushInitialMaps() throws IOException {
+  private long pushInitialMaps(MapPair maps) throws IOException {
     VersionInfo active = client.getActiveVersion();
     if (active.version() > 0 && !active.description().contains(MESSAGE)) {
       throw new IllegalArgumentException(
           "the trackers have map version %d, which the lab did not publish; use trackers without a map"
               .formatted(active.version()));
     }
-    return pushUpload(uploads.getFirst());
+    JsonNode networkMeta = MapWriter.createNetworkMeta(maps.network());
+    JsonNode costMeta = MapWriter.createCostMeta(maps.network(), maps.costType());
+    Document network =
+        writeDocument(
+            false,
+            output -> MapWriter.writeNetworkMap(networkMeta, maps.network().getPids(), output));
+    // Formatting the costs takes about as long as parsing them, so the two overlap.
+    var costs =
+        BodyPublishers.ofInputStream(
+            () -> openPipe(output -> MapWriter.writeCostMap(costMeta, maps, output)));
+    return pushUpload(new Upload(0, network, new Document(costs, false)));
+  }
+
+  private void writePatches(List<MapUpdate> updates) throws IOException {
+    for (int index = 1; index < updates.size(); index++) {
+      MapPair maps = updates.get(index).topology().getMaps();
+      var diff = new MapDiff(updates.get(index - 1).topology().getMaps(), maps);
+      JsonNode networkMeta = MapWriter.createNetworkMeta(maps.network());
+      JsonNode costMeta = MapWriter.createCostMeta(maps.network(), maps.costType());
+      uploads.add(
+          new Upload(
+              updates.get(index).timeMs(),
+              diff.findChangedPids().isEmpty()
+                  ? null
+                  : writeDocument(
+                      true, output -> MapWriter.writeNetworkPatch(networkMeta, diff, output)),
+              writeDocument(true, output -> MapWriter.writeCostPatch(costMeta, diff, output))));
+    }
+  }
+
+  /** Returns what a new thread writes. If that fails, the tracker rejects the truncated JSON. */
+  private static InputStream openPipe(ResponseBody content) {
+    try {
+      Pipe pipe = Pipe.open();
+      Thread.ofPlatform()
+          .name("lab-map-writer")
+          .daemon()
+          .start(() -> {
+            try (OutputStream output = Channels.newOutputStream(pipe.sink())) {
+              content.writeTo(output);
+            } catch (IOException _) {
+              // The upload has ended, and reports its own cause.
+            }
+          });
+      return Channels.newInputStream(pipe.source());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Publishes each later version at its time. Like an operator, it retries through an outage. */
   void pushUpdates(RunClock clock, RunState state, long scoreStartMs) throws InterruptedException {
-    for (Upload upload : uploads.subList(1, uploads.size())) {
+    for (Upload upload : uploads) {
       clock.sleepUntil(upload.timeMs());
       String unpublished =
           "the map update of " + (upload.timeMs() - scoreStartMs) / 1_000 + " s was not published";

@@ -2,9 +2,9 @@ package com.sowatch.lab.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.lab.check.TestScenarios;
 import com.sowatch.lab.check.RecorderSettings;
 import com.sowatch.lab.check.RunRecorder;
+import com.sowatch.lab.check.TestScenarios;
 import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
