@@ -338,8 +338,8 @@ paths:
         - {name: limit, in: query, schema: {type: integer}}
       responses:
         '200':
-          description: OK
-          content: {application/json: {schema: {type: array, items: {type: string}}}}
+          description: For pids, prefixes and costs, the count of changes and up to limit of them.
+          content: {application/json: {schema: {type: object}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/maps/revert:
     post:

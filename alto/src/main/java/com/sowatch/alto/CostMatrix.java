@@ -44,6 +44,14 @@ public final class CostMatrix implements CostFunction {
     return cost <= 1 << 24 && cost == (float) Math.rint(cost);
   }
 
+  /** Returns the shortest decimal text that identifies {@code cost}. */
+  public static String formatCost(float cost) {
+    if (Float.isNaN(cost)) {
+      return "undefined";
+    }
+    return isSmallInteger(cost) ? Integer.toString((int) cost) : Float.toString(cost);
+  }
+
   public int getSize() {
     return columns.length;
   }

@@ -3,7 +3,6 @@ package com.sowatch.alto.csv;
 import com.google.common.base.Splitter;
 import com.sowatch.alto.AltoException;
 import com.sowatch.alto.CostMatrix;
-import com.sowatch.alto.MapReport;
 import com.sowatch.alto.NetworkMap;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -114,7 +113,7 @@ final class CostRules {
         if (conflicts[destination][source]) {
           throw AltoException.forFieldValue(
               "cost",
-              MapReport.formatCost(costs.getCost(source, destination)),
+              CostMatrix.formatCost(costs.getCost(source, destination)),
               "from %s to %s conflicts with another row that is equally specific"
                   .formatted(network.getPidName(source), network.getPidName(destination)));
         }

@@ -2,7 +2,6 @@ package com.sowatch.alto.json;
 
 import com.sowatch.alto.AltoException;
 import com.sowatch.alto.CostMatrix;
-import com.sowatch.alto.MapReport;
 import com.sowatch.alto.NetworkMap;
 import java.math.BigDecimal;
 import java.util.List;
@@ -216,7 +215,8 @@ final class CostMapReader extends DocumentReader {
       float cost = costs.getCost(source, destination);
       if (!Float.isNaN(cost)) {
         row.set(
-            network.getPidName(destination), JsonInput.MAPPER.readTree(MapReport.formatCost(cost)));
+            network.getPidName(destination),
+            JsonInput.MAPPER.readTree(CostMatrix.formatCost(cost)));
       }
     }
     clearRow(source);

@@ -1,7 +1,7 @@
 package com.sowatch.cli.map;
 
 import com.sowatch.alto.MapPair;
-import com.sowatch.alto.MapReport;
+import com.sowatch.alto.MapSummary;
 import com.sowatch.alto.SyntheticNetwork;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -55,7 +55,7 @@ final class GenerateCommand extends MapSubcommand {
         new SyntheticNetwork(groupCounts, groupsPerMetro, tierCosts.getTierCosts(), jitter, seed)
             .createMaps(prefixCount);
     return List.of(
-        MapReport.describeMaps(maps).getFirst(),
+        MapSummary.summarizeMaps(maps).formatSize(),
         new MapFiles(getErrorWriter()).writeMaps(maps, outputDirectory));
   }
 }

@@ -1,7 +1,7 @@
 package com.sowatch.cli.map;
 
 import com.sowatch.alto.MapPair;
-import com.sowatch.alto.MapReport;
+import com.sowatch.alto.MapSummary;
 import com.sowatch.alto.NetworkMap;
 import com.sowatch.alto.csv.CsvImporter;
 import java.io.IOException;
@@ -57,7 +57,7 @@ final class ImportCommand extends MapSubcommand {
         costFile == null
             ? CsvImporter.assignTierCosts(network, tierCosts.getTierCosts())
             : importer.readCosts(costFile, network);
-    List<String> lines = new ArrayList<>(MapReport.describeMaps(maps));
+    List<String> lines = new ArrayList<>(MapSummary.summarizeMaps(maps).formatLines());
     lines.add(new MapFiles(getErrorWriter()).writeMaps(maps, outputDirectory));
     return lines;
   }

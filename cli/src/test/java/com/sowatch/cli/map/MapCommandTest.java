@@ -3,6 +3,7 @@ package com.sowatch.cli.map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.cli.Main;
+import com.sowatch.service.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 class MapCommandTest {
   @TempDir Path directory;
@@ -34,6 +36,12 @@ class MapCommandTest {
 
     assertThat(runCommand(0, "check", network, costs))
         .startsWith("ok: 30 PIDs in 3 ISPs, 100 prefixes, 900 costs");
+    assertThat(
+            Json.MAPPER
+                .readTree(runCommand(0, "check", "--json", network, costs))
+                .at("/maps/cost_count")
+                .asLong())
+        .isEqualTo(900);
     assertThat(runCommand(1, "check", costs, network)).contains("expected the member network-map");
     assertThat(runCommand(1, "check", network, directory.resolve("x"))).contains("no such file");
     Files.writeString(costs, Files.readString(costs).substring(0, 5000));
@@ -57,16 +65,20 @@ class MapCommandTest {
         "--metro-cost",
         4);
 
-    String diff =
-        runCommand(
-            0,
-            "diff",
-            "--limit=1",
-            before.resolve("network-map.json"),
-            before.resolve("cost-map.json"),
-            after.resolve("network-map.json"),
-            after.resolve("cost-map.json"));
+    Path[] files = {
+      before.resolve("network-map.json"),
+      before.resolve("cost-map.json"),
+      after.resolve("network-map.json"),
+      after.resolve("cost-map.json")
+    };
+    String diff = runCommand(0, "diff", "--limit=1", files[0], files[1], files[2], files[3]);
+    JsonNode json =
+        Json.MAPPER.readTree(
+            runCommand(0, "diff", "--json", files[0], files[1], files[2], files[3]));
 
+    assertThat(json.at("/prefixes/changes/0/new_pid").asString()).isEqualTo("a:m:2");
+    assertThat(json.at("/costs/count").asLong()).isEqualTo(2);
+    assertThat(json.at("/costs/changes/1/new_cost").asDouble()).isEqualTo(4);
     assertThat(diff.lines())
         .containsExactly(
             "PIDs added or removed: 0",

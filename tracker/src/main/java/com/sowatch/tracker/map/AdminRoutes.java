@@ -5,9 +5,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Longs;
 import com.sowatch.alto.AltoException;
+import com.sowatch.alto.MapChanges;
 import com.sowatch.alto.MapDiff;
-import com.sowatch.alto.MapReport;
 import com.sowatch.alto.MapSources;
+import com.sowatch.alto.MapSummary;
 import com.sowatch.alto.Pid;
 import com.sowatch.alto.json.JsonInput;
 import com.sowatch.alto.json.MapDraft;
@@ -55,14 +56,15 @@ record AdminRoutes(
     version
         .sources()
         .getFeeds()
-        .forEach((name, feed) -> feeds.put(name, MapReport.describeMaps(feed.maps()).getFirst()));
+        .forEach(
+            (name, feed) -> feeds.put(name, MapSummary.summarizeMaps(feed.maps()).formatSize()));
     Map<String, MapStatus.Upstream> upstreams = new TreeMap<>();
     for (var entry : subscriptions.listLocalSubscriptions().entrySet()) {
       String status = subscriptions.getLocalStatus(entry.getKey());
       upstreams.put(
           entry.getKey(), new MapStatus.Upstream(entry.getValue().directoryUrl(), status));
     }
-    var summary = MapReport.describeMaps(version.topology().getMaps());
+    var summary = MapSummary.summarizeMaps(version.topology().getMaps()).formatLines();
     call.sendJson(new MapStatus(version.info(), summary, feeds, upstreams));
   }
 
@@ -75,7 +77,7 @@ record AdminRoutes(
     MapDiff diff =
         new MapDiff(
             oldSources.computeEffectiveMaps(), replica.loadSources(to).computeEffectiveMaps());
-    call.sendJson(MapReport.describeDiff(diff, Math.clamp(limit, 0, MAX_DETAIL_COUNT)));
+    call.sendJson(MapChanges.listChanges(diff, Math.clamp(limit, 0, MAX_DETAIL_COUNT)));
   }
 
   private void handlePush(HttpCall call) throws IOException, InterruptedException {

@@ -1,5 +1,6 @@
 package com.sowatch.tracker.map;
 
+import com.sowatch.alto.MapChanges;
 import com.sowatch.service.Json;
 import com.sowatch.service.admin.AdminClient;
 import java.io.IOException;
@@ -22,7 +23,7 @@ public record MapClient(AdminClient client) {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final long MIN_UPLOAD_BYTES_PER_SECOND = 100_000;
 
-  /** A full map or a patch. {@code body} must have a known length and be repeatable. */
+  /** A full map or a patch. {@code body} must be repeatable; a network map's needs a length. */
   public record Document(BodyPublisher body, boolean isPatch) {
     public static Document fromFile(Path file, boolean isPatch) throws IOException {
       return new Document(BodyPublishers.ofFile(file), isPatch);
@@ -105,14 +106,14 @@ public record MapClient(AdminClient client) {
   }
 
   /** By default {@code to} is the active version, and {@code from} the one before {@code to}. */
-  public List<String> describeDiff(@Nullable Long from, @Nullable Long to, int maxDetailCount)
+  public MapChanges listChanges(@Nullable Long from, @Nullable Long to, int maxDetailCount)
       throws IOException {
     Query query =
         new Query("/diff")
             .addParameter("from", from)
             .addParameter("to", to)
             .addParameter("limit", maxDetailCount);
-    return List.of(sendRequest("GET", query, BodyPublishers.noBody(), String[].class));
+    return sendRequest("GET", query, BodyPublishers.noBody(), MapChanges.class);
   }
 
   private <T> T sendRequest(String method, Query query, BodyPublisher body, Class<T> type)

@@ -61,7 +61,8 @@ class MapReplicationTest {
     assertThat(first.client.listVersions())
         .extracting(VersionInfo::description)
         .containsExactly("push (operator)", "push (operator)", "revert to 1: bad costs");
-    assertThat(first.client.describeDiff(null, null, 5)).endsWith("  a:1 to a:2: 4 -> 3");
+    assertThat(first.client.listChanges(null, null, 5).formatLines())
+        .endsWith("  a:1 to a:2: 4 -> 3");
   }
 
   @Test
