@@ -13,7 +13,7 @@ import java.time.Duration;
  * @param bindAddress port 0 picks a free port
  * @param electionTimeout a follower starts an election after 1 to 1.6 times this much silence
  * @param snapshotThresholdBytes a replica takes a snapshot after about this many bytes of entries,
- *     or after the size of its last snapshot if that is larger
+ *     or after four times the size of its last snapshot if that is larger
  */
 public record HostSettings(
     String clusterId,
@@ -25,7 +25,7 @@ public record HostSettings(
     Duration electionTimeout,
     long snapshotThresholdBytes) {
   public static final Duration DEFAULT_ELECTION_TIMEOUT = Duration.ofMillis(500);
-  public static final long DEFAULT_SNAPSHOT_THRESHOLD_BYTES = 128 << 20;
+  public static final long DEFAULT_SNAPSHOT_THRESHOLD_BYTES = 16 << 20;
 
   /** Rejects a value outside its documented range. */
   public HostSettings {

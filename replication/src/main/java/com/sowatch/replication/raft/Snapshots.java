@@ -19,6 +19,9 @@ final class Snapshots {
   /** Charged for each entry, so that empty entries are compacted too. */
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
+  /** Snapshots add at most a quarter to the writes, and replay is bounded by the state's size. */
+  private static final int LOG_BYTES_PER_SNAPSHOT_BYTE = 4;
+
   /** A snapshot is offered to a dead follower several times a second. */
   private static final long VERIFICATION_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -88,7 +91,10 @@ final class Snapshots {
 
   /** Random, so that neither the groups of a node nor the replicas of a group stay in step. */
   private long drawInterval() {
-    long meanBytes = Math.max(host.settings().snapshotThresholdBytes(), lastSnapshotBytes);
+    long meanBytes =
+        Math.max(
+            host.settings().snapshotThresholdBytes(),
+            LOG_BYTES_PER_SNAPSHOT_BYTE * lastSnapshotBytes);
     return (long) (meanBytes * ThreadLocalRandom.current().nextDouble(0.75, 1.25));
   }
 }
