@@ -2,6 +2,7 @@ package com.sowatch.lab.check;
 
 import com.sowatch.source.TrackerTransport;
 import java.util.BitSet;
+import java.util.List;
 
 /** Records a server, and the seconds in which it could have served any viewer. */
 public final class ServerRecorder extends ClientRecorder {
@@ -9,6 +10,7 @@ public final class ServerRecorder extends ClientRecorder {
   private BitSet availableSeconds = new BitSet();
   private long availableSinceMs = Long.MAX_VALUE;
   private boolean isIsolated;
+  private List<ViewerPartition> partitions = List.of();
 
   ServerRecorder(PartitionRecorder partition, long id, TrackerTransport network) {
     super(partition, id, network);
@@ -19,6 +21,20 @@ public final class ServerRecorder extends ClientRecorder {
     onClosed(nowMs);
     titleIds = newTitleIds;
     onCapacityChanged(nowMs);
+  }
+
+  /** Sets all past and present partitions that separate the server from some viewers only. */
+  public void setPartitions(List<ViewerPartition> newPartitions) {
+    partitions = List.copyOf(newPartitions);
+  }
+
+  public boolean isPartitionedFrom(long viewerId, long nowMs) {
+    for (ViewerPartition candidate : partitions) {
+      if (nowMs < candidate.endMs() && candidate.containsViewer(viewerId)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override
@@ -47,7 +63,7 @@ public final class ServerRecorder extends ClientRecorder {
     if (!availableSeconds.isEmpty()) {
       measurements.availabilities.add(
           new StarvationChecker.Availability(
-              id, titleIds.toByteArray(), availableSeconds.toByteArray()));
+              id, titleIds.toByteArray(), availableSeconds.toByteArray(), partitions));
       availableSeconds = new BitSet();
     }
   }

@@ -14,12 +14,21 @@ final class StarvationChecker {
 
   /** The titles of a server, and the seconds throughout which it had a free slot, as bit sets. */
   @SuppressWarnings("ArrayRecordComponent") // Only stored and read; never compared.
-  record Availability(long serverId, byte[] titleIds, byte[] seconds) {}
+  record Availability(
+      long serverId, byte[] titleIds, byte[] seconds, List<ViewerPartition> partitions) {}
 
-  private record Server(long id, BitSet titleIds, BitSet seconds) {
+  private record Server(
+      long id, BitSet titleIds, BitSet freeSeconds, List<ViewerPartition> partitions) {
     boolean couldServe(Starvation starvation) {
       if (!titleIds.get(starvation.titleId())) {
         return false;
+      }
+      BitSet seconds = (BitSet) freeSeconds.clone();
+      for (ViewerPartition partition : partitions) {
+        if (partition.containsViewer(starvation.viewerId())) {
+          seconds.clear(
+              (int) (partition.startMs() / 1_000), (int) Math.ceilDiv(partition.endMs(), 1_000));
+        }
       }
       int start = seconds.nextSetBit((int) Math.ceilDiv(starvation.startMs(), 1_000));
       while (start >= 0 && start * 1_000L + STARVATION_MS <= starvation.endMs()) {
@@ -39,7 +48,11 @@ final class StarvationChecker {
     List<Server> servers =
         measurements.availabilities.stream()
             .map(a ->
-                new Server(a.serverId(), BitSet.valueOf(a.titleIds()), BitSet.valueOf(a.seconds())))
+                new Server(
+                    a.serverId(),
+                    BitSet.valueOf(a.titleIds()),
+                    BitSet.valueOf(a.seconds()),
+                    a.partitions()))
             .sorted(Comparator.comparingLong(Server::id))
             .toList();
     for (Starvation starvation : measurements.starvations) {

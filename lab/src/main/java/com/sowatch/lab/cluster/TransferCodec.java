@@ -25,7 +25,8 @@ final class TransferCodec {
     output.writeInt(message.transferId());
     switch (message) {
       case Request request -> {
-        output.writeByte(REQUEST).writeLong(request.viewerId()).writeInt(request.titleId());
+        output.writeByte(REQUEST).writeLong(request.viewerId());
+        output.writeInt(request.endpointHash()).writeInt(request.titleId());
         output.writeInt(request.piece()).writeInt(request.byteCount());
         output.writeDouble(request.maxBytesPerMs());
         Ticket ticket = request.ticket();
@@ -61,6 +62,7 @@ final class TransferCodec {
               arrivalMs,
               transferId,
               input.readLong(),
+              input.readInt(),
               input.readInt(),
               input.readInt(),
               input.readInt(),

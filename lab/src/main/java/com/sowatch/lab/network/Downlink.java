@@ -48,6 +48,7 @@ final class Downlink {
               arrivalMs,
               download.transferId,
               viewer.peerId,
+              transfer.getSource().getEndpoint().hashCode(),
               transfer.getTitle().id(),
               transfer.getPiece(),
               transfer.getLength(),

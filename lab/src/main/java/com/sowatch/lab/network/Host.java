@@ -23,13 +23,17 @@ abstract sealed class Host extends Alarm implements TrackerTransport
   /** Until then, the host's logic is not polled. See {@link HostGroup#suspendHost}. */
   long suspensionEndMs;
 
-  private final HostIdentity identity;
+  /** Until then, the process is paused: every event for it waits. */
+  long pauseEndMs;
+
+  private HostIdentity identity;
+  private int addressIndex;
   private final HostClock clock;
 
-  Host(HostGroup group, long peerId, int slotCount) {
+  Host(HostGroup group, long peerId, int port, int slotCount) {
     this.group = group;
     this.peerId = peerId;
-    identity = new HostIdentity(peerId, group.world.geography().getEndpoint(peerId));
+    identity = new HostIdentity(peerId, group.world.geography().getEndpoint(peerId).withPort(port));
     clock = HostClock.createRandom(group.world.scenario().network().clockDrift(), group.random);
     incarnation = group.random.nextLong();
     uplink = new Uplink(this, incarnation, slotCount);
@@ -40,7 +44,11 @@ abstract sealed class Host extends Alarm implements TrackerTransport
   /** Returns what the host does with a request, if it has a free slot. */
   abstract Outcome decideOutcome(TransferMessage.Request request, long nowMs);
 
-  abstract double getUplinkBytesPerMs(long nowMs);
+  abstract double getUplinkMbit(long nowMs);
+
+  final double getUplinkBytesPerMs(long nowMs) {
+    return nowMs < pauseEndMs ? 0 : FairShare.toBytesPerMs(getUplinkMbit(nowMs));
+  }
 
   /** Returns when the uplink's capacity next changes by itself. */
   long findUplinkChangeMs(long nowMs) {
@@ -68,7 +76,10 @@ abstract sealed class Host extends Alarm implements TrackerTransport
   }
 
   final void onRequest(TransferMessage.Request request, long nowMs) {
-    Outcome outcome = decideOutcome(request, nowMs);
+    // A baseline's lists do not follow changes of address.
+    boolean isStale =
+        request.endpointHash() != identity.address().hashCode() && group.logicFactory.usesShards();
+    Outcome outcome = isStale ? Outcome.UNREACHABLE : decideOutcome(request, nowMs);
     if (outcome.isRunningAtSource()) {
       uplink.admitRequest(request, outcome, nowMs);
     } else {
@@ -77,10 +88,43 @@ abstract sealed class Host extends Alarm implements TrackerTransport
   }
 
   final void onReply(Reply reply, long nowMs) {
-    Reply passed = nowMs < trackerPartitionEndMs ? null : getRecorder().receiveReply(reply, nowMs);
-    if (passed != null) {
-      applyReply(passed, nowMs);
+    if (nowMs < trackerPartitionEndMs) {
+      return;
     }
+    if (pauseEndMs - nowMs > HostGroup.OVERDUE_DELAY_MS) {
+      group.deliverOverdueReply(peerId, reply, nowMs, pauseEndMs);
+    } else if (nowMs < pauseEndMs) {
+      group.deliverReply(peerId, reply, pauseEndMs);
+    } else {
+      Reply passed = getRecorder().receiveReply(reply, nowMs);
+      if (passed != null) {
+        applyReply(passed, nowMs);
+      }
+    }
+  }
+
+  /** Stalls the uploads, and defers timers and messages, until {@code endMs}. */
+  void pause(long endMs, long nowMs) {
+    pauseEndMs = Math.max(pauseEndMs, endMs);
+    setAlarm(group.wheel, pauseEndMs);
+    uplink.onAlarm(nowMs);
+    group.wheel.schedule(pauseEndMs, uplink::onAlarm);
+  }
+
+  final int getAddressIndex() {
+    return addressIndex;
+  }
+
+  final int getPort() {
+    return identity.address().port();
+  }
+
+  /** Uploads from the former address stall, and requests to it get no answer. */
+  void changeAddress(int newAddressIndex, long nowMs) {
+    addressIndex = newAddressIndex;
+    Endpoint address = group.world.geography().getEndpoint(peerId, addressIndex);
+    identity = new HostIdentity(peerId, address.withPort(getPort()));
+    uplink.interruptUploads(Outcome.DEPARTED, nowMs);
   }
 
   /** Takes an exchange from the host's logic. */

@@ -15,6 +15,7 @@ import com.sowatch.protocol.Timing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -43,6 +44,7 @@ public final class HostGroup {
   final RandomGenerator random;
 
   private final Long2ObjectHashMap<Host> hosts = new Long2ObjectHashMap<>();
+  private final DatagramReplayer replayer;
   private int nextTransferId;
   private long exchangeCount;
 
@@ -62,6 +64,7 @@ public final class HostGroup {
     this.logicFactory = logicFactory;
     diagnostics = new Diagnostics(world);
     random = world.seeds().createRandom("hosts", index);
+    replayer = new DatagramReplayer(this);
     ServerMachine.scheduleMachines(this);
     new Arrivals(this).scheduleArrivals();
     new ViewerEvents(this).scheduleEvents();
@@ -107,14 +110,7 @@ public final class HostGroup {
             host.getRecorder().recordOverdueReply(reply, nowMs);
           }
         });
-    wheel.schedule(
-        arrivalMs,
-        nowMs -> {
-          Host host = hosts.get(peerId);
-          if (host != null) {
-            host.applyReply(reply, nowMs);
-          }
-        });
+    scheduleForHost(peerId, arrivalMs, (host, nowMs) -> host.applyReply(reply, nowMs));
   }
 
   /** Schedules the arrival of a message for one of this group's hosts. */
@@ -124,12 +120,25 @@ public final class HostGroup {
 
   /** Schedules a call to a viewer's logic, and then a poll. */
   public void deliverToLogic(long peerId, long arrivalMs, Consumer<ViewerLogic> call) {
-    wheel.schedule(
+    scheduleForHost(
+        peerId,
         arrivalMs,
+        (host, nowMs) -> {
+          call.accept(((ViewerHost) host).logic);
+          host.poll(nowMs);
+        });
+  }
+
+  /** Schedules an action that waits while the host is paused, and is dropped if it has gone. */
+  private void scheduleForHost(long peerId, long timeMs, ObjLongConsumer<Host> action) {
+    wheel.schedule(
+        timeMs,
         nowMs -> {
-          if (hosts.get(peerId) instanceof ViewerHost viewer) {
-            call.accept(viewer.logic);
-            viewer.poll(nowMs);
+          Host host = hosts.get(peerId);
+          if (host != null && nowMs < host.pauseEndMs) {
+            scheduleForHost(peerId, host.pauseEndMs, action);
+          } else if (host != null) {
+            action.accept(host, nowMs);
           }
         });
   }
@@ -200,6 +209,7 @@ public final class HostGroup {
   void sendExchange(HostIdentity sender, Endpoint tracker, Exchange exchange) {
     exchangeCount++;
     runtime.sendExchange(sender, tracker, exchange, getNowMs());
+    replayer.captureExchange(sender.peerId(), tracker, exchange, getNowMs());
   }
 
   void sendTransferMessage(TransferMessage message) {
@@ -230,7 +240,9 @@ public final class HostGroup {
 
   private void applyTransferMessage(TransferMessage message, long nowMs) {
     Host host = hosts.get(message.recipientId());
-    if (message instanceof TransferMessage.Request request) {
+    if (host != null && nowMs < host.pauseEndMs) {
+      wheel.schedule(host.pauseEndMs, timeMs -> applyTransferMessage(message, timeMs));
+    } else if (message instanceof TransferMessage.Request request) {
       if (host == null) {
         sendProgress(request, Outcome.DEPARTED, 0, 0, nowMs);
       } else {

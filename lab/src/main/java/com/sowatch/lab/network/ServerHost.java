@@ -20,7 +20,7 @@ final class ServerHost extends Host {
   private double uplinkMbit;
 
   ServerHost(HostGroup group, long serverId, int slotCount, long nowMs) {
-    super(group, serverId, slotCount);
+    super(group, serverId, Geography.SOURCE_PORT, slotCount);
     this.slotCount = slotCount;
     recorder = group.recorder.addServer(serverId, slotCount, this::transmitExchange, nowMs);
     agent =
@@ -60,18 +60,28 @@ final class ServerHost extends Host {
   }
 
   @Override
+  void pause(long endMs, long nowMs) {
+    super.pause(endMs, nowMs);
+    recorder.setIsolated(true, nowMs);
+    group.wheel.schedule(endMs, timeMs -> recorder.setIsolated(timeMs < pauseEndMs, timeMs));
+  }
+
+  @Override
   ServerRecorder getRecorder() {
     return recorder;
   }
 
   @Override
   Outcome decideOutcome(TransferMessage.Request request, long nowMs) {
+    if (recorder.isPartitionedFrom(request.viewerId(), nowMs)) {
+      return Outcome.UNREACHABLE;
+    }
     return titleIds.get(request.titleId()) ? Outcome.SOUND : Outcome.NOT_HELD;
   }
 
   @Override
-  double getUplinkBytesPerMs(long nowMs) {
-    return FairShare.toBytesPerMs(uplinkMbit);
+  double getUplinkMbit(long nowMs) {
+    return uplinkMbit;
   }
 
   @Override

@@ -1,11 +1,14 @@
 package com.sowatch.lab.network;
 
+import com.sowatch.lab.check.ViewerPartition;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.ServerEvent;
 import com.sowatch.lab.scenario.TimelineEvent;
 import com.sowatch.lab.workload.Cluster;
 import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.protocol.ServerAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +20,7 @@ final class ServerMachine {
   private final HostGroup group;
   private final Cluster cluster;
   private final long serverId;
+  private final List<ViewerPartition> ispPartitions = new ArrayList<>();
   private int slotCount;
   private double uplinkMbit;
   private long outageEndMs;
@@ -60,8 +64,21 @@ final class ServerMachine {
 
   private void applyEvent(ServerEvent event, long nowMs) {
     switch (event) {
-      // The fleet's placement already includes these.
-      case ServerEvent.PublishTitle _, ServerEvent.MoveTitle _ -> {}
+      // The fleet already includes these.
+      case ServerEvent.PublishTitle _,
+          ServerEvent.MoveTitle _,
+          ServerEvent.ChangeServerAddresses _ -> {}
+      case ServerEvent.PauseServers pause -> {
+        if (host != null) {
+          host.pause(nowMs + pause.duration().toMillis(), nowMs);
+        }
+      }
+      case ServerEvent.PartitionServersFromIsp partition ->
+          ispPartitions.add(
+              new ViewerPartition(
+                  group.world.geography().listLocations(partition.isp()),
+                  nowMs,
+                  nowMs + partition.duration().toMillis()));
       case ServerEvent.ChangeServers change -> {
         if (change.slotFactor() != null) {
           slotCount = (int) Math.round(cluster.slotCount() * change.slotFactor());
@@ -90,6 +107,15 @@ final class ServerMachine {
       group.addHost(host);
     }
     host.trackerPartitionEndMs = partitionEndMs;
+    host.getRecorder().setPartitions(ispPartitions);
+    int addressIndex = group.world.servers().countAddressChanges(cluster.index(), nowMs);
+    if (addressIndex != host.getAddressIndex()) {
+      host.changeAddress(addressIndex, nowMs);
+    }
+    if (nowMs < host.pauseEndMs) {
+      group.wheel.schedule(host.pauseEndMs, this::updateHost);
+      return;
+    }
     host.configure(group.world.servers().getTitleIds(cluster, nowMs), slotCount, uplinkMbit, nowMs);
   }
 }

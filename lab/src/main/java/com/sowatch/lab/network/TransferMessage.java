@@ -20,6 +20,7 @@ public sealed interface TransferMessage {
   /**
    * The viewer asks for {@code byteCount} bytes of a piece.
    *
+   * @param endpointHash of the address and port that the viewer connects to
    * @param maxBytesPerMs the transfer's share of the viewer's downlink
    */
   record Request(
@@ -27,6 +28,7 @@ public sealed interface TransferMessage {
       long arrivalMs,
       int transferId,
       long viewerId,
+      int endpointHash,
       int titleId,
       int piece,
       int byteCount,

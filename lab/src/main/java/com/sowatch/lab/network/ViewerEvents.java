@@ -36,17 +36,21 @@ final class ViewerEvents {
     for (ViewerHost viewer : group.viewers) {
       if (isMatch(event.select(), viewer, startMs)
           && random.nextDouble() < event.select().share()) {
-        group.wheel.schedule(
-            startMs + random.nextLong(event.over().toMillis() + 1),
-            nowMs -> {
-              if (viewer.listIndex >= 0) {
-                applyEvent(event, viewer, nowMs);
-              } else if (event instanceof ViewerEvent.Leave) {
-                applyToReplacement(event, nowMs);
-              }
-            });
+        scheduleEvent(event, viewer, startMs + random.nextLong(event.over().toMillis() + 1));
       }
     }
+  }
+
+  private void scheduleEvent(ViewerEvent event, ViewerHost viewer, long timeMs) {
+    group.wheel.schedule(
+        timeMs,
+        nowMs -> {
+          if (viewer.listIndex >= 0) {
+            applyEvent(event, viewer, nowMs);
+          } else if (event instanceof ViewerEvent.Leave) {
+            applyToReplacement(event, nowMs);
+          }
+        });
   }
 
   /**
@@ -73,7 +77,15 @@ final class ViewerEvents {
   }
 
   private void applyEvent(ViewerEvent event, ViewerHost viewer, long nowMs) {
+    if (nowMs < viewer.pauseEndMs) {
+      scheduleEvent(event, viewer, viewer.pauseEndMs);
+      return;
+    }
     switch (event) {
+      case ViewerEvent.PauseViewers pause ->
+          viewer.pause(nowMs + pause.duration().toMillis(), nowMs);
+      case ViewerEvent.ChangeViewerAddresses _ ->
+          viewer.changeAddress(viewer.getAddressIndex() + 1, nowMs);
       case ViewerEvent.Leave leave -> viewer.leave(leave.withNotice(), nowMs);
       case ViewerEvent.SwitchTitle change -> {
         viewer.session =

@@ -49,7 +49,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   private long peerPartitionEndMs;
 
   ViewerHost(HostGroup group, ViewerPlan plan, long nowMs) {
-    super(group, plan.peerId(), plan.profile().slotCount());
+    super(group, plan.peerId(), choosePort(group, plan), plan.profile().slotCount());
     profile = plan.profile();
     session = plan.session();
     mapVersion = plan.mapVersion();
@@ -67,7 +67,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     Viewers viewers = group.world.scenario().viewers();
     var settings =
         new ViewerSettings(
-            Geography.SOURCE_PORT,
+            getPort(),
             profile.slotCount(),
             Math.round(viewers.slotMbit() * 1e6),
             viewers.shareCachedTitles());
@@ -77,6 +77,13 @@ final class ViewerHost extends Host implements ViewerEnvironment {
         group.logicFactory.createLogic(
             new ViewerLogic.Context(group, peerId, settings, start, inventory, this, recorder),
             getLocalTime(nowMs));
+  }
+
+  /** By default, the SDK lets the system choose its port at each start. */
+  private static int choosePort(HostGroup group, ViewerPlan plan) {
+    return plan.kind() == ViewerPlan.Kind.RESTART
+        ? group.random.nextInt(32_768, 65_536)
+        : Geography.SOURCE_PORT;
   }
 
   /** Plays from the session's position at {@code nowMs}, or leaves if it has ended. */
@@ -147,6 +154,20 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     }
   }
 
+  @Override
+  void pause(long endMs, long nowMs) {
+    super.pause(endMs, nowMs);
+    startPartition(Counterpart.SERVERS, endMs, nowMs); // No server can help a paused viewer.
+  }
+
+  @Override
+  void changeAddress(int newAddressIndex, long nowMs) {
+    super.changeAddress(newAddressIndex, nowMs);
+    for (Download download : downlink.getDownloads()) {
+      failDownload(download, FailureKind.UNREACHABLE, nowMs);
+    }
+  }
+
   boolean isUsableSource(long nowMs) {
     return profile.slotCount() > 0
         && profile.behaviour().isUsableSource()
@@ -167,6 +188,10 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   }
 
   void onDownloadFinished(Download download, long nowMs) {
+    if (nowMs < pauseEndMs) {
+      download.setAlarm(group.wheel, pauseEndMs); // The piece waits in the socket's buffer.
+      return;
+    }
     if (profile.behaviour() == Behaviour.FALSE_ACCUSATIONS
         && !download.isCorrupt
         && !PeerIds.isServer(download.sourceId)) {
@@ -213,8 +238,8 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   }
 
   @Override
-  double getUplinkBytesPerMs(long nowMs) {
-    return FairShare.toBytesPerMs(profile.getUplinkMbit(peerId, nowMs));
+  double getUplinkMbit(long nowMs) {
+    return profile.getUplinkMbit(peerId, nowMs);
   }
 
   @Override

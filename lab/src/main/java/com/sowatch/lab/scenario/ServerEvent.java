@@ -38,6 +38,19 @@ public sealed interface ServerEvent extends TimelineEvent {
   record ServerOutage(Duration at, @Default("{}") Selector select, Duration duration)
       implements ServerEvent {}
 
+  /** Machines' processes are suspended, while their clocks run on. */
+  record PauseServers(Duration at, @Default("{}") Selector select, Duration duration)
+      implements ServerEvent {}
+
+  /** Machines get another address in their group without being told, and lose their connections. */
+  record ChangeServerAddresses(Duration at, @Default("{}") Selector select)
+      implements ServerEvent {}
+
+  /** Viewers in {@code isp} cannot connect to the machines. Trackers and other viewers can. */
+  record PartitionServersFromIsp(
+      Duration at, @Default("{}") Selector select, Duration duration, int isp)
+      implements ServerEvent {}
+
   /** Machines cannot reach the trackers. Viewers can still reach them. */
   record PartitionServers(Duration at, @Default("{}") Selector select, Duration duration)
       implements ServerEvent {}

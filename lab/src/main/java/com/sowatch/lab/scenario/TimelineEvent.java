@@ -5,7 +5,13 @@ import java.time.Duration;
 
 /** A change during the run. In YAML, the key {@code event} holds its {@link #getLabel label}. */
 public sealed interface TimelineEvent
-    permits ViewerEvent, ArrivalEvent, ServerEvent, MapEvent, TrackerEvent, DegradeDatagrams {
+    permits ViewerEvent,
+        ArrivalEvent,
+        ServerEvent,
+        MapEvent,
+        TrackerEvent,
+        DegradeDatagrams,
+        ReplayDatagrams {
   /** Returns the time from the start of scoring. */
   Duration at();
 

@@ -64,12 +64,14 @@ final class TimelineValidator {
               event, "tracker", List.of(Integer.parseInt(text)), scenario.trackers().count());
         }
       }
-      case ArrivalEvent.JoinStorm _, DegradeDatagrams _ -> {}
+      case ArrivalEvent.JoinStorm _, DegradeDatagrams _, ReplayDatagrams _ -> {}
     }
     if (event instanceof ViewerEvent.SwitchTitle titleSwitch) {
       validateTitle(event, titleSwitch.title());
     } else if (event instanceof ServerEvent.MoveTitle move) {
       validateTitle(event, move.title());
+    } else if (event instanceof ServerEvent.PartitionServersFromIsp partition) {
+      validateIndexes(event, "isp", List.of(partition.isp()), scenario.network().isps());
     } else if (event instanceof ServerEvent.PublishTitle title
         && !(title.name().matches("[a-zA-Z].*") && publishedNames.add(title.name()))) {
       throw binder.createError(

@@ -48,7 +48,20 @@ public sealed interface ViewerEvent extends TimelineEvent {
       @Range(min = 1) @Nullable Integer cachePieces)
       implements ViewerEvent {}
 
-  /** Viewers crash, and start again after {@code duration} with their caches and stored state. */
+  /** Viewers' processes are suspended, while their clocks run on. */
+  record PauseViewers(
+      Duration at, @Default("{}") Selector select, @Default("0s") Duration over, Duration duration)
+      implements ViewerEvent {}
+
+  /** Viewers get another address in their group without being told, and lose their connections. */
+  record ChangeViewerAddresses(
+      Duration at, @Default("{}") Selector select, @Default("0s") Duration over)
+      implements ViewerEvent {}
+
+  /**
+   * Viewers crash, and start again after {@code duration} on another port, with their caches and
+   * stored state.
+   */
   record RestartViewers(
       Duration at,
       @Default("{}") Selector select,

@@ -2,6 +2,7 @@ package com.sowatch.lab.sim;
 
 import com.sowatch.lab.scenario.ArrivalEvent;
 import com.sowatch.lab.scenario.Bounds;
+import com.sowatch.lab.scenario.ClientFaults;
 import com.sowatch.lab.scenario.DegradeDatagrams;
 import com.sowatch.lab.scenario.MapEvent;
 import com.sowatch.lab.scenario.Network;
@@ -17,11 +18,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
 /** Draws a timeline of overlapping tracker, network, source and map faults from a seed. */
 public final class FaultSchedule {
   private static final int MAX_FAULT_COUNT = 12;
+  private static final int MAX_CLIENT_FAULT_COUNT = 4;
   private static final int MAX_FAULT_MS = 60_000;
   private static final Duration SPREAD = Duration.ofSeconds(2);
 
@@ -42,27 +45,37 @@ public final class FaultSchedule {
   /** Returns {@code base} with random faults in the first two thirds of its scoring. */
   public static Scenario addFaults(Scenario base, long seed) {
     var schedule = new FaultSchedule(base, seed);
-    schedule.drawFaults();
+    schedule.drawFaults(2, MAX_FAULT_COUNT, schedule::addFault);
+    schedule.drawFaults(1, MAX_CLIENT_FAULT_COUNT, schedule::addClientFault);
     schedule.events.sort(Comparator.comparing(TimelineEvent::at));
     return base.withTimeline(List.copyOf(schedule.events));
   }
 
-  private void drawFaults() {
+  private void drawFaults(int minCount, int maxCount, BiConsumer<Duration, Duration> addFault) {
     long periodMs = 2 * base.duration().toMillis() / 3;
     long atMs = random.nextLong(periodMs);
-    for (int count = random.nextInt(2, MAX_FAULT_COUNT + 1); count > 0; count--) {
+    for (int count = random.nextInt(minCount, maxCount + 1); count > 0; count--) {
       // Half of the faults strike while the system is still reacting to the previous one.
       atMs = random.nextBoolean() ? random.nextLong(periodMs) : atMs + random.nextLong(2_000);
       Duration at = Duration.ofMillis(atMs);
       Duration duration =
           Duration.ofMillis(
               (long) (100 * StrictMath.pow(MAX_FAULT_MS / 100.0, Math.sqrt(random.nextDouble()))));
-      switch (random.nextInt(8)) {
-        case 0, 1, 2 -> addTrackerFault(at, duration);
-        case 3, 4 -> events.add(drawViewerEvent(at, duration));
-        case 5 -> events.add(drawServerEvent(at, duration));
-        default -> events.add(drawOtherEvent(at, duration));
-      }
+      addFault.accept(at, duration);
+    }
+  }
+
+  private void addClientFault(Duration at, Duration duration) {
+    int isp = random.nextInt(base.network().isps());
+    events.add(ClientFaults.drawEvent(at, duration, drawSelector(), isp, random));
+  }
+
+  private void addFault(Duration at, Duration duration) {
+    switch (random.nextInt(8)) {
+      case 0, 1, 2 -> addTrackerFault(at, duration);
+      case 3, 4 -> events.add(drawViewerEvent(at, duration));
+      case 5 -> events.add(drawServerEvent(at, duration));
+      default -> events.add(drawOtherEvent(at, duration));
     }
   }
 

@@ -7,6 +7,7 @@ import com.sowatch.lab.scenario.Selector;
 import com.sowatch.protocol.Endpoint;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,7 +17,7 @@ import java.util.stream.Stream;
  * with one location for each server cluster outside them.
  */
 public final class Geography {
-  /** The HTTP port of every simulated source. */
+  /** The HTTP port of a simulated source, until it restarts. */
   public static final int SOURCE_PORT = 8_080;
 
   /** The most that two locations share. */
@@ -96,6 +97,24 @@ public final class Geography {
   public Endpoint getEndpoint(long peerId) {
     Address address = network.getAddress(PeerIds.getLocation(peerId), PeerIds.getSerial(peerId));
     return new Endpoint(address.high(), address.low(), SOURCE_PORT);
+  }
+
+  /** Returns the endpoint of a host after {@code addressIndex} changes of its address. */
+  public Endpoint getEndpoint(long peerId, int addressIndex) {
+    if (addressIndex == 0) {
+      return getEndpoint(peerId);
+    }
+    return new Endpoint(
+        network.getIpv6Prefix(PeerIds.getLocation(peerId)).high(),
+        (long) addressIndex << Integer.SIZE | PeerIds.getSerial(peerId),
+        SOURCE_PORT);
+  }
+
+  public List<Integer> listLocations(int isp) {
+    return IntStream.range(0, viewerWeights.length)
+        .filter(index -> getIsp(index) == isp)
+        .boxed()
+        .toList();
   }
 
   /** Returns whether the location is in the selector's ISPs and regions. */

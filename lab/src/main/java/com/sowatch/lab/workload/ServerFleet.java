@@ -6,6 +6,7 @@ import com.sowatch.lab.scenario.ServerEvent;
 import com.sowatch.lab.scenario.Servers;
 import com.sowatch.lab.scenario.TimelineEvent;
 import com.sowatch.protocol.ServerAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -27,6 +28,8 @@ public final class ServerFleet {
 
   private record Outage(long detectedMs, long endMs, BitSet clusterIndexes) {}
 
+  private record AddressChange(long timeMs, BitSet clusterIndexes) {}
+
   private final Geography geography;
   private final Titles titles;
   private final List<Cluster> clusters = new ArrayList<>();
@@ -41,6 +44,7 @@ public final class ServerFleet {
   private final int[][] clusterOrders;
 
   private final List<Outage> outages = new ArrayList<>();
+  private final List<AddressChange> addressChanges = new ArrayList<>();
   private int machineCount;
 
   ServerFleet(Scenario scenario, Geography geography, Titles titles, Seeds seeds) {
@@ -113,11 +117,26 @@ public final class ServerFleet {
         }
         if (placement.get(index).get(titleId) && isKnownToBeDown(index, nowMs) == isDown) {
           List<ServerAddress> machines = clusters.get(index).machines();
-          servers.add(machines.get(Math.floorMod(machineSeed, machines.size())));
+          ServerAddress machine = machines.get(Math.floorMod(machineSeed, machines.size()));
+          int addressIndex = countAddressChanges(index, nowMs - FAILURE_DETECTION_MS);
+          servers.add(
+              addressIndex == 0
+                  ? machine
+                  : new ServerAddress(
+                      machine.serverId(), geography.getEndpoint(machine.serverId(), addressIndex)));
         }
       }
     }
     return List.copyOf(servers);
+  }
+
+  /** Returns how often the cluster's machines have changed their addresses by {@code timeMs}. */
+  public int countAddressChanges(int clusterIndex, long timeMs) {
+    int changeCount = 0;
+    for (AddressChange change : addressChanges) {
+      changeCount += change.timeMs() <= timeMs && change.clusterIndexes().get(clusterIndex) ? 1 : 0;
+    }
+    return changeCount;
   }
 
   private boolean isKnownToBeDown(int clusterIndex, long nowMs) {
@@ -189,10 +208,16 @@ public final class ServerFleet {
     } else if (event instanceof ServerEvent.MoveTitle move) {
       placeTitle(titles.findTitle(move.title()).id(), targets, startMs);
     } else if (event instanceof ServerEvent.ServerOutage outage) {
-      outages.add(
-          new Outage(
-              startMs + FAILURE_DETECTION_MS, startMs + outage.duration().toMillis(), targets));
+      addOutage(startMs, outage.duration(), targets);
+    } else if (event instanceof ServerEvent.PauseServers pause) {
+      addOutage(startMs, pause.duration(), targets);
+    } else if (event instanceof ServerEvent.ChangeServerAddresses) {
+      addressChanges.add(new AddressChange(startMs, targets));
     }
+  }
+
+  private void addOutage(long startMs, Duration duration, BitSet targets) {
+    outages.add(new Outage(startMs + FAILURE_DETECTION_MS, startMs + duration.toMillis(), targets));
   }
 
   private void placeTitle(int titleId, BitSet targets, long startMs) {
