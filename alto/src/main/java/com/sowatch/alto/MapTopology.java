@@ -35,7 +35,11 @@ public final class MapTopology implements Topology {
     this.unmappedGroup = maps.network().getPidCount();
     this.defaults = new CostDefaults(costs);
     this.localityCodes = localityCodes.toArray();
-    this.ispNames = maps.network().getPids().stream().map(Pid::getIspName).toArray(String[]::new);
+    // Interned, because every reported delivery compares and hashes two of them.
+    this.ispNames =
+        maps.network().getPids().stream()
+            .map(pid -> pid.getIspName().intern())
+            .toArray(String[]::new);
   }
 
   /** Returns a builder without PIDs. */
