@@ -9,22 +9,34 @@ import org.jspecify.annotations.Nullable;
  * still fetch the rest, so a healthy transfer is checked once or twice.
  */
 final class DeadlineMonitor {
-  /** A connection, a request and the first bytes, with room for a slow path. */
+  /** A connection, a request and the first bytes, up to a round trip of 200 ms. */
   private static final int FIRST_VERDICT_MS = 700;
 
   /** A rate that grows by this factor between checks says nothing yet about the source's link. */
   private static final double SLOW_START_GROWTH = 1.6;
 
-  /** Enough for a round trip of 200 ms. */
-  private static final int MAX_SLOW_START_MS = 1_400;
+  private static final int SLOW_START_ROUND_TRIP_COUNT = 7;
+  private static final int MIN_SLOW_START_MS = 1_400;
+
+  /** A slow path gets this multiple of the usual time. */
+  private static final int SLOW_PATH_FACTOR = 4;
+
+  /**
+   * After this many connect timeouts in a row, the next source is assumed to be distant. Assuming
+   * it of each would slow the search for the one live server of a descriptor.
+   */
+  private static final int MAX_SHORT_TIMEOUT_COUNT = 6;
 
   /** A repair request, a connection and a request. */
-  private static final int SWITCH_MS = 400;
+  private static final int MIN_SWITCH_MS = 400;
 
   private static final int MIN_CHECK_SPACING_MS = 250;
   private static final int FINISH_MARGIN_MS = 150;
 
+  final PathLatency latency = new PathLatency();
+
   private final double slotBytesPerMs;
+  private int connectTimeoutCount;
 
   /** Two slow sources in a row suggest that the viewer's own link is the slow one. */
   private int slowSourceCount;
@@ -44,42 +56,83 @@ final class DeadlineMonitor {
    * The first check cannot fail the transfer. It starts the interval that the next one measures,
    * which so excludes the handshake and most of TCP's slow start.
    */
-  void onTransferStarted(PieceJob job, long nowMs) {
+  void onTransferStarted(PieceJob job, Transfer transfer, long nowMs) {
+    int verdictMs = Math.max(FIRST_VERDICT_MS, 2 * latency.getRoundTripMs() + 300);
     // Once the piece is late, a very slow path must get the time to deliver something.
-    int factor = nowMs > job.getDeadlineMs() + Timing.PIECE_DEADLINE_MS ? 4 : 1;
-    job.firstVerdictMs = nowMs + (long) factor * FIRST_VERDICT_MS;
-    job.checkMs = job.firstVerdictMs - (long) factor * MIN_CHECK_SPACING_MS;
+    boolean isVeryLate = nowMs > job.getDeadlineMs() + Timing.PIECE_DEADLINE_MS;
+    job.firstVerdictMs = nowMs + (isVeryLate ? SLOW_PATH_FACTOR * FIRST_VERDICT_MS : verdictMs);
+    job.connectDeadlineMs = nowMs + Math.max(verdictMs, computeSpareMs(job, transfer, nowMs));
+    job.silentUntilMs = nowMs;
+    job.checkMs = nowMs + FIRST_VERDICT_MS - MIN_CHECK_SPACING_MS;
     recordSample(job, 0, 0, nowMs);
+  }
+
+  /** Returns how long the deadline lets the transfer wait for its first byte. */
+  private long computeSpareMs(PieceJob job, Transfer transfer, long nowMs) {
+    if (connectTimeoutCount == MAX_SHORT_TIMEOUT_COUNT) {
+      return SLOW_PATH_FACTOR * FIRST_VERDICT_MS;
+    }
+    long spareMs =
+        job.getDeadlineMs()
+            - nowMs
+            - getSlotTimeMs(transfer.getLength())
+            - getSwitchMs()
+            - FINISH_MARGIN_MS;
+    // The rest is kept for a second failure, which is likelier after a peer.
+    return transfer.getSource().isServer() ? 2 * spareMs / 3 : spareMs / 2;
+  }
+
+  private int getSwitchMs() {
+    return Math.max(MIN_SWITCH_MS, 3 * latency.getRoundTripMs());
+  }
+
+  private @Nullable FailureKind checkSilentTransfer(PieceJob job, long nowMs) {
+    job.silentUntilMs = nowMs;
+    if (nowMs >= job.connectDeadlineMs) {
+      connectTimeoutCount = (connectTimeoutCount + 1) % (MAX_SHORT_TIMEOUT_COUNT + 1);
+      return FailureKind.UNREACHABLE;
+    }
+    job.checkMs = Math.min(nowMs + MIN_CHECK_SPACING_MS, job.connectDeadlineMs);
+    recordSample(job, 0, 0, nowMs);
+    return null;
   }
 
   /** Returns why the job's transfer should be replaced; or null, after setting its next check. */
   @Nullable FailureKind checkTransfer(
       PieceJob job, Transfer transfer, int receivedBytes, long nowMs) {
+    if (receivedBytes == 0) {
+      return checkSilentTransfer(job, nowMs);
+    }
     int remainingBytes = transfer.getLength() - receivedBytes;
+    // Bytes arrive in one window for each round trip, so a shorter interval gives no rate.
+    int roundTripMs = Math.max(1, latency.getRoundTripMs());
+    int spacingMs = Math.max(MIN_CHECK_SPACING_MS, roundTripMs);
     double bytesPerMs =
-        (double) (receivedBytes - job.lastReceivedBytes) / Math.max(1, nowMs - job.lastCheckMs);
+        (double) (receivedBytes - job.lastReceivedBytes)
+            / Math.max(roundTripMs, nowMs - job.lastCheckMs);
     double remainingMs = remainingBytes == 0 ? 0 : remainingBytes / bytesPerMs;
     double alternativeBytesPerMs = slowSourceCount >= 2 ? slowBytesPerMs / 2 : slotBytesPerMs;
     boolean isTooSlow =
         nowMs + remainingMs > job.getDeadlineMs() - FINISH_MARGIN_MS
-            && remainingMs > SWITCH_MS + remainingBytes / alternativeBytesPerMs;
+            && remainingMs > getSwitchMs() + remainingBytes / alternativeBytesPerMs;
     boolean isInSlowStart =
-        nowMs - transfer.startedMs < MAX_SLOW_START_MS
+        nowMs - job.silentUntilMs
+                < Math.max(MIN_SLOW_START_MS, SLOW_START_ROUND_TRIP_COUNT * roundTripMs)
             && bytesPerMs > SLOW_START_GROWTH * job.lastBytesPerMs;
     if (!isTooSlow) {
       long lastSafeMs =
           job.getDeadlineMs()
               - getSlotTimeMs(remainingBytes)
-              - SWITCH_MS
+              - getSwitchMs()
               - 2 * MIN_CHECK_SPACING_MS;
       job.checkMs =
           Math.max(
-              nowMs + (nowMs > job.getDeadlineMs() ? FIRST_VERDICT_MS : MIN_CHECK_SPACING_MS),
+              nowMs + Math.max(spacingMs, nowMs > job.getDeadlineMs() ? FIRST_VERDICT_MS : 0),
               lastSafeMs);
     } else if (nowMs < job.firstVerdictMs) {
-      job.checkMs = job.firstVerdictMs;
+      job.checkMs = Math.max(job.firstVerdictMs, nowMs + spacingMs);
     } else if (isInSlowStart) {
-      job.checkMs = nowMs + MIN_CHECK_SPACING_MS;
+      job.checkMs = nowMs + spacingMs;
     } else if (bytesPerMs == 0) {
       return FailureKind.UNREACHABLE;
     } else {
@@ -90,8 +143,11 @@ final class DeadlineMonitor {
     return null;
   }
 
-  void onTransferFinished(Transfer transfer, long nowMs) {
-    if (nowMs - transfer.startedMs <= getSlotTimeMs(transfer.getLength()) + SWITCH_MS) {
+  void onTransferFinished(PieceJob job, Transfer transfer, long nowMs) {
+    connectTimeoutCount = 0;
+    // The first byte came before the check that followed the last silent one.
+    latency.recordFirstByteDelay(job.silentUntilMs - transfer.startedMs + MIN_CHECK_SPACING_MS);
+    if (nowMs - transfer.startedMs <= getSlotTimeMs(transfer.getLength()) + getSwitchMs()) {
       slowSourceCount = 0;
     }
   }

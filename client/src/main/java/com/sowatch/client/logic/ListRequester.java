@@ -223,6 +223,7 @@ final class ListRequester implements TrackerClient.Delegate {
   @Override
   public void onReply(
       TrackerLink link, Exchange exchange, long firstSentMs, Reply reply, long nowMs) {
+    fetcher.recordTrackerRoundTrip(nowMs - firstSentMs);
     Demand demand = exchange.demand();
     boolean isCurrent =
         link == membership.getPrimary()

@@ -38,6 +38,9 @@ public final class PieceFetcher {
   /** After this many attempts at a late piece, lists alternate with the direct path. */
   private static final int MAX_LATE_ATTEMPT_COUNT = 4;
 
+  /** Spaces direct attempts that are refused at once. */
+  private static final int MAX_DIRECT_SPACING_MS = 1_000;
+
   private static final int MAX_SUSPECT_COPY_COUNT = 4;
 
   private final SourceSelector selector;
@@ -112,6 +115,10 @@ public final class PieceFetcher {
     return queue.findNextPiece(timeMs);
   }
 
+  void recordTrackerRoundTrip(long sampleMs) {
+    monitor.latency.recordTrackerRoundTrip(sampleMs);
+  }
+
   JobQueue getQueue() {
     return queue;
   }
@@ -172,13 +179,14 @@ public final class PieceFetcher {
     if (job == null || job.transfer != transfer) {
       return false;
     }
-    monitor.onTransferFinished(transfer, nowMs);
+    monitor.onTransferFinished(job, transfer, nowMs);
     if (!isVerified) {
       rejectPiece(job, transfer, nowMs);
       return false;
     }
     endTransfer(job, transfer, nowMs);
     queue.completeJob(job, nowMs);
+    directServers.recordSuccess();
     for (Transfer copy : job.suspectCopies) {
       blameSegments(copy, transfer, nowMs);
     }
@@ -240,12 +248,10 @@ public final class PieceFetcher {
       if (!isDue) {
         return nowMs < prefetchMs ? prefetchMs : job.turnMs - DUE_MS;
       }
-      int waitMs =
-          job.hasDirectAttemptFailed ? Math.min(25 * job.attemptCount, 1_000) : MIN_WAIT_MS;
       long directMs =
-          Math.max(
-              job.waitingSinceMs + waitMs,
-              job.hasDirectAttemptFailed ? Long.MIN_VALUE : latestStartMs - DIRECT_SLACK_MS);
+          job.hasDirectAttemptFailed
+              ? job.lastAttemptMs + Math.min(25 * job.attemptCount, MAX_DIRECT_SPACING_MS)
+              : Math.max(job.waitingSinceMs + MIN_WAIT_MS, latestStartMs - DIRECT_SLACK_MS);
       if (nowMs < directMs) {
         return directMs;
       }
@@ -264,9 +270,10 @@ public final class PieceFetcher {
     Transfer transfer = new Transfer(title, job.piece, job.offset, source, job.lastSegment, nowMs);
     job.transfer = transfer;
     job.attemptCount++;
+    job.lastAttemptMs = nowMs;
     job.firstAttemptMs = Math.min(job.firstAttemptMs, nowMs);
     job.waitingSinceMs = Long.MAX_VALUE;
-    monitor.onTransferStarted(job, nowMs);
+    monitor.onTransferStarted(job, transfer, nowMs);
     environment.startTransfer(transfer);
     return job.checkMs;
   }
@@ -344,7 +351,7 @@ public final class PieceFetcher {
     job.hasDirectAttemptFailed = source instanceof DirectServers.DirectSource;
     if (!job.hasDirectAttemptFailed) {
       selector.discardSource(source, failure, nowMs);
-    } else if (directServers.recordFailure(source, nowMs)) {
+    } else if (directServers.recordFailure(source, failure, nowMs)) {
       environment.requestDescriptor();
     }
   }

@@ -16,6 +16,7 @@ final class PieceJob {
   boolean isAwaited = true;
 
   int attemptCount;
+  long lastAttemptMs;
 
   /** Since when the job has needed a source; {@link Long#MAX_VALUE} if it needs none. */
   long waitingSinceMs;
@@ -30,8 +31,14 @@ final class PieceJob {
   int lastReceivedBytes;
   double lastBytesPerMs;
 
-  /** Before this time, no check fails the transfer. */
+  /** Before this time, no check fails a transfer that has received a byte. */
   long firstVerdictMs;
+
+  /** When a transfer that has received no byte fails. */
+  long connectDeadlineMs;
+
+  /** The transfer's start, or the last check at which it had received no byte. */
+  long silentUntilMs;
 
   // What earlier transfers have supplied.
   @Nullable Transfer lastSegment;

@@ -18,6 +18,9 @@ class DeadlineMonitorTest {
   private static final Title TITLE = new Title(0, 2_000_000, 2_000_000, 4_000);
   private static final int INITIAL_WINDOW_BYTES = 14_480;
 
+  private final DeadlineMonitor monitor =
+      new DeadlineMonitor(ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND);
+
   private record Verdict(FailureKind failure, long timeMs) {}
 
   @ParameterizedTest
@@ -34,8 +37,23 @@ class DeadlineMonitorTest {
   }
 
   @Test
-  void replacesSilentSourceAtFirstVerdict() {
-    assertThat(findVerdict(_ -> 0)).isEqualTo(new Verdict(FailureKind.UNREACHABLE, 700));
+  void replacesSilentServerWhileTheDeadlineAllowsAnotherFailure() {
+    assertThat(findVerdict(_ -> 0)).isEqualTo(new Verdict(FailureKind.UNREACHABLE, 966));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {350, 500, 800})
+  void keepsHealthySourceOfViewerWithLongRoundTrip(int roundTripMs) {
+    monitor.latency.recordTrackerRoundTrip(roundTripMs);
+
+    assertThat(findVerdict(timeMs -> countTcpBytes(roundTripMs, 5_000, timeMs))).isNull();
+  }
+
+  @Test
+  void slowTrackerRepliesDoNotDelayTheVerdict() {
+    List.of(40, 2_000, 2_000, 2_000).forEach(monitor.latency::recordTrackerRoundTrip);
+
+    assertThat(findVerdict(_ -> 0)).isEqualTo(new Verdict(FailureKind.UNREACHABLE, 966));
   }
 
   @Test
@@ -57,14 +75,13 @@ class DeadlineMonitorTest {
   }
 
   /** Returns null if a transfer that starts at time 0 finishes without being replaced. */
-  private static @Nullable Verdict findVerdict(LongUnaryOperator receivedBytes) {
+  private @Nullable Verdict findVerdict(LongUnaryOperator receivedBytes) {
     var servers = new DirectServers();
     servers.setServers(List.of(new ServerAddress(1, Endpoint.fromIpv4(1, 1))));
     var transfer =
         new Transfer(TITLE, 0, 0, Objects.requireNonNull(servers.selectServer()), null, 0);
-    var monitor = new DeadlineMonitor(ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND);
     var job = new PieceJob(0, 0, 0);
-    monitor.onTransferStarted(job, 0);
+    monitor.onTransferStarted(job, transfer, 0);
     while (receivedBytes.applyAsLong(job.checkMs) < TITLE.pieceBytes()) {
       long nowMs = job.checkMs;
       FailureKind failure =

@@ -65,7 +65,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment {
         poll();
         return;
       }
-      if (!source.isCrashed) {
+      if (!source.isCrashed && cluster.nowMs >= transfer.startedMs + firstByteDelayMs) {
         receivedBytes =
             Math.min(transfer.getLength(), receivedBytes + STEP_MS * source.uploadBytesPerMs);
         isCorrupt |= source.isCorrupt;
@@ -84,6 +84,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment {
   final List<Transfer> startedTransfers = new ArrayList<>();
   final List<Transfer> acceptedTransfers = new ArrayList<>();
   ViewerAgent agent;
+  int firstByteDelayMs;
   int latePieceCount;
   long persistedMapVersion;
 

@@ -1,0 +1,33 @@
+package com.sowatch.client.logic;
+
+/**
+ * Estimates the round trip to a source that the viewer has not yet used. The trackers' replies show
+ * the delay of the viewer's own link, and transfers that began late show that of distant sources.
+ */
+final class PathLatency {
+  /** A sample includes retransmissions and commits, so only a persistent increase counts. */
+  private static final int MAX_INCREASE_MS = 10;
+
+  private static final int MAX_ROUND_TRIP_MS = 1_250;
+
+  /** A long round trip is forgotten over about this many transfers. */
+  private static final int DECAY_TRANSFER_COUNT = 32;
+
+  private int trackerRoundTripMs = -1;
+  private int sourceRoundTripMs;
+
+  void recordTrackerRoundTrip(long sampleMs) {
+    int limitMs = trackerRoundTripMs < 0 ? MAX_ROUND_TRIP_MS : trackerRoundTripMs + MAX_INCREASE_MS;
+    trackerRoundTripMs = Math.clamp(sampleMs, 0, limitMs);
+  }
+
+  /** The first byte of a transfer takes two round trips. */
+  void recordFirstByteDelay(long delayMs) {
+    sourceRoundTripMs =
+        (int) Math.max(delayMs / 2, sourceRoundTripMs - sourceRoundTripMs / DECAY_TRANSFER_COUNT);
+  }
+
+  int getRoundTripMs() {
+    return Math.min(Math.max(trackerRoundTripMs, sourceRoundTripMs), MAX_ROUND_TRIP_MS);
+  }
+}
