@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 final class CredentialKeeper implements AutoCloseable {
   /** Receives each renewed credential, on the renewal thread. A failure is retried. */
   interface RenewalHandler {
-    void onRenewed(Credential credential) throws IOException;
+    void onRenewed(Credential credential, boolean isNewPeerId) throws IOException;
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CredentialKeeper.class);
@@ -28,6 +28,7 @@ final class CredentialKeeper implements AutoCloseable {
 
   private final AccountClient account;
   private final StateDirectory state;
+  private final long storedPeerId;
   private final boolean isRestart;
   private final Semaphore renewalRequests = new Semaphore(0);
   private volatile CredentialGrant grant;
@@ -40,7 +41,8 @@ final class CredentialKeeper implements AutoCloseable {
     this.state = state;
     Credential previous = state.readCredential();
     grant = account.fetchCredential(previous);
-    isRestart = previous != null && previous.token().peerId() == getPeerId();
+    storedPeerId = getPeerId();
+    isRestart = previous != null && previous.token().peerId() == storedPeerId;
     if (previous != null && !isRestart) {
       LOGGER.warn("The account service issued a new peer id; starting with an empty cache");
       cache.deleteAllTitles();
@@ -112,15 +114,20 @@ final class CredentialKeeper implements AutoCloseable {
 
   private void renewCredential(RenewalHandler handler) throws IOException {
     CredentialGrant renewed = account.fetchCredential(grant.credential());
-    if (renewed.credential().token().peerId() != getPeerId()) {
-      throw new IOException("the account service no longer knows this peer id; restart the viewer");
+    long peerId = renewed.credential().token().peerId();
+    boolean isNewPeerId = peerId != getPeerId();
+    if (isNewPeerId) {
+      LOGGER.warn("The account service no longer knows peer id {}; using {}", getPeerId(), peerId);
     }
     grant = renewed;
     renewalRequests.drainPermits();
     try {
-      handler.onRenewed(renewed.credential());
+      handler.onRenewed(renewed.credential(), isNewPeerId);
     } finally {
-      state.writeCredential(renewed.credential());
+      // A new id may be another cluster's. Without it, the next start resets the stored state.
+      if (peerId == storedPeerId) {
+        state.writeCredential(renewed.credential());
+      }
     }
   }
 }

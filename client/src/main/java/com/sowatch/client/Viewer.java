@@ -116,6 +116,7 @@ public final class Viewer implements AutoCloseable {
     session.setLoadPercent(loadPercent);
   }
 
+  /** It changes if the key of the viewer's credential is removed before a renewal. */
   public long getPeerId() {
     return credentials.getPeerId();
   }
@@ -153,9 +154,9 @@ public final class Viewer implements AutoCloseable {
         true);
   }
 
-  private void applyCredential(Credential credential) throws IOException {
+  private void applyCredential(Credential credential, boolean isNewPeerId) throws IOException {
     admission.setSessionKey(credential.sessionKey());
-    session.applyCredential(credential);
+    session.applyCredential(credential, isNewPeerId);
     OpenTitle title = openTitle;
     if (title != null && title.isOpen()) {
       session.refreshDescriptor(title);

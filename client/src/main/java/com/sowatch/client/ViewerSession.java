@@ -65,6 +65,7 @@ final class ViewerSession
   private final FallbackTransport transport;
   private final TrackerTransport agentTransport;
   private final LogThrottle damageThrottle = new LogThrottle();
+  private final SilenceTimer silenceTimer = new SilenceTimer(new SplittableRandom());
 
   /** Null until the first descriptor names the trackers. */
   private @Nullable ViewerAgent agent;
@@ -206,8 +207,13 @@ final class ViewerSession
     });
   }
 
-  void applyCredential(Credential credential) {
-    transport.setCredential(credential);
+  void applyCredential(Credential credential, boolean isNewPeerId) {
+    driver.postEvent(nowMs -> {
+      if (isNewPeerId && agent != null) {
+        agent.holdSlots(nowMs);
+      }
+      transport.setCredential(credential);
+    });
   }
 
   /** Fetches and adopts the title's current descriptor. Blocks, so not for the event loop. */
@@ -245,11 +251,15 @@ final class ViewerSession
 
   @Override
   public void send(Endpoint tracker, Exchange exchange) {
+    if (silenceTimer.recordExchange(MonotonicClock.readMs())) {
+      credentials.requestRenewal();
+    }
     agentTransport.send(tracker, exchange);
   }
 
   @Override
   public void onReply(Reply reply) {
+    silenceTimer.recordReply();
     options.interceptor.interceptReply(
         reply, passed -> driver.postEvent(nowMs -> getAgent().onReply(passed, nowMs)));
   }
@@ -282,8 +292,8 @@ final class ViewerSession
       try {
         refreshDescriptor(title);
       } catch (IOException e) {
-        LOGGER.warn(
-            "Every server has failed, and the descriptor is unavailable: {}", e.getMessage());
+        LOGGER.warn("Servers have failed, and the descriptor is unavailable: {}", e.getMessage());
+        credentials.requestRenewal(); // All of them refuse a credential whose key was removed.
       }
     });
   }

@@ -91,7 +91,7 @@ class ViewerTest implements AccountClient, ViewerListener {
   private Manifest manifest;
   private DatagramSocket silentTracker;
   private volatile boolean isWithdrawn;
-  private long peerId = 1;
+  private volatile long peerId = 1;
   private long validitySeconds = 3_600;
 
   @BeforeEach
@@ -237,6 +237,24 @@ class ViewerTest implements AccountClient, ViewerListener {
     renewCredential();
     assertThat(fetchFromViewer(exchange, credentials.get(0))).isEqualTo(403);
     assertThat(fetchFromViewer(exchange, credentials.get(2))).isEqualTo(200);
+  }
+
+  @Test
+  void runningViewerAdoptsANewPeerIdWithoutStoringIt() throws Exception {
+    startServer(Behavior.HONEST);
+    validitySeconds = 1;
+    credentialPermits.drainPermits();
+    credentialPermits.release();
+    Viewer viewer = startViewer();
+    readTitle(viewer);
+
+    peerId = 2;
+    renewCredential();
+
+    assertThat(viewer.getPeerId()).isEqualTo(2);
+    assertThat(fetchFromViewer(receiveOffer(), credentials.get(1))).isEqualTo(200);
+    assertThat(Files.readString(stateDirectory.resolve("credential")))
+        .contains(credentials.get(0).toText());
   }
 
   @Test

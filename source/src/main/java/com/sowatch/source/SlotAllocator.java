@@ -101,6 +101,10 @@ final class SlotAllocator {
     keepsMinimumBudgets = true;
   }
 
+  void startHold(long endMs) {
+    holdUntilMs = endMs;
+  }
+
   void endHold() {
     holdUntilMs = Long.MIN_VALUE;
   }

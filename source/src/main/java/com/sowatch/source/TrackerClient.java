@@ -148,6 +148,11 @@ public final class TrackerClient {
     allocator.keepMinimumBudgets();
   }
 
+  /** Offers no slot until every budget that has been offered so far must have expired. */
+  public void startRestartHold(long nowMs) {
+    allocator.startHold(nowMs + Timing.BUDGET_RECLAIM_MS);
+  }
+
   /** Call once every shard that an earlier process could have used has confirmed its leases. */
   void endRestartHold() {
     allocator.endHold();

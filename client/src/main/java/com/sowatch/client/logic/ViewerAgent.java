@@ -98,6 +98,13 @@ public final class ViewerAgent {
     client.setSlotCount(slotCount, nowMs);
   }
 
+  /**
+   * Call before the peer id changes: no slot is offered until the old id's budgets have expired.
+   */
+  public void holdSlots(long nowMs) {
+    client.startRestartHold(nowMs);
+  }
+
   /** Sets how busy the viewer's uplink is apart from its uploads. */
   public void setLoadPercent(int loadPercent) {
     client.setLoadPercent(loadPercent);

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.SourceFailure;
+import com.sowatch.protocol.Timing;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -138,6 +141,49 @@ class SourceFailureTest extends ClusterFixture {
 
     assertThat(viewer.fetchPieces(2))
         .allMatch(transfer -> transfer.getSource().getSourceId() == newServer.getPeerId());
+  }
+
+  @Test
+  void directPathAsksForADescriptorBeforeTryingEveryServer() {
+    List<TestServer> deadServers = Stream.generate(() -> cluster.addServer(2)).limit(20).toList();
+    viewer.restart();
+    server.isCrashed = true;
+    deadServers.forEach(deadServer -> deadServer.isCrashed = true);
+    cluster.servers.clear();
+    TestServer newServer = cluster.addServer(2);
+    cluster.shards.forEach(shard -> shard.isReachable = false);
+    viewer.play(TITLE, 0);
+
+    assertThat(viewer.fetchPieces(1).getFirst().getSource().getSourceId())
+        .isEqualTo(newServer.getPeerId());
+    assertThat(viewer.startedTransfers)
+        .filteredOn(transfer -> transfer.getPiece() == 0)
+        .hasSizeLessThan(5);
+  }
+
+  @Test
+  void distantSourcesAreKeptOnceOneHasAnswered() {
+    viewer.firstByteDelayMs = 1_200;
+    viewer.play(TITLE, 0);
+    viewer.fetchPieces(1);
+    viewer.startedTransfers.clear();
+    TestViewer secondSeeder = cluster.addSeeder(TITLE, 2);
+    seeder.leave();
+
+    assertAssignedSource(viewer.fetchPieces(10).subList(5, 10), secondSeeder);
+    assertThat(viewer.getReportedFailures())
+        .noneMatch(failure -> failure.sourceId() == secondSeeder.getPeerId());
+  }
+
+  @Test
+  void heldSlotsAreNotOfferedUntilEarlierBudgetsHaveExpired() {
+    seeder.agent.holdSlots(cluster.nowMs);
+    seeder.sentExchanges.clear();
+
+    cluster.runFor(Timing.BUDGET_RECLAIM_MS - 1);
+    assertThat(seeder.sentExchanges).isNotEmpty().allMatch(sent -> sent.offer().budget() == 0);
+    cluster.runFor(10_000);
+    assertThat(seeder.sentExchanges.getLast().offer().budget()).isEqualTo(2);
   }
 
   @Test
