@@ -114,6 +114,9 @@ final class JobQueue {
     if (awaited != null) {
       unplayedPiece = Math.min(unplayedPiece, awaited.piece);
     }
+    if (unplayedPiece >= current.skippedEndPiece) {
+      return;
+    }
     for (int piece = inventory.findNextAbsent(titleId, unplayedPiece);
         piece < current.skippedEndPiece;
         piece = inventory.findNextAbsent(titleId, piece + 1)) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,19 +42,23 @@ public final class PieceInventory {
 
   private static final int NOTICE_PIECE_COUNT = 3;
 
-  private final Map<Integer, RangeSet> reportedPieces = HashMap.newHashMap(1);
   private final List<Run> reportedRuns = new ArrayList<>(2);
 
-  /** Single pieces that are held but no longer reported, oldest first. */
-  private final List<Run> expiringPieces = new ArrayList<>(0);
+  /** The keys of the pieces that are held but no longer reported, oldest first. */
+  private final long[] expiringKeys = new long[NOTICE_PIECE_COUNT + 1];
+
+  private int expiringCount;
 
   private @Nullable Listener listener;
   private int capacity;
   private int reportedCount;
 
-  // The entry of reportedPieces that changed last, which almost every lookup is for.
+  // The reported pieces of the title that changed last, which almost every lookup is for.
   private int recentTitleId = -1;
   private RangeSet recentPieces = RangeSet.EMPTY;
+
+  /** Those of the other titles; most viewers have none. */
+  private @Nullable Map<Integer, RangeSet> otherPieces;
 
   /** Creates an empty inventory for at most {@code capacity} pieces. */
   public PieceInventory(int capacity) {
@@ -78,8 +83,8 @@ public final class PieceInventory {
     if (getReportedPieces(titleId).contains(piece)) {
       return true;
     }
-    for (Run run : expiringPieces) {
-      if (run.contains(titleId, piece)) {
+    for (int i = 0; i < expiringCount; i++) {
+      if (expiringKeys[i] == createKey(titleId, piece)) {
         return true;
       }
     }
@@ -90,16 +95,17 @@ public final class PieceInventory {
   int findNextAbsent(int titleId, int piece) {
     RangeSet reported = getReportedPieces(titleId);
     int absentPiece = reported.findNextAbsent(piece);
-    while (!expiringPieces.isEmpty() && containsPiece(titleId, absentPiece)) {
+    while (expiringCount > 0 && containsPiece(titleId, absentPiece)) {
       absentPiece = reported.findNextAbsent(absentPiece + 1);
     }
     return absentPiece;
   }
 
   public RangeSet getReportedPieces(int titleId) {
-    return titleId == recentTitleId
-        ? recentPieces
-        : reportedPieces.getOrDefault(titleId, RangeSet.EMPTY);
+    if (titleId == recentTitleId) {
+      return recentPieces;
+    }
+    return otherPieces == null ? RangeSet.EMPTY : otherPieces.getOrDefault(titleId, RangeSet.EMPTY);
   }
 
   /** Returns the titles with reported pieces, most recently added first. */
@@ -112,7 +118,7 @@ public final class PieceInventory {
     Arguments.checkRange("titleId", titleId, 0, Limits.MAX_TITLE_ID);
     Arguments.checkRange("start", start, 0, Limits.MAX_PIECE_COUNT - 1);
     Arguments.checkRange("end", end, start + 1L, Limits.MAX_PIECE_COUNT);
-    expiringPieces.removeIf(run -> run.titleId == titleId && start <= run.start && run.start < end);
+    removeExpiringKeys(createKey(titleId, start), createKey(titleId, end));
     RangeSet pieces = getReportedPieces(titleId);
     for (int piece = start; piece < end; piece++) {
       if (!pieces.contains(piece)) {
@@ -131,7 +137,7 @@ public final class PieceInventory {
 
   /** Forgets a piece whose stored bytes are missing or damaged. */
   public void removePiece(int titleId, int piece) {
-    expiringPieces.removeIf(run -> run.contains(titleId, piece));
+    removeExpiringKeys(createKey(titleId, piece), createKey(titleId, piece) + 1);
     for (int i = 0; i < reportedRuns.size(); i++) {
       Run run = reportedRuns.get(i);
       if (run.contains(titleId, piece)) {
@@ -152,31 +158,48 @@ public final class PieceInventory {
   private void evictExcess() {
     while (reportedCount > capacity - Math.min(NOTICE_PIECE_COUNT, capacity / 4)) {
       Run oldest = reportedRuns.getFirst();
-      Run piece = new Run(oldest.titleId, oldest.start, oldest.start + 1);
-      removePiece(piece.titleId, piece.start);
-      expiringPieces.add(piece);
+      int piece = oldest.start;
+      removePiece(oldest.titleId, piece);
+      expiringKeys[expiringCount++] = createKey(oldest.titleId, piece);
       evictExpiringPieces();
     }
     evictExpiringPieces();
   }
 
   private void evictExpiringPieces() {
-    while (!expiringPieces.isEmpty() && reportedCount + expiringPieces.size() > capacity) {
-      Run piece = expiringPieces.removeFirst();
+    while (expiringCount > 0 && reportedCount + expiringCount > capacity) {
+      long key = expiringKeys[0];
+      removeExpiringKeys(key, key + 1);
       if (listener != null) {
-        listener.onPieceEvicted(piece.titleId, piece.start);
+        listener.onPieceEvicted((int) (key >> Integer.SIZE), (int) key);
       }
     }
   }
 
+  private void removeExpiringKeys(long startKey, long endKey) {
+    int keptCount = 0;
+    for (int i = 0; i < expiringCount; i++) {
+      if (expiringKeys[i] < startKey || expiringKeys[i] >= endKey) {
+        expiringKeys[keptCount++] = expiringKeys[i];
+      }
+    }
+    expiringCount = keptCount;
+  }
+
+  private static long createKey(int titleId, int piece) {
+    return ((long) titleId << Integer.SIZE) + piece;
+  }
+
   private void setReportedPieces(int titleId, RangeSet pieces) {
+    if (titleId != recentTitleId && otherPieces != null) {
+      otherPieces.remove(titleId);
+    }
+    if (titleId != recentTitleId && !recentPieces.isEmpty()) {
+      otherPieces = Objects.requireNonNullElseGet(otherPieces, HashMap::new);
+      otherPieces.put(recentTitleId, recentPieces);
+    }
     recentTitleId = titleId;
     recentPieces = pieces;
-    if (pieces.isEmpty()) {
-      reportedPieces.remove(titleId);
-    } else {
-      reportedPieces.put(titleId, pieces);
-    }
     if (listener != null) {
       listener.onReportedPiecesChanged(titleId);
     }

@@ -47,6 +47,9 @@ final class PlaybackScorer {
   private final int pieceCount;
   private final List<Fetch> fetches = new ArrayList<>(3);
 
+  /** The highest piece that has been attempted. */
+  private int highestPiece = -1;
+
   /** The first piece that has not been played, and its turn. */
   private int nextPiece;
 
@@ -72,6 +75,7 @@ final class PlaybackScorer {
     if (fetch == null) {
       fetch = new Fetch(piece, nowMs);
       fetches.add(fetch);
+      highestPiece = Math.max(highestPiece, piece);
     }
     fetch.latestAttemptMs = nowMs;
     fetch.isRunning = true;
@@ -158,10 +162,17 @@ final class PlaybackScorer {
         + Timing.PIECE_DEADLINE_MS;
   }
 
+  /** Reads few fetches of a long buffer: the piece is usually the oldest, the newest or absent. */
   private @Nullable Fetch findFetch(int piece) {
-    for (Fetch fetch : fetches) {
-      if (fetch.piece == piece) {
-        return fetch;
+    if (piece > highestPiece || fetches.isEmpty()) {
+      return null;
+    }
+    if (fetches.getFirst().piece == piece) {
+      return fetches.getFirst();
+    }
+    for (int i = fetches.size() - 1; i > 0; i--) {
+      if (fetches.get(i).piece == piece) {
+        return fetches.get(i);
       }
     }
     return null;

@@ -1,9 +1,11 @@
 package com.sowatch.lab.check;
 
+import com.sowatch.lab.memory.Prefetcher;
 import com.sowatch.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -14,6 +16,9 @@ final class SourceChecker {
 
   /** A peer is a repeat offender once a leader has acknowledged this many distinct accusers. */
   private static final int OFFENDER_ACCUSER_COUNT = 4;
+
+  /** The observations whose state is prefetched together. */
+  private static final int BATCH_SIZE = 256;
 
   private static final class SourceRecord {
     final LeaseCounter leases = new LeaseCounter();
@@ -26,6 +31,20 @@ final class SourceChecker {
   private final Measurements measurements;
   private final int toleranceMs;
   private final Long2ObjectHashMap<SourceRecord> sources = new Long2ObjectHashMap<>();
+  private final long[] sourceIds = new long[BATCH_SIZE];
+  private final Prefetcher prefetcher = new Prefetcher(Map.of());
+  private final Prefetcher.Node messages =
+      prefetcher.defineGraph(Observation.MessageSent.class, "holdings.*.items.bounds");
+  private final Prefetcher.Node acknowledgements =
+      prefetcher.defineGraph(Observation.HoldingsAcknowledged.class, "holdings.*");
+  private final Prefetcher.Node leasedSources =
+      prefetcher.defineGraph(SourceRecord.class, "leases.leaseIds leases.leases.*");
+  private final Prefetcher.Node holdingSources =
+      prefetcher.defineGraph(
+          SourceRecord.class,
+          """
+          holdings.keys holdings.latestVersions.*.items.bounds holdings.latestVersions.*.previous.previous
+          """);
 
   SourceChecker(Measurements measurements) {
     this.measurements = measurements;
@@ -34,12 +53,45 @@ final class SourceChecker {
 
   /** Checks observations that are later than all earlier ones. Equal times keep their order. */
   void checkObservations(List<Observation> observations) {
-    long[] keys = new long[observations.size()];
-    Arrays.setAll(keys, i -> getOrderMs(observations.get(i)) << Integer.SIZE | i);
-    Arrays.sort(keys);
-    for (long key : keys) {
-      checkObservation(observations.get((int) key));
+    Object[] unsorted = observations.toArray();
+    long[] keys = new long[unsorted.length];
+    for (int i = 0; i < keys.length; i++) {
+      if (i % BATCH_SIZE == 0) {
+        prefetcher.loadObjects(unsorted, i, Math.min(keys.length, i + BATCH_SIZE));
+      }
+      keys[i] = getOrderMs((Observation) unsorted[i]) << Integer.SIZE | i;
     }
+    Arrays.sort(keys);
+    Object[] batch = new Object[BATCH_SIZE];
+    for (int start = 0; start < keys.length; start += BATCH_SIZE) {
+      int count = Math.min(BATCH_SIZE, keys.length - start);
+      for (int i = 0; i < count; i++) {
+        batch[i] = unsorted[(int) keys[start + i]];
+      }
+      prefetchBatch(batch, count);
+      for (int i = 0; i < count; i++) {
+        checkObservation((Observation) batch[i]);
+      }
+    }
+  }
+
+  private void prefetchBatch(Object[] batch, int count) {
+    prefetcher.loadObjects(batch, 0, count);
+    for (int i = 0; i < count; i++) {
+      sourceIds[i] = ((Observation) batch[i]).sourceId();
+      if (batch[i] instanceof Observation.MessageSent message) {
+        messages.addObject(message);
+      } else if (batch[i] instanceof Observation.HoldingsAcknowledged acknowledged) {
+        acknowledgements.addObject(acknowledged);
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      boolean isLeaseChange =
+          batch[i] instanceof Observation.LeaseGranted
+              || batch[i] instanceof Observation.LeaseReleased;
+      (isLeaseChange ? leasedSources : holdingSources).addObject(sources.get(sourceIds[i]));
+    }
+    prefetcher.loadGraphs();
   }
 
   /** A listing waits for the messages that a host with a fast clock may have sent before it. */

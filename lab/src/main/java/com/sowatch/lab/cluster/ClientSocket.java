@@ -1,5 +1,6 @@
 package com.sowatch.lab.cluster;
 
+import com.sowatch.lab.network.HostIdentity;
 import com.sowatch.lab.workload.Geography;
 import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.protocol.Endpoint;
@@ -21,12 +22,15 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * One UDP socket for all the hosts of a group. Tokens attest each host's simulated address. Session
- * keys are derived for each datagram, so the socket keeps no state for a host.
+ * keys are derived for each datagram, so the socket keeps no state for most hosts.
  */
 final class ClientSocket implements AutoCloseable {
   /** Receives authenticated replies. */
@@ -46,6 +50,10 @@ final class ClientSocket implements AutoCloseable {
   private final long expiryEpochSecond;
   private final Geography geography;
   private final Map<Endpoint, InetSocketAddress> trackerAddresses = new HashMap<>();
+
+  /** By peer id, the addresses that a host has used apart from its first. */
+  private final Long2ObjectHashMap<Set<Endpoint>> otherAddresses = new Long2ObjectHashMap<>();
+
   private final ReplyHandler handler;
   private long discardedCount;
 
@@ -62,9 +70,12 @@ final class ClientSocket implements AutoCloseable {
   }
 
   /** Queues an exchange until {@link #poll}. */
-  void writeExchange(long peerId, Endpoint tracker, Exchange exchange) {
+  void writeExchange(HostIdentity sender, Endpoint tracker, Exchange exchange) {
+    if (!sender.address().hasSameAddress(geography.getEndpoint(sender.peerId()))) {
+      otherAddresses.computeIfAbsent(sender.peerId(), _ -> new HashSet<>()).add(sender.address());
+    }
     try {
-      Token token = createToken(peerId);
+      Token token = createToken(sender.peerId(), sender.address());
       ByteBuffer datagram =
           codec.sealExchange(new Credential(token, deriver.deriveKey(token)), exchange);
       if (!socket.write(
@@ -99,15 +110,27 @@ final class ClientSocket implements AutoCloseable {
   private void receiveDatagram(ByteBuffer datagram, InetSocketAddress sender) {
     try {
       long peerId = ClientCodec.readRecipientId(datagram);
-      Reply reply = codec.openReply(deriver.deriveKey(createToken(peerId)), datagram);
-      handler.onReply(peerId, Endpoint.fromSocketAddress(sender), reply);
+      handler.onReply(peerId, Endpoint.fromSocketAddress(sender), openReply(peerId, datagram));
     } catch (RejectedException _) {
       discardedCount++;
     }
   }
 
-  private Token createToken(long peerId) {
+  /** The key depends on the address that the exchange was sent from, which a reply omits. */
+  private Reply openReply(long peerId, ByteBuffer datagram) throws RejectedException {
+    for (Endpoint address : otherAddresses.getOrDefault(peerId, Set.of())) {
+      try {
+        return codec.openReply(deriver.deriveKey(createToken(peerId, address)), datagram);
+      } catch (RejectedException _) {
+        // It is for another of the host's addresses.
+      }
+    }
+    return codec.openReply(
+        deriver.deriveKey(createToken(peerId, geography.getEndpoint(peerId))), datagram);
+  }
+
+  private Token createToken(long peerId, Endpoint address) {
     Role role = PeerIds.isServer(peerId) ? Role.SERVER : Role.VIEWER;
-    return new Token(keyId, role, peerId, expiryEpochSecond, geography.getEndpoint(peerId));
+    return new Token(keyId, role, peerId, expiryEpochSecond, address);
   }
 }

@@ -3,6 +3,7 @@ package com.sowatch.lab.cluster;
 import com.sowatch.lab.check.Measurements;
 import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.check.PartitionRecorder;
+import com.sowatch.lab.memory.Prefetcher;
 import com.sowatch.lab.network.DatagramModel;
 import com.sowatch.lab.network.HostGroup;
 import com.sowatch.lab.network.HostIdentity;
@@ -21,6 +22,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import org.HdrHistogram.Histogram;
@@ -50,6 +52,25 @@ final class Generator implements HostRuntime, AutoCloseable {
   /** A shorter lag cannot make a retransmission timeout expire before a received reply. */
   private static final int MIN_SUSPENSION_MS = 10;
 
+  /** An exchange in the modelled network. */
+  private final class Departure implements TimerWheel.Task {
+    private final HostIdentity sender;
+    private final Endpoint tracker;
+    private final Exchange exchange;
+
+    Departure(HostIdentity sender, Endpoint tracker, Exchange exchange) {
+      this.sender = sender;
+      this.tracker = tracker;
+      this.exchange = exchange;
+    }
+
+    @Override
+    public void run(long nowMs) {
+      recorder.getMeasurements().add(Metric.SENT_EXCHANGES, nowMs, 1);
+      socket.writeExchange(sender, tracker, exchange);
+    }
+  }
+
   private record Arrival(long peerId, Reply reply) {}
 
   private final long endMs;
@@ -57,7 +78,13 @@ final class Generator implements HostRuntime, AutoCloseable {
   private final PartitionRecorder recorder;
   private final TransferRouter.Port port;
   private final DatagramModel datagrams;
-  private final TimerWheel departures = new TimerWheel();
+  private final Prefetcher prefetcher = new Prefetcher(Map.of());
+  private final Prefetcher.Node departureGraph =
+      prefetcher.defineGraph(
+          Departure.class,
+          "sender.address tracker exchange.echo exchange.demand exchange.usage.leases.*"
+              + " exchange.offer.update.holdings.*.items.bounds");
+  private final TimerWheel departures = new TimerWheel(this::prefetchDepartures);
   private final ClientSocket socket;
   private final HostGroup group;
   private final List<Arrival> arrivals = new ArrayList<>();
@@ -98,13 +125,13 @@ final class Generator implements HostRuntime, AutoCloseable {
   }
 
   /** Runs until the end of scoring. */
-  void runGroup(RunClock clock, HostTime time, int thread) throws InterruptedException {
+  void runGroup(RunClock clock, HostTime limiter, int thread) throws InterruptedException {
     Measurements measurements = recorder.getMeasurements();
     Histogram lags = measurements.getHistogram(LAG);
     Histogram warmUpLags = measurements.getHistogram(WARM_UP_LAG);
     for (long doneMs = 0; doneMs < endMs; doneMs = group.getNowMs()) {
       waitUntil(clock, doneMs + 1);
-      long nowMs = time.getNowMs(clock);
+      long nowMs = Math.min(clock.getNowMs(), limiter.getLimitMs());
       if (nowMs == doneMs) {
         LockSupport.parkNanos(1_000_000); // Another thread is behind.
       }
@@ -119,10 +146,10 @@ final class Generator implements HostRuntime, AutoCloseable {
       }
       port.receiveMessages(group::deliverTransferMessage);
       group.runUntil(Math.min(endMs, Math.min(nowMs, doneMs + MAX_STEP_MS)));
-      time.setProgress(thread, group.getNowMs());
-      departures.runUntil(time.getNowMs(clock) + 1);
+      limiter.setProgress(thread, group.getNowMs());
+      departures.runUntil(clock.getNowMs() + 1);
       socket.poll();
-      deliverReplies(time.getNowMs(clock));
+      deliverReplies(clock.getNowMs());
       for (long timeMs = doneMs; timeMs < group.getNowMs(); timeMs++) {
         long lagMs = clock.getNowMs() - timeMs - 1;
         (measurements.isScored(timeMs) ? lags : warmUpLags).recordValue(lagMs);
@@ -142,10 +169,7 @@ final class Generator implements HostRuntime, AutoCloseable {
   public void sendExchange(HostIdentity sender, Endpoint tracker, Exchange exchange, long nowMs) {
     if (!state.unreachableTrackers.contains(tracker)) {
       forEachCopy(
-          nowMs,
-          timeMs ->
-              departures.schedule(
-                  timeMs, _ -> writeExchange(sender.peerId(), tracker, exchange, timeMs)));
+          nowMs, timeMs -> departures.schedule(timeMs, new Departure(sender, tracker, exchange)));
     }
   }
 
@@ -159,9 +183,11 @@ final class Generator implements HostRuntime, AutoCloseable {
     socket.close();
   }
 
-  private void writeExchange(long peerId, Endpoint tracker, Exchange exchange, long nowMs) {
-    recorder.getMeasurements().add(Metric.SENT_EXCHANGES, nowMs, 1);
-    socket.writeExchange(peerId, tracker, exchange);
+  private void prefetchDepartures(Object[] tasks, long[] timesMs, int count) {
+    for (int i = 0; i < count; i++) {
+      departureGraph.addObject(tasks[i]);
+    }
+    prefetcher.loadGraphs();
   }
 
   private void countReply(Reply reply, long nowMs) {
@@ -183,7 +209,11 @@ final class Generator implements HostRuntime, AutoCloseable {
     }
   }
 
-  /** The time is read after the datagrams, so that no reply seems to precede its cause. */
+  /**
+   * {@code nowMs} is real time, read after the datagrams, however far the hosts lag. A lease then
+   * starts no earlier, and ends no later, than the tracker assumes, so lag causes no false {@code
+   * slots} violation.
+   */
   private void deliverReplies(long nowMs) {
     boolean isLagging = nowMs - group.getNowMs() > MIN_SUSPENSION_MS;
     for (Arrival arrival : arrivals) {

@@ -3,32 +3,30 @@ package com.sowatch.lab.cluster;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * The time that a process's simulated hosts see: the run's clock, except that it stops while any
- * generator thread is too far behind. Otherwise a thread that lags by a retransmission timeout
- * would see every reply as late, and never recover from the retransmissions. All threads share this
- * time, so the order of events between them, on which the checker relies, is kept.
+ * Keeps a process's generator threads close to the slowest one. A viewer far ahead of its source
+ * would find it dead, and the repairs would increase the lag.
  */
 final class HostTime {
   private static final int MAX_SKEW_MS = 100;
 
   private final AtomicLongArray progressMs;
-  private final boolean canStop;
+  private final int maxSkewMs;
 
-  /** {@code canStop} must be false if other processes take part, whose time would run on. */
-  HostTime(int threadCount, boolean canStop) {
+  HostTime(int threadCount, boolean isEnabled) {
+    maxSkewMs = isEnabled ? MAX_SKEW_MS : Integer.MAX_VALUE;
     progressMs = new AtomicLongArray(threadCount);
-    this.canStop = canStop;
   }
 
   void setProgress(int thread, long doneMs) {
-    progressMs.set(thread, doneMs);
+    progressMs.lazySet(thread, doneMs);
   }
 
-  long getNowMs(RunClock clock) {
-    long nowMs = clock.getNowMs();
-    for (int thread = 0; canStop && thread < progressMs.length(); thread++) {
-      nowMs = Math.min(nowMs, progressMs.get(thread) + MAX_SKEW_MS);
+  /** Returns the run time up to which a thread may run its hosts. */
+  long getLimitMs() {
+    long slowestMs = Long.MAX_VALUE;
+    for (int thread = 0; thread < progressMs.length(); thread++) {
+      slowestMs = Math.min(slowestMs, progressMs.get(thread));
     }
-    return nowMs;
+    return slowestMs + maxSkewMs;
   }
 }

@@ -25,9 +25,13 @@ abstract class Alarm implements TimerWheel.Task {
     alarmMs = NEVER;
   }
 
+  final boolean isSetTo(long timeMs) {
+    return timeMs == alarmMs;
+  }
+
   @Override
   public final void run(long nowMs) {
-    if (nowMs == alarmMs) {
+    if (isSetTo(nowMs)) {
       alarmMs = NEVER;
       onAlarm(nowMs);
     }

@@ -7,6 +7,7 @@ import java.util.Objects;
 
 /** The viewer's end of a transfer. It extrapolates the source's latest progress message. */
 final class Download extends Alarm {
+  final ViewerHost viewer;
   final Transfer transfer;
   final int transferId;
   final long sourceId;
@@ -19,7 +20,6 @@ final class Download extends Alarm {
   Outcome outcome = Outcome.CONNECTING;
   boolean isCorrupt;
 
-  private final ViewerHost viewer;
   private double baseBytes;
   private double bytesPerMs;
   private long baseMs;

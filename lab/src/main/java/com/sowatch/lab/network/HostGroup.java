@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
-import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * A random share of a run's viewers and servers, with their arrivals and timeline events. It reads
@@ -28,6 +27,25 @@ public final class HostGroup {
   /** Past the reply timeout on any clock that the protocol allows. */
   public static final int OVERDUE_DELAY_MS = Timing.REPLY_TIMEOUT_MS * 11 / 10;
 
+  // The frequent tasks are records, so that HostPrefetcher can see which host they concern.
+  record ReplyDelivery(HostGroup group, long peerId, Reply reply) implements TimerWheel.Task {
+    @Override
+    public void run(long nowMs) {
+      Host host = group.hosts.findHost(peerId);
+      if (host != null) {
+        host.onReply(reply, nowMs);
+      }
+    }
+  }
+
+  record MessageDelivery(HostGroup group, long peerId, boolean isProgress, TransferMessage message)
+      implements TimerWheel.Task {
+    @Override
+    public void run(long nowMs) {
+      group.applyTransferMessage(message, nowMs);
+    }
+  }
+
   final World world;
   final int index;
   final int groupCount;
@@ -35,7 +53,8 @@ public final class HostGroup {
   final PartitionRecorder recorder;
   final ViewerLogic.Factory logicFactory;
   final Diagnostics diagnostics;
-  final TimerWheel wheel = new TimerWheel();
+  final TimerWheel wheel = new TimerWheel(HostPrefetcher::prefetchTasks);
+  final HostTable hosts;
   final List<ViewerHost> viewers = new ArrayList<>();
 
   /**
@@ -43,7 +62,6 @@ public final class HostGroup {
    */
   final RandomGenerator random;
 
-  private final Long2ObjectHashMap<Host> hosts = new Long2ObjectHashMap<>();
   private final DatagramReplayer replayer;
   private int nextTransferId;
   private long exchangeCount;
@@ -62,6 +80,7 @@ public final class HostGroup {
     this.runtime = runtime;
     this.recorder = recorder;
     this.logicFactory = logicFactory;
+    hosts = new HostTable(groupCount);
     diagnostics = new Diagnostics(world);
     random = world.seeds().createRandom("hosts", index);
     replayer = new DatagramReplayer(this);
@@ -78,14 +97,7 @@ public final class HostGroup {
 
   /** Schedules the arrival of a tracker's reply. It is dropped if the host has gone by then. */
   public void deliverReply(long peerId, Reply reply, long arrivalMs) {
-    wheel.schedule(
-        arrivalMs,
-        nowMs -> {
-          Host host = hosts.get(peerId);
-          if (host != null) {
-            host.onReply(reply, nowMs);
-          }
-        });
+    wheel.schedule(arrivalMs, new ReplyDelivery(this, peerId, reply));
   }
 
   /**
@@ -94,7 +106,7 @@ public final class HostGroup {
    * work would increase the lag.
    */
   public void suspendHost(long peerId, long endMs) {
-    Host host = hosts.get(peerId);
+    Host host = hosts.findHost(peerId);
     if (host != null) {
       host.suspensionEndMs = endMs;
     }
@@ -105,7 +117,7 @@ public final class HostGroup {
     wheel.schedule(
         sentMs,
         nowMs -> {
-          Host host = hosts.get(peerId);
+          Host host = hosts.findHost(peerId);
           if (host != null) {
             host.getRecorder().recordOverdueReply(reply, nowMs);
           }
@@ -115,7 +127,10 @@ public final class HostGroup {
 
   /** Schedules the arrival of a message for one of this group's hosts. */
   public void deliverTransferMessage(TransferMessage message) {
-    wheel.schedule(message.arrivalMs(), nowMs -> applyTransferMessage(message, nowMs));
+    wheel.schedule(
+        message.arrivalMs(),
+        new MessageDelivery(
+            this, message.recipientId(), message instanceof TransferMessage.Progress, message));
   }
 
   /** Schedules a call to a viewer's logic, and then a poll. */
@@ -134,7 +149,7 @@ public final class HostGroup {
     wheel.schedule(
         timeMs,
         nowMs -> {
-          Host host = hosts.get(peerId);
+          Host host = hosts.findHost(peerId);
           if (host != null && nowMs < host.pauseEndMs) {
             scheduleForHost(peerId, host.pauseEndMs, action);
           } else if (host != null) {
@@ -184,11 +199,11 @@ public final class HostGroup {
   }
 
   void addHost(Host host) {
-    hosts.put(host.peerId, host);
+    hosts.addHost(host);
   }
 
   void removeHost(Host host) {
-    hosts.remove(host.peerId);
+    hosts.removeHost(host);
     if (host instanceof ViewerHost viewer) {
       ViewerHost last = viewers.getLast();
       last.listIndex = viewer.listIndex;
@@ -239,7 +254,7 @@ public final class HostGroup {
   }
 
   private void applyTransferMessage(TransferMessage message, long nowMs) {
-    Host host = hosts.get(message.recipientId());
+    Host host = hosts.findHost(message.recipientId());
     if (host != null && nowMs < host.pauseEndMs) {
       wheel.schedule(host.pauseEndMs, timeMs -> applyTransferMessage(message, timeMs));
     } else if (message instanceof TransferMessage.Request request) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Runs tasks in order of their millisecond, and within one in a repeatable order. */
 public final class TimerWheel {
@@ -15,11 +16,17 @@ public final class TimerWheel {
     void run(long nowMs);
   }
 
+  /** Sees tasks, with their times, shortly before they run. It must not change any state. */
+  @FunctionalInterface
+  public interface Lookahead {
+    void previewTasks(Object[] tasks, long[] timesMs, int count);
+  }
+
   private record DistantTask(long timeMs, long sequence, Task task) {}
 
   /** The tasks of one page of milliseconds, unsorted. */
   private static final class Page {
-    final List<Task> tasks = new ArrayList<>();
+    final List<Object> tasks = new ArrayList<>();
     final IntArrayList offsets = new IntArrayList();
   }
 
@@ -28,9 +35,19 @@ public final class TimerWheel {
   private static final int PAGE_MS = 128;
   private static final int PAGE_COUNT = 64;
 
-  /** The milliseconds of the current page and of the next. */
-  private final List<List<Task>> buckets =
-      Stream.<List<Task>>generate(ArrayList::new).limit(2 * PAGE_MS).toList();
+  /**
+   * Enough tasks for their cache misses to overlap, and few enough for their state to stay cached.
+   */
+  private static final int MAX_PREVIEW_COUNT = 96;
+
+  private static final int MIN_PREVIEW_COUNT = 8;
+
+  /**
+   * The milliseconds of the current page and of the next. Tasks are kept as objects, because a cast
+   * reads the task, which is a cache miss.
+   */
+  private final List<List<Object>> buckets =
+      Stream.<List<Object>>generate(ArrayList::new).limit(2 * PAGE_MS).toList();
 
   private final List<Page> pages = Stream.generate(Page::new).limit(PAGE_COUNT).toList();
   private final PriorityQueue<DistantTask> distantTasks =
@@ -38,6 +55,17 @@ public final class TimerWheel {
           Comparator.comparingLong(DistantTask::timeMs).thenComparingLong(DistantTask::sequence));
   private long nextSequence;
   private long nowMs;
+  private final @Nullable Lookahead lookahead;
+  private final Object[] previewTasks = new Object[MAX_PREVIEW_COUNT];
+  private final long[] previewTimesMs = new long[MAX_PREVIEW_COUNT];
+
+  public TimerWheel() {
+    this(null);
+  }
+
+  public TimerWheel(@Nullable Lookahead lookahead) {
+    this.lookahead = lookahead;
+  }
 
   /** Returns the millisecond that is running, or else the next one to run. */
   public long getNowMs() {
@@ -60,17 +88,39 @@ public final class TimerWheel {
 
   /** Runs every task that is scheduled before {@code endMs}. */
   public void runUntil(long endMs) {
+    int previewedCount = 0;
     while (nowMs < endMs) {
-      List<Task> bucket = getBucket(nowMs);
+      List<Object> bucket = getBucket(nowMs);
       // A task may append to this bucket.
       for (int i = 0; i < bucket.size(); i++) {
-        bucket.get(i).run(nowMs);
+        if (lookahead != null && previewedCount-- == 0) {
+          previewedCount = previewTasks(lookahead, i, Math.min(endMs, nowMs + PAGE_MS)) - 1;
+        }
+        ((Task) bucket.get(i)).run(nowMs);
       }
       bucket.clear();
       if (++nowMs % PAGE_MS == 0) {
         sortPage(nowMs + PAGE_MS);
       }
     }
+  }
+
+  /** Previews the tasks from {@code index} of the current bucket on, and returns their number. */
+  private int previewTasks(Lookahead receiver, int index, long endMs) {
+    int count = 0;
+    for (long timeMs = nowMs; timeMs < endMs && count < MAX_PREVIEW_COUNT; timeMs++) {
+      List<Object> bucket = getBucket(timeMs);
+      for (int i = timeMs == nowMs ? index : 0;
+          i < bucket.size() && count < MAX_PREVIEW_COUNT;
+          i++) {
+        previewTasks[count] = bucket.get(i);
+        previewTimesMs[count++] = timeMs;
+      }
+    }
+    if (count >= MIN_PREVIEW_COUNT) {
+      receiver.previewTasks(previewTasks, previewTimesMs, count);
+    }
+    return count;
   }
 
   /** Moves the tasks of the page that starts at {@code startMs} into buckets. */
@@ -87,7 +137,7 @@ public final class TimerWheel {
     page.offsets.clear();
   }
 
-  private List<Task> getBucket(long timeMs) {
+  private List<Object> getBucket(long timeMs) {
     return buckets.get((int) timeMs & (2 * PAGE_MS - 1));
   }
 

@@ -1,0 +1,182 @@
+package com.sowatch.lab.memory;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.ParameterizedType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads many object graphs into the processor's cache, one depth at a time. Code that follows
+ * references waits for each cache miss in turn. The loads of one depth are independent, so they
+ * overlap, and each costs about a tenth as much; see journal/cluster-generator.md. It only reads,
+ * so it cannot change a result. Not thread-safe.
+ */
+public final class Prefetcher {
+  /** Of a longer list, the first element and the last ones are loaded. */
+  private static final int MAX_ELEMENT_COUNT = 3;
+
+  /** The objects that one path of fields leads to, from the roots of the current batch. */
+  public static final class Node {
+    private final Class<?> type;
+    private final int depth;
+
+    /** The field of the parent's objects; null for a root, and for the elements of a list. */
+    private final @Nullable Field field;
+
+    private final long fieldOffset;
+    private Node[] children = {};
+    private Object[] objects = {};
+    private int count;
+
+    private Node(Class<?> type, int depth, @Nullable Field field) {
+      this.type = type;
+      this.depth = depth;
+      this.field = field;
+      fieldOffset = field == null ? 0 : UnsafeApi.objectFieldOffset(field);
+    }
+
+    /** Adds {@code object} to the batch, without reading it. */
+    public void addObject(@Nullable Object object) {
+      if (object != null) {
+        if (count == objects.length) {
+          objects = Arrays.copyOf(objects, 2 * count + 16);
+        }
+        objects[count++] = object;
+      }
+    }
+
+    private void addChildren() {
+      for (int i = 0; i < count && children.length > 0; i++) {
+        Object object = objects[i];
+        if (type.isArray()) {
+          children[0].addElements(Arrays.asList((Object[]) object));
+        } else if (object.getClass() == type) {
+          // The offsets are valid only in an instance of this class.
+          for (Node child : children) {
+            child.addObject(UnsafeApi.getReference(object, child.fieldOffset));
+          }
+        } else if (object instanceof ArrayList<?> list && type == List.class) {
+          children[0].addElements(list);
+        } else if (type == List.class) {
+          children[0].addElements((List<?>) object);
+        }
+      }
+      count = 0;
+    }
+
+    private void addElements(List<?> list) {
+      int size = list.size();
+      for (int i = 0; i < size; i = Math.max(i + 1, size - MAX_ELEMENT_COUNT + 1)) {
+        addObject(list.get(i));
+      }
+    }
+  }
+
+  private final Map<Class<?>, Class<?>> implementations;
+  private final List<List<Node>> nodesByDepth = new ArrayList<>();
+
+  /** Keeps the compiler from removing the loads. */
+  @SuppressWarnings("UnusedVariable")
+  private int checksum;
+
+  /** {@code implementations} gives the class to expect in a field of an interface type. */
+  public Prefetcher(Map<Class<?>, Class<?>> implementations) {
+    this.implementations = implementations;
+  }
+
+  /**
+   * Returns the node to which the roots of such graphs are added.
+   *
+   * @param paths separated by whitespace; each is field names separated by dots, where {@code *}
+   *     names the elements of a list or an array
+   * @throws IllegalArgumentException if a field does not exist or is primitive
+   */
+  public Node defineGraph(Class<?> rootType, String paths) {
+    Node root = addNode(rootType, 0, null);
+    for (String path : Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().split(paths)) {
+      Node node = root;
+      for (String name : Splitter.on('.').split(path)) {
+        node = defineChild(node, name);
+      }
+    }
+    return root;
+  }
+
+  /** Loads the graphs of all roots that were added, and empties the batch. */
+  public void loadGraphs() {
+    for (List<Node> nodes : nodesByDepth) {
+      for (Node node : nodes) {
+        loadObjects(node.objects, 0, node.count);
+      }
+      for (Node node : nodes) {
+        node.addChildren();
+      }
+    }
+  }
+
+  /** Loads the start of each object from index {@code start} to {@code end}, exclusive. */
+  public void loadObjects(Object[] objects, int start, int end) {
+    int sum = 0;
+    for (int i = start; i < end; i++) {
+      sum += UnsafeApi.getByte(objects[i], 0);
+    }
+    checksum += sum;
+  }
+
+  private Node defineChild(Node parent, String name) {
+    Field field = name.equals("*") ? null : findField(parent.type, name);
+    for (Node child : parent.children) {
+      if (Objects.equals(child.field, field)) {
+        return child;
+      }
+    }
+    Node child =
+        addNode(field == null ? findElementType(parent) : field.getType(), parent.depth + 1, field);
+    parent.children = Arrays.copyOf(parent.children, parent.children.length + 1);
+    parent.children[parent.children.length - 1] = child;
+    return child;
+  }
+
+  private Node addNode(Class<?> type, int depth, @Nullable Field field) {
+    var node = new Node(implementations.getOrDefault(type, type), depth, field);
+    if (depth == nodesByDepth.size()) {
+      nodesByDepth.add(new ArrayList<>());
+    }
+    nodesByDepth.get(depth).add(node);
+    return node;
+  }
+
+  private static Class<?> findElementType(Node list) {
+    if (list.type == List.class
+        && list.field != null
+        && list.field.getGenericType() instanceof ParameterizedType generic
+        && generic.getActualTypeArguments()[0] instanceof Class<?> elementType) {
+      return elementType;
+    }
+    if (Object[].class.isAssignableFrom(list.type)) {
+      return list.type.getComponentType();
+    }
+    throw new IllegalArgumentException(list.type + " is neither a list nor an array of objects");
+  }
+
+  private static Field findField(Class<?> type, String name) {
+    for (Class<?> owner = type; owner != null; owner = owner.getSuperclass()) {
+      for (Field field : owner.getDeclaredFields()) {
+        if (field.getName().equals(name)
+            && !field.getType().isPrimitive()
+            && !Modifier.isStatic(field.getModifiers())) {
+          return field;
+        }
+      }
+    }
+    throw new IllegalArgumentException(type + " has no reference field " + name + " to prefetch");
+  }
+}

@@ -1,0 +1,2 @@
+/** Hides the latency of main memory. */
+package com.sowatch.lab.memory;
