@@ -1,5 +1,7 @@
 package com.sowatch.lab.scenario;
 
+import com.sowatch.service.config.Range;
+
 /** The inclusive bounds of a random quantity. */
 public record Bounds(@Range(min = 0.001) double min, @Range(min = 0.001) double max) {
   public Bounds {

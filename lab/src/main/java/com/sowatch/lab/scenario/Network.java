@@ -1,5 +1,7 @@
 package com.sowatch.lab.scenario;
 
+import com.sowatch.service.config.Default;
+import com.sowatch.service.config.Range;
 import java.time.Duration;
 
 /**

@@ -1,12 +1,13 @@
 package com.sowatch.lab.scenario;
 
+import com.sowatch.service.config.ConfigException;
+import com.sowatch.service.config.YamlNodes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import org.snakeyaml.engine.v2.nodes.MappingNode;
 import org.snakeyaml.engine.v2.nodes.Node;
 import org.snakeyaml.engine.v2.nodes.NodeTuple;
 
@@ -19,18 +20,18 @@ public final class ScenarioLoader {
   /**
    * Reads {@code file} and the files that it extends.
    *
-   * @throws ScenarioException if they are not a valid scenario
+   * @throws ConfigException if they are not a valid scenario
    */
   public static Scenario loadScenario(Path file) throws IOException {
-    RecordBinder binder = new RecordBinder();
-    Scenario scenario = binder.bindScenario(readMergedNode(file, new HashSet<>()));
+    ScenarioBinder binder = new ScenarioBinder();
+    Scenario scenario = binder.bindDocument(Scenario.class, readMergedNode(file, new HashSet<>()));
     new TimelineValidator(scenario, binder).validateTimeline();
     return scenario;
   }
 
   private static Node readMergedNode(Path file, Set<Path> visitedFiles) throws IOException {
     visitedFiles.add(file.toRealPath());
-    Node node = YamlNodes.parseText(file.toString(), Files.readString(file));
+    Node node = YamlNodes.parseFile(file);
     Map<String, NodeTuple> entries = YamlNodes.getEntries("a scenario", node);
     NodeTuple extension = entries.remove(EXTENDS_KEY);
     if (extension == null) {
@@ -38,13 +39,12 @@ public final class ScenarioLoader {
     }
     Path baseFile = file.resolveSibling(YamlNodes.getText(EXTENDS_KEY, extension.getValueNode()));
     if (!Files.isRegularFile(baseFile)) {
-      throw new ScenarioException(extension.getValueNode(), baseFile + " is not a file");
+      throw new ConfigException(extension.getValueNode(), baseFile + " is not a file");
     }
     if (visitedFiles.contains(baseFile.toRealPath())) {
-      throw new ScenarioException(extension.getValueNode(), baseFile + " extends itself");
+      throw new ConfigException(extension.getValueNode(), baseFile + " extends itself");
     }
     return YamlNodes.mergeNodes(
-        readMergedNode(baseFile, visitedFiles),
-        YamlNodes.replaceEntries((MappingNode) node, entries));
+        readMergedNode(baseFile, visitedFiles), YamlNodes.replaceEntries(node, entries));
   }
 }

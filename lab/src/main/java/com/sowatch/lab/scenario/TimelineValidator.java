@@ -11,11 +11,11 @@ import org.jspecify.annotations.Nullable;
 /** Checks that events are in order and refer to things that exist. */
 final class TimelineValidator {
   private final Scenario scenario;
-  private final RecordBinder binder;
+  private final ScenarioBinder binder;
   private final Set<String> publishedNames = new HashSet<>();
   private final int metroCount;
 
-  TimelineValidator(Scenario scenario, RecordBinder binder) {
+  TimelineValidator(Scenario scenario, ScenarioBinder binder) {
     this.scenario = scenario;
     this.binder = binder;
     Network network = scenario.network();

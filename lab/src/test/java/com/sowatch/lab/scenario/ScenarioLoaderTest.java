@@ -3,6 +3,7 @@ package com.sowatch.lab.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sowatch.service.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,7 +80,7 @@ class ScenarioLoaderTest {
             "extends: " + SCENARIOS.resolve("steady.yaml") + "\nname: bad\n" + line + "\n");
 
     assertThatThrownBy(() -> ScenarioLoader.loadScenario(file))
-        .isInstanceOf(ScenarioException.class)
+        .isInstanceOf(ConfigException.class)
         .hasMessageStartingWith(file + ":3: ")
         .hasMessageContaining(expectedMessage);
   }

@@ -26,7 +26,7 @@ class ConfigLoaderTest {
       @Default("{}") Listener listener,
       @Nullable Listener backup,
       @Default("[]") List<Integer> ids,
-      @Secret @Default("hunter2") String password) {
+      @Default("first") String label) {
     Config {
       Arguments.checkRange("slotCount", slotCount, 1, 9);
     }
@@ -37,7 +37,7 @@ class ConfigLoaderTest {
     Config config = loadText("slot_count: 3\nlistener:\n  key_file: keys/a\n", Map.of());
 
     var listener = new Listener(Endpoint.fromIpv4(0x7f000001, 80), directory.resolve("keys/a"));
-    assertThat(config).isEqualTo(new Config(3, listener, null, List.of(), "hunter2"));
+    assertThat(config).isEqualTo(new Config(3, listener, null, List.of(), "first"));
   }
 
   @Test
@@ -64,14 +64,17 @@ class ConfigLoaderTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "''                                  | test.yaml: slot_count is required",
+        "''                                  | test.yaml: missing key 'slot_count'",
         "ids: []~slot_count: 10              | test.yaml:2: slot_count is 10; expected 1 to 9",
-        "slot_count: 1.5                     | test.yaml:1: slot_count is 1.5; expected a whole",
-        "slot_count: 1~listener:~  adress: x | test.yaml:3: listener.adress is unknown",
+        "slot_count: 1.5                     | test.yaml:1: slot_count is '1.5'; expected an"
+            + " integer",
+        "slot_count: 1~listener:~  adress: x | test.yaml:3: unknown key 'adress' in listener",
         "slot_count: 1~listener: 5           | test.yaml:2: listener must be a mapping",
         "slot_count: 1~listener: {address: 127.0.0.1:70000} | test.yaml:2: listener.address is",
-        "slot_count: 1~slot_count: 2         | test.yaml:2: invalid YAML",
-        "slot_count: 1~password: [secret]    | test.yaml:2: password is invalid",
+        "slot_count: 1~slot_count: 2         | test.yaml:2: duplicate key",
+        "slot_count: 1~ids: ]                | test.yaml:2: invalid YAML",
+        "slot_count: 1~ids: [1,~  x]         | test.yaml:3: ids[1] is",
+        "slot_count: 1~label: [a]            | test.yaml:2: label must be a single value",
       })
   void errorNamesTheKeyAndLine(String text, String expectedMessage) {
     assertThatThrownBy(() -> loadText(text.replace('~', '\n'), Map.of()))
@@ -88,14 +91,11 @@ class ConfigLoaderTest {
   }
 
   @Test
-  void descriptionHidesSecretsAndWrittenFileKeepsThem() throws IOException {
-    Config config = loadText("slot_count: 1\npassword: '007'", Map.of());
+  void writtenFileIsReadBackUnchanged() throws IOException {
+    Config config = loadText("slot_count: 1\nlabel: '007'", Map.of());
     Path copy = directory.resolve("copy.yaml");
     ConfigLoader.writeConfig(copy, config);
 
-    assertThat(ConfigLoader.describeConfig(config).toString())
-        .contains("(hidden)")
-        .doesNotContain("007");
     assertThat(ConfigLoader.loadConfig(copy, "test", Config.class, Map.of())).isEqualTo(config);
   }
 

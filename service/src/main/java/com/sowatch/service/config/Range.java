@@ -1,4 +1,4 @@
-package com.sowatch.lab.scenario;
+package com.sowatch.service.config;
 
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
@@ -7,11 +7,11 @@ import java.lang.annotation.Target;
 
 /**
  * The inclusive bounds of a number, of a duration in seconds, or of each element of a list. A
- * component without this annotation has the default bounds.
+ * component without this annotation has the bounds of its {@link RecordBinder}.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.RECORD_COMPONENT)
-@interface Range {
+public @interface Range {
   double DEFAULT_MAX = 1_000_000;
 
   double min() default 0;
