@@ -1,5 +1,6 @@
 package com.sowatch.service.http;
 
+import java.io.InputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sowatch.protocol.Endpoint;
@@ -163,10 +164,13 @@ public final class HttpService implements AutoCloseable {
   private void handleExchange(HttpExchange exchange) throws IOException {
     IdleWatchdog.clearDeadline();
     try {
+      InputStream requestBody = exchange.getRequestBody();
       TimedBodies.replaceStreams(exchange, clientTimeout);
       sendResponse(exchange);
-      // HttpExchange.close hides a failure from the server, which then counts the connection
-      // against MAX_CONNECTION_COUNT forever.
+      // HttpExchange.close would hide a failure from the server, which then counts the connection
+      // against MAX_CONNECTION_COUNT forever. The request is drained first: afterwards, the TLS
+      // layer could buffer the client's next request, where the server never notices it.
+      IdleWatchdog.runActionWithTimeout(clientTimeout, requestBody::close);
       exchange.getResponseBody().close();
     } finally {
       IdleWatchdog.setDeadline(clientTimeout);

@@ -22,7 +22,7 @@ final class TimedBodies {
         new BufferedOutputStream(new ResponseBody(exchange.getResponseBody(), timeout)));
   }
 
-  /** Closing it has no effect; the server drains the request when the response ends. */
+  /** Closing it has no effect; {@link HttpService} drains the request after the handler. */
   private static final class RequestBody extends InputStream {
     private final InputStream input;
     private final Duration timeout;

@@ -38,13 +38,20 @@ class SlowClientTest {
       strings = {
         "POST /read HTTP/1.1\r\nHost: a",
         "POST /read HTTP/1.1\r\nContent-Length: 9\r\n\r\n1",
-        "POST /empty HTTP/1.1\r\nContent-Length: 9\r\n\r\n1",
         "POST /unknown HTTP/1.1\r\nContent-Length: 9\r\n\r\n1"
       })
-  void incompleteRequestIsDisconnected(String request) throws IOException {
+  void incompleteRequestIsDisconnectedWithoutResponse(String request) throws IOException {
     startService(null, SHORT_TIMEOUT);
     try (Socket socket = sendRequest(request)) {
-      assertThat(readUntilClosed(socket)).doesNotContain("200 OK");
+      assertThat(readUntilClosed(socket)).isEmpty();
+    }
+  }
+
+  @Test
+  void incompleteRequestIsDisconnectedAfterEmptyResponse() throws IOException {
+    startService(null, Duration.ofSeconds(1));
+    try (Socket socket = sendRequest("POST /empty HTTP/1.1\r\nContent-Length: 9\r\n\r\n1")) {
+      assertThat(readUntilClosed(socket)).contains("204");
     }
   }
 
