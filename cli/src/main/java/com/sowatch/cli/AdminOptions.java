@@ -9,6 +9,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of commands that call the trackers' admin API. */
@@ -28,12 +29,7 @@ public final class AdminOptions {
       description = "An operator's credential from `token`. Default: SOWATCH_CREDENTIAL_FILE.")
   @Nullable Path credentialFile;
 
-  @Option(
-      names = "--trust-file",
-      paramLabel = "FILE",
-      defaultValue = "${env:SOWATCH_TRUST_FILE}",
-      description = "PEM certificates to trust. Default: SOWATCH_TRUST_FILE, or the JDK's.")
-  @Nullable Path trustFile;
+  @Mixin final TrustOptions trust = new TrustOptions();
 
   public AdminClient createClient() throws IOException {
     if (credentialFile == null) {
@@ -42,6 +38,6 @@ public final class AdminOptions {
               + " SOWATCH_CREDENTIAL_FILE");
     }
     String credential = SecretFiles.readSecret(credentialFile, Credential::parse).toText();
-    return new AdminClient(new AdminSettings(urls, trustFile), () -> credential);
+    return new AdminClient(new AdminSettings(urls, trust.getFile()), () -> credential);
   }
 }

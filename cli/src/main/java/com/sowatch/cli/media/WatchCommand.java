@@ -1,6 +1,7 @@
 package com.sowatch.cli.media;
 
 import com.sowatch.cli.OutputOptions;
+import com.sowatch.cli.TrustOptions;
 import com.sowatch.client.HttpAccountClient;
 import com.sowatch.client.Viewer;
 import com.sowatch.client.ViewerBuilder;
@@ -39,12 +40,7 @@ public final class WatchCommand implements Callable<Integer> {
       description = "The account service. Default: SOWATCH_ACCOUNT, or http://127.0.0.1:7420.")
   URI accountUri = URI.create("");
 
-  @Option(
-      names = "--trust-file",
-      paramLabel = "FILE",
-      defaultValue = "${env:SOWATCH_TRUST_FILE}",
-      description = "PEM certificates to trust. Default: SOWATCH_TRUST_FILE, or the JDK's.")
-  @Nullable Path trustFile;
+  @Mixin final TrustOptions trust = new TrustOptions();
 
   @Option(
       names = "--state-directory",
@@ -88,7 +84,7 @@ public final class WatchCommand implements Callable<Integer> {
     Arguments.checkRange("--port", port, 0, 65_535);
     Arguments.checkRange("--cache-mb", cacheMegabytes, 1, Integer.MAX_VALUE);
     HttpClient httpClient =
-        HttpClient.newBuilder().sslContext(TlsFiles.createClientContext(trustFile)).build();
+        HttpClient.newBuilder().sslContext(TlsFiles.createClientContext(trust.getFile())).build();
     ViewerBuilder builder =
         Viewer.createBuilder(new HttpAccountClient(accountUri, httpClient), stateDirectory)
             .setUploadPort(uploadPort)
