@@ -1,5 +1,6 @@
 package com.sowatch.cli.lab;
 
+import com.sowatch.cli.OutputOptions;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.ScenarioLoader;
 import com.sowatch.lab.sim.FaultRun;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -34,31 +36,52 @@ final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--seed", paramLabel = "N", description = "The first seed (default: 1).")
   long firstSeed = 1;
 
+  @Mixin OutputOptions output;
+
+  private record Summary(
+      int scheduleCount,
+      List<Long> failedSeeds,
+      long eventCount,
+      long pieceCount,
+      long checkedListingCount,
+      long auditCount) {
+    String formatText() {
+      return "%,d of %,d schedules failed; %,d events, %,d pieces, %,d listings checked, %,d audits"
+          .formatted(
+              failedSeeds.size(),
+              scheduleCount,
+              eventCount,
+              pieceCount,
+              checkedListingCount,
+              auditCount);
+    }
+  }
+
   @Override
   public Integer call() throws IOException {
     Arguments.checkRange("--count", count, 1, 1_000_000);
     Scenario base = ScenarioLoader.loadScenario(scenarioFile);
-    PrintWriter out = spec.commandLine().getOut();
+    PrintWriter err = spec.commandLine().getErr();
     List<FaultRun> runs =
         LongStream.range(0, count)
             .parallel()
             .mapToObj(index -> {
               FaultRun run = FaultRun.runSchedule(base, firstSeed + index);
               if (!run.failures().isEmpty()) {
-                out.println(run.formatDetails());
+                err.println(run.formatDetails());
               }
               return run;
             })
             .toList();
-    long failedCount = runs.stream().filter(run -> !run.failures().isEmpty()).count();
-    out.printf(
-        "%,d of %,d schedules failed; %,d events, %,d pieces, %,d listings checked, %,d audits%n",
-        failedCount,
-        count,
-        runs.stream().mapToLong(run -> run.timeline().size()).sum(),
-        runs.stream().mapToLong(FaultRun::pieceCount).sum(),
-        runs.stream().mapToLong(FaultRun::checkedListingCount).sum(),
-        runs.stream().mapToLong(FaultRun::auditCount).sum());
-    return failedCount == 0 ? 0 : 1;
+    var summary =
+        new Summary(
+            count,
+            runs.stream().filter(run -> !run.failures().isEmpty()).map(FaultRun::seed).toList(),
+            runs.stream().mapToLong(run -> run.timeline().size()).sum(),
+            runs.stream().mapToLong(FaultRun::pieceCount).sum(),
+            runs.stream().mapToLong(FaultRun::checkedListingCount).sum(),
+            runs.stream().mapToLong(FaultRun::auditCount).sum());
+    output.printResult(summary, summary.formatText());
+    return summary.failedSeeds.isEmpty() ? 0 : 1;
   }
 }
