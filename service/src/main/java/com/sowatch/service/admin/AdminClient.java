@@ -6,6 +6,7 @@ import com.sowatch.protocol.ServiceRequests;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.service.Json;
 import com.sowatch.service.http.HttpError;
+import com.sowatch.service.http.IdleWatchdog;
 import com.sowatch.service.http.TlsFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -161,7 +162,7 @@ public final class AdminClient implements AutoCloseable {
 
   private static <T> T readJson(HttpResponse<InputStream> response, Class<T> type)
       throws IOException {
-    try (InputStream body = response.body()) {
+    try (InputStream body = IdleWatchdog.guardInput(response.body(), READ_TIMEOUT)) {
       return Json.MAPPER.readValue(body, type);
     } catch (JacksonException e) {
       throw new IOException(response.uri() + ": invalid response: " + Json.describeError(e), e);
@@ -169,7 +170,7 @@ public final class AdminClient implements AutoCloseable {
   }
 
   private static HttpError readError(HttpResponse<InputStream> response) throws IOException {
-    try (InputStream body = response.body()) {
+    try (InputStream body = IdleWatchdog.guardInput(response.body(), READ_TIMEOUT)) {
       int status = response.statusCode();
       return new HttpError(
           status, ServiceRequests.describeResponse(status, body.readNBytes(MAX_ERROR_BYTES)));

@@ -10,12 +10,14 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class HttpServiceTest {
@@ -66,6 +68,34 @@ class HttpServiceTest {
 
     assertThatThrownBy(() -> client.sendRequest("/stream", _ -> {}).body().readAllBytes())
         .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  @Timeout(60)
+  void clientTimesOutWhenTheTrackerStallsInsideTheBody() throws IOException {
+    HttpService service = startService(null);
+    service.addRoute(
+        "GET",
+        "/value",
+        Access.PUBLIC,
+        call -> {
+          call.startStream("application/json").flush();
+          Thread.sleep(Duration.ofMinutes(5));
+        });
+    AdminClient client = createClient("", null, getUrl("http", service));
+
+    assertThatThrownBy(() -> client.getJson("/value", Integer.class))
+        .hasMessageContaining("stalled");
+  }
+
+  @Test
+  void trustFileWithoutCertificatesIsRefused() throws IOException {
+    for (String text : List.of("", "not a certificate")) {
+      Path file = Files.writeString(directory.resolve("trust.pem"), text);
+
+      assertThatThrownBy(() -> TlsFiles.createClientContext(file))
+          .hasMessageStartingWith(file + ": expected PEM certificates");
+    }
   }
 
   @Test
