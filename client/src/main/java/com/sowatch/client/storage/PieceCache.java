@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,21 +108,33 @@ public final class PieceCache {
       deleteTitle(titleId);
       return;
     }
-    int previousCount = modifiedTimes.size();
-    for (int piece : listIndexes(resolveTitle(titleId))) {
-      PieceId id = new PieceId(titleId, piece);
-      try {
-        new StoredPiece(manifest, piece, resolvePiece(id), 0).readVerifiedBytes();
+    List<PieceId> pieces =
+        listIndexes(resolveTitle(titleId)).stream()
+            .map(piece -> new PieceId(titleId, piece))
+            .toList();
+    Set<PieceId> intactPieces =
+        pieces.parallelStream().filter(id -> isIntact(manifest, id)).collect(Collectors.toSet());
+    for (PieceId id : pieces) {
+      if (intactPieces.contains(id)) {
         modifiedTimes.put(id, Files.getLastModifiedTime(resolvePiece(id)));
         storedPieces.add(id);
-      } catch (IOException | IllegalArgumentException e) {
+      } else {
         deletePiece(id);
       }
     }
-    if (modifiedTimes.size() == previousCount) {
+    if (intactPieces.isEmpty()) {
       deleteTitle(titleId);
     } else {
       manifests.put(titleId, manifest);
+    }
+  }
+
+  private boolean isIntact(Manifest manifest, PieceId id) {
+    try {
+      new StoredPiece(manifest, id.piece(), resolvePiece(id), 0).readVerifiedBytes();
+      return true;
+    } catch (IOException | IllegalArgumentException e) {
+      return false;
     }
   }
 
