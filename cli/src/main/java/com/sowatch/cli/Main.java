@@ -26,6 +26,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -45,26 +46,27 @@ import picocli.CommandLine.UnmatchedArgumentException;
     description = "Peer selection for on-demand video.",
     mixinStandardHelpOptions = true,
     versionProvider = Main.VersionProvider.class,
-    scope = ScopeType.INHERIT,
-    subcommands = {
-      ClusterCommand.class,
-      TrackerCommand.class,
-      KeysCommand.class,
-      TokenCommand.class,
-      StatusCommand.class,
-      ExplainCommand.class,
-      NodeCommand.class,
-      PolicyCommand.class,
-      TitleCommand.class,
-      MapCommand.class,
-      LabCommand.class,
-      PublishCommand.class,
-      ServerCommand.class,
-      AccountCommand.class,
-      WatchCommand.class,
-      DemoCommand.class,
-    })
+    scope = ScopeType.INHERIT)
 public final class Main {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          ClusterCommand.class,
+          TrackerCommand.class,
+          KeysCommand.class,
+          TokenCommand.class,
+          StatusCommand.class,
+          ExplainCommand.class,
+          NodeCommand.class,
+          PolicyCommand.class,
+          TitleCommand.class,
+          MapCommand.class,
+          LabCommand.class,
+          PublishCommand.class,
+          ServerCommand.class,
+          AccountCommand.class,
+          WatchCommand.class,
+          DemoCommand.class);
+
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -72,12 +74,22 @@ public final class Main {
     if (logLevel != null) {
       System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", logLevel);
     }
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(createCommandLine(arguments).execute(arguments));
   }
 
-  /** Returns the command with its error handling. Tests execute it in their own process. */
-  public static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
+  /**
+   * Returns the command with its error handling. If {@code arguments} name a subcommand, the others
+   * are left out, because picocli's inspection of them all would dominate the startup.
+   */
+  public static CommandLine createCommandLine(String... arguments) {
+    String name = arguments.length == 0 ? "" : arguments[0];
+    List<Class<?>> namedCommands =
+        SUBCOMMANDS.stream()
+            .filter(type -> requireNonNull(type.getAnnotation(Command.class)).name().equals(name))
+            .toList();
+    var commandLine = new CommandLine(new Main());
+    (namedCommands.isEmpty() ? SUBCOMMANDS : namedCommands).forEach(commandLine::addSubcommand);
+    return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .registerConverter(URI.class, Main::parseUrl)
