@@ -26,7 +26,7 @@ final class HolderIndex {
 
   private static final int START = 0;
   private static final int END = 1;
-  private static final int GROUP = 2;
+  private static final int LOCATION = 2;
   private static final int STRIDE = 3;
 
   /** One range of one holder. */
@@ -44,8 +44,11 @@ final class HolderIndex {
 
   /** Receives the ranges that cover a search's pieces. It must not modify the index. */
   interface Visitor {
-    /** Returns whether the search has an acceptable candidate so far. */
-    boolean visitRange(Entry entry, int group, int endPiece);
+    /**
+     * Returns whether the search has an acceptable candidate so far. See {@link Locator#getGroup}
+     * for {@code location}.
+     */
+    boolean visitRange(Entry entry, int location, int endPiece);
   }
 
   private static final class Node {
@@ -76,11 +79,11 @@ final class HolderIndex {
   private int scannedCount;
   private boolean hasCandidate;
 
-  /** Adds a range at the holder's current group and key. */
+  /** Adds a range at the holder's current location and key. */
   Entry addRange(Member holder, int start, int end) {
     Entry entry = new Entry(holder, root);
     entry.key = holder.localityKey;
-    insertEntry(root, entry, start, end, holder.group);
+    insertEntry(root, entry, start, end, Locator.packLocation(holder));
     return entry;
   }
 
@@ -121,20 +124,6 @@ final class HolderIndex {
     scannedCount = 0;
     hasCandidate = false;
     searchNode(root, key, firstPiece, endPiece, visitor);
-  }
-
-  /** Reinserts every range after the locations have changed. */
-  void relocateHolders(Locator locator) {
-    List<Node> leaves = findLeaves();
-    root = new Node(null);
-    for (Node leaf : leaves) {
-      for (int i = 0; i < leaf.size; i++) {
-        Entry entry = leaf.entries[i];
-        leaf.ranges[i * STRIDE + GROUP] = locator.locateMember(entry.holder);
-        entry.key = entry.holder.localityKey;
-      }
-      moveEntries(leaf.entries, leaf.ranges, leaf.size, root);
-    }
   }
 
   boolean isEmpty() {
@@ -180,7 +169,7 @@ final class HolderIndex {
       minStart = Math.min(minStart, start);
       maxEnd = Math.max(maxEnd, end);
       if (start <= firstPiece && end >= endPiece) {
-        hasCandidate = visitor.visitRange(node.entries[i], ranges[i * STRIDE + GROUP], end);
+        hasCandidate = visitor.visitRange(node.entries[i], ranges[i * STRIDE + LOCATION], end);
       }
     }
     node.minStart = minStart;
@@ -188,7 +177,7 @@ final class HolderIndex {
     scannedCount += node.size;
   }
 
-  private static void insertEntry(Node subtree, Entry entry, int start, int end, int group) {
+  private static void insertEntry(Node subtree, Entry entry, int start, int end, int location) {
     Node node = subtree;
     while (true) {
       if (node.size >= MAX_LEAF_SIZE && node.depth < LocalityKey.BIT_COUNT) {
@@ -206,7 +195,7 @@ final class HolderIndex {
     entry.leaf = node;
     entry.index = node.size++;
     node.entries[entry.index] = entry;
-    node.ranges[entry.index * STRIDE + GROUP] = group;
+    node.ranges[entry.index * STRIDE + LOCATION] = location;
     updateRange(entry, start, end);
   }
 
@@ -243,7 +232,7 @@ final class HolderIndex {
           entries[i],
           ranges[i * STRIDE + START],
           ranges[i * STRIDE + END],
-          ranges[i * STRIDE + GROUP]);
+          ranges[i * STRIDE + LOCATION]);
     }
   }
 }

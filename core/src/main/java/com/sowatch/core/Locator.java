@@ -38,7 +38,20 @@ final class Locator {
       member.group = topology.findGroup(address.addressHigh(), address.addressLow());
       member.localityKey = LocalityKey.computeKey(topology, member.group, member.peerId);
       member.locationsVersion = locationsVersion;
+      member.isIndexKeyOutdated = true;
     }
     return member.group;
+  }
+
+  /** Returns the member's group with the low bits of the version that the group is valid for. */
+  static int packLocation(Member member) {
+    return (member.locationsVersion << Character.SIZE) | member.group;
+  }
+
+  /** Returns the group of {@code entry}, reading it only if {@code packedLocation} is outdated. */
+  int getGroup(int packedLocation, HolderIndex.Entry entry) {
+    return packedLocation >>> Character.SIZE == (char) locationsVersion
+        ? (char) packedLocation
+        : locateMember(entry.holder);
   }
 }

@@ -62,6 +62,8 @@ final class Member {
   /** Whether those entries are in the index of claimable peers, instead of that of free ones. */
   boolean isIndexedAsClaimable;
 
+  boolean isIndexKeyOutdated;
+
   /**
    * The lease on this peer that its viewer could give up most cheaply, and what that would cost.
    */

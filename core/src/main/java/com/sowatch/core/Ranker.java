@@ -121,7 +121,7 @@ final class Ranker implements HolderIndex.Visitor {
     bestScore = scoreLimit;
     if (!isServerOnly(viewer)) {
       swarm
-          .getHolders(locator, isClaimable)
+          .getHolders(isClaimable)
           .search(viewer.localityKey, demand.firstPiece(), demand.getEndPiece(), this);
     }
     // Silence is noticed here, not by a timer for each peer.
@@ -131,8 +131,8 @@ final class Ranker implements HolderIndex.Visitor {
   }
 
   @Override
-  public boolean visitRange(HolderIndex.Entry entry, int group, int endPiece) {
-    float score = scoreRange(group, endPiece);
+  public boolean visitRange(HolderIndex.Entry entry, int location, int endPiece) {
+    float score = scoreRange(locator.getGroup(location, entry), endPiece);
     if (score < bestScore) {
       Member holder = entry.holder;
       score += scoreLoad(holder) + (holder.isIndexedAsClaimable ? holder.claimPrice : 0);
@@ -181,7 +181,7 @@ final class Ranker implements HolderIndex.Visitor {
   List<Member> listCandidates() {
     List<Member> candidates = new ArrayList<>();
     swarm
-        .getHolders(locator, false)
+        .getHolders(false)
         .search(
             viewer.localityKey,
             demand.firstPiece(),

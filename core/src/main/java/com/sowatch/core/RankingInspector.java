@@ -47,7 +47,7 @@ final class RankingInspector {
     return new Explanation(
         topology.getVersion(),
         viewerGroup,
-        swarms.getSwarm(titleId).getHolders(locator, false).countRanges(),
+        swarms.getSwarm(titleId).getHolders(false).countRanges(),
         candidates);
   }
 

@@ -28,7 +28,6 @@ final class Swarm {
 
   private final HolderIndex freeHolders = new HolderIndex();
   private final HolderIndex claimableHolders = new HolderIndex();
-  private int locationsVersion;
   private long @Nullable [] sampleKeys;
   private final int[] shortagePieces = new int[SHORTAGE_COUNT];
   private final long[] shortageExpiriesMs = new long[SHORTAGE_COUNT];
@@ -39,13 +38,7 @@ final class Swarm {
     Arrays.fill(shortageExpiriesMs, Member.NEVER);
   }
 
-  /** Each swarm is relocated on its first use after a map change, which spreads the work. */
-  HolderIndex getHolders(Locator locator, boolean isClaimable) {
-    if (locationsVersion != locator.getLocationsVersion()) {
-      locationsVersion = locator.getLocationsVersion();
-      freeHolders.relocateHolders(locator);
-      claimableHolders.relocateHolders(locator);
-    }
+  HolderIndex getHolders(boolean isClaimable) {
     return isClaimable ? claimableHolders : freeHolders;
   }
 

@@ -40,23 +40,29 @@ final class SwarmRegistry {
     return swarms.size();
   }
 
-  /** Keeps a peer in the indexes exactly while it has a free or a claimable slot. */
+  /**
+   * Keeps a peer in the indexes exactly while it has a free or a claimable slot. After a change of
+   * locations, each peer moves to its new key here, which spreads the work over one heartbeat.
+   */
   void updateIndexes(Member source, long nowMs) {
     boolean isBusy = !source.hasFreeSlot();
     boolean isIndexed =
         !source.isServer && source.isListable(nowMs) && (!isBusy || source.isClaimable(nowMs));
-    if (!isIndexed || isBusy != source.isIndexedAsClaimable) {
+    if (isIndexed) {
+      locator.locateMember(source);
+    }
+    if (!isIndexed || isBusy != source.isIndexedAsClaimable || source.isIndexKeyOutdated) {
       removeFromIndexes(source);
     }
     if (isIndexed && source.indexEntries == null) {
       source.isIndexedAsClaimable = isBusy;
-      locator.locateMember(source);
+      source.isIndexKeyOutdated = false;
       HolderIndex.Entry[] entries = new HolderIndex.Entry[source.ranges.length];
       for (int i = 0; i < entries.length; i++) {
         long range = source.ranges[i];
         entries[i] =
             getSwarm(PieceRanges.getTitleId(range))
-                .getHolders(locator, isBusy)
+                .getHolders(isBusy)
                 .addRange(source, PieceRanges.getStart(range), PieceRanges.getEnd(range));
       }
       source.indexEntries = entries;
