@@ -391,14 +391,25 @@ paths:
         default: {$ref: '#/components/responses/Error'}
   /v1/maps/replica/candidate:
     put:
-      summary: Between trackers only. Store a version before its commit.
+      summary: Between trackers only. Store a version before its commit, from the body or from the tracker parent.
+      parameters:
+        - {name: tag, in: query, required: true, schema: {type: string}}
+        - {name: parent, in: query, schema: {type: string}}
       requestBody:
-        required: true
         content: {application/octet-stream: {schema: {type: string, format: binary}}}
       responses:
         '200':
           description: OK
           content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Error'}
+    get:
+      summary: Between trackers only. Fetch a version while this tracker receives it.
+      parameters:
+        - {name: tag, in: query, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: OK
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/maps/replica/update:
     get:

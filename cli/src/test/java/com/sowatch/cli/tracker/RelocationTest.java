@@ -6,6 +6,7 @@ import com.sowatch.client.HttpAccountClient;
 import com.sowatch.client.OpenTitle;
 import com.sowatch.client.Viewer;
 import com.sowatch.client.ViewerListener;
+import com.sowatch.client.ViewerListener.Outcome;
 import com.sowatch.client.ViewerListener.TransferReport;
 import com.sowatch.lab.launcher.LocalCluster;
 import com.sowatch.lab.launcher.LocalDelivery;

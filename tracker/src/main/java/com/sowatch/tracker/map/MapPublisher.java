@@ -4,19 +4,11 @@ import com.sowatch.alto.MapSources;
 import com.sowatch.service.http.HttpError;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletionService;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -151,56 +143,16 @@ final class MapPublisher {
       throws IOException, InterruptedException {
     Path path = store.createTemporaryFile();
     try {
-      try (OutputStream output = Files.newOutputStream(path)) {
+      try (OutputStream output = MapFile.openOutput(path)) {
         MapFile.writeVersion(info, base, content, output);
       }
-      List<URI> peers = cluster.getPeerUrls();
-      CompletionService<Boolean> results = new ExecutorCompletionService<>(executor);
-      for (URI peer : peers) {
-        // A transfer may outlast this call and the renames of the file, so it has its own link.
-        Path link = Files.createLink(Path.of(path + "." + random.nextLong() + ".tmp"), path);
-        Future<Boolean> _ = results.submit(() -> sendFile(peer, link));
-      }
+      var file = new MapFile(path, info, base == null);
+      var sender = new CandidateSender(peerClient, executor, file, cluster.getPeerUrls());
       // Decoding the delta here too verifies it, and shares unchanged columns with the base.
-      replica.stageVersion(new MapFile(path, info, base == null));
-      awaitMajority(results, peers.size());
+      replica.stageVersion(file);
+      sender.awaitMajority();
     } finally {
       Files.deleteIfExists(path);
-    }
-  }
-
-  private boolean sendFile(URI peer, Path link) throws IOException {
-    try {
-      peerClient.stageVersion(peer, link);
-      return true;
-    } finally {
-      Files.deleteIfExists(link);
-    }
-  }
-
-  private static void awaitMajority(CompletionService<Boolean> results, int peerCount)
-      throws IOException, InterruptedException {
-    int requiredCount = (peerCount + 1) / 2;
-    int storedCount = 0;
-    List<String> causes = new ArrayList<>();
-    long deadlineNs = System.nanoTime() + ReplicaClient.STAGE_TIMEOUT.toNanos();
-    while (storedCount < requiredCount) {
-      Future<Boolean> result =
-          causes.size() > peerCount - requiredCount
-              ? null
-              : results.poll(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
-      if (result == null) {
-        throw new HttpError(
-            503,
-            "only %d of %d trackers stored the update, so the map is unchanged: %s"
-                .formatted(storedCount + 1, peerCount + 1, causes.isEmpty() ? "timeout" : causes));
-      }
-      try {
-        result.get();
-        storedCount++;
-      } catch (ExecutionException e) {
-        causes.add(String.valueOf(e.getCause()));
-      }
     }
   }
 }

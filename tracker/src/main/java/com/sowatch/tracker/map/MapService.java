@@ -28,6 +28,8 @@ public final class MapService implements AutoCloseable {
   private final MapCluster cluster;
   private final MapStore store;
   private final MapReplica replica;
+  private final ReplicaClient peerClient;
+  private final CandidateReceiver receiver;
   private final MapSynchronizer synchronizer;
   private final MapPublisher publisher;
   private final Subscriptions subscriptions;
@@ -41,11 +43,12 @@ public final class MapService implements AutoCloseable {
   public MapService(
       Path directory, MapCluster cluster, AdminClient client, Consumer<Topology> listener)
       throws IOException {
-    ReplicaClient peerClient = new ReplicaClient(client);
+    peerClient = new ReplicaClient(client);
     this.cluster = cluster;
     store = new MapStore(directory);
     replica = new MapReplica(store, listener);
-    synchronizer = new MapSynchronizer(replica, cluster, peerClient);
+    receiver = new CandidateReceiver(store, replica);
+    synchronizer = new MapSynchronizer(replica, receiver, cluster, peerClient);
     publisher = new MapPublisher(store, replica, cluster, peerClient, executor);
     subscriptions = new Subscriptions(cluster);
   }
@@ -56,8 +59,7 @@ public final class MapService implements AutoCloseable {
     // Separate pools, so that no kind of request can starve another.
     new AdminRoutes(store, replica, publisher, updater, subscriptions)
         .addRoutes(http, new HandlerPool(executor, 16));
-    new ReplicaRoutes(store, replica)
-        .addRoutes(http, new HandlerPool(executor, 4), new HandlerPool(executor, 4));
+    new ReplicaRoutes(replica, receiver, cluster, peerClient).addRoutes(http, executor);
     new AltoRoutes(replica, synchronizer)
         .addRoutes(http, new HandlerPool(executor, 16), new HandlerPool(executor, 16));
     repeatTask("activation", 20, synchronizer::activateHead);

@@ -178,7 +178,7 @@ final class MapStore {
         || (deltaByteCount > MIN_DELTA_BYTES_PER_SNAPSHOT
             && deltaByteCount > Files.size(chain.getFirst().path()))) {
       Path path = createTemporaryFile();
-      try (var output = Files.newOutputStream(path)) {
+      try (var output = MapFile.openOutput(path)) {
         MapFile.writeVersion(version.info(), null, version.getContent(), output);
         commitFile(new MapFile(path, version.info(), true));
       } finally {

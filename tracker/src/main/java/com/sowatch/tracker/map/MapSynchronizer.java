@@ -18,15 +18,26 @@ final class MapSynchronizer {
   private static final Logger LOG = LoggerFactory.getLogger(MapSynchronizer.class);
   private static final long PROBE_INTERVAL_NS = Duration.ofSeconds(1).toNanos();
 
+  /**
+   * A tracker outside the first majority is usually about to finish; its sender may also be dead.
+   */
+  private static final long RECEIVING_PROBE_INTERVAL_NS = Duration.ofSeconds(6).toNanos();
+
   private final MapReplica replica;
+  private final CandidateReceiver receiver;
   private final MapCluster cluster;
   private final ReplicaClient peerClient;
   private volatile boolean hasCaughtUp;
   private long lastProbeNs = System.nanoTime() - PROBE_INTERVAL_NS;
 
-  MapSynchronizer(MapReplica replica, MapCluster cluster, ReplicaClient peerClient) {
+  MapSynchronizer(
+      MapReplica replica,
+      CandidateReceiver receiver,
+      MapCluster cluster,
+      ReplicaClient peerClient) {
     this.peerClient = peerClient;
     this.replica = replica;
+    this.receiver = receiver;
     this.cluster = cluster;
   }
 
@@ -61,8 +72,11 @@ final class MapSynchronizer {
     String head = readLocalHead();
     boolean isHeadMissing = head != null && !replica.hasVersion(head);
     List<URI> peers = cluster.getPeerUrls();
-    if (peers.isEmpty()
-        || (!isHeadMissing && System.nanoTime() - lastProbeNs < PROBE_INTERVAL_NS)) {
+    long intervalNs = isHeadMissing ? 0 : PROBE_INTERVAL_NS;
+    if (receiver.isReceiving()) {
+      intervalNs = RECEIVING_PROBE_INTERVAL_NS;
+    }
+    if (peers.isEmpty() || System.nanoTime() - lastProbeNs < intervalNs) {
       return;
     }
     lastProbeNs = System.nanoTime();

@@ -1,13 +1,17 @@
 package com.sowatch.tracker.map;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.sowatch.service.admin.AdminClient;
 import com.sowatch.service.http.IdleWatchdog;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +24,53 @@ record ReplicaClient(AdminClient client) {
 
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
 
+  /** Shorter, because the publisher then sends the file itself. */
+  private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Two such transfers leave room on a 1 Gbit/s link, and a full-size map takes 3.6 s. */
+  private static final int CANDIDATE_BYTES_PER_SECOND = 40_000_000;
+
   /** Returns once the peer has durably stored the candidate version in {@code file}. */
-  void stageVersion(URI peer, Path file) throws IOException {
-    BodyPublisher body = BodyPublishers.ofFile(file);
+  void stageCandidate(URI peer, String tag, Path file) throws IOException {
+    var body = BodyPublishers.ofInputStream(() -> openRateLimitedFile(file));
+    putCandidate(peer, "?tag=" + tag, BodyPublishers.fromPublisher(body, Files.size(file)));
+  }
+
+  /** Like {@link #stageCandidate}, but the peer fetches the file from {@code parent}. */
+  void stageRelayedCandidate(URI peer, String tag, URI parent) throws IOException {
+    String query = "?tag=" + tag + "&parent=" + AdminClient.encodeText(parent.toString());
+    putCandidate(peer, query, BodyPublishers.noBody());
+  }
+
+  private void putCandidate(URI peer, String query, BodyPublisher body) throws IOException {
     client
-        .sendRequest(peer, CANDIDATE_PATH, request -> request.PUT(body).timeout(STAGE_TIMEOUT))
+        .sendRequest(
+            peer, CANDIDATE_PATH + query, request -> request.PUT(body).timeout(STAGE_TIMEOUT))
         .body()
         .close();
+  }
+
+  private static InputStream openRateLimitedFile(Path file) {
+    RateLimiter limiter = RateLimiter.create(CANDIDATE_BYTES_PER_SECOND);
+    try {
+      return new FilterInputStream(Files.newInputStream(file)) {
+        @Override
+        public int read(byte[] bytes, int offset, int maxCount) throws IOException {
+          limiter.acquire(Math.max(1, maxCount));
+          return in.read(bytes, offset, maxCount);
+        }
+      };
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the candidate {@code tag} as {@code parent} receives it. */
+  InputStream fetchCandidate(URI parent, String tag) throws IOException {
+    String path = CANDIDATE_PATH + "?tag=" + AdminClient.encodeText(tag);
+    HttpResponse<InputStream> response =
+        IdleWatchdog.runWithTimeout(RELAY_TIMEOUT, () -> client.sendRequest(parent, path, _ -> {}));
+    return IdleWatchdog.guardInput(response.body(), RELAY_TIMEOUT);
   }
 
   /** Returns a committed delta or snapshot that follows {@code version}, or null if none does. */

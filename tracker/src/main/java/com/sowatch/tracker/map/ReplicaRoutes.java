@@ -1,27 +1,35 @@
 package com.sowatch.tracker.map;
 
+import com.sowatch.alto.AltoException;
 import com.sowatch.service.http.Access;
 import com.sowatch.service.http.HttpCall;
+import com.sowatch.service.http.HttpError;
 import com.sowatch.service.http.HttpService;
 import com.sowatch.service.http.HttpService.Handler;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
+import java.net.URI;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
 
 /** The routes that {@link ReplicaClient} calls. */
-record ReplicaRoutes(MapStore store, MapReplica replica) {
-  private static final Duration PARENT_TIMEOUT = Duration.ofSeconds(20);
+record ReplicaRoutes(
+    MapReplica replica, CandidateReceiver receiver, MapCluster cluster, ReplicaClient peerClient) {
+  private static final int MAX_CALLS_PER_ROUTE = 4;
 
-  void addRoutes(HttpService http, HandlerPool candidatePool, HandlerPool updatePool) {
+  void addRoutes(HttpService http, ExecutorService executor) {
     http.addRoute(
         "PUT",
         ReplicaClient.CANDIDATE_PATH,
         Access.OPERATOR,
-        candidatePool.wrapHandler(this::receiveCandidate));
-    Handler sendUpdate = updatePool.wrapHandler(this::sendUpdate);
+        new HandlerPool(executor, MAX_CALLS_PER_ROUTE).wrapHandler(this::receiveCandidate));
+    http.addRoute(
+        "GET",
+        ReplicaClient.CANDIDATE_PATH,
+        Access.OPERATOR,
+        new HandlerPool(executor, MAX_CALLS_PER_ROUTE).wrapHandler(this::relayCandidate));
+    Handler sendUpdate =
+        new HandlerPool(executor, MAX_CALLS_PER_ROUTE).wrapHandler(this::sendUpdate);
     http.addRoute(
         "GET",
         ReplicaClient.UPDATE_PATH,
@@ -36,21 +44,43 @@ record ReplicaRoutes(MapStore store, MapReplica replica) {
   }
 
   private void receiveCandidate(HttpCall call) throws IOException, InterruptedException {
-    Path path = store.createTemporaryFile();
-    try {
-      MapFile file = MapFile.receiveFile(call.getExchange().getRequestBody(), path);
-      if (!file.isSnapshot()) {
-        replica.awaitVersion(file.info().version() - 1, PARENT_TIMEOUT);
-      }
-      replica.stageVersion(file);
-    } finally {
-      Files.deleteIfExists(path);
-    }
+    String tag = getTag(call);
+    String parent = call.getQueryParameter("parent");
+    receiver.receiveCandidate(
+        tag,
+        () ->
+            parent == null
+                ? call.getExchange().getRequestBody()
+                : peerClient.fetchCandidate(findPeer(parent), tag));
     call.sendJson(Map.of());
   }
 
+  /** This tracker's credential goes only to members of the cluster. */
+  private URI findPeer(String url) throws HttpError {
+    return cluster.getPeerUrls().stream()
+        .filter(peer -> peer.toString().equals(url))
+        .findAny()
+        .orElseThrow(() -> new HttpError(400, "parent is not the admin URL of another tracker"));
+  }
+
+  private void relayCandidate(HttpCall call) throws IOException, InterruptedException {
+    receiver.relayCandidate(getTag(call), () -> startFileStream(call));
+  }
+
+  private static String getTag(HttpCall call) {
+    String tag = call.getQueryParameter("tag");
+    if (tag == null) {
+      throw AltoException.forMissingField("tag");
+    }
+    return tag;
+  }
+
+  private static OutputStream startFileStream(HttpCall call) throws IOException {
+    return call.startStream("application/octet-stream");
+  }
+
   private void sendUpdate(HttpCall call) throws IOException {
-    OutputStream output = call.startStream("application/octet-stream");
+    OutputStream output = startFileStream(call);
     replica.writeUpdate(AdminRoutes.getNumber(call, "after"), output);
   }
 }
