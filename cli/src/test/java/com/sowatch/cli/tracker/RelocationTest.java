@@ -3,18 +3,19 @@ package com.sowatch.cli.tracker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.client.HttpAccountClient;
-import com.sowatch.client.OpenTitle;
 import com.sowatch.client.Viewer;
 import com.sowatch.client.ViewerListener;
 import com.sowatch.client.ViewerListener.Outcome;
 import com.sowatch.client.ViewerListener.TransferReport;
 import com.sowatch.lab.launcher.LocalCluster;
 import com.sowatch.lab.launcher.LocalDelivery;
+import com.sowatch.protocol.Timing;
 import com.sowatch.server.Publisher;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -45,14 +46,17 @@ class RelocationTest {
         Thread.sleep(100);
       }
       try (Viewer viewer = startViewer(delivery)) {
-        OpenTitle title = viewer.openTitle("movie");
-        assertThat(seekAndGetSource(title, 0)).isEqualTo(EAST_SERVER);
+        viewer.openTitle("movie").playByClock(0);
+        assertThat(takeAssignedSource()).isEqualTo(EAST_SERVER);
 
         // The added PID sorts first, so every group also gets another index.
         pushMaps(cluster, "127.0.3.0/24,west,west,west\n127.0.4.0/24,added,added,added");
-        cluster.waitForStatus(status -> status.nodes().getFirst().mapVersion() == 2);
 
-        assertThat(seekAndGetSource(title, 2_000)).isEqualTo(WEST_SERVER);
+        // The viewer keeps its source until its next refresh, which is due within one lease.
+        Instant deadline = Instant.now().plusMillis(2 * Timing.LEASE_MS);
+        while (!takeAssignedSource().equals(WEST_SERVER)) {
+          assertThat(Instant.now()).isBefore(deadline);
+        }
       }
     }
   }
@@ -88,14 +92,11 @@ class RelocationTest {
         .start();
   }
 
-  /** Returns the first source that the tracker assigns for {@code piece} or a later one. */
-  private InetAddress seekAndGetSource(OpenTitle title, int piece) throws InterruptedException {
-    title.playByClock(piece);
+  /** Returns the source of the next piece that is fetched under a lease. */
+  private InetAddress takeAssignedSource() throws InterruptedException {
     while (true) {
       TransferReport transfer = transfers.take();
-      if (transfer.piece() >= piece
-          && transfer.outcome() == Outcome.VERIFIED
-          && !transfer.isDirect()) {
+      if (transfer.outcome() == Outcome.VERIFIED && !transfer.isDirect()) {
         return transfer.sourceEndpoint().toSocketAddress().getAddress();
       }
     }
