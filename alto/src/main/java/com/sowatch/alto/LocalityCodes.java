@@ -1,10 +1,15 @@
 package com.sowatch.alto;
 
+import static java.util.stream.Collectors.toCollection;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives {@link Topology#getLocalityCode} from the costs by single-linkage clustering.
@@ -30,6 +35,8 @@ final class LocalityCodes {
   /** A range of {@code visitOrder}. */
   private record Cluster(int start, int end, int lowestGroup) {}
 
+  private record Link(int group, float cost) {}
+
   private final float tierRatio;
   private final int[] visitOrder;
   private final float[] visitLinks;
@@ -37,10 +44,14 @@ final class LocalityCodes {
 
   private LocalityCodes(MapPair maps) {
     int size = maps.costs().getSize();
-    tierRatio = maps.costType().isOrdinal() ? ORDINAL_TIER_RATIO : NUMERICAL_TIER_RATIO;
+    tierRatio = getTierRatio(maps);
     visitOrder = IntStream.rangeClosed(0, size).toArray();
     visitLinks = new float[size];
     codes = new int[size + 1];
+  }
+
+  private static float getTierRatio(MapPair maps) {
+    return maps.costType().isOrdinal() ? ORDINAL_TIER_RATIO : NUMERICAL_TIER_RATIO;
   }
 
   /** Returns a code for each PID, followed by one for the group of unmapped addresses. */
@@ -52,6 +63,47 @@ final class LocalityCodes {
     topClusters.add(new Cluster(size, size + 1, size));
     state.assignCodes(topClusters, 0, 0);
     return state.codes;
+  }
+
+  /**
+   * Returns the codes of {@code maps} in which group i keeps the code of {@code oldGroups[i]}, and
+   * an added group (-1) is next to the nearest old one. Returns null if an added group is farther
+   * from that than its other neighbours are, as in a new metro or ISP.
+   */
+  static int @Nullable [] inheritCodes(int[] oldCodes, int[] oldGroups, MapPair maps) {
+    int size = oldGroups.length;
+    int[] keptGroups = IntStream.range(0, size).filter(group -> oldGroups[group] >= 0).toArray();
+    int[] codes = new int[size + 1];
+    codes[size] = oldCodes[oldCodes.length - 1];
+    Set<Integer> usedCodes = Arrays.stream(oldCodes).boxed().collect(toCollection(HashSet::new));
+    for (int group = 0; group < size; group++) {
+      if (oldGroups[group] >= 0) {
+        codes[group] = oldCodes[oldGroups[group]];
+        continue;
+      }
+      Link link = findShortestLink(maps.costs(), group, keptGroups);
+      Link nextLink =
+          link == null ? null : findShortestLink(maps.costs(), link.group(), keptGroups);
+      if (link == null || nextLink == null || link.cost() > getTierRatio(maps) * nextLink.cost()) {
+        return null;
+      }
+      codes[group] = oldCodes[oldGroups[link.group()]];
+      while (!usedCodes.add(codes[group])) {
+        codes[group]++;
+      }
+    }
+    return codes;
+  }
+
+  private static @Nullable Link findShortestLink(CostMatrix costs, int group, int[] otherGroups) {
+    Link shortest = null;
+    for (int other : otherGroups) {
+      float cost = Math.max(costs.getCost(other, group), costs.getCost(group, other));
+      if (other != group && !Float.isNaN(cost) && (shortest == null || cost < shortest.cost())) {
+        shortest = new Link(other, cost);
+      }
+    }
+    return shortest;
   }
 
   /** Returns whether {@code oldCodes} order the groups nearly as well as those of {@code next}. */

@@ -53,17 +53,19 @@ public final class MapTopology implements Topology {
   }
 
   /**
-   * Returns a later version. If it has the same PIDs, it keeps these locality codes while they
-   * still fit its costs, because new codes move viewers between the partitions of every split
-   * title.
+   * Returns a later version. Its PIDs keep these locality codes while they still fit its costs,
+   * because new codes move viewers between the partitions of every split title.
    */
   public MapTopology deriveVersion(long nextVersion, MapPair nextMaps) {
     MapTopology next = new MapTopology(nextVersion, nextMaps);
-    boolean keepsCodes =
-        maps.network().hasSamePidNames(nextMaps.network())
-            && !Arrays.equals(localityCodes, next.localityCodes)
-            && LocalityCodes.areCodesAdequate(localityCodes, next);
-    return keepsCodes ? new MapTopology(nextVersion, nextMaps, getLocalityCodes()) : next;
+    int[] codes =
+        LocalityCodes.inheritCodes(
+            localityCodes, nextMaps.network().findGroupsIn(maps.network()), nextMaps);
+    return codes != null
+            && !Arrays.equals(codes, next.localityCodes)
+            && LocalityCodes.areCodesAdequate(codes, next)
+        ? new MapTopology(nextVersion, nextMaps, ImmutableIntArray.copyOf(codes))
+        : next;
   }
 
   public ImmutableIntArray getLocalityCodes() {

@@ -82,10 +82,6 @@ public final class NetworkMap {
     return digest.get();
   }
 
-  boolean hasSamePidNames(NetworkMap other) {
-    return groupsByName.equals(other.groupsByName);
-  }
-
   boolean hasSameGroups(NetworkMap other) {
     return pids.size() == other.pids.size() && prefixTable.hasSameRanges(other.prefixTable);
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sowatch.alto.SyntheticNetwork.TierCosts;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -76,6 +77,41 @@ class LocalityCodesTest {
 
     assertThat(next.hasSameLocations(topology)).isTrue();
     assertThat(new MapTopology(2, next.getMaps()).hasSameLocations(topology)).isFalse();
+  }
+
+  @Test
+  void addingOrRemovingPidsOfAMetroKeepsTheOtherCodes() {
+    SyntheticNetwork network = createNetwork(30, 600, 1);
+    MapPair all = network.createMaps(0);
+    MapPair fewer = selectGroups(all, group -> group >= 100 || group % 20 < 12);
+    var original = new MapTopology(1, fewer);
+
+    MapTopology added = original.deriveVersion(2, all);
+
+    assertLabelsArePrefixes(added, network::getIsp);
+    assertLabelsArePrefixes(added, network::getMetro);
+    assertLabelsArePrefixes(added, group -> group);
+    assertThat(added.deriveVersion(3, fewer).getLocalityCodes())
+        .isEqualTo(original.getLocalityCodes());
+    int[] groups = fewer.network().findGroupsIn(all.network());
+    assertThat(IntStream.of(groups).map(added::getLocalityCode).toArray())
+        .isEqualTo(original.getLocalityCodes().subArray(0, groups.length).toArray());
+  }
+
+  @Test
+  void addedIspGetsAPrefixOfItsOwn() {
+    SyntheticNetwork network = createNetwork(30, 600, 1);
+    MapPair all = network.createMaps(0);
+    var original = new MapTopology(1, selectGroups(all, group -> network.getIsp(group) != 29));
+
+    assertLabelsArePrefixes(original.deriveVersion(2, all), network::getIsp);
+  }
+
+  private static MapPair selectGroups(MapPair maps, IntPredicate isSelected) {
+    var pids = maps.network().getPids();
+    return maps.withNetwork(
+        new NetworkMap(
+            IntStream.range(0, pids.size()).filter(isSelected).mapToObj(pids::get).toList()));
   }
 
   @Test
