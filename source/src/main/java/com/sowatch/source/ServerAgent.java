@@ -8,10 +8,10 @@ import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Route;
 import com.sowatch.protocol.TrackerDirectory;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /**
  * A server's logic toward the trackers: it registers its titles and a budget with every shard, so
@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 public final class ServerAgent implements TrackerClient.Delegate {
   private final TrackerClient client;
   private final BitSet confirmedShardIds = new BitSet();
-  private List<Holding> holdings = List.of();
+  private BitSet registeredTitleIds = new BitSet();
   private boolean isStopping;
 
   /**
@@ -52,13 +52,12 @@ public final class ServerAgent implements TrackerClient.Delegate {
   /** Replaces the set of whole titles that the server holds. */
   public void setTitles(BitSet titleIds, long nowMs) {
     Arguments.checkRange("highest title id", titleIds.length() - 1, -1, Limits.MAX_TITLE_ID);
-    int scopeCount =
-        Math.max(holdings.size(), Math.ceilDiv(titleIds.length(), Limits.TITLES_PER_SCOPE));
-    List<Holding> newHoldings =
-        IntStream.range(0, scopeCount).mapToObj(scope -> buildHolding(titleIds, scope)).toList();
-    if (!newHoldings.equals(holdings) && !isStopping) {
-      holdings = newHoldings;
-      client.getLinks().forEach(link -> registerTitles(link, nowMs));
+    BitSet changedTitleIds = (BitSet) titleIds.clone();
+    changedTitleIds.xor(registeredTitleIds);
+    if (!changedTitleIds.isEmpty() && !isStopping) {
+      registeredTitleIds = (BitSet) titleIds.clone();
+      List<Holding> holdings = buildHoldings(changedTitleIds);
+      client.getLinks().forEach(link -> registerHoldings(link, holdings, nowMs));
     }
   }
 
@@ -98,8 +97,9 @@ public final class ServerAgent implements TrackerClient.Delegate {
         shardId < route.shardCount() && !isStopping;
         shardId++) {
       // Any tracker answers with the route of a shard that it does not lead.
-      registerTitles(
+      registerHoldings(
           client.openLink(new Route(shardId, 0, route.shardCount(), route.replicas()), nowMs),
+          buildHoldings(registeredTitleIds),
           nowMs);
     }
     if (reply.acknowledgement() != null && reply.acknowledgement().isEchoFresh()) {
@@ -120,14 +120,21 @@ public final class ServerAgent implements TrackerClient.Delegate {
     return TrackerClient.Request.HEARTBEAT;
   }
 
-  private void registerTitles(TrackerLink link, long nowMs) {
+  private static void registerHoldings(TrackerLink link, List<Holding> holdings, long nowMs) {
     holdings.forEach(link.holdings::putHolding);
     link.requestExchange(nowMs);
   }
 
-  private static Holding buildHolding(BitSet titleIds, int scope) {
-    BitSet items =
-        titleIds.get(scope * Limits.TITLES_PER_SCOPE, (scope + 1) * Limits.TITLES_PER_SCOPE);
-    return new Holding(scope, RangeSet.fromBits(items));
+  /** Returns the registered titles of each scope that contains one of {@code titleIds}. */
+  private List<Holding> buildHoldings(BitSet titleIds) {
+    List<Holding> holdings = new ArrayList<>();
+    for (int titleId = titleIds.nextSetBit(0); titleId >= 0; ) {
+      int scope = titleId / Limits.TITLES_PER_SCOPE;
+      int endTitleId = (scope + 1) * Limits.TITLES_PER_SCOPE;
+      BitSet items = registeredTitleIds.get(endTitleId - Limits.TITLES_PER_SCOPE, endTitleId);
+      holdings.add(new Holding(scope, RangeSet.fromBits(items)));
+      titleId = titleIds.nextSetBit(endTitleId);
+    }
+    return holdings;
   }
 }
