@@ -1,5 +1,6 @@
 package com.sowatch.lab.cluster;
 
+import com.google.common.base.Splitter;
 import com.sowatch.lab.launcher.LocalCluster;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.Trackers;
@@ -25,14 +26,8 @@ public record LocalFleet(LocalCluster cluster) implements TrackerFleet {
 
   private static final double HEAP_MB_PER_VIEWER = 0.008;
 
-  /** What bin/sowatch gives a tracker; journal/tracker-speed.md has the gains. */
-  private static final List<String> TRACKER_JVM_OPTIONS =
-      List.of(
-          "-XX:+IgnoreUnrecognizedVMOptions",
-          "-XX:+UseTransparentHugePages",
-          "-XX:+UseCompactObjectHeaders",
-          "-XX:InitialRAMPercentage=25",
-          "-XX:MaxHeapFreeRatio=100");
+  /** bin/sowatch sets it to the JVM options that it gives a tracker. */
+  private static final String TRACKER_OPTIONS_PROPERTY = "sowatch.tracker.javaOptions";
 
   /** Trackers share this machine, so each sizes its thread pools as for a machine of its own. */
   private static final int TRACKER_CORE_COUNT = 8;
@@ -50,7 +45,10 @@ public record LocalFleet(LocalCluster cluster) implements TrackerFleet {
     double viewersPerTracker = scenario.getViewerCount() / trackers.count();
     List<String> options = new ArrayList<>();
     options.add("-Xmx" + (BASE_HEAP_MB + Math.round(HEAP_MB_PER_VIEWER * viewersPerTracker)) + "m");
-    options.addAll(TRACKER_JVM_OPTIONS);
+    options.addAll(
+        Splitter.on(' ')
+            .omitEmptyStrings()
+            .splitToList(System.getProperty(TRACKER_OPTIONS_PROPERTY, "")));
     options.add(
         "-XX:ActiveProcessorCount="
             + Math.min(TRACKER_CORE_COUNT, Runtime.getRuntime().availableProcessors()));
