@@ -67,7 +67,14 @@ final class ClusterOptions {
       description = "The share of sources audited after a tracker event. Default: 0.02.")
   @Nullable Double auditShare;
 
-  boolean isSet() {
+  void checkApplicable(RunCommand.Mode mode) {
+    if (mode != RunCommand.Mode.CLUSTER && isSet()) {
+      throw new IllegalArgumentException(
+          "options for trackers, threads, audits and directories do not apply to --mode " + mode);
+    }
+  }
+
+  private boolean isSet() {
     return !trackerUrls.isEmpty()
         || !trackerJvmOptions.isEmpty()
         || Stream.of(keyFile, trustFile, threadCount, directory, auditShare)

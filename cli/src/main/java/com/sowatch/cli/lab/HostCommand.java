@@ -1,6 +1,8 @@
 package com.sowatch.cli.lab;
 
 import com.sowatch.lab.baseline.Policy;
+import com.sowatch.lab.bytes.BytesRun;
+import com.sowatch.lab.cluster.HostResult;
 import com.sowatch.lab.cluster.HostSettings;
 import com.sowatch.lab.report.RunDescription;
 import com.sowatch.lab.scenario.Scenario;
@@ -21,10 +23,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tools.jackson.core.JacksonException;
 
-/** Runs one host's share of a cluster run on many machines. */
+/** Runs one host's share of a cluster or bytes run on many machines. */
 @Command(
     name = "host",
-    description = "Run one host's share of a cluster run, and write its result for `lab merge`.",
+    description = "Run one host's share of a run, and write its result for `lab merge`.",
     footer = {
       "%nExample, on each of 100 machines:",
       "  sowatch lab host scenarios/peak.yaml --host-index $INDEX --host-count 100 \\",
@@ -38,6 +40,12 @@ final class HostCommand implements Callable<Integer> {
   private static final int MAX_HOST_COUNT = 4_096;
 
   @Spec CommandSpec spec;
+
+  @Option(
+      names = "--mode",
+      paramLabel = "MODE",
+      description = "cluster (default), or bytes, in which host 0 starts the trackers.")
+  RunCommand.Mode mode = RunCommand.Mode.CLUSTER;
 
   @Option(
       names = "--host-index",
@@ -58,7 +66,8 @@ final class HostCommand implements Callable<Integer> {
       required = true,
       split = ",",
       paramLabel = "HOST:PORT",
-      description = "Each host's TCP address, or one pattern with {index}.")
+      description =
+          "Each host's address (UDP in bytes mode, else TCP), or one pattern with {index}.")
   List<String> addresses;
 
   @Option(
@@ -86,7 +95,11 @@ final class HostCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (clusterOptions.trackerUrls.isEmpty()) {
+    if (mode == RunCommand.Mode.SIM) {
+      throw new IllegalArgumentException("--mode is sim; expected cluster or bytes");
+    }
+    clusterOptions.checkApplicable(mode);
+    if (mode == RunCommand.Mode.CLUSTER && clusterOptions.trackerUrls.isEmpty()) {
       throw new IllegalArgumentException("--trackers and --key-file are required");
     }
     var sharing =
@@ -99,10 +112,14 @@ final class HostCommand implements Callable<Integer> {
     Scenario scenario = scenarioOptions.loadScenario();
     ReportOptions.checkWritable(resultFile);
     RunDescription run =
-        scenarioOptions.describeRun(scenario, "cluster", Policy.SOWATCH, hostCount);
-    clusterOptions
-        .runHost(scenario, run, sharing, new ProgressPrinter(spec.commandLine().getErr(), scenario))
-        .writeFile(resultFile);
+        scenarioOptions.describeRun(scenario, mode.toString(), Policy.SOWATCH, hostCount);
+    var progress = new ProgressPrinter(spec.commandLine().getErr(), scenario);
+    HostResult result =
+        mode == RunCommand.Mode.BYTES
+            ? BytesRun.runHost(
+                scenarioOptions.file, scenario, run, sharing, progress::printStep, progress)
+            : clusterOptions.runHost(scenario, run, sharing, progress);
+    result.writeFile(resultFile);
     spec.commandLine().getOut().println("Wrote " + resultFile);
     return 0;
   }

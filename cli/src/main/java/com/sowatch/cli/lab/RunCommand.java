@@ -67,10 +67,7 @@ final class RunCommand implements Callable<Integer> {
     if (policy != Policy.SOWATCH && mode != Mode.SIM) {
       throw new IllegalArgumentException("policy " + policyName + " runs only with --mode sim");
     }
-    if (mode != Mode.CLUSTER && clusterOptions.isSet()) {
-      throw new IllegalArgumentException(
-          "options for trackers, threads, audits and directories do not apply to --mode " + mode);
-    }
+    clusterOptions.checkApplicable(mode);
     Scenario scenario = scenarioOptions.loadScenario();
     ReportOptions.checkWritable(reportOptions.file);
     RunDescription run = scenarioOptions.describeRun(scenario, mode.toString(), policy, 1);

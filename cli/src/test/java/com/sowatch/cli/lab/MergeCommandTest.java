@@ -32,6 +32,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -148,7 +149,8 @@ class MergeCommandTest {
             "test", "cluster", "sowatch", 1, 1, 3, 3, hostCount, 0, 12, List.of(), false,
             List.of());
     Path file = directory.resolve(runId + "-" + host);
-    new HostResult(runId, run, host, recorder.finish(), List.of(), List.of()).writeFile(file);
+    new HostResult(runId, run, host, recorder.finish(), Map.of(), List.of(), List.of())
+        .writeFile(file);
     return file;
   }
 

@@ -1,15 +1,21 @@
 package com.sowatch.lab.bytes;
 
+import com.sowatch.lab.cluster.HostResult;
+import com.sowatch.lab.cluster.HostSettings;
 import com.sowatch.lab.cluster.RunClock;
 import com.sowatch.lab.launcher.ChildProcess;
 import com.sowatch.lab.launcher.Directories;
+import com.sowatch.lab.report.RunDescription;
 import com.sowatch.lab.report.RunResult;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.workload.World;
+import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.source.runtime.CloseStack;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +59,51 @@ public final class BytesRun {
       Consumer<String> steps,
       LongConsumer progress)
       throws IOException, InterruptedException {
-    ScenarioSupport.checkSupported(World.createWorld(scenario, seed));
+    RunResult result =
+        runJob(Job.describeJob(scenarioFile, scenario, seed, null), scenario, steps, progress);
+    result.measurements().completeChecks();
+    return result;
+  }
+
+  /** Like {@link #runScenario}, for the ISPs of one of several machines. */
+  public static HostResult runHost(
+      Path scenarioFile,
+      Scenario scenario,
+      RunDescription run,
+      HostSettings.Sharing sharing,
+      Consumer<String> steps,
+      LongConsumer progress)
+      throws IOException, InterruptedException {
+    if (sharing.addresses().stream().map(Endpoint::port).distinct().count() > 1) {
+      throw new IllegalArgumentException(
+          "the host addresses have different ports; bytes mode needs one port for all");
+    }
+    Job job = Job.describeJob(scenarioFile, scenario, run.seed(), sharing);
+    RunResult result = runJob(job, scenario, steps, progress);
+    return new HostResult(
+        job.runId(),
+        run,
+        sharing.hostIndex(),
+        result.measurements(),
+        result.extras(),
+        List.of(),
+        result.voidReasons().stream()
+            .map(reason -> "on host " + sharing.hostIndex() + ", " + reason)
+            .toList());
+  }
+
+  private static RunResult runJob(
+      Job job, Scenario scenario, Consumer<String> steps, LongConsumer progress)
+      throws IOException, InterruptedException {
+    World world = World.createWorld(scenario, job.seed());
+    ScenarioSupport.checkSupported(world);
+    if (job.sharing() != null) {
+      Arguments.checkRange(
+          "the host count",
+          job.sharing().addresses().size(),
+          1,
+          new Topology(world).listIsps().size());
+    }
     String missingRequirement = findMissingRequirement();
     if (missingRequirement != null) {
       throw new IOException(missingRequirement);
@@ -64,7 +114,7 @@ public final class BytesRun {
     try (resources) {
       var files = new RunFiles(Files.createTempDirectory("sowatch-bytes"));
       resources.<AutoCloseable>push(() -> Directories.deleteTree(files.directory()));
-      files.writeMessage(RunFiles.JOB, Job.describeJob(scenarioFile, scenario, seed));
+      files.writeMessage(RunFiles.JOB, job);
       steps.accept("creating the network, the trackers, the titles and the viewers' caches");
       ChildProcess core = resources.push(CoreProcess.startProcess(files));
       var clock = new RunClock(files.waitForMessage(RunFiles.START, Long.class, core::checkAlive));

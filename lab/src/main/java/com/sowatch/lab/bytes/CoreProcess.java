@@ -1,6 +1,7 @@
 package com.sowatch.lab.bytes;
 
 import com.sowatch.lab.check.Measurements;
+import com.sowatch.lab.cluster.HostSettings;
 import com.sowatch.lab.cluster.JobGroup;
 import com.sowatch.lab.cluster.LocalFleet;
 import com.sowatch.lab.cluster.MapPusher;
@@ -10,9 +11,8 @@ import com.sowatch.lab.launcher.LocalCluster;
 import com.sowatch.lab.launcher.LocalDelivery;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.workload.World;
-import com.sowatch.service.admin.AdminSettings;
+import com.sowatch.service.admin.AdminClient;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,15 +21,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The process that owns the core network, the trackers and the ISPs' processes. */
+/**
+ * The process that owns one machine's core network and ISP processes, and on host 0 the trackers.
+ */
 final class CoreProcess {
   /** Gives every ISP time to start its threads. */
   private static final Duration START_DELAY = Duration.ofSeconds(1);
 
-  /** Where the ISPs' hosts find the trackers and the account service. */
-  record Services(AdminSettings trackers, URI accountUri, Path keyFile) {}
-
   private final RunFiles files;
+  private final Job job;
   private final World world;
   private final Topology topology;
   private final JobGroup jobs = new JobGroup();
@@ -38,7 +38,8 @@ final class CoreProcess {
 
   private CoreProcess(RunFiles files) throws IOException {
     this.files = files;
-    world = files.readMessage(RunFiles.JOB, Job.class).loadWorld();
+    job = files.readMessage(RunFiles.JOB, Job.class);
+    world = job.loadWorld();
     topology = new Topology(world);
   }
 
@@ -58,11 +59,25 @@ final class CoreProcess {
         "tmpfs",
         Files.createDirectory(files.getMemoryDirectory()).toString());
     var network = new CoreNetwork(topology);
+    HostSettings.Sharing sharing = job.sharing();
+    RunClock sharedClock = sharing == null ? null : RunClock.startAt(sharing.startTime());
+    if (sharing != null) {
+      new HostTunnels(job, sharing).connectHosts(topology);
+    }
     for (int isp : topology.listIsps()) {
-      ispProcesses.put(isp, IspProcess.startProcess(files, isp));
+      if (job.findHost(isp) == job.getHostIndex()) {
+        ispProcesses.put(isp, IspProcess.startProcess(files, isp));
+      }
     }
     processes.addAll(ispProcesses.values());
-    Services services = startServices();
+    Services services =
+        sharedClock == null || job.getHostIndex() == 0
+            ? startServices()
+            : Services.fetchServices(job.runId(), sharedClock);
+    // Every machine generates the same titles in the same order, so they get the same ids.
+    try (AdminClient admin = services.createAdminClient()) {
+      Content.publishTitles(files, world, admin);
+    }
     // Only now is each process certain to be in its own namespace.
     waitForIsps(RunFiles.ISP_STARTED, Boolean.class);
     for (Map.Entry<Integer, ChildProcess> isp : ispProcesses.entrySet()) {
@@ -71,7 +86,9 @@ final class CoreProcess {
     files.writeMessage(RunFiles.SERVICES, services);
     waitForIsps(RunFiles.ISP_READY, Boolean.class);
 
-    var clock = new RunClock(System.nanoTime() + START_DELAY.toNanos());
+    RunClock clock =
+        sharedClock == null ? new RunClock(System.nanoTime() + START_DELAY.toNanos()) : sharedClock;
+    clock.checkNotStarted();
     files.writeMessage(RunFiles.START, clock.startNs());
     Scenario scenario = world.scenario();
     waitUntil(clock, scenario.getWarmUpMs());
@@ -80,9 +97,10 @@ final class CoreProcess {
     double coreCount =
         (double) readCpuTime().minus(warmUpCpuTime).toMillis() / scenario.duration().toMillis();
 
-    var total = new Measurements(Recording.createSettings(scenario));
+    // Another machine's clock may be behind, and its viewers still need this one's sources.
+    waitUntil(clock, scenario.getEndMs() + job.getClockToleranceMs());
+    var total = new Measurements(Recording.createSettings(scenario, job.getClockToleranceMs()));
     waitForIsps(RunFiles.ISP_RESULT, Measurements.class).forEach(total::merge);
-    total.completeChecks();
     files.writeMessage(
         RunFiles.RESULT, Fidelity.createResult(topology, total, network.hasNetem(), coreCount));
   }
@@ -96,8 +114,14 @@ final class CoreProcess {
     cluster.getTrackers().forEach(tracker -> processes.add(tracker.getProcess()));
     MapPusher.prepareTrackers(cluster.getAdminClient(), world, directory);
     LocalDelivery delivery = LocalDelivery.start(cluster, List.of(), 0);
-    Content.publishTitles(files, world, cluster.getAdminClient());
-    return new Services(cluster.getAdminSettings(), delivery.getAccountUri(), cluster.getKeyFile());
+    var services =
+        new Services(
+            job.runId(),
+            cluster.getAdminSettings(),
+            delivery.getAccountUri(),
+            cluster.getKeyRing().toText());
+    services.startServing(jobs);
+    return services;
   }
 
   private <T> List<T> waitForIsps(String namePrefix, Class<T> type)

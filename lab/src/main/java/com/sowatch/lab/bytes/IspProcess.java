@@ -38,7 +38,7 @@ final class IspProcess {
   record Context(
       Topology topology,
       IspNetwork network,
-      CoreProcess.Services services,
+      Services services,
       KeyRing keyRing,
       Content content,
       Recording recording,
@@ -63,18 +63,19 @@ final class IspProcess {
   }
 
   private static void runIsp(RunFiles files, int isp) throws IOException, InterruptedException {
-    World world = files.readMessage(RunFiles.JOB, Job.class).loadWorld();
+    Job job = files.readMessage(RunFiles.JOB, Job.class);
+    World world = job.loadWorld();
     var topology = new Topology(world);
     files.writeMessage(RunFiles.ISP_STARTED + isp, true);
     // This process is killed if the core process ends, so it needs no liveness check.
-    var services = files.waitForMessage(RunFiles.SERVICES, CoreProcess.Services.class, () -> {});
-    var recording = new Recording(world, isp);
+    var services = files.waitForMessage(RunFiles.SERVICES, Services.class, () -> {});
+    var recording = new Recording(world, isp, job.getClockToleranceMs());
     var context =
         new Context(
             topology,
             new IspNetwork(topology, isp),
             services,
-            SecretFiles.readSecret(services.keyFile(), KeyRing::parse),
+            services.parseKeyRing(),
             new Content(files, world),
             recording,
             new IoThreads(2, 4),

@@ -1,17 +1,23 @@
 package com.sowatch.lab.bytes;
 
+import com.google.common.hash.Hashing;
+import com.sowatch.lab.cluster.HostSettings;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.ScenarioLoader;
 import com.sowatch.lab.workload.World;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What each process of a run needs to build the same {@link World}.
  *
- * @param launcherNamespace identifies the network namespace that must not be changed
+ * @param launcherProcessId the process whose network namespace must not be changed
+ * @param sharing null if this is the only machine
  */
 record Job(
     Path scenarioFile,
@@ -19,20 +25,48 @@ record Job(
     long durationMs,
     int trackerCount,
     long seed,
-    String launcherNamespace) {
-  static Job describeJob(Path scenarioFile, Scenario scenario, long seed) throws IOException {
+    String runId,
+    long launcherProcessId,
+    HostSettings.@Nullable Sharing sharing) {
+  static Job describeJob(
+      Path scenarioFile, Scenario scenario, long seed, HostSettings.@Nullable Sharing sharing) {
+    List<Object> identity =
+        List.of(
+            scenario,
+            seed,
+            sharing == null
+                ? ""
+                : List.of(sharing.addresses(), sharing.startTime(), sharing.clockToleranceMs()));
     return new Job(
         scenarioFile.toAbsolutePath(),
         scenario.scale(),
         scenario.duration().toMillis(),
         scenario.trackers().count(),
         seed,
-        readNamespace());
+        Hashing.sha256()
+            .hashString(identity.toString(), StandardCharsets.UTF_8)
+            .toString()
+            .substring(0, 16),
+        ProcessHandle.current().pid(),
+        sharing);
+  }
+
+  /** Returns the index of the machine that runs {@code isp}. */
+  int findHost(int isp) {
+    return sharing == null ? 0 : isp % sharing.addresses().size();
+  }
+
+  int getHostIndex() {
+    return sharing == null ? 0 : sharing.hostIndex();
+  }
+
+  int getClockToleranceMs() {
+    return sharing == null ? 0 : sharing.clockToleranceMs();
   }
 
   /** Returns the world, after checking that this process has left the launcher's namespace. */
   World loadWorld() throws IOException {
-    if (readNamespace().equals(launcherNamespace)) {
+    if (readNamespace(ProcessHandle.current().pid()).equals(readNamespace(launcherProcessId))) {
       throw new IOException("this process must have a network namespace of its own");
     }
     Scenario scenario = ScenarioLoader.loadScenario(scenarioFile);
@@ -44,7 +78,7 @@ record Job(
         seed);
   }
 
-  private static String readNamespace() throws IOException {
-    return Files.readSymbolicLink(Path.of("/proc/self/ns/net")).toString();
+  private static String readNamespace(long processId) throws IOException {
+    return Files.readSymbolicLink(Path.of("/proc/" + processId + "/ns/net")).toString();
   }
 }

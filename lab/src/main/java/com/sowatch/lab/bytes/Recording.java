@@ -22,20 +22,20 @@ final class Recording {
   private @Nullable RunClock clock;
   private boolean isFinished;
 
-  Recording(World world, int isp) {
+  Recording(World world, int isp, int clockToleranceMs) {
     this.world = world;
-    recorder = new RunRecorder(createSettings(world.scenario()), 1);
+    recorder = new RunRecorder(createSettings(world.scenario(), clockToleranceMs), 1);
     datagrams = new DatagramModel(world.scenario(), world.seeds().createRandom("datagrams", isp));
   }
 
-  /** Every source is checked. The processes share the machine's monotonic clock. */
-  static RecorderSettings createSettings(Scenario scenario) {
+  /** Every source is checked. The processes of one machine share its monotonic clock. */
+  static RecorderSettings createSettings(Scenario scenario, int clockToleranceMs) {
     return new RecorderSettings(
         scenario.getWarmUpMs(),
         scenario.getEndMs(),
         (int) scenario.trackers().roundTrip().toMillis(),
         0,
-        new RecorderSettings.Export(1, 0));
+        new RecorderSettings.Export(1, clockToleranceMs));
   }
 
   synchronized void setClock(RunClock newClock) {

@@ -22,7 +22,9 @@ final class Topology {
    * The next hop of every route. No interface has this address: links have ARP off, and one MAC
    * address at both ends.
    */
-  static final String NEXT_HOP = "via 198.18.0.1 onlink";
+  static final String GATEWAY = "198.18.0.1";
+
+  static final String NEXT_HOP = "via " + GATEWAY + " onlink";
 
   static final String LINK_OPTIONS = "address 02:00:00:00:00:01 arp off up";
 

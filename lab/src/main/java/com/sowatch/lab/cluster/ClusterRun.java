@@ -20,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -110,6 +111,7 @@ public final class ClusterRun {
         description,
         host.getHostIndex(),
         measurements,
+        Map.of(),
         List.copyOf(state.appliedEvents),
         List.copyOf(state.voidReasons));
   }
@@ -156,12 +158,7 @@ public final class ClusterRun {
       }
       RunClock clock = sharedClock == null ? RunClock.startAt(Instant.now()) : sharedClock;
       if (mesh != null) {
-        if (clock.getNowMs() > 0) {
-          throw new IOException(
-              "this host was ready "
-                  + clock.getNowMs()
-                  + " ms after the start time; choose a later one");
-        }
+        clock.checkNotStarted();
         mesh.waitUntilConnected(clock);
       }
       clockFuture.complete(clock);

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
@@ -20,6 +21,7 @@ import tools.jackson.core.JacksonException;
  * What one host of a run measured.
  *
  * @param runId the same on all hosts of one run, and on no others
+ * @param extras what the report shows for this host alone; empty in cluster mode
  * @param appliedEvents what this host did to the trackers, and when
  */
 public record HostResult(
@@ -27,6 +29,7 @@ public record HostResult(
     RunDescription run,
     int hostIndex,
     Measurements measurements,
+    Map<String, Object> extras,
     List<String> appliedEvents,
     List<String> voidReasons) {
   private static final String FORMAT = "sowatch-lab-result/1";

@@ -17,7 +17,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.HdrHistogram.Histogram;
 
-/** Combines the results of a cluster run's hosts, one at a time, and scores the whole. */
+/** Combines the results of a run's hosts, one at a time, and scores the whole. */
 public final class ResultMerger {
   private static final int MAX_LAG_P99_MS = 100;
   private static final int MAX_VOID_REASON_COUNT = 20;
@@ -28,6 +28,7 @@ public final class ResultMerger {
   private final BitSet hostIndexes = new BitSet();
   private final List<String> appliedEvents = new ArrayList<>();
   private final Set<String> voidReasons = new TreeSet<>();
+  private final Map<Integer, Map<String, Object>> extrasByHost = new TreeMap<>();
   private long worstLagP99Ms;
 
   public ResultMerger(HostResult first) {
@@ -52,6 +53,9 @@ public final class ResultMerger {
     }
     hostIndexes.set(result.hostIndex());
     total.merge(result.measurements());
+    if (!result.extras().isEmpty()) {
+      extrasByHost.put(result.hostIndex(), result.extras());
+    }
     appliedEvents.addAll(result.appliedEvents());
     voidReasons.addAll(result.voidReasons());
     // Judged for each host, so that many idle hosts cannot hide an overloaded one.
@@ -86,6 +90,16 @@ public final class ResultMerger {
               + maxLagMs
               + " ms, which exceeds the clock drift that the promises allow for");
     }
+    Map<String, Object> extras =
+        extrasByHost.isEmpty()
+            ? describeClusterRun(maxLagMs)
+            : Map.of("hosts", List.copyOf(extrasByHost.values()));
+    return Report.createReport(
+        run,
+        new RunResult(total, extras, voidReasons.stream().limit(MAX_VOID_REASON_COUNT).toList()));
+  }
+
+  private Map<String, Object> describeClusterRun(long maxLagMs) {
     double seconds = total.getSettings().countSeconds();
     Map<String, Object> generator = new TreeMap<>();
     generator.put("lag_p99_ms", worstLagP99Ms);
@@ -117,8 +131,6 @@ public final class ResultMerger {
       extras.put("tracker_cores", trackerCores);
       extras.put("viewers_per_tracker_core", Math.round(total.getMeanViewerCount() / trackerCores));
     }
-    return Report.createReport(
-        run,
-        new RunResult(total, extras, voidReasons.stream().limit(MAX_VOID_REASON_COUNT).toList()));
+    return extras;
   }
 }

@@ -107,7 +107,7 @@ class BytesRunTest {
       throws IOException {
     assumeTrue(OS.LINUX.isCurrentOs(), "the result names Linux's congestion control");
     Scenario scenario = ScenarioLoader.loadScenario(SMALL_SCENARIO);
-    var measurements = new Measurements(Recording.createSettings(scenario));
+    var measurements = new Measurements(Recording.createSettings(scenario, 0));
     Histogram roundTrips =
         measurements.getHistogram(RoundTripProbe.getHistogramName(Geography.Proximity.SAME_METRO));
     roundTrips.recordValueWithCount(p50Us, 90);

@@ -1,0 +1,81 @@
+package com.sowatch.lab.bytes;
+
+import com.sowatch.lab.check.MeasurementsFormat;
+import com.sowatch.lab.cluster.JobGroup;
+import com.sowatch.lab.cluster.RunClock;
+import com.sowatch.protocol.Role;
+import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.service.admin.AdminClient;
+import com.sowatch.service.admin.AdminSettings;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+
+/**
+ * Where a run's processes find the trackers and the account service, which run on host 0.
+ *
+ * @param keyRingText the keys that were generated for this run
+ */
+record Services(String runId, AdminSettings trackers, URI accountUri, String keyRingText) {
+  /** In host 0's core namespace, below the ports that the launchers choose. */
+  private static final InetSocketAddress ADDRESS = new InetSocketAddress("127.0.0.1", 9);
+
+  private static final int TIMEOUT_MS = 2_000;
+  private static final int RETRY_MS = 200;
+
+  /** Waits for host 0's {@link #startServing}; throws at the start of the run. */
+  static Services fetchServices(String expectedRunId, RunClock clock)
+      throws IOException, InterruptedException {
+    while (true) {
+      byte[] json;
+      try (var socket = new Socket()) {
+        socket.connect(ADDRESS, TIMEOUT_MS);
+        socket.setSoTimeout(TIMEOUT_MS);
+        json = socket.getInputStream().readAllBytes();
+      } catch (IOException e) {
+        if (clock.getNowMs() > 0) {
+          throw new IOException("at the start time, host 0 is unreachable or not ready", e);
+        }
+        Thread.sleep(RETRY_MS);
+        continue;
+      }
+      Services services = MeasurementsFormat.MAPPER.readValue(json, Services.class);
+      if (!services.runId().equals(expectedRunId)) {
+        throw new IOException("host 0 has another scenario or other options than this host");
+      }
+      return services;
+    }
+  }
+
+  void startServing(JobGroup jobs) {
+    byte[] json = MeasurementsFormat.MAPPER.writeValueAsBytes(this);
+    jobs.startDaemon(
+        "services",
+        () -> {
+          try (var listener = new ServerSocket()) {
+            listener.bind(ADDRESS);
+            while (true) {
+              try (Socket socket = listener.accept()) {
+                socket.getOutputStream().write(json);
+              }
+            }
+          }
+        });
+  }
+
+  KeyRing parseKeyRing() {
+    return KeyRing.parse(keyRingText);
+  }
+
+  AdminClient createAdminClient() throws IOException {
+    String credential =
+        parseKeyRing()
+            .issueCredential(Role.OPERATOR, 0, Instant.now().plus(Duration.ofDays(1)), null)
+            .toText();
+    return new AdminClient(trackers, () -> credential);
+  }
+}
