@@ -2,6 +2,7 @@ package com.sowatch.lab.cluster;
 
 import com.sowatch.lab.scenario.ArrivalEvent;
 import com.sowatch.lab.scenario.Bounds;
+import com.sowatch.lab.scenario.ClientFaults;
 import com.sowatch.lab.scenario.DegradeDatagrams;
 import com.sowatch.lab.scenario.MapEvent;
 import com.sowatch.lab.scenario.Network;
@@ -66,8 +67,15 @@ public final class ProcessFaultSchedule {
     for (long atMs = 5_000; atMs + MIN_FAULT_MS <= endMs; atMs += random.nextInt(MAX_GAP_MS)) {
       Duration at = Duration.ofMillis(atMs);
       addTrackerFault(at, drawDuration(endMs - atMs));
-      // The fault strikes while the trackers are still reacting to this event.
+      // The fault strikes while the trackers are still reacting to these events.
       events.add(drawOtherEvent(at.minusMillis(random.nextInt(4_000)), drawDuration(endMs - atMs)));
+      events.add(
+          ClientFaults.drawEvent(
+              at.minusMillis(random.nextInt(4_000)),
+              drawDuration(endMs - atMs),
+              drawSelector(),
+              drawIsp(),
+              random));
     }
   }
 
@@ -107,8 +115,7 @@ public final class ProcessFaultSchedule {
   }
 
   private TimelineEvent drawOtherEvent(Duration at, Duration duration) {
-    int isp = random.nextInt(Math.min(5, base.network().isps()));
-    var select = new Selector(List.of(isp), List.of(), null, null, random.nextDouble(0.2, 1));
+    Selector select = drawSelector();
     String title = Integer.toString(random.nextInt(Math.min(20, base.catalogue().titles())));
     return switch (random.nextInt(12)) {
       case 0, 1 -> new MapEvent.ChangeCosts(at, select, new Bounds(0.5, 2));
@@ -146,6 +153,15 @@ public final class ProcessFaultSchedule {
                   random.nextDouble(0.3),
                   Duration.ofSeconds(random.nextInt(1, 40))));
     };
+  }
+
+  private Selector drawSelector() {
+    return new Selector(List.of(drawIsp()), List.of(), null, null, random.nextDouble(0.2, 1));
+  }
+
+  /** One of the largest, so that the event has targets in a small run. */
+  private int drawIsp() {
+    return random.nextInt(Math.min(5, base.network().isps()));
   }
 
   /** Log-uniform, so that short faults are as common as long ones. */
