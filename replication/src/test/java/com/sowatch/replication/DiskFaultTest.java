@@ -24,6 +24,9 @@ class DiskFaultTest extends ClusterFixture {
       strings = {"vote", "log/\\d+", "snapshot/snapshot_.*/data", "snapshot/snapshot_.*/.*_meta"})
   void corruptReplicaIsSetAsideAndRebuilt(String filePattern) throws Exception {
     startWithSnapshots();
+    // Damage in the last batch of a log is a torn write, so another batch must follow.
+    cluster.commitEntries(1);
+    cluster.waitForConvergence(2);
     cluster.stopNodes(2);
     corruptFiles(2, filePattern);
 

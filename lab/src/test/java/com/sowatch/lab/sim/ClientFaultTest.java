@@ -1,0 +1,76 @@
+package com.sowatch.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.sowatch.lab.baseline.Policy;
+import com.sowatch.lab.check.Measurements;
+import com.sowatch.lab.check.Metric;
+import com.sowatch.lab.scenario.ScenarioLoader;
+import com.sowatch.lab.workload.World;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A fault must do harm while it lasts, or the schedules that draw it would prove nothing. */
+class ClientFaultTest {
+  private static final int FAULT_SECOND = 30;
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "pause_viewers, select: {share: 0.5}, duration: 20s",
+        "change_viewer_addresses",
+        "restart_viewers",
+        "pause_servers, duration: 20s",
+        "change_server_addresses",
+        "partition_servers_from_isp, isp: 0, duration: 20s",
+        "replay_datagrams, share: 1, duration: 20s, max_delay: 60s"
+      })
+  void faultTakesEffectAndDeliveryRecovers(String event) throws IOException {
+    Measurements expected = runTimeline("[]");
+
+    Measurements actual = runTimeline("[{at: %ds, event: %s}]".formatted(FAULT_SECOND, event));
+
+    assertThat(actual.getViolationExamples()).isEmpty();
+    assertThat(sumSeconds(actual, Metric.INCOMPLETE_TRANSFERS, FAULT_SECOND, FAULT_SECOND + 20))
+        .isGreaterThan(
+            1.2
+                * sumSeconds(
+                    expected, Metric.INCOMPLETE_TRANSFERS, FAULT_SECOND, FAULT_SECOND + 20));
+    assertThat(getFinalPeerShare(actual)).isCloseTo(getFinalPeerShare(expected), within(0.1));
+    assertThat(sumSeconds(actual, Metric.DIRECT_PIECES, 120, 150)).isLessThan(10);
+  }
+
+  private Measurements runTimeline(String timeline) throws IOException {
+    String text =
+        """
+        extends: %s
+        network: {datagrams: {loss: 0.05}}
+        viewers: {faults: {corrupt_share: 0, false_holdings_share: 0, false_accusation_share: 0}}
+        timeline: %s
+        """
+            .formatted(Path.of("../scenarios/fault-base.yaml").toAbsolutePath(), timeline);
+    var scenario =
+        ScenarioLoader.loadScenario(Files.writeString(directory.resolve("test.yaml"), text));
+    return Simulation.run(World.createWorld(scenario, 1), Policy.SOWATCH, 0, 1, _ -> {})
+        .measurements();
+  }
+
+  private static double getFinalPeerShare(Measurements measurements) {
+    double peerBytes =
+        sumSeconds(measurements, Metric.LOCAL_PEER_BYTES, 120, 150)
+            + sumSeconds(measurements, Metric.CROSS_ISP_PEER_BYTES, 120, 150);
+    return peerBytes / sumSeconds(measurements, Metric.PLAYED_BYTES, 120, 150);
+  }
+
+  private static double sumSeconds(Measurements measurements, Metric metric, int start, int end) {
+    return Arrays.stream(measurements.getSeries(metric), start, end).asDoubleStream().sum();
+  }
+}
