@@ -32,7 +32,7 @@ time p99.9 rose from 1.8 to 2.1 s, probably because marginal peers that will mee
 
 Still open: at 200 ms, 0.6% of pieces are late (3 of about 500, before and after), and none in `sim`, which has no slow start. At 400 ms, two
 round trips exceed 700 ms, so every new source counts as unreachable: before the change, 39% of pieces were late in `bytes` and 86% in `sim`, and
-the change does not address that. Satellite links would need a verdict time that follows the observed round trip.
+the change does not address that. The verdict time has since come to follow the observed round trip (deadline.md).
 
 ## Namespaces
 - **One for each viewer** needs a JVM each, or threads that call `setns`. A thread inherits the namespace of whichever thread started it,

@@ -23,6 +23,29 @@ A corrupt piece is found only when it is complete, so its refetch is urgent at o
 - **Blaming every slow transfer** lets one viewer on a bad link accuse every peer. After two slow sources in a row, a viewer compares
   with what it has observed instead of with the slot rate.
 
+## The connect timeout
+A first byte takes two round trips, so a fixed 700 ms made every new source unreachable above 350 ms. Such a piece arrived only after 8 s, when
+the timeout was quadrupled. The timeout is now the longest of:
+
+- 700 ms.
+- Two round trips and 300 ms. The round trip is the larger of the trackers' (a minimum that rises by 10 ms a reply, because samples include
+  retransmissions and commits) and the one that the slowest recent first byte implies.
+- A share of the time that the deadline leaves: half for a peer, two thirds for a server. With 2 MB pieces that is 725 and 966 ms.
+- 2.8 s for every seventh silent source in a row, in case all sources are distant and the trackers are not.
+
+Late pieces in `sim`, over 240 s, one seed each. The first two rows are at scale 0.02 (2.4M pieces), the others at 0.003 (350,000).
+
+| Scenario | Fixed | A server gets all the spare time | Two thirds (chosen) |
+|---|---|---|---|
+| `steady` | 0 | 0 | 0 |
+| `server-outage` | 0 | 14 | 0 |
+| Every round trip is 400 to 460 ms | 26,047 | 32 | 32 |
+| Only other ISPs are 400 ms away | 73,793 | 168 | 171 |
+
+The delivery cost of `steady` stayed at 0.722, and that of `server-outage` went from 0.762 to 0.765. A unit test with TCP's slow start then showed a second fixed
+value: checks 250 ms apart see no growth within one long round trip, and took the source for slow. They are now a round trip apart,
+which made the last two rows 39 and 173. Both miss the gate of 0.01%: 2 s of transfer and 0.8 s of handshake leave no time for a failure.
+
 ## Heartbeats follow pieces
 A holder is useful only once it has reported the piece. On a free-running 4 s timer that report is 2 s late on average, and the
 consumer learns of it another 2 s later. So the timer is 4.5 s, and a viewer sends early when a piece completes after two thirds of

@@ -38,5 +38,10 @@ It failed 7 seeds that the first 2,500 had not reached.
 | `map_version` (2964) | A list arrived on a link that had just been closed, so its version was ignored | Every authenticated list raises the stored version |
 | `hash`: an offender still listed after four reports (8553) | Blame for a stitched piece comes after its lease has ended. Which leases a viewer had is leader-local, so after a failover the reports were ignored | For one lease duration, a new leader accepts reports of corruption without that proof |
 
+## Pauses, address changes, replays and one-ISP partitions
+These were added later, as 1 to 4 further events, so a seed keeps its earlier ones. A restart now also changes the port. They failed 7 of the
+first 2,000 seeds, all on `live_source`; [faults.md](faults.md#bugs-in-the-product) has the causes.
+
 ## Not drawn
-Paused sources, changes of address, and the loss of more than one disk. Raft itself is modelled, so its faults are found only on real processes.
+The loss of more than one disk, and wall clocks. A full or corrupt disk would be the same model as a crash or an empty disk, so only real processes get
+them. Raft itself is modelled, so its faults are found only there too.

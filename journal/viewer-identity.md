@@ -18,3 +18,16 @@ therefore resets both.
 The response states the validity as a duration, because viewers' wall clocks cannot be trusted.
 Renewals are at least one lease apart, because a source accepts tickets under its current and
 previous keys only.
+
+## A key that is removed too early
+A tracker cannot answer under a key that it no longer has, so to a running viewer this is an outage.
+It used to wait for its next renewal, refuse the new peer id, and ask to be restarted.
+
+| Option | Verdict |
+|---|---|
+| An unauthenticated notice from the tracker | Anyone could forge it, and so direct load at the account service |
+| Renew after a few seconds of silence | In a real outage, 2M viewers would renew within seconds |
+| Renew after 20 to 140 s of silence, doubling; and at once if servers fail and no descriptor is given | **Chosen**: by calculation, 17,000 renewals a second at 2M viewers. The direct path bridges the wait |
+
+The viewer adopts the new id, but offers no slot for 47 s: the shards would otherwise lease its slots under both ids. It does not store the
+id, because the service may belong to another cluster, and only a start can empty the cache and reset the map version.
