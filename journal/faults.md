@@ -9,7 +9,7 @@ The simulator's generator suits a 170 s run of 150 viewers: its departures are p
 Repeated for minutes in real time, they would empty the population or outrun the generator. `ProcessFaultSchedule` draws the same event types at a steady
 rate, and adds corrupt and full disks.
 
-At the default threshold a scaled run takes no snapshot for over 10 minutes, so no fault would meet one. `snapshot_threshold_mib` exists for that.
+At the default threshold a scaled run takes a snapshot only every few minutes, so few faults would meet one. `snapshot_threshold_mib` exists for that.
 
 ## Bugs in the product
 | Finding | Cause | Fix |
@@ -18,6 +18,13 @@ At the default threshold a scaled run takes no snapshot for over 10 minutes, so 
 | With all trackers down, 20,000 viewers and their servers sent 95,800 datagrams a second, against 6,800 normally. The returning trackers took 33 s to be ready, and the peer share 70 s | Every 4 s a viewer opened a link to the next fallback shard, and each new link retransmitted every 250 ms, as for a failover | From the second fallback on, a link starts at the pace of an unreachable one. Now 24,600 a second, 28 s and under 60 s (one run each; the first was void from generator lag). `TrackerFailureTest` |
 | `map_version`, in simulated schedule 20, once that fix had changed the timing | A viewer dropped a link with an exchange in flight. It ignored the reply's newer map version, and then used an older list | Any authenticated list raises the stored version. `TrackerFailureTest` |
 | One changed byte in a map file's header kept a tracker from starting | It was taken for another release's format, which is fatal by design | The checksum decides between the two. `MapReplicationTest` |
+| `live_source`, in simulated schedules 85, 159, 937, 1076 and 1199: viewers starved for 10 to 14 s after servers changed their addresses | A viewer asked for a new descriptor only after it had tried every server of the old one. A real descriptor can name hundreds | It asks after two unreachable servers, and a new descriptor does not restart its search. `SourceFailureTest` |
+| `live_source`, in schedules 1202 and 1585: the same, while most servers were unreachable from one ISP | Once a piece was 4 s late, each silent server got 2.8 s, and up to 1 s more passed before the next. One pass over four servers took 10 s | Only every seventh attempt gets the long timeout, and the spacing counts from an attempt's start ([deadline.md](deadline.md#the-connect-timeout)). `FaultScheduleTest` |
+| Above 350 ms of round trip, every new source counted as unreachable | A fixed connect timeout | The same entry. `DeadlineMonitorTest` |
+| Removing a key stranded the viewers that had not renewed | They got no answer, did not renew, and would have refused a new peer id | [viewer-identity.md](viewer-identity.md#a-key-that-is-removed-too-early). `SilenceTimerTest`, `ViewerTest` |
+| Under turnover, a tracker's disk grew for 16 minutes, to 850 MB | A snapshot was taken after 128 MiB of log whatever the state's size, and JRaft keeps the log back to the snapshot before the last | After 16 MiB, or four times the last snapshot's size. The disk levels off at half the size, in 12 minutes. Once per snapshot's size would double the writes of a large shard; I did not measure that |
+
+I attributed the seven schedules to their two causes by their timelines, and fixed both at once. Pauses and replays from another address found nothing.
 
 No run on real processes broke one of the five promises for a cause in the product. These bugs cost availability, and the first two fed each other.
 
