@@ -8,6 +8,7 @@ import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.service.admin.AdminClient;
 import com.sowatch.service.admin.AdminSettings;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -22,7 +23,8 @@ import java.time.Instant;
  */
 record Services(String runId, AdminSettings trackers, URI accountUri, String keyRingText) {
   /** In host 0's core namespace, below the ports that the launchers choose. */
-  private static final InetSocketAddress ADDRESS = new InetSocketAddress("127.0.0.1", 9);
+  private static final InetSocketAddress ADDRESS =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 9);
 
   private static final int TIMEOUT_MS = 2_000;
   private static final int RETRY_MS = 200;
