@@ -135,7 +135,7 @@ final class SwarmRegistry {
       Swarm swarm = iterator.next();
       swarm.exchangeCount = 0;
       swarm.joinCount = 0;
-      if (!swarm.hasHolders() && swarm.lastDemandMs < nowMs - IDLE_RETENTION_MS) {
+      if (swarm.lastDemandMs < nowMs - IDLE_RETENTION_MS && !swarm.hasHolders()) {
         iterator.remove();
       }
     }
