@@ -49,7 +49,8 @@ final class LeaseCounter {
     removeLease(grant.viewerId(), grant.leaseId());
     int limit = getLimit(nowMs);
     if (leaseCount == leases.length || leaseCount >= slotCount) {
-      removeExpiredLeases(nowMs);
+      // While the viewers' clocks stand still, a tracker rightly expires their leases.
+      removeExpiredLeases(nowMs + grant.clockLagMs());
     }
     if (leaseCount == leases.length) {
       leases = Arrays.copyOf(leases, 2 * leaseCount);

@@ -211,7 +211,13 @@ final class ListRecorder {
       long leaseId = assignment.ticket().leaseId();
       var grant =
           new Observation.LeaseGranted(
-              nowMs, assignment.sourceId(), exchange.shardId(), viewer.id, leaseId, firstSentMs);
+              nowMs,
+              assignment.sourceId(),
+              exchange.shardId(),
+              viewer.id,
+              leaseId,
+              firstSentMs,
+              partition.getClockLagMs());
       Lease previous = findLease(leaseId);
       // Dropping an outdated renewal leaves the viewer with the lease of its earlier list.
       if (previous == null || !isOutdated) {

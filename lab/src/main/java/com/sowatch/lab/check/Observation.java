@@ -38,9 +38,15 @@ sealed interface Observation {
       int endPiece)
       implements Observation {}
 
-  /** A viewer received a new or renewed lease. */
+  /** A viewer received a new or renewed lease, at {@code timeMs + clockLagMs} in real time. */
   record LeaseGranted(
-      long timeMs, long sourceId, int shardId, long viewerId, long leaseId, long firstSentMs)
+      long timeMs,
+      long sourceId,
+      int shardId,
+      long viewerId,
+      long leaseId,
+      long firstSentMs,
+      int clockLagMs)
       implements Observation {}
 
   /** A viewer sent an exchange that omits the lease. */

@@ -32,6 +32,7 @@ public final class PartitionRecorder {
   private long checkedSecondCount;
   private long secondEndMs = 1_000;
   private int trackerFaultCount;
+  private int clockLagMs;
 
   PartitionRecorder(
       RecorderSettings settings, ObservationRouter router, int index, Executor checkExecutor) {
@@ -79,6 +80,15 @@ public final class PartitionRecorder {
   /** Returns what this partition's own thread adds to. */
   public Measurements getMeasurements() {
     return measurements;
+  }
+
+  /** Sets how far the recorded times are behind real time, in which trackers expire leases. */
+  public void setClockLagMs(int lagMs) {
+    clockLagMs = lagMs;
+  }
+
+  int getClockLagMs() {
+    return clockLagMs;
   }
 
   int getTrackerFaultCount() {

@@ -5,7 +5,6 @@ import com.sowatch.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -32,7 +31,7 @@ final class SourceChecker {
   private final int toleranceMs;
   private final Long2ObjectHashMap<SourceRecord> sources = new Long2ObjectHashMap<>();
   private final long[] sourceIds = new long[BATCH_SIZE];
-  private final Prefetcher prefetcher = new Prefetcher(Map.of());
+  private final Prefetcher prefetcher = new Prefetcher();
   private final Prefetcher.Node messages =
       prefetcher.defineGraph(Observation.MessageSent.class, "holdings.*.items.bounds");
   private final Prefetcher.Node acknowledgements =

@@ -22,7 +22,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import org.HdrHistogram.Histogram;
@@ -78,7 +77,7 @@ final class Generator implements HostRuntime, AutoCloseable {
   private final PartitionRecorder recorder;
   private final TransferRouter.Port port;
   private final DatagramModel datagrams;
-  private final Prefetcher prefetcher = new Prefetcher(Map.of());
+  private final Prefetcher prefetcher = new Prefetcher();
   private final Prefetcher.Node departureGraph =
       prefetcher.defineGraph(
           Departure.class,
@@ -125,13 +124,13 @@ final class Generator implements HostRuntime, AutoCloseable {
   }
 
   /** Runs until the end of scoring. */
-  void runGroup(RunClock clock, HostTime limiter, int thread) throws InterruptedException {
+  void runGroup(RunClock clock, HostTime time, int thread) throws InterruptedException {
     Measurements measurements = recorder.getMeasurements();
     Histogram lags = measurements.getHistogram(LAG);
     Histogram warmUpLags = measurements.getHistogram(WARM_UP_LAG);
     for (long doneMs = 0; doneMs < endMs; doneMs = group.getNowMs()) {
       waitUntil(clock, doneMs + 1);
-      long nowMs = Math.min(clock.getNowMs(), limiter.getLimitMs());
+      long nowMs = time.getNowMs(clock);
       if (nowMs == doneMs) {
         LockSupport.parkNanos(1_000_000); // Another thread is behind.
       }
@@ -144,12 +143,13 @@ final class Generator implements HostRuntime, AutoCloseable {
         trackerFaultCount = state.trackerFaultCount.get();
         recorder.onTrackerFault(doneMs);
       }
+      recorder.setClockLagMs(time.getLagMs(clock));
       port.receiveMessages(group::deliverTransferMessage);
       group.runUntil(Math.min(endMs, Math.min(nowMs, doneMs + MAX_STEP_MS)));
-      limiter.setProgress(thread, group.getNowMs());
-      departures.runUntil(clock.getNowMs() + 1);
+      time.setProgress(thread, group.getNowMs());
+      departures.runUntil(time.getNowMs(clock) + 1);
       socket.poll();
-      deliverReplies(clock.getNowMs());
+      deliverReplies(time.getNowMs(clock));
       for (long timeMs = doneMs; timeMs < group.getNowMs(); timeMs++) {
         long lagMs = clock.getNowMs() - timeMs - 1;
         (measurements.isScored(timeMs) ? lags : warmUpLags).recordValue(lagMs);
@@ -209,11 +209,7 @@ final class Generator implements HostRuntime, AutoCloseable {
     }
   }
 
-  /**
-   * {@code nowMs} is real time, read after the datagrams, however far the hosts lag. A lease then
-   * starts no earlier, and ends no later, than the tracker assumes, so lag causes no false {@code
-   * slots} violation.
-   */
+  /** The time is read after the datagrams, so that no reply seems to precede its cause. */
   private void deliverReplies(long nowMs) {
     boolean isLagging = nowMs - group.getNowMs() > MIN_SUSPENSION_MS;
     for (Arrival arrival : arrivals) {

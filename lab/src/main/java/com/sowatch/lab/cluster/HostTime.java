@@ -3,30 +3,42 @@ package com.sowatch.lab.cluster;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * Keeps a process's generator threads close to the slowest one. A viewer far ahead of its source
- * would find it dead, and the repairs would increase the lag.
+ * The time that a process's simulated hosts see: the run's clock, except that it stops while any
+ * generator thread is too far behind. Otherwise a thread that lags by a retransmission timeout
+ * would see every reply as late, and never recover from the retransmissions. All threads share this
+ * time, so the order of events between them, on which the checker relies, is kept.
  */
 final class HostTime {
   private static final int MAX_SKEW_MS = 100;
 
   private final AtomicLongArray progressMs;
-  private final int maxSkewMs;
+  private final boolean canStop;
 
-  HostTime(int threadCount, boolean isEnabled) {
-    maxSkewMs = isEnabled ? MAX_SKEW_MS : Integer.MAX_VALUE;
+  /** {@code canStop} must be false if other processes take part, whose time would run on. */
+  HostTime(int threadCount, boolean canStop) {
     progressMs = new AtomicLongArray(threadCount);
+    this.canStop = canStop;
   }
 
   void setProgress(int thread, long doneMs) {
     progressMs.lazySet(thread, doneMs);
   }
 
-  /** Returns the run time up to which a thread may run its hosts. */
-  long getLimitMs() {
-    long slowestMs = Long.MAX_VALUE;
-    for (int thread = 0; thread < progressMs.length(); thread++) {
-      slowestMs = Math.min(slowestMs, progressMs.get(thread));
+  long getNowMs(RunClock clock) {
+    return limitTime(clock.getNowMs());
+  }
+
+  /** Returns how far the hosts' time is behind the run's clock. */
+  int getLagMs(RunClock clock) {
+    long realMs = clock.getNowMs();
+    return (int) (realMs - limitTime(realMs));
+  }
+
+  private long limitTime(long realMs) {
+    long nowMs = realMs;
+    for (int thread = 0; canStop && thread < progressMs.length(); thread++) {
+      nowMs = Math.min(nowMs, progressMs.get(thread) + MAX_SKEW_MS);
     }
-    return slowestMs + maxSkewMs;
+    return nowMs;
   }
 }

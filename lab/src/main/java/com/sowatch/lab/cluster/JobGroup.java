@@ -2,6 +2,7 @@ package com.sowatch.lab.cluster;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -61,12 +62,15 @@ public final class JobGroup implements AutoCloseable {
   private Thread startThread(String name, Job job) {
     return Thread.ofPlatform()
         .name("lab-" + name)
-        .start(() -> {
-          try {
-            job.run();
-          } catch (Exception | Error e) {
-            failure.compareAndSet(null, e);
-          }
-        });
+        // Netty reuses buffers and their wrappers only on threads that declare their lifetime.
+        .start(() -> FastThreadLocalThread.runWithFastThreadLocal(() -> runJob(job)));
+  }
+
+  private void runJob(Job job) {
+    try {
+      job.run();
+    } catch (Exception | Error e) {
+      failure.compareAndSet(null, e);
+    }
   }
 }

@@ -8,7 +8,6 @@ import java.lang.reflect.ParameterizedType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
@@ -80,17 +79,11 @@ public final class Prefetcher {
     }
   }
 
-  private final Map<Class<?>, Class<?>> implementations;
   private final List<List<Node>> nodesByDepth = new ArrayList<>();
 
   /** Keeps the compiler from removing the loads. */
   @SuppressWarnings("UnusedVariable")
   private int checksum;
-
-  /** {@code implementations} gives the class to expect in a field of an interface type. */
-  public Prefetcher(Map<Class<?>, Class<?>> implementations) {
-    this.implementations = implementations;
-  }
 
   /**
    * Returns the node to which the roots of such graphs are added.
@@ -146,7 +139,7 @@ public final class Prefetcher {
   }
 
   private Node addNode(Class<?> type, int depth, @Nullable Field field) {
-    var node = new Node(implementations.getOrDefault(type, type), depth, field);
+    var node = new Node(type, depth, field);
     if (depth == nodesByDepth.size()) {
       nodesByDepth.add(new ArrayList<>());
     }

@@ -3,70 +3,34 @@ package com.sowatch.lab.network;
 import com.sowatch.lab.memory.Prefetcher;
 import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.protocol.Reply;
-import java.util.Map;
 
 /**
  * Prefetches the state that a group's next tasks will use. A host has dozens of objects, and none
- * is still cached at its next event. A missing or needless path costs only time.
+ * is still cached at its next event. Deeper paths load more than a task uses, and were slower.
  */
 final class HostPrefetcher {
   /** A simulation's groups share threads, and the prefetcher's own state must stay cached. */
   private static final ThreadLocal<HostPrefetcher> INSTANCES =
       ThreadLocal.withInitial(HostPrefetcher::new);
 
-  private static final String POLL_PATHS =
-      """
-      logic.agent.fetcher.queue.playback.title logic.agent.fetcher.queue.jobs.*.transfer
-      logic.agent.requester.membership.primary logic.agent.client.links.*
-      logic.agent.leaseBook.leases.*.assignment.ticket inventory.recentPieces.bounds
-      inventory.expiringKeys
-      """;
-
-  private static final String EXCHANGE_PATHS =
-      """
-      logic.agent.requester.membership.primary.holdings.changes.*.holding
-      logic.agent.requester.membership.primary.route logic.agent.client.allocator.shares.*
-      recorder.lists.leases.*.grant
-      """;
-
-  private final Prefetcher prefetcher = new Prefetcher(Map.of(ViewerLogic.class, AgentLogic.class));
-  private final Prefetcher.Node wakingViewers =
+  private final Prefetcher prefetcher = new Prefetcher();
+  private final Prefetcher.Node polledViewers =
       prefetcher.defineGraph(
           ViewerHost.class,
-          POLL_PATHS
-              + "logic.agent.leaseBook.leases.*.assignment.endpoint downlink.downloads.*"
-              + " recorder.lists.leases.*.grant recorder.playback.fetches.*");
-  private final Prefetcher.Node finishingViewers =
-      prefetcher.defineGraph(
-          ViewerHost.class,
-          POLL_PATHS
-              + EXCHANGE_PATHS
-              + """
-              downlink.downloads.* probe profile inventory.reportedRuns.* recorder.links.*
-              recorder.playback.fetches.* recorder.cache.*.items.bounds
-              logic.agent.requester.membership.primary.stamp logic.agent.requester.membership.primary.target
-              """);
+          "logic inventory.recentPieces downlink.downloads recorder.lists recorder.playback");
   private final Prefetcher.Node answeredViewers =
       prefetcher.defineGraph(
-          ViewerHost.class,
-          POLL_PATHS
-              + EXCHANGE_PATHS
-              + """
-              recorder.links.*.pendingExchange.offer.update.holdings.* recorder.links.*.freshEcho
-              recorder.links.*.pendingExchange.usage recorder.links.*.acknowledged.*
-              """);
+          ViewerHost.class, "logic inventory.recentPieces recorder.lists recorder.links");
   private final Prefetcher.Node downloadingViewers =
-      prefetcher.defineGraph(ViewerHost.class, "downlink.downloads.*.transfer");
+      prefetcher.defineGraph(ViewerHost.class, "downlink.downloads");
   private final Prefetcher.Node uploadingViewers =
       prefetcher.defineGraph(
           ViewerHost.class,
-          """
-          profile identity.address inventory.recentPieces.bounds recorder.cache.*.items.bounds
-          uplink.uploads.* uplink.gate.slots.*.ticket
-          """);
+          "profile identity.address inventory.recentPieces recorder.cache uplink.uploads"
+              + " uplink.gate");
   private final Prefetcher.Node uploadingServers =
       prefetcher.defineGraph(
-          ServerHost.class, "recorder identity.address titleIds uplink.uploads uplink.gate.slots");
+          ServerHost.class, "recorder identity.address titleIds uplink.uploads uplink.gate");
   private final Prefetcher.Node replies =
       prefetcher.defineGraph(Reply.class, "acknowledgement.stamp");
   private final Prefetcher.Node requests =
@@ -94,9 +58,9 @@ final class HostPrefetcher {
       (delivery.isProgress() ? downloadingViewers : sources)
           .addObject(delivery.group().hosts.findBySerial(delivery.peerId()));
     } else if (task instanceof ViewerHost viewer && viewer.isSetTo(timeMs)) {
-      wakingViewers.addObject(viewer);
+      polledViewers.addObject(viewer);
     } else if (task instanceof Download download && download.isSetTo(timeMs)) {
-      finishingViewers.addObject(download.viewer);
+      polledViewers.addObject(download.viewer);
     }
   }
 }

@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 
 class LeaseCounterTest {
   private final LeaseCounter counter = new LeaseCounter();
+  private int clockLagMs;
 
   @Test
   void renewalReleaseAndExpiryEachKeepOneLeaseWithinOneSlot() {
@@ -24,6 +25,17 @@ class LeaseCounterTest {
 
     assertThat(grantLease(1, 0, 0)).isNull();
     assertThat(grantLease(2, 1, 29_999)).contains("has 2 usable leases and 1 slots");
+  }
+
+  @Test
+  void leaseExpiresInRealTimeWhileTheGeneratorLags() {
+    counter.onSlotsReported(1, 0);
+    assertThat(grantLease(1, 0, 0)).isNull();
+
+    clockLagMs = 5_000;
+
+    assertThat(grantLease(2, 0, 27_000)).isNull();
+    assertThat(grantLease(3, 0, 51_999)).contains("has 2 usable leases and 1 slots");
   }
 
   @Test
@@ -49,6 +61,7 @@ class LeaseCounterTest {
 
   private String grantLease(long leaseId, int shardId, long nowMs) {
     return counter.addLease(
-        new Observation.LeaseGranted(nowMs, 9, shardId, leaseId, leaseId, nowMs), nowMs);
+        new Observation.LeaseGranted(nowMs, 9, shardId, leaseId, leaseId, nowMs, clockLagMs),
+        nowMs);
   }
 }
