@@ -122,6 +122,7 @@
       <field id="14" name="holdingsSequence" type="int64"/>
       <field id="15" name="leaseCount" type="uint16"/>
       <field id="16" name="demandWeight" type="uint16"/>
+      <field id="17" name="isSourceContended" type="BooleanCode"/>
       <group id="20" name="extensions">
         <field id="21" name="leaseId" type="int64"/>
         <field id="22" name="endPiece" type="int32"/>

@@ -1,5 +1,6 @@
 package com.sowatch.client;
 
+import com.sowatch.client.logic.BufferPolicy;
 import com.sowatch.client.logic.PieceInventory;
 import com.sowatch.client.logic.ViewerAgent;
 import com.sowatch.protocol.Title;
@@ -15,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * needs now. Prefetching ends a bounded time past the last read. Call it on the event loop.
  */
 final class ReadScheduler {
-  /** As deep as the viewer buffers where slots are scarce. */
-  private static final int READ_AHEAD_MS = 48_000;
 
   private record Waiter(int piece, CompletableFuture<Optional<byte[]>> result) {}
 
@@ -33,7 +32,9 @@ final class ReadScheduler {
     this.inventory = inventory;
     this.title = title;
     readAheadPieceCount =
-        Math.min(Math.ceilDiv(READ_AHEAD_MS, title.pieceDurationMs()), cachePieceCount / 2);
+        Math.min(
+            Math.ceilDiv(BufferPolicy.FULL_BUFFER_MS, title.pieceDurationMs()),
+            cachePieceCount / 2);
   }
 
   /** Joins the swarm, and offers the cached pieces, without fetching any. */

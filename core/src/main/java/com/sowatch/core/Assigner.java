@@ -17,6 +17,9 @@ final class Assigner {
   /** How much better a new source must score to replace a working one. */
   private static final float SWITCH_MARGIN = 0.1f;
 
+  /** The same between two refreshes, where a switch costs an extra list. */
+  private static final float UPGRADE_MARGIN = 0.4f;
+
   /** Bounds the slots that one viewer can tie up, across its restarts too. */
   private static final int MAX_LEASES_PER_VIEWER = 2 * Limits.MAX_HELD_LEASE_COUNT;
 
@@ -48,7 +51,8 @@ final class Assigner {
           return null;
         }
         int endPiece = ranker.findEndPiece(lease.source);
-        if (endPiece < demand.getEndPiece() && !isAboutToHold(lease.source, demand)) {
+        if ((endPiece < demand.getEndPiece() && !isAboutToHold(lease.source, demand))
+            || seekUpgrade(lease, nowMs)) {
           return null;
         }
         extensions.add(new RangeExtension(lease.id, endPiece));
@@ -61,7 +65,8 @@ final class Assigner {
    * Returns the leases for a new list, granting new ones as needed. The result is empty if no
    * source is available.
    *
-   * @param isReranking whether working peers may be replaced by better ones; servers always may be
+   * @param isReranking whether working sources may be replaced by better ones; costly ones always
+   *     may be
    */
   List<Lease> selectLeases(
       Member viewer, Demand demand, Swarm swarm, boolean isReranking, long nowMs) {
@@ -80,7 +85,10 @@ final class Assigner {
     }
     for (int i = selected.size() - 1; i >= 0 && !demand.isUrgent(); i--) {
       Lease lease = selected.get(i);
-      if ((isReranking || lease.source.isServer || ClaimBroker.isRerankingDue(lease, nowMs))
+      if ((isReranking
+              || lease.source.isServer
+              || ranker.scoreSource(lease.source) > Ranker.COSTLY_SCORE
+              || ClaimBroker.isRerankingDue(lease, nowMs))
           && lease.grantedSequence < viewer.lastSequence
           && viewer.leases.length < MAX_LEASES_PER_VIEWER) {
         selected.set(i, improveLease(lease, isReranking, nowMs));
@@ -135,6 +143,19 @@ final class Assigner {
               authenticator.signTicket(sender, ticket)));
     }
     return new SourceList(mapVersion, demand.titleId(), demand.firstPiece(), assignments);
+  }
+
+  /** Returns whether a far better peer is free for a costly lease, or else tries to claim one. */
+  private boolean seekUpgrade(Lease lease, long nowMs) {
+    float score = ranker.scoreSource(lease.source);
+    if (score <= Ranker.COSTLY_SCORE) {
+      return false;
+    }
+    if (ranker.findPeer(score - UPGRADE_MARGIN) != null) {
+      return true;
+    }
+    claims.placeClaim(lease.viewer, score, nowMs);
+    return false;
   }
 
   /** Returns a new lease on a better source; or else {@code lease}, after trying to claim one. */

@@ -1,5 +1,7 @@
 package com.sowatch.core;
 
+import com.sowatch.protocol.Hashing;
+
 /**
  * Lets a viewer with a costly source claim a busy peer from a viewer that has a choice.
  *
@@ -7,11 +9,26 @@ package com.sowatch.core;
  * a second source is nearly as good. As in an auction, each lease has a price: what its viewer
  * would lose by moving. A viewer that gains more than that places a claim. Nothing is revoked: the
  * occupant moves at its next heartbeat if it still can, and the slot is then kept for the claimant.
- * Claims are advice, so they are not logged. See journal/matching.md.
+ *
+ * <p>If the occupant would lose too much, the peer becomes contended instead: its viewers fill
+ * their buffers at the slots' full rate and then release them, so that they take turns. Claims are
+ * advice, so they are not logged. See journal/matching.md.
  */
 final class ClaimBroker {
   /** A claim moves two viewers, so it must gain more than a plain switch. */
   private static final float CLAIM_MARGIN = 0.25f;
+
+  /** What taking turns costs in wasted buffers and extra lists. It caps every lease's price. */
+  private static final float TURN_TAKING_PRICE = 0.25f;
+
+  /** Waiting viewers that ask within this time of each other contend for different peers. */
+  private static final int CONTENTION_SPACING_MS = 3_000;
+
+  /**
+   * Taking turns ends the contention that caused it, so it outlasts the evidence: by this long, and
+   * up to as long again, so that peers that became contended together do not stop together.
+   */
+  private static final int CONTENTION_DURATION_MS = 200_000;
 
   /** The occupant moves, then confirms it, then the claimant asks: three heartbeats. */
   private static final int CLAIM_DURATION_MS = 14_000;
@@ -45,6 +62,23 @@ final class ClaimBroker {
     return getBid(lease, nowMs) > 0 || (ownClaim != null && ownClaim.lease().isReleased);
   }
 
+  /** Returns the price of a slot on a busy peer, by a claim or by taking turns. */
+  static float getSlotPrice(Member peer, long nowMs) {
+    return nowMs < peer.contendedAtMs + CONTENTION_SPACING_MS
+        ? peer.claimPrice
+        : Math.min(peer.claimPrice, TURN_TAKING_PRICE);
+  }
+
+  /** Returns whether another viewer is waiting for a slot that {@code viewer} has. */
+  static boolean isSourceContended(Member viewer, long nowMs) {
+    for (Lease lease : viewer.leases) {
+      if (isContended(lease.source, nowMs) || getBid(lease, nowMs) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * Declines any claim on a lease that its viewer keeps, and publishes the lease's price.
    *
@@ -56,13 +90,13 @@ final class ClaimBroker {
       endClaim(source.claim);
     }
     if (source.claimableLease == lease || !source.isClaimable(nowMs) || price < source.claimPrice) {
-      source.claimableLease = Float.isFinite(price) ? lease : null;
+      source.claimableLease = lease;
       source.claimPrice = Math.max(0, price);
       swarms.updateIndexes(source, nowMs);
     }
   }
 
-  /** Claims the best busy peer, if that beats the {@code score} of the viewer's current source. */
+  /** Contends for the best busy peer, if that beats the {@code score} of the viewer's source. */
   void placeClaim(Member viewer, float score, long nowMs) {
     Claim previous = viewer.ownClaim;
     if (previous != null) {
@@ -72,13 +106,14 @@ final class ClaimBroker {
       endClaim(previous);
     }
     Member peer = score > CLAIM_MARGIN ? ranker.findClaimablePeer(score - CLAIM_MARGIN) : null;
-    if (peer != null && peer.claimableLease != null && peer.claimableLease.viewer != viewer) {
-      peer.claim =
-          new Claim(
-              viewer,
-              peer.claimableLease,
-              score - ranker.scoreSource(peer),
-              nowMs + CLAIM_DURATION_MS);
+    if (peer == null || peer.claimableLease == null || peer.claimableLease.viewer == viewer) {
+      return;
+    }
+    float bid = score - ranker.scoreSource(peer);
+    if (bid - peer.claimPrice <= CLAIM_MARGIN) {
+      peer.contendedAtMs = nowMs;
+    } else {
+      peer.claim = new Claim(viewer, peer.claimableLease, bid, nowMs + CLAIM_DURATION_MS);
       viewer.ownClaim = peer.claim;
       swarms.updateIndexes(peer, nowMs);
     }
@@ -89,6 +124,11 @@ final class ClaimBroker {
     if (viewer.ownClaim != null) {
       endClaim(viewer.ownClaim);
     }
+  }
+
+  private static boolean isContended(Member peer, long nowMs) {
+    int jitterMs = Math.floorMod(Hashing.mixBits(peer.peerId), CONTENTION_DURATION_MS);
+    return nowMs < peer.contendedAtMs + CONTENTION_DURATION_MS + jitterMs;
   }
 
   @SuppressWarnings("ReferenceEquality")

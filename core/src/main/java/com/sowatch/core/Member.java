@@ -72,6 +72,9 @@ final class Member {
   float claimPrice;
   ClaimBroker.@Nullable Claim claim;
 
+  /** When a viewer last wanted the peer and could neither have nor claim a slot. */
+  long contendedAtMs = NEVER;
+
   ServerIndex.@Nullable Site site;
 
   // As a viewer.

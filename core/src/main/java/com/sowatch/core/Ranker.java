@@ -16,6 +16,12 @@ import org.jspecify.annotations.Nullable;
  * plus the operator's price.
  */
 final class Ranker implements HolderIndex.Visitor {
+  /** A source above this score is far from the viewer: most pairs of groups cost about 1. */
+  static final float COSTLY_SCORE = 0.7f;
+
+  /** A distant viewer leaves a peer's last slot, if it can, to one who is near that peer. */
+  private static final float LAST_SLOT_PRICE = 0.3f;
+
   private static final float LOAD_WEIGHT = 0.4f;
   private static final float LEAD_WEIGHT = 0.3f;
 
@@ -135,7 +141,7 @@ final class Ranker implements HolderIndex.Visitor {
     float score = scoreRange(locator.getGroup(location, entry), endPiece);
     if (score < bestScore) {
       Member holder = entry.holder;
-      score += scoreLoad(holder) + (holder.isIndexedAsClaimable ? holder.claimPrice : 0);
+      score += scoreLoad(holder) + scoreSlot(holder, score);
       if (!holder.isListable(nowMs)
           || (holder.isIndexedAsClaimable && !holder.isClaimable(nowMs))) {
         staleHolders.add(holder);
@@ -218,6 +224,14 @@ final class Ranker implements HolderIndex.Visitor {
     float lead = (float) (endPiece - demand.firstPiece());
     return topology.getCost(group, viewer.group) * costScale
         + LEAD_WEIGHT * lead / (lead + HALF_WEIGHT_LEAD);
+  }
+
+  /** Returns the price of taking one of {@code holder}'s slots, at a range's {@code score}. */
+  private float scoreSlot(Member holder, float score) {
+    if (holder.isIndexedAsClaimable) {
+      return ClaimBroker.getSlotPrice(holder, nowMs);
+    }
+    return score > COSTLY_SCORE && holder.leaseCount + 1 >= holder.budget ? LAST_SLOT_PRICE : 0;
   }
 
   private float scoreSite(ServerIndex.Site site) {

@@ -309,7 +309,8 @@ public final class Shard {
             member.leaseCount,
             takeDemandWeight(member, nowMs),
             answer.extensions(),
-            List.of());
+            List.of(),
+            ClaimBroker.isSourceContended(member, nowMs));
     Route route =
         redirect == null && exchange.routingVersion() < routing.directory().routingVersion()
             ? routing.directory().getRoute(shardId)
@@ -366,10 +367,7 @@ public final class Shard {
     if (source.isServer) {
       return Math.min(65_535, 2 + recentDemand);
     }
-    if (source.watchedTitleId >= 0
-        && swarms.getSwarm(source.watchedTitleId).scarcity.areSlotsScarce(nowMs)) {
-      return Acknowledgement.SCARCE_WEIGHT;
-    }
+
     return source.leaseCount >= source.budget && swarms.hasShortage(source, nowMs)
         ? SHORTAGE_WEIGHT
         : 1;

@@ -15,7 +15,6 @@ final class Swarm {
   private static final int SHORTAGE_DURATION_MS = 10_000;
 
   final int titleId;
-  final ScarcityDetector scarcity = new ScarcityDetector();
 
   // A cache for ServerIndex.
   int sitesVersion;
@@ -48,7 +47,7 @@ final class Swarm {
 
   void recordExchange(long localityKey, boolean isJoin, long nowMs) {
     lastDemandMs = nowMs;
-    scarcity.recordExchange(nowMs);
+
     joinCount += isJoin ? 1 : 0;
     int sampleIndex = exchangeCount++ - SAMPLE_THRESHOLD;
     if (sampleIndex >= 0 && sampleIndex < SAMPLE_SIZE) {
@@ -66,7 +65,7 @@ final class Swarm {
 
   /** Notes that no peer could serve {@code piece}. */
   void recordShortage(int piece, long nowMs) {
-    scarcity.recordShortage();
+
     shortagePieces[nextShortageIndex] = piece;
     shortageExpiriesMs[nextShortageIndex] = nowMs + SHORTAGE_DURATION_MS;
     nextShortageIndex = (nextShortageIndex + 1) % SHORTAGE_COUNT;

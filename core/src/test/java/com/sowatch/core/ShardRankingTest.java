@@ -9,8 +9,10 @@ import com.sowatch.protocol.RangeExtension;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +60,76 @@ class ShardRankingTest {
     assertThat(fixture.findSourceId(0, 5)).as("kept for the claimant").isNotEqualTo(farAheadId);
     assertThat(ScriptedClient.getSourceIds(claimant.requestList(Purpose.HEARTBEAT, 302)))
         .containsExactly(farAheadId);
+  }
+
+  @Test
+  void peerIsContendedWhileViewersWithoutAChoiceWaitForIt() {
+    fixture.addPeer(0, 1, 0, 400);
+    fixture.addServer(0, 5);
+    ScriptedClient occupant = fixture.addViewer(0);
+    occupant.requestList(Purpose.JOIN, 5);
+    assertThat(occupant.requestList(Purpose.REFRESH, 6).acknowledgement().isSourceContended())
+        .isFalse();
+    ScriptedClient waiter = fixture.addViewer(0);
+    waiter.requestList(Purpose.JOIN, 300);
+
+    assertThat(waiter.requestList(Purpose.HEARTBEAT, 301).acknowledgement().isSourceContended())
+        .isFalse();
+    Reply reply = occupant.requestList(Purpose.HEARTBEAT, 7);
+    assertThat(reply.list()).as("the occupant keeps its lease").isNull();
+    assertThat(reply.acknowledgement().isSourceContended()).isTrue();
+
+    fixture.advanceTime(400_000);
+    assertThat(occupant.requestList(Purpose.REPAIR, 40).acknowledgement().isSourceContended())
+        .isFalse();
+  }
+
+  @Test
+  void heartbeatReplacesADistantPeerButNotANearOne() {
+    fixture.addPeer(4, 1, 0, 50);
+    ScriptedClient viewer = fixture.addViewer(0);
+    viewer.requestList(Purpose.JOIN, 5);
+    long sameIspId = fixture.addPeer(1, 1, 0, 50).peerId;
+
+    assertThat(ScriptedClient.getSourceIds(viewer.requestList(Purpose.HEARTBEAT, 6)))
+        .containsExactly(sameIspId);
+    fixture.addPeer(0, 1, 0, 50);
+    assertThat(viewer.requestList(Purpose.HEARTBEAT, 7).list()).isNull();
+  }
+
+  @Test
+  void distantViewerLeavesTheLastSlotOfAPeerToANearOne() {
+    long lastSlotId = fixture.addPeer(2, 1, 0, 20).peerId;
+    long spareSlotsId = fixture.addPeer(4, 3, 0, 50).peerId;
+
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(spareSlotsId);
+    assertThat(fixture.findSourceId(2, 5)).isEqualTo(lastSlotId);
+  }
+
+  @Test
+  void loadedPeersGetAtMostHalfTheAssignmentsOfIdleOnesInALargeSwarm() {
+    var random = new SplittableRandom(1);
+    Set<Long> loadedIds = new HashSet<>();
+    for (int i = 0; i < 1_000; i++) {
+      ScriptedClient peer =
+          fixture.addPeer(i / 2 % ShardFixture.GROUP_COUNT, 3, 0, random.nextInt(1, 900));
+      if (i % 2 == 0) {
+        peer.loadPercent = 80;
+        peer.sendHeartbeat();
+        loadedIds.add(peer.peerId);
+      }
+    }
+
+    // Demand for half of all slots, so that idle peers alone could only just carry it.
+    List<Long> sourceIds =
+        IntStream.range(0, 1_500)
+            .mapToObj(_ ->
+                fixture.findSourceId(random.nextInt(ShardFixture.GROUP_COUNT), random.nextInt(450)))
+            .toList();
+
+    long loadedCount = sourceIds.stream().filter(loadedIds::contains).count();
+    assertThat(sourceIds).doesNotContain(0L);
+    assertThat(loadedCount).isLessThanOrEqualTo((sourceIds.size() - loadedCount) / 2);
   }
 
   @Test

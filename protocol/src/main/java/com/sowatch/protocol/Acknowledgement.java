@@ -11,6 +11,8 @@ import java.util.List;
  * @param leaseCount the leases charged to the sender as a source
  * @param demandWeight how much this shard would gain from idle slots, relative to other shards
  * @param storedHoldings for {@link Purpose#AUDIT}, as many scopes as fit, in ascending order
+ * @param isSourceContended whether another viewer is waiting for a source of the sender, which
+ *     should then fill a buffer and give up its leases
  */
 public record Acknowledgement(
     Stamp stamp,
@@ -20,16 +22,35 @@ public record Acknowledgement(
     int leaseCount,
     int demandWeight,
     List<RangeExtension> extensions,
-    List<Holding> storedHoldings) {
-  /**
-   * From this {@code demandWeight} on, a viewer should fill a buffer and then give up its leases.
-   */
-  public static final int SCARCE_WEIGHT = 32;
+    List<Holding> storedHoldings,
+    boolean isSourceContended) {
 
   public Acknowledgement {
     Arguments.checkRange("intervalMs", intervalMs, 100, Timing.STAMP_VALIDITY_MS);
     Arguments.checkRange("leaseCount", leaseCount, 0, Limits.MAX_SLOT_COUNT);
     Arguments.checkRange("demandWeight", demandWeight, 0, 65_535);
     Arguments.checkRange("extension count", extensions.size(), 0, Limits.MAX_LIST_SIZE);
+  }
+
+  /** Creates an acknowledgement for a sender whose sources nobody is waiting for. */
+  public Acknowledgement(
+      Stamp stamp,
+      boolean isEchoFresh,
+      int intervalMs,
+      long holdingsSequence,
+      int leaseCount,
+      int demandWeight,
+      List<RangeExtension> extensions,
+      List<Holding> storedHoldings) {
+    this(
+        stamp,
+        isEchoFresh,
+        intervalMs,
+        holdingsSequence,
+        leaseCount,
+        demandWeight,
+        extensions,
+        storedHoldings,
+        false);
   }
 }

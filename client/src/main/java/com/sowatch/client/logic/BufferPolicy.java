@@ -3,19 +3,20 @@ package com.sowatch.client.logic;
 /**
  * Decides how far ahead of playback a viewer fetches.
  *
- * <p>A lease reserves a whole slot, but a title at half the slot rate uses it half of the time.
- * Where peers' slots are scarce, viewers therefore take turns: each fills a buffer at the slot's
- * full rate, then gives up its lease until the buffer has drained. Elsewhere the buffer stays
- * short, because whatever it holds at a seek or a departure is wasted. See journal/matching.md.
+ * <p>A lease reserves a whole slot, but a title at half the slot rate uses it half of the time. The
+ * viewers of a contended peer therefore take turns: each fills a buffer at the slot's full rate,
+ * then gives up its lease until the buffer has drained. Elsewhere the buffer stays short, because
+ * whatever it holds at a seek or a departure is wasted. See journal/matching.md.
  */
-final class BufferPolicy {
+public final class BufferPolicy {
   /** The normal buffer, which rides out a failover. */
   static final int PREFETCH_MS = 6_000;
 
   /** A viewer holds leases only while its next missing piece is due within this time. */
   static final int REFILL_MS = 20_000;
 
-  private static final int FULL_BUFFER_MS = 48_000;
+  /** The deepest buffer. */
+  public static final int FULL_BUFFER_MS = 80_000;
 
   private boolean isFilling;
 
@@ -24,11 +25,11 @@ final class BufferPolicy {
    *
    * @param maxBufferMs the most that the cache can spare
    */
-  long findStartMs(long turnMs, boolean areSlotsScarce, long maxBufferMs, long nowMs) {
-    if (!areSlotsScarce || maxBufferMs < FULL_BUFFER_MS) {
+  long findStartMs(long turnMs, boolean isSourceContended, long maxBufferMs, long nowMs) {
+    if (!isSourceContended || maxBufferMs < 2 * REFILL_MS) {
       return turnMs - PREFETCH_MS;
     }
-    isFilling = turnMs - nowMs <= (isFilling ? FULL_BUFFER_MS : REFILL_MS);
+    isFilling = turnMs - nowMs <= (isFilling ? Math.min(maxBufferMs, FULL_BUFFER_MS) : REFILL_MS);
     return isFilling ? nowMs : turnMs - REFILL_MS;
   }
 }

@@ -83,7 +83,7 @@ final class JobQueue {
   }
 
   /** Returns when the next job is to be created, unless a piece completes first. */
-  long createJobs(Playback current, int slotCount, boolean areSlotsScarce, long nowMs) {
+  long createJobs(Playback current, int slotCount, boolean isSourceContended, long nowMs) {
     applyStall(current, nowMs);
     rewindToEvictedPiece(current, nowMs);
     for (current.skipHeldPieces(inventory);
@@ -93,7 +93,7 @@ final class JobQueue {
       long maxBufferMs = (long) inventory.getCapacity() * current.title.pieceDurationMs() / 2;
       long startMs =
           jobs.size() < slotCount
-              ? bufferPolicy.findStartMs(turnMs, areSlotsScarce, maxBufferMs, nowMs)
+              ? bufferPolicy.findStartMs(turnMs, isSourceContended, maxBufferMs, nowMs)
               : turnMs;
       if (nowMs < startMs) {
         return startMs;

@@ -84,7 +84,7 @@ final class LeaseBook implements SourceSelector {
   private boolean isBlockedPieceCritical;
 
   private int discardCount;
-  private boolean areSlotsScarce;
+  private boolean isSourceContended;
 
   /** A source was discarded, and no list has replaced it yet. */
   private boolean isReplacementNeeded;
@@ -114,8 +114,8 @@ final class LeaseBook implements SourceSelector {
   }
 
   @Override
-  public boolean areSlotsScarce() {
-    return areSlotsScarce;
+  public boolean isSourceContended() {
+    return isSourceContended;
   }
 
   @Override
@@ -204,7 +204,7 @@ final class LeaseBook implements SourceSelector {
           pending.shardId() == shardId && exchange.usage().failures().contains(pending.failure()));
     }
     if (exchange.demand() != null) {
-      areSlotsScarce = acknowledgement.demandWeight() >= Acknowledgement.SCARCE_WEIGHT;
+      isSourceContended = acknowledgement.isSourceContended();
     }
     for (RangeExtension extension : acknowledgement.extensions()) {
       LeasedSource lease = findLease(shardId, extension.leaseId());
@@ -221,6 +221,11 @@ final class LeaseBook implements SourceSelector {
   void dropUselessLeases(int shardId, int titleId, int piece, long nowMs) {
     dropLeases(
         lease -> lease.shardId == shardId && (piece < 0 || !lease.canServe(titleId, piece, nowMs)));
+  }
+
+  /** Returns whether one of {@code heldLeases} has been given up since an exchange named it. */
+  boolean hasReleasedLease(int shardId, List<HeldLease> heldLeases) {
+    return heldLeases.stream().anyMatch(held -> findLease(shardId, held.leaseId()) == null);
   }
 
   void forgetShard(int shardId) {

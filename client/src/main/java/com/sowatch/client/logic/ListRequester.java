@@ -249,6 +249,11 @@ final class ListRequester implements TrackerClient.Delegate {
     if (list != null && list.mapVersion() >= mapVersion) {
       leaseBook.applyList(link.getShardId(), list, firstSentMs);
       isMoving = false;
+      if (leaseBook.isSourceContended()
+          && leaseBook.hasReleasedLease(link.getShardId(), exchange.usage().leases())) {
+        // The replaced lease stays charged until an exchange omits it.
+        link.requestExchange(nowMs);
+      }
     }
     if (reply.refusal() != null && exchange.purpose().isListRequest()) {
       listNotBeforeMs = nowMs + reply.refusal().retryAfterMs();

@@ -205,7 +205,8 @@ public final class PieceFetcher {
       return Long.MAX_VALUE;
     }
     long nextMs =
-        queue.createJobs(playback, getSlotCount(playback.title), selector.areSlotsScarce(), nowMs);
+        queue.createJobs(
+            playback, getSlotCount(playback.title), selector.isSourceContended(), nowMs);
     for (PieceJob job : queue.getJobs()) {
       Transfer transfer = job.transfer;
       if (transfer != null && nowMs >= transfer.expiryMs) {

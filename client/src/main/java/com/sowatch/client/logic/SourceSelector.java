@@ -24,7 +24,7 @@ public interface SourceSelector {
   @Nullable Source acquireSource(int titleId, int piece, Urgency urgency, long nowMs);
 
   /** Returns whether other viewers are waiting for the slots that this one has reserved. */
-  default boolean areSlotsScarce() {
+  default boolean isSourceContended() {
     return false;
   }
 

@@ -3,7 +3,9 @@ package com.sowatch.client.logic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Title;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -34,17 +36,32 @@ class RandomFaultTest {
     }
 
     endFaults(cluster);
-    viewers.forEach(viewer ->
-        viewer.play(TITLES.get(cluster.random.nextInt(2)), 200 + cluster.random.nextInt(50)));
-    cluster.runFor(130_000);
+    Map<TestViewer, Integer> startPieces = new HashMap<>();
     for (TestViewer viewer : viewers) {
+      Title title = TITLES.get(cluster.random.nextInt(2));
+      startPieces.put(viewer, 200 + cluster.random.nextInt(50));
+      viewer.play(title, startPieces.get(viewer));
+    }
+    cluster.runFor(130_000);
+    Map<TestViewer, Integer> lastPieces = new HashMap<>();
+    for (TestViewer viewer : viewers) {
+      lastPieces.put(viewer, viewer.acceptedTransfers.getLast().getPiece());
       viewer.startedTransfers.clear();
       viewer.sentExchanges.clear();
       viewer.latePieceCount = 0;
     }
     cluster.runFor(40_000);
     for (TestViewer viewer : viewers) {
-      assertThat(viewer.startedTransfers).hasSizeBetween(8, 14).noneMatch(Transfer::isDirect);
+      // Playback takes 10 pieces. A viewer that takes turns also fills or drains a buffer.
+      int turnPiece = startPieces.get(viewer) + 170 / 4;
+      int lastPiece = viewer.acceptedTransfers.getLast().getPiece();
+      assertThat(lastPiece)
+          .isBetween(
+              Math.min(lastPieces.get(viewer) + 8, turnPiece),
+              turnPiece + 1 + BufferPolicy.FULL_BUFFER_MS / 4_000);
+      assertThat(viewer.startedTransfers)
+          .hasSizeLessThanOrEqualTo(lastPiece - lastPieces.get(viewer) + 4)
+          .noneMatch(Transfer::isDirect);
       assertThat(viewer.latePieceCount).isZero();
       assertThat(viewer.sentExchanges).hasSizeLessThan(60);
     }

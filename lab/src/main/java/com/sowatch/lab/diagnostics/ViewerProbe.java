@@ -17,6 +17,7 @@ public final class ViewerProbe {
   private final int ispCohort;
   private int titleCohort;
   private int startPiece;
+  private int lastFetchedPiece = -1;
 
   // The latest piece with an attempt that did not complete, and its first such attempt.
   private int failedPiece = -1;
@@ -31,7 +32,13 @@ public final class ViewerProbe {
   public void onPlay(int titleId, int piece) {
     titleCohort = diagnostics.cohorts.findTitleCohort(titleId);
     startPiece = piece;
+    lastFetchedPiece = -1;
     failedPiece = -1;
+  }
+
+  /** Returns the piece that was accepted last since the join or seek, or -1. */
+  public int getLastFetchedPiece() {
+    return lastFetchedPiece;
   }
 
   /** Call once in each interval. */
@@ -89,6 +96,7 @@ public final class ViewerProbe {
   }
 
   public void onPieceAccepted(Transfer transfer, boolean isLate, long nowMs) {
+    lastFetchedPiece = transfer.getPiece();
     add(Counter.PIECES, 0, 1, nowMs);
     if (isLate && failedPiece == transfer.getPiece()) {
       add(Counter.LATE_AFTER_FAILURE, failedOutcome.ordinal(), 1, nowMs);

@@ -178,7 +178,8 @@ public final class HostGroup {
       boolean isFetching =
           snapshot.addViewer(
               step.title(),
-              step.getPieceAt(nowMs),
+              // A viewer that has filled a buffer still needs a slot for its next piece.
+              Math.max(step.getPieceAt(nowMs), viewer.probe.getLastFetchedPiece()),
               viewer.inventory,
               viewer.isUsableSource(nowMs) ? viewer.profile.slotCount() : 0,
               isp,

@@ -88,7 +88,8 @@ final class ReplyFormat {
         .intervalMs(acknowledgement.intervalMs())
         .holdingsSequence(acknowledgement.holdingsSequence())
         .leaseCount(acknowledgement.leaseCount())
-        .demandWeight(acknowledgement.demandWeight());
+        .demandWeight(acknowledgement.demandWeight())
+        .isSourceContended(Fields.encodeBoolean(acknowledgement.isSourceContended()));
     Fields.encodeStamp(group.stamp(), acknowledgement.stamp());
     var extensions = group.extensionsCount(acknowledgement.extensions().size());
     for (RangeExtension extension : acknowledgement.extensions()) {
@@ -118,7 +119,8 @@ final class ReplyFormat {
         group.leaseCount(),
         group.demandWeight(),
         extensions,
-        Fields.decodeHoldings(scratch, length));
+        Fields.decodeHoldings(scratch, length),
+        Fields.decodeBoolean(group.isSourceContended()));
   }
 
   private void encodeList(@Nullable SourceList list) {

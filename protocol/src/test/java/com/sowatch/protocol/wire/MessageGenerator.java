@@ -125,7 +125,8 @@ final class MessageGenerator {
         pickInt(0, 65_535),
         generateList(
             0, maxExtensionCount, () -> new RangeExtension(random.nextLong(), random.nextInt())),
-        isAudit ? generateHoldings() : List.of());
+        isAudit ? generateHoldings() : List.of(),
+        random.nextBoolean());
   }
 
   private SourceList generateSources(int slotCount) {
