@@ -51,7 +51,13 @@ public final class TrackerLink {
   long notBeforeMs = Long.MIN_VALUE;
 
   private Endpoint target;
+
+  /** The replica that most recently timed out in this search for the leader. */
+  private @Nullable Endpoint silentTarget;
+
+  private boolean hasTargetRefused;
   private int sendCount;
+  private int backoffMs;
   private int smoothedRoundTripMs;
   private long unansweredSinceMs = NEVER;
   private boolean hasFollowedHint;
@@ -146,7 +152,6 @@ public final class TrackerLink {
   }
 
   void beginExchange(Exchange exchange, long nowMs) {
-
     pendingExchange = exchange;
     firstSentMs = nowMs;
     unansweredSinceMs = Math.min(unansweredSinceMs, nowMs);
@@ -156,16 +161,10 @@ public final class TrackerLink {
   Endpoint selectTarget(TrackerDirectory directory, RandomGenerator random, long nowMs) {
     // One timeout is probably a lost datagram; after two, the leader has probably failed.
     if (sendCount++ >= 2) {
-      // Every replica of a stale route may be gone, and any tracker knows the current route.
-      boolean isAnyTracker = isUnreachable(nowMs) && random.nextInt(3) == 0;
-      List<Endpoint> replicas =
-          isAnyTracker
-              ? directory.shardReplicas().get(random.nextInt(directory.getShardCount()))
-              : route.replicas();
-      int index = random.nextInt(replicas.size());
-      target =
-          replicas.get(replicas.get(index).equals(target) ? (index + 1) % replicas.size() : index);
+      switchTarget(directory, random, nowMs);
     }
+    hasTargetRefused = false;
+    backoffMs = drawBackoffMs(random, nowMs);
     int timeoutMs = getTimeoutMs();
     if (sendCount == 1
         && smoothedRoundTripMs > 0
@@ -173,26 +172,54 @@ public final class TrackerLink {
         && pendingExchange.purpose().isListRequest()) {
       timeoutMs = Math.clamp(2L * smoothedRoundTripMs, MIN_LIST_TIMEOUT_MS, timeoutMs);
     }
-    dueMs = nowMs + (isBackedOff(nowMs) ? random.nextInt(1_000, 3_000) : timeoutMs);
+    dueMs = nowMs + Math.max(timeoutMs, backoffMs);
     return target;
+  }
+
+  private void switchTarget(TrackerDirectory directory, RandomGenerator random, long nowMs) {
+    if (!hasTargetRefused) {
+      silentTarget = target;
+    }
+    // Every replica of a stale route may be gone, and any tracker knows the current route.
+    boolean isAnyTracker = isUnreachable(nowMs) && random.nextInt(3) == 0;
+    List<Endpoint> replicas =
+        isAnyTracker
+            ? directory.shardReplicas().get(random.nextInt(directory.getShardCount()))
+            : route.replicas();
+    List<Endpoint> candidates =
+        replicas.stream()
+            .filter(each -> !each.equals(target) && !each.equals(silentTarget))
+            .toList();
+    if (!candidates.isEmpty()) {
+      target = candidates.get(random.nextInt(candidates.size()));
+    }
+  }
+
+  /** Grows with the time without an answer, so that a slow shard does not get a growing load. */
+  private int drawBackoffMs(RandomGenerator random, long nowMs) {
+    if (isBackedOff(nowMs)) {
+      return random.nextInt(1_000, 3_000);
+    }
+    int unansweredMs = (int) (nowMs - unansweredSinceMs);
+    return unansweredMs == 0 ? 0 : random.nextInt(unansweredMs / 2, unansweredMs);
   }
 
   private int getTimeoutMs() {
     return Math.clamp(2L * smoothedRoundTripMs, MIN_TIMEOUT_MS, MAX_TIMEOUT_MS);
   }
 
-  /** Follows the first hint at once. Later ones wait, because an election is probably running. */
+  /**
+   * Follows a hint at once, unless it names a replica that has just timed out, or the previous send
+   * also followed a hint. A tracker that knows no leader names itself.
+   */
   void onNotLeader(int retryAfterMs, long nowMs) {
     Endpoint hint = route.replicas().getFirst();
     boolean isNewHint = !hint.equals(target);
     target = hint;
+    hasTargetRefused = true;
     sendCount = isNewHint ? 1 : 2;
-    if (isNewHint && !hasFollowedHint) {
-      dueMs = nowMs;
-    } else if (!isBackedOff(nowMs)) {
-      dueMs = nowMs + Math.max(retryAfterMs, 100);
-    }
-    hasFollowedHint = true;
+    hasFollowedHint = isNewHint && !hasFollowedHint && !hint.equals(silentTarget);
+    dueMs = hasFollowedHint ? nowMs : nowMs + Math.max(Math.max(retryAfterMs, 100), backoffMs);
   }
 
   void onAnswered(long nowMs) {
@@ -200,6 +227,7 @@ public final class TrackerLink {
     int sampleMs = (int) Math.min(nowMs - firstSentMs, 2L * getTimeoutMs());
     smoothedRoundTripMs += (sampleMs - smoothedRoundTripMs) / (smoothedRoundTripMs == 0 ? 1 : 4);
     sendCount = 0;
+    silentTarget = null;
     hasFollowedHint = false;
     isOutageExpected = false;
     pendingExchange = null;

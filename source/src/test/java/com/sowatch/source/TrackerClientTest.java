@@ -21,6 +21,8 @@ import com.sowatch.protocol.Usage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TrackerClientTest {
@@ -91,6 +93,31 @@ class TrackerClientTest {
     deliverReply(Reply.refuse(getLastExchange(), new Refusal(RefusalReason.NOT_LEADER, 150), hint));
 
     assertThat(sent.getLast().target()).isEqualTo(REPLICAS.getLast());
+  }
+
+  @Test
+  void backsOffWhileReplicasKnowNoLeader() {
+    runWithHints(4_000, target -> target);
+
+    assertThat(sent).hasSizeBetween(5, 10);
+  }
+
+  @Test
+  void backsOffWhileReplicasNameSilentLeader() {
+    Endpoint leader = REPLICAS.getFirst();
+
+    runWithHints(4_000, target -> target.equals(leader) ? null : leader);
+
+    assertThat(sent).hasSizeBetween(5, 9);
+  }
+
+  @Test
+  void doesNotReturnToSilentReplicaDuringElection() {
+    Endpoint dead = REPLICAS.getFirst();
+
+    runWithHints(3_900, target -> target.equals(dead) ? null : target);
+
+    assertThat(sent.subList(2, sent.size())).extracting(Datagram::target).doesNotContain(dead);
   }
 
   @Test
@@ -262,6 +289,23 @@ class TrackerClientTest {
     Exchange exchange = getLastExchange();
     sent.clear();
     deliverReply(Reply.refuse(exchange, new Refusal(reason, retryAfterMs), null));
+  }
+
+  /** Each target refuses with the hint that {@code hints} gives it, or is silent for null. */
+  private void runWithHints(long durationMs, UnaryOperator<Endpoint> hints) {
+    int answeredCount = 0;
+    while (nowMs < durationMs) {
+      runFor(1);
+      if (answeredCount < sent.size()) {
+        answeredCount = sent.size();
+        Endpoint hint = hints.apply(sent.getLast().target());
+        if (hint != null) {
+          var replicas = Stream.concat(Stream.of(hint), REPLICAS.stream()).distinct().toList();
+          var refusal = new Refusal(RefusalReason.NOT_LEADER, 150);
+          deliverReply(Reply.refuse(getLastExchange(), refusal, new Route(0, 1, 1, replicas)));
+        }
+      }
+    }
   }
 
   private void deliverReply(Reply reply) {
