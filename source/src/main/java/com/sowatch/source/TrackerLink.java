@@ -29,6 +29,9 @@ public final class TrackerLink {
   /** Longer than a failover. */
   private static final int UNREACHABLE_AFTER_MS = 4_000;
 
+  /** A link to an unreachable shard sends no more often than one to a shard that answers. */
+  private static final int MAX_BACKOFF_MS = 6_000;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   final HoldingsLog holdings;
@@ -58,6 +61,7 @@ public final class TrackerLink {
   private boolean hasTargetRefused;
   private int sendCount;
   private int backoffMs;
+  private long lastSentMs;
   private int smoothedRoundTripMs;
   private long unansweredSinceMs = NEVER;
   private boolean hasFollowedHint;
@@ -123,7 +127,7 @@ public final class TrackerLink {
   public void requestExchange(long nowMs) {
     if (!isBackedOff(nowMs)) {
       // The search for the leader continues, but the interrupted send has not timed out.
-      if (pendingExchange != null && nowMs < dueMs) {
+      if (pendingExchange != null && nowMs < Math.min(dueMs, lastSentMs + getTimeoutMs())) {
         sendCount = Math.max(0, sendCount - 1);
       }
       pendingExchange = null;
@@ -164,8 +168,10 @@ public final class TrackerLink {
       switchTarget(directory, random, nowMs);
     }
     hasTargetRefused = false;
+    lastSentMs = nowMs;
     backoffMs = drawBackoffMs(random, nowMs);
-    int timeoutMs = getTimeoutMs();
+    // The last timeout before a switch is doubled, so that a busy leader keeps its clients.
+    int timeoutMs = Math.min(MAX_TIMEOUT_MS, getTimeoutMs() * (sendCount == 2 ? 2 : 1));
     if (sendCount == 1
         && smoothedRoundTripMs > 0
         && pendingExchange != null
@@ -197,11 +203,9 @@ public final class TrackerLink {
 
   /** Grows with the time without an answer, so that a slow shard does not get a growing load. */
   private int drawBackoffMs(RandomGenerator random, long nowMs) {
-    if (isBackedOff(nowMs)) {
-      return random.nextInt(1_000, 3_000);
-    }
-    int unansweredMs = (int) (nowMs - unansweredSinceMs);
-    return unansweredMs == 0 ? 0 : random.nextInt(unansweredMs / 2, unansweredMs);
+    int minMs = isOutageExpected ? UNREACHABLE_AFTER_MS : 0;
+    int limitMs = Math.clamp(nowMs - unansweredSinceMs, minMs, MAX_BACKOFF_MS);
+    return limitMs == 0 ? 0 : random.nextInt(limitMs / 2, limitMs);
   }
 
   private int getTimeoutMs() {

@@ -58,7 +58,7 @@ class TrackerClientTest {
 
   @Test
   void retransmitsEqualExchangeThenTriesAnotherReplica() {
-    runFor(500);
+    runFor(750);
 
     assertThat(sent).hasSize(3).extracting(Datagram::exchange).containsOnly(getLastExchange());
     assertThat(sent.get(1).target()).isEqualTo(REPLICAS.getFirst());
@@ -140,7 +140,7 @@ class TrackerClientTest {
     runFor(60_000);
 
     assertThat(link.isUnreachable(nowMs)).isTrue();
-    assertThat(sent).hasSizeBetween(20, 60);
+    assertThat(sent).hasSizeBetween(10, 20);
   }
 
   @Test
