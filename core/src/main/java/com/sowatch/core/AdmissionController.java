@@ -7,8 +7,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the exchanges that one serving thread accepts, before any ranking or logging. All purposes
- * draw on one token bucket, and each is refused below its own level, so joins are shed first and
+ * Limits the exchanges that one tracker accepts, before any ranking or logging. All purposes draw
+ * on one token bucket, and each is refused below its own level, so joins are shed first and
  * heartbeats last. Not thread-safe.
  */
 public final class AdmissionController {
@@ -48,10 +48,20 @@ public final class AdmissionController {
           case HEARTBEAT -> -2;
         };
     if (level < minLevel) {
-      int minRetryMs = purpose == Purpose.JOIN ? 2_000 : 250;
-      return new Refusal(RefusalReason.OVERLOADED, random.nextInt(minRetryMs, 3 * minRetryMs));
+      return createRefusal(purpose, random);
     }
     level -= (purpose == Purpose.JOIN ? JOIN_COST : 1) / exchangesPerSecond;
     return null;
+  }
+
+  /** Returns OVERLOADED with a jittered retry time, which is short only if a piece may be due. */
+  public static Refusal createRefusal(Purpose purpose, RandomGenerator random) {
+    int minRetryMs =
+        switch (purpose) {
+          case JOIN -> 2_000;
+          case AUDIT, HEARTBEAT -> 1_000;
+          case REFRESH, REPAIR -> 250;
+        };
+    return new Refusal(RefusalReason.OVERLOADED, random.nextInt(minRetryMs, 3 * minRetryMs));
   }
 }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param seeds replication addresses by node id
  * @param publicAddress the datagram address that clients use, if it differs from the bound one
  * @param exchange if null, clients can use UDP only
- * @param admissionLimit in exchanges a second; if null, it follows the number of processors
+ * @param admissionLimit in exchanges a second; if null, only saturation limits admission
  */
 public record TrackerConfig(
     @Default("sowatch") String clusterId,
@@ -120,10 +120,7 @@ public record TrackerConfig(
 
   DataPlaneSettings createDataPlaneSettings() {
     return new DataPlaneSettings(
-        datagramAddress.toSocketAddress(),
-        servingThreadCount,
-        admissionLimit == null ? DataPlaneSettings.getDefaultAdmissionLimit() : admissionLimit,
-        batchIntervalMs);
+        datagramAddress.toSocketAddress(), servingThreadCount, admissionLimit, batchIntervalMs);
   }
 
   ControlSettings createControlSettings() {

@@ -64,7 +64,9 @@ public final class UdpSocket implements AutoCloseable {
 
   private static final int CALLS_PER_READ = 16;
 
-  /** Linux's SO_MEMINFO: nine 32-bit counters, the last of which counts dropped datagrams. */
+  /**
+   * Linux's SO_MEMINFO: nine 32-bit counters; 0 is the queued bytes, 1 their limit, 8 the drops.
+   */
   private static final RawUnixChannelOption MEMORY_INFO =
       new RawUnixChannelOption("SO_MEMINFO", 1, 55, 36);
 
@@ -149,8 +151,21 @@ public final class UdpSocket implements AutoCloseable {
 
   /** Returns the datagrams that Linux dropped at this socket, modulo 2^32; elsewhere, 0. */
   public int getDropCount() {
+    return readMemoryInfo(8);
+  }
+
+  /** Returns whether Linux has filled over half of the receive buffer; elsewhere, false. */
+  public boolean isReceiveBufferHalfFull() {
+    return readMemoryInfo(0) > readMemoryInfo(1) / 2;
+  }
+
+  private int readMemoryInfo(int index) {
     if (channel instanceof EpollDatagramChannel && channel.isOpen()) {
-      return channel.config().getOption(MEMORY_INFO).order(ByteOrder.nativeOrder()).getInt(32);
+      return channel
+          .config()
+          .getOption(MEMORY_INFO)
+          .order(ByteOrder.nativeOrder())
+          .getInt(Integer.BYTES * index);
     }
     return 0;
   }

@@ -30,6 +30,7 @@ import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 
 /**
  * One scrape of a tracker's Prometheus metrics. A label is an enum constant or a local group, never
@@ -105,6 +106,14 @@ final class TrackerMetrics {
         "dropped_datagrams",
         "Requests and replies that were lost at this tracker.",
         countByEnum("cause", DataPlaneMetrics.DropCause.values(), metrics::getDropCount));
+    long[] busyMs = metrics.getBusyMs();
+    addCounter(
+        "serving_busy_seconds",
+        "Time in which a serving thread had work, running or not.",
+        IntStream.range(0, busyMs.length)
+            .boxed()
+            .collect(
+                Collectors.toMap(i -> Labels.of("thread", i.toString()), i -> busyMs[i] / 1e3)));
     addCounter("lists", "Source lists sent.", Map.of(Labels.EMPTY, metrics.getListCount()));
   }
 

@@ -6,6 +6,7 @@ import com.sowatch.protocol.Reply;
 import com.sowatch.source.net.EnumCounters;
 import com.sowatch.source.net.RejectionLog;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -20,6 +21,8 @@ public final class DataPlaneMetrics {
   public enum DropCause {
     /** The kernel dropped a request, because the receive buffer was full. */
     RECEIVE_BUFFER_FULL,
+    /** A request was discarded unread, because refusals alone saturated the serving thread. */
+    STALE,
     /** A reply did not fit in the send queue. */
     SEND_QUEUE_FULL,
     /** A reply's batch committed too late, or its leadership ended first. */
@@ -32,6 +35,7 @@ public final class DataPlaneMetrics {
   final EnumCounters<DropCause> drops = new EnumCounters<>(DropCause.class);
   private final EnumCounters<RefusalReason> refusals = new EnumCounters<>(RefusalReason.class);
   private final RejectionLog rejections = new RejectionLog();
+  private final List<LongAdder> busyCounters = new CopyOnWriteArrayList<>();
   private final LongAdder listCount = new LongAdder();
   private final LongAdder batchCount = new LongAdder();
   private final LongAdder latencySumMs = new LongAdder();
@@ -73,6 +77,18 @@ public final class DataPlaneMetrics {
 
   public long getLatencySumMs() {
     return latencySumMs.sum();
+  }
+
+  /** Returns, by serving thread, the time in which it had work, running or not. */
+  public long[] getBusyMs() {
+    return busyCounters.stream().mapToLong(LongAdder::sum).toArray();
+  }
+
+  /** Returns the counter of the next serving thread's busy milliseconds. */
+  LongAdder addBusyCounter() {
+    var counter = new LongAdder();
+    busyCounters.add(counter);
+    return counter;
   }
 
   void recordReply(Reply reply) {

@@ -35,22 +35,29 @@ final class NodeState {
   volatile @Nullable RoutingTable routing;
   volatile Map<Integer, List<Endpoint>> endpointsByNodeId = Map.of();
 
-  private final AdmissionController admission;
+  private final @Nullable AdmissionController admission;
 
   NodeState(DataPlaneSettings settings, KeyRing keyRing) {
     this.settings = settings;
     this.keyRing = keyRing;
+    Integer limit = settings.maxExchangesPerSecond();
     admission =
-        new AdmissionController(
-            settings.maxExchangesPerSecond(), new SplittableRandom(), MonotonicClock.readMs());
+        limit == null
+            ? null
+            : new AdmissionController(limit, new SplittableRandom(), MonotonicClock.readMs());
   }
 
   /**
-   * Applies the limit of the process. Shards are loaded unevenly, so a fixed share for each thread
-   * would refuse exchanges below that limit.
+   * Applies any fixed limit of the process. Shards are loaded unevenly, so a fixed share for each
+   * thread would refuse exchanges below that limit.
    */
-  synchronized @Nullable Refusal admitExchange(Purpose purpose, long nowMs) {
-    return admission.admitExchange(purpose, nowMs);
+  @Nullable Refusal admitExchange(Purpose purpose, long nowMs) {
+    if (admission == null) {
+      return null;
+    }
+    synchronized (admission) {
+      return admission.admitExchange(purpose, nowMs);
+    }
   }
 
   /** Returns NOT_LEADER, with the shard's route if this node knows one. */

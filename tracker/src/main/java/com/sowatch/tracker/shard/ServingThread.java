@@ -5,7 +5,6 @@ import com.sowatch.core.Batch;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Refusal;
-import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectedException;
@@ -33,7 +32,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +47,10 @@ final class ServingThread implements UdpSocket.Receiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServingThread.class);
 
   private static final int IDLE_CYCLE_MS = 100;
+
+  /** A timer that fires later than this has waited for a processor. */
+  private static final int TIMER_TOLERANCE_MS = 2;
+
   private static final int MAX_WAITING_CALL_COUNT = 4_096;
 
   /** Linux charges about 1 KB for a datagram; this covers 200,000 a second. */
@@ -61,8 +63,7 @@ final class ServingThread implements UdpSocket.Receiver {
   private final EventLoop loop;
   private final UdpSocket socket;
   private final int readPauseMs;
-  private final RandomGenerator random = new SplittableRandom();
-  private final AdmissionController admission;
+  private final SaturationDetector saturation;
   private final Semaphore callPermits = new Semaphore(MAX_WAITING_CALL_COUNT);
   private final DatagramQueue received =
       new DatagramQueue(this::prefetchMembers, this::handleDatagram);
@@ -85,9 +86,8 @@ final class ServingThread implements UdpSocket.Receiver {
     this.socket = socket;
     keyRing = node.keyRing;
     codec = new TrackerCodec(keyRing);
-    admission =
-        new AdmissionController(
-            DataPlaneSettings.MAX_THREAD_EXCHANGES_PER_SECOND, random, lastCycleMs);
+    saturation =
+        new SaturationDetector(new SplittableRandom(), node.metrics.addBusyCounter(), lastCycleMs);
     int bufferBytes = socket.getReceiveBufferBytes();
     readPauseMs =
         Math.clamp(bufferBytes / RECEIVED_BYTES_PER_MS, 1, node.settings.batchIntervalMs());
@@ -160,8 +160,10 @@ final class ServingThread implements UdpSocket.Receiver {
     }
     execute(() -> {
       callPermits.release();
+      saturation.recordIdleTime(MonotonicClock.readMs());
       handleExchange(sender, exchange);
       requestCycle(0);
+      saturation.recordBusyTime(MonotonicClock.readMs());
     });
   }
 
@@ -169,7 +171,12 @@ final class ServingThread implements UdpSocket.Receiver {
 
   @Override
   public void onDatagram(ByteBuffer datagram, InetSocketAddress origin) {
-    received.addDatagram(datagram, origin);
+    saturation.recordDatagram(MonotonicClock.readMs());
+    if (saturation.shouldDiscard()) {
+      node.metrics.drops.incrementCount(DropCause.STALE);
+    } else {
+      received.addDatagram(datagram, origin);
+    }
   }
 
   @Override
@@ -178,25 +185,25 @@ final class ServingThread implements UdpSocket.Receiver {
     socket.flush();
     // Before a pause, this is the last chance to fill the batch.
     requestCycle(isDrained ? readPauseMs : 0);
-    if (isDrained && !isReadPaused) {
-      isReadPaused = true;
-      socket.setReading(false);
-      scheduleTask(
-          () -> {
-            isReadPaused = false;
-            socket.setReading(true);
-          },
-          // All threads of a node resume together, so replication handles their batches in one
-          // wake-up.
-          readPauseMs - MonotonicClock.readMs() % readPauseMs);
+    long nowMs = MonotonicClock.readMs();
+    saturation.recordBusyTime(nowMs);
+    if (isDrained) {
+      saturation.recordDrainedSocket();
+      if (!isReadPaused) {
+        pauseReading(nowMs);
+      }
+    } else if (socket.isReceiveBufferHalfFull()) {
+      saturation.recordFillingBuffer();
     }
   }
 
   void sendReplies(List<Batch.AddressedReply> replies) {
+    saturation.recordIdleTime(MonotonicClock.readMs());
     for (Batch.AddressedReply addressed : replies) {
       sendReply((ClientSender) addressed.recipient(), addressed.reply(), addressed.datagram());
     }
     socket.flush();
+    saturation.recordBusyTime(MonotonicClock.readMs());
   }
 
   /** Returns null for a recipient that is not answered with a datagram. */
@@ -208,6 +215,22 @@ final class ServingThread implements UdpSocket.Receiver {
     byte[] datagram = new byte[sealed.remaining()];
     sealed.get(datagram);
     return datagram;
+  }
+
+  /** All threads of a node resume together, so replication handles their batches in one wake-up. */
+  private void pauseReading(long nowMs) {
+    long resumeMs = nowMs + readPauseMs - nowMs % readPauseMs;
+    isReadPaused = true;
+    socket.setReading(false);
+    scheduleTask(
+        () -> {
+          long resumedMs = MonotonicClock.readMs();
+          saturation.recordIdleTime(Math.min(resumedMs, resumeMs + TIMER_TOLERANCE_MS));
+          saturation.recordBusyTime(resumedMs);
+          isReadPaused = false;
+          socket.setReading(true);
+        },
+        resumeMs - nowMs);
   }
 
   private void prefetchMembers(long[] peerIds, int count) {
@@ -243,13 +266,13 @@ final class ServingThread implements UdpSocket.Receiver {
 
   private @Nullable Reply dispatchExchange(ClientSender sender, Exchange exchange, long nowMs) {
     ShardLeader leader = findLeader(exchange.shardId());
-    if (leader == null) {
+    if (leader == null || leader.isStalled(nowMs)) {
       return node.refuseAsNonLeader(exchange);
     }
     if (leader.isBacklogged(nowMs)) {
       return refuseAsOverloaded(exchange);
     }
-    Refusal refusal = admission.admitExchange(exchange.purpose(), nowMs);
+    Refusal refusal = saturation.admitExchange(exchange.purpose());
     if (refusal == null) {
       refusal = node.admitExchange(exchange.purpose(), nowMs);
     }
@@ -259,8 +282,9 @@ final class ServingThread implements UdpSocket.Receiver {
   }
 
   private static Reply refuseAsOverloaded(Exchange exchange) {
-    int retryAfterMs = ThreadLocalRandom.current().nextInt(250, 750);
-    return Reply.refuse(exchange, new Refusal(RefusalReason.OVERLOADED, retryAfterMs), null);
+    Refusal refusal =
+        AdmissionController.createRefusal(exchange.purpose(), ThreadLocalRandom.current());
+    return Reply.refuse(exchange, refusal, null);
   }
 
   private void sendReply(ClientSender recipient, Reply reply, byte @Nullable [] sealed) {

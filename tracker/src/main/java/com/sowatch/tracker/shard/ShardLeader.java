@@ -45,6 +45,7 @@ final class ShardLeader {
   private final ServingThread thread;
   private final Queue<PendingBatch> pendingBatches = new ArrayDeque<>();
   private long pendingBytes;
+  private long committedMs = MonotonicClock.readMs();
   private int batchExchangeCount;
   private @Nullable RoutingTable appliedRouting;
   private @Nullable ShardPolicy appliedPolicy;
@@ -80,6 +81,13 @@ final class ShardLeader {
         && (nowMs - oldest.proposedMs() >= MAX_COMMIT_DELAY_MS
             || pendingBatches.size() >= MAX_PENDING_BATCH_COUNT
             || pendingBytes >= MAX_PENDING_BYTES);
+  }
+
+  /** Returns whether commits have stopped, in which case another replica may lead by now. */
+  boolean isStalled(long nowMs) {
+    PendingBatch oldest = pendingBatches.peek();
+    return oldest != null
+        && nowMs - Math.max(oldest.proposedMs(), committedMs) >= MAX_COMMIT_DELAY_MS;
   }
 
   void prefetchMembers(long[] peerIds, int count) {
@@ -171,6 +179,7 @@ final class ShardLeader {
     Batch batch = pendingBatches.remove().batch();
     pendingBytes -= batch.records().length;
     long nowMs = MonotonicClock.readMs();
+    committedMs = nowMs;
     if (batch.isDeliverable(nowMs)) {
       thread.sendReplies(batch.replies());
       node.metrics.recordBatch(batch.replies().size(), nowMs - batch.openedMs());

@@ -61,7 +61,7 @@ final class DataPlaneCluster implements ShardObserver, AutoCloseable {
 
   private final AtomicBoolean isFailureArmed = new AtomicBoolean();
 
-  DataPlaneCluster(Path directory, double maxExchangesPerSecond) throws IOException {
+  DataPlaneCluster(Path directory, int maxExchangesPerSecond) throws IOException {
     this.directory = directory;
     tls = new TlsFiles(directory.resolve("certificate.pem"), directory.resolve("key.pem"));
     tls.generateSelfSigned(List.of("127.0.0.1"), Duration.ofDays(1));

@@ -85,7 +85,7 @@ class DataPlaneTest {
     Reply reply = peer.callTracker(leader.getEndpoint(), exchange);
 
     assertThat(reply.acknowledgement()).isNull();
-    assertThat(reply.refusal().reason()).isIn(RefusalReason.NOT_LEADER, RefusalReason.OVERLOADED);
+    assertThat(reply.refusal().reason()).isEqualTo(RefusalReason.NOT_LEADER);
     waitUntil("the end of leadership", () -> leader.dataPlane().getLedShardIds().isEmpty());
     assertThatThrownBy(() -> leader.dataPlane().callShard(0, Shard::takeLoad).join())
         .hasCauseInstanceOf(ShardUnavailableException.class);
@@ -188,7 +188,7 @@ class DataPlaneTest {
         .join();
   }
 
-  private void startCluster(double maxExchangesPerSecond) throws IOException {
+  private void startCluster(int maxExchangesPerSecond) throws IOException {
     cluster = new DataPlaneCluster(directory, maxExchangesPerSecond);
     resources.add(cluster);
   }

@@ -1,0 +1,151 @@
+package com.sowatch.tracker.shard;
+
+import com.sowatch.core.AdmissionController;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.Refusal;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures how close one serving thread is to saturation, and sheds exchanges accordingly.
+ *
+ * <p>Utilization is the share of wall time in which the thread has work, so it includes waiting for
+ * a processor. It limits joins while there is still CPU for refusals and for Raft. The backlog is
+ * the time since the socket was last empty, and reacts to a burst before the average does. See
+ * journal/admission.md. Confined to the thread.
+ */
+final class SaturationDetector {
+  private static final double TIME_CONSTANT_MS = 500;
+
+  /** A longer step is a pause of the process, which says nothing about the load. */
+  private static final int MAX_STEP_MS = 100;
+
+  /** Joins are shed with a probability that rises from 0 to 1 between these utilizations. */
+  private static final double MIN_JOIN_UTILIZATION = 0.8;
+
+  private static final double SATURATED_UTILIZATION = 0.9;
+
+  /** A few slow exchanges, such as the first ones of a process, are not a backlog. */
+  private static final int MIN_BACKLOG_DATAGRAM_COUNT = 256;
+
+  private static final int JOIN_BACKLOG_MS = 150;
+  private static final int REFRESH_BACKLOG_MS = 200;
+  private static final int REPAIR_BACKLOG_MS = 250;
+
+  /** Heartbeats are shed with a probability that rises from 0 to 1 between these backlogs. */
+  private static final int MIN_HEARTBEAT_BACKLOG_MS = 300;
+
+  private static final int MAX_HEARTBEAT_BACKLOG_MS = 600;
+
+  /** If the backlog lasts this long although every exchange is refused, refusals alone saturate. */
+  private static final int DISCARD_BACKLOG_MS = 1_000;
+
+  /** A shorter saturation may be the backlog of a pause, so it sheds only joins. */
+  private static final int MIN_SATURATION_MS = 1_000;
+
+  /** The retry time of joins grows by its initial value for each such period of saturation. */
+  private static final int RETRY_GROWTH_MS = 2_000;
+
+  private static final int MAX_RETRY_FACTOR = 5;
+
+  private final RandomGenerator random;
+  private final LongAdder busyMs;
+  private double utilization;
+  private long recordedMs;
+  private long saturatedMs;
+  private int backlogMs;
+  private int backlogDatagramCount;
+  private boolean isBufferFilling;
+
+  SaturationDetector(RandomGenerator random, LongAdder busyMs, long nowMs) {
+    this.busyMs = busyMs;
+    this.random = random;
+    recordedMs = nowMs;
+  }
+
+  /** Counts the time up to {@code endMs} as idle, unless the socket has not been drained. */
+  void recordIdleTime(long endMs) {
+    if (backlogDatagramCount == 0 && endMs > recordedMs) {
+      utilization = utilization * Math.exp((recordedMs - endMs) / TIME_CONSTANT_MS);
+      recordedMs = endMs;
+    }
+  }
+
+  /** Counts the time up to {@code endMs} as busy. */
+  void recordBusyTime(long endMs) {
+    if (endMs > recordedMs) {
+      int stepMs = (int) Math.min(endMs - recordedMs, MAX_STEP_MS);
+      utilization = 1 - (1 - utilization) * Math.exp(-stepMs / TIME_CONSTANT_MS);
+      saturatedMs = utilization < SATURATED_UTILIZATION ? 0 : saturatedMs + stepMs;
+      busyMs.add(stepMs);
+      backlogMs += backlogDatagramCount > 0 ? stepMs : 0;
+      recordedMs = endMs;
+    }
+  }
+
+  void recordDatagram(long nowMs) {
+    recordIdleTime(nowMs);
+    recordBusyTime(nowMs);
+    backlogDatagramCount++;
+  }
+
+  /** Notes that the receive buffer is about to overflow. */
+  void recordFillingBuffer() {
+    isBufferFilling = true;
+  }
+
+  void recordDrainedSocket() {
+    backlogMs = 0;
+    backlogDatagramCount = 0;
+    isBufferFilling = false;
+  }
+
+  /** Returns null if the exchange is admitted, else its refusal. */
+  @Nullable Refusal admitExchange(Purpose purpose) {
+    if (!shouldShed(purpose)) {
+      return null;
+    }
+    Refusal refusal = AdmissionController.createRefusal(purpose, random);
+    return new Refusal(refusal.reason(), refusal.retryAfterMs() * getRetryFactor(purpose));
+  }
+
+  private boolean shouldShed(Purpose purpose) {
+    return switch (purpose) {
+      case JOIN, AUDIT ->
+          isBufferFilling
+              || hasBacklog(JOIN_BACKLOG_MS)
+              || utilization > random.nextDouble(MIN_JOIN_UTILIZATION, SATURATED_UTILIZATION);
+      case REFRESH -> isSaturated(REFRESH_BACKLOG_MS);
+      case REPAIR -> isSaturated(REPAIR_BACKLOG_MS);
+      case HEARTBEAT ->
+          isSaturated(MIN_HEARTBEAT_BACKLOG_MS)
+              && backlogMs > random.nextInt(MIN_HEARTBEAT_BACKLOG_MS, MAX_HEARTBEAT_BACKLOG_MS);
+    };
+  }
+
+  /**
+   * Otherwise the retries of refused joins could keep the thread saturated, and none would enter.
+   */
+  private int getRetryFactor(Purpose purpose) {
+    return purpose == Purpose.JOIN
+        ? (int) Math.min(MAX_RETRY_FACTOR, 1 + saturatedMs / RETRY_GROWTH_MS)
+        : 1;
+  }
+
+  /**
+   * Returns whether to discard datagrams unread until the socket is drained. Otherwise the queue
+   * would outlast the clients' timeouts, and every reply would be useless.
+   */
+  boolean shouldDiscard() {
+    return isSaturated(DISCARD_BACKLOG_MS);
+  }
+
+  private boolean isSaturated(int minBacklogMs) {
+    return hasBacklog(minBacklogMs) && saturatedMs >= MIN_SATURATION_MS;
+  }
+
+  private boolean hasBacklog(int minBacklogMs) {
+    return backlogMs >= minBacklogMs && backlogDatagramCount >= MIN_BACKLOG_DATAGRAM_COUNT;
+  }
+}
