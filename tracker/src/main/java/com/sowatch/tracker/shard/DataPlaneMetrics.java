@@ -21,8 +21,8 @@ public final class DataPlaneMetrics {
   public enum DropCause {
     /** The kernel dropped a request, because the receive buffer was full. */
     RECEIVE_BUFFER_FULL,
-    /** A request was discarded unread, because refusals alone saturated the serving thread. */
-    STALE,
+    /** A request was discarded, because refusals alone saturated the serving thread. */
+    SATURATED,
     /** A reply did not fit in the send queue. */
     SEND_QUEUE_FULL,
     /** A reply's batch committed too late, or its leadership ended first. */

@@ -4,6 +4,7 @@ import com.sowatch.core.AdmissionController;
 import com.sowatch.core.Batch;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.auth.KeyRing;
@@ -172,8 +173,8 @@ final class ServingThread implements UdpSocket.Receiver {
   @Override
   public void onDatagram(ByteBuffer datagram, InetSocketAddress origin) {
     saturation.recordDatagram(MonotonicClock.readMs());
-    if (saturation.shouldDiscard()) {
-      node.metrics.drops.incrementCount(DropCause.STALE);
+    if (saturation.shouldDiscardAll()) {
+      node.metrics.drops.incrementCount(DropCause.SATURATED);
     } else {
       received.addDatagram(datagram, origin);
     }
@@ -250,6 +251,10 @@ final class ServingThread implements UdpSocket.Receiver {
       }
       return;
     }
+    if (request.getExchange().purpose() == Purpose.JOIN && saturation.shouldDiscardJoin()) {
+      node.metrics.drops.incrementCount(DropCause.SATURATED);
+      return;
+    }
     var sender =
         new DatagramSender(
             request.getCredential(), Endpoint.fromSocketAddress(origin), datagram.remaining());
@@ -266,13 +271,16 @@ final class ServingThread implements UdpSocket.Receiver {
 
   private @Nullable Reply dispatchExchange(ClientSender sender, Exchange exchange, long nowMs) {
     ShardLeader leader = findLeader(exchange.shardId());
+    Refusal refusal = saturation.admitExchange(exchange.purpose());
     if (leader == null || leader.isStalled(nowMs)) {
-      return node.refuseAsNonLeader(exchange);
+      // A hint costs as much as a refusal, and would bring the join back at once.
+      return refusal != null && exchange.purpose() == Purpose.JOIN
+          ? Reply.refuse(exchange, refusal, null)
+          : node.refuseAsNonLeader(exchange);
     }
     if (leader.isBacklogged(nowMs)) {
       return refuseAsOverloaded(exchange);
     }
-    Refusal refusal = saturation.admitExchange(exchange.purpose());
     if (refusal == null) {
       refusal = node.admitExchange(exchange.purpose(), nowMs);
     }

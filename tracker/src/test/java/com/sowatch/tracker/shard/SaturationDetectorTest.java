@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Purpose;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
@@ -59,24 +60,23 @@ class SaturationDetectorTest {
   @Test
   void excessHeartbeatsAreRefusedBeforeTheyTimeOut() {
     runThread(4_000, 15, 0);
-    discardedCount = 0;
-    maxDelayMs = 0;
+    resetCounts();
     runThread(6_000, 15, 0);
 
-    assertThat(admittedCounts[Purpose.HEARTBEAT.ordinal()]).isGreaterThan(75_000);
+    assertThat(admittedCounts[Purpose.HEARTBEAT.ordinal()]).isGreaterThan(45_000);
     assertThat(discardedCount).isZero();
-    assertThat(maxDelayMs).isLessThan(250);
+    assertThat(maxDelayMs).isLessThan(500);
   }
 
   @Test
-  void queueStaysBoundedWhenRefusalsAloneSaturate() {
+  void heartbeatsAreAdmittedWhenRefusalsAloneWouldSaturate() {
     runThread(3_000, 2, 100);
-    maxDelayMs = 0;
+    resetCounts();
     runThread(5_000, 2, 100);
 
     assertThat(discardedCount).isPositive();
-    assertThat(admittedCounts[Purpose.HEARTBEAT.ordinal()]).isPositive();
-    assertThat(maxDelayMs).isLessThan(1_000);
+    assertThat(refusedCounts[Purpose.HEARTBEAT.ordinal()]).isZero();
+    assertThat(maxDelayMs).isLessThan(250);
   }
 
   @Test
@@ -106,6 +106,14 @@ class SaturationDetectorTest {
     }
   }
 
+  /** Excludes the onset of an overload, in which only joins are shed. */
+  private void resetCounts() {
+    Arrays.fill(admittedCounts, 0);
+    Arrays.fill(refusedCounts, 0);
+    discardedCount = 0;
+    maxDelayMs = 0;
+  }
+
   private void receiveDatagrams(int heartbeatCount, int joinCount) {
     nowMs++;
     for (int i = 0; i < heartbeatCount + joinCount; i++) {
@@ -116,7 +124,8 @@ class SaturationDetectorTest {
   /** Returns the cost in microseconds. */
   private int handleDatagram(Datagram datagram) {
     detector.recordDatagram(nowMs);
-    if (detector.shouldDiscard()) {
+    if (detector.shouldDiscardAll()
+        || (datagram.purpose() == Purpose.JOIN && detector.shouldDiscardJoin())) {
       discardedCount++;
       return DISCARD_MICROS;
     }
