@@ -57,7 +57,8 @@ public final class DataPlane implements AutoCloseable {
   }
 
   /**
-   * Binds the UDP ports. Until a shard starts, every exchange is refused with NOT_LEADER.
+   * Binds the UDP ports. They are read from the first {@link #setRouting}, because a refusal
+   * without a route would only slow the start.
    *
    * @param observers returns the observer of a shard id, which is called on one thread
    */
@@ -116,8 +117,12 @@ public final class DataPlane implements AutoCloseable {
     getThread(shardId).stopLeadership(shardId);
   }
 
-  public void setRouting(RoutingTable routing) {
+  public synchronized void setRouting(RoutingTable routing) {
+    boolean isFirst = node.routing == null;
     node.routing = routing;
+    if (isFirst) {
+      threads.forEach(ServingThread::startReceiving);
+    }
   }
 
   /** Sets the advertised endpoints of every node, this one included, for leader hints. */
@@ -182,10 +187,8 @@ public final class DataPlane implements AutoCloseable {
   private void startThread(InetSocketAddress address) throws IOException {
     EventLoop loop = loops.next();
     UdpSocket socket = UdpSocket.bind(loop, address, UdpSocket.Capacity.LARGE);
-    ServingThread thread = new ServingThread(node, loop, socket);
-    threads.add(thread);
+    threads.add(new ServingThread(node, loop, socket));
     localEndpoints.add(Endpoint.fromSocketAddress(socket.getLocalAddress()));
-    socket.startReceiving(thread);
   }
 
   private ServingThread getThread(int shardId) {

@@ -110,6 +110,10 @@ final class ServingThread implements UdpSocket.Receiver {
     }
   }
 
+  void startReceiving() {
+    socket.startReceiving(this);
+  }
+
   void startLeadership(ShardLeader leader) {
     execute(() -> {
       leaders.put(leader.shardId, leader);
