@@ -26,6 +26,16 @@ final class SaturationDetector {
 
   private static final double SATURATED_UTILIZATION = 0.9;
 
+  /**
+   * Where threads compete for processors, commits slow down first. Above this utilization, joins
+   * are therefore also shed with a probability that rises from 0 to 1 between these commit delays.
+   */
+  private static final double MIN_CONTENDED_UTILIZATION = 0.4;
+
+  private static final int MIN_JOIN_COMMIT_DELAY_MS = 40;
+  private static final int MAX_JOIN_COMMIT_DELAY_MS = 80;
+  private static final double COMMIT_DELAY_GAIN = 0.1;
+
   /** A few slow exchanges, such as the first ones of a process, are not a backlog. */
   private static final int MIN_BACKLOG_DATAGRAM_COUNT = 256;
 
@@ -49,14 +59,17 @@ final class SaturationDetector {
   /** A shorter saturation may be the backlog of a pause, so it sheds only joins. */
   private static final int MIN_SATURATION_MS = 1_000;
 
-  /** The retry time of joins grows by its initial value for each such period of saturation. */
-  private static final int RETRY_GROWTH_MS = 2_000;
+  /**
+   * The retry time of list requests grows by its initial value for each such period of saturation.
+   */
+  private static final int RETRY_GROWTH_MS = 1_000;
 
   private static final int MAX_RETRY_FACTOR = 5;
 
   private final RandomGenerator random;
   private final LongAdder busyMs;
   private double utilization;
+  private double commitDelayMs;
   private long recordedMs;
   private long saturatedMs;
   private int backlogMs;
@@ -95,6 +108,10 @@ final class SaturationDetector {
     backlogDatagramCount++;
   }
 
+  void recordCommitDelay(long delayMs) {
+    commitDelayMs += COMMIT_DELAY_GAIN * (Math.min(delayMs, MAX_STEP_MS) - commitDelayMs);
+  }
+
   /** Notes that the receive buffer is about to overflow. */
   void recordFillingBuffer() {
     isBufferFilling = true;
@@ -120,7 +137,10 @@ final class SaturationDetector {
       case JOIN, AUDIT ->
           isBufferFilling
               || hasBacklog(JOIN_BACKLOG_MS)
-              || utilization > random.nextDouble(MIN_JOIN_UTILIZATION, SATURATED_UTILIZATION);
+              || utilization > random.nextDouble(MIN_JOIN_UTILIZATION, SATURATED_UTILIZATION)
+              || (utilization > MIN_CONTENDED_UTILIZATION
+                  && commitDelayMs
+                      > random.nextInt(MIN_JOIN_COMMIT_DELAY_MS, MAX_JOIN_COMMIT_DELAY_MS));
       case REFRESH -> isSaturated(REFRESH_BACKLOG_MS);
       case REPAIR -> isSaturated(REPAIR_BACKLOG_MS);
       case HEARTBEAT ->
@@ -132,7 +152,7 @@ final class SaturationDetector {
    * Otherwise the retries of refused joins could keep the thread saturated, and none would enter.
    */
   private int getRetryFactor(Purpose purpose) {
-    return purpose == Purpose.JOIN
+    return purpose.isListRequest()
         ? (int) Math.min(MAX_RETRY_FACTOR, 1 + saturatedMs / RETRY_GROWTH_MS)
         : 1;
   }

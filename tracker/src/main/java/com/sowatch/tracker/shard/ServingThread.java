@@ -202,7 +202,9 @@ final class ServingThread implements UdpSocket.Receiver {
     }
   }
 
-  void sendReplies(List<Batch.AddressedReply> replies) {
+  /** {@code commitDelayMs} is the time since the batch was proposed. */
+  void sendReplies(List<Batch.AddressedReply> replies, long commitDelayMs) {
+    saturation.recordCommitDelay(commitDelayMs);
     saturation.recordIdleTime(MonotonicClock.readMs());
     for (Batch.AddressedReply addressed : replies) {
       sendReply((ClientSender) addressed.recipient(), addressed.reply(), addressed.datagram());

@@ -176,12 +176,13 @@ final class ShardLeader {
       endTerm();
       return;
     }
-    Batch batch = pendingBatches.remove().batch();
+    PendingBatch pending = pendingBatches.remove();
+    Batch batch = pending.batch();
     pendingBytes -= batch.records().length;
     long nowMs = MonotonicClock.readMs();
     committedMs = nowMs;
     if (batch.isDeliverable(nowMs)) {
-      thread.sendReplies(batch.replies());
+      thread.sendReplies(batch.replies(), nowMs - pending.proposedMs());
       node.metrics.recordBatch(batch.replies().size(), nowMs - batch.openedMs());
     } else {
       node.metrics.drops.addCount(DropCause.UNCOMMITTED, batch.replies().size());
