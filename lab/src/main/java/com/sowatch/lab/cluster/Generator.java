@@ -213,10 +213,6 @@ final class Generator implements HostRuntime, AutoCloseable {
   private void deliverReplies(long nowMs) {
     boolean isLagging = nowMs - group.getNowMs() > MIN_SUSPENSION_MS;
     for (Arrival arrival : arrivals) {
-      if (isLagging) {
-        // The reply is queued behind the lag, so the host's timeout would otherwise expire first.
-        group.suspendHost(arrival.peerId(), nowMs);
-      }
       countReply(arrival.reply(), nowMs);
       forEachCopy(
           nowMs,
@@ -225,6 +221,10 @@ final class Generator implements HostRuntime, AutoCloseable {
               group.deliverOverdueReply(arrival.peerId(), arrival.reply(), nowMs, timeMs);
             } else {
               group.deliverReply(arrival.peerId(), arrival.reply(), timeMs);
+              if (isLagging) {
+                // The reply is queued behind the lag, so the host's timeout would expire first.
+                group.suspendHost(arrival.peerId(), timeMs);
+              }
             }
           });
     }
