@@ -12,6 +12,9 @@ public interface ViewerInterceptor extends SourceInterceptor {
   /** {@link OpenTitle#playByClock} has taken effect, and has cancelled the earlier transfers. */
   default void onPlay(Title title, int piece) {}
 
+  /** The viewer is closing. No piece is accepted after this call. */
+  default void onLeave() {}
+
   default void onTransferStarted(Transfer transfer) {}
 
   /** {@code failure} is null if the transfer finished or was cancelled. */

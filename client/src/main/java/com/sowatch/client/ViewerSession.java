@@ -240,6 +240,7 @@ final class ViewerSession
   /** Tells the trackers that the viewer is leaving, and waits for its disk writes. */
   void leave() {
     driver.stop(nowMs -> {
+      options.interceptor.onLeave();
       if (agent != null) {
         agent.leave(nowMs);
       }

@@ -4,7 +4,6 @@ import com.sowatch.client.AccountClient;
 import com.sowatch.client.HttpAccountClient;
 import com.sowatch.client.OpenTitle;
 import com.sowatch.client.Viewer;
-import com.sowatch.lab.check.ViewerRecorder;
 import com.sowatch.lab.cluster.RunClock;
 import com.sowatch.lab.network.Arrivals;
 import com.sowatch.lab.network.ViewerPlan;
@@ -88,7 +87,6 @@ final class ViewerDriver {
       probe.muteExchanges();
       context.network().disconnectHost(plan.peerId());
     }
-    probe.recordEvent(ViewerRecorder::onStop);
     viewer.close();
     probe.stopRecording();
     httpClient.shutdownNow();

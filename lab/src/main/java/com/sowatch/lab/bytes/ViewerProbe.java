@@ -39,6 +39,11 @@ final class ViewerProbe extends SourceProbe<ViewerRecorder> implements ViewerInt
   }
 
   @Override
+  public void onLeave() {
+    recordEvent(ViewerRecorder::onStop);
+  }
+
+  @Override
   public void onTransferStarted(Transfer transfer) {
     recordEvent((recorder, nowMs) -> recorder.onTransferStarted(transfer, nowMs));
   }
