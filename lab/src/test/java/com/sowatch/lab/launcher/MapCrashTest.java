@@ -2,6 +2,7 @@ package com.sowatch.lab.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.alto.Address;
 import com.sowatch.alto.json.JsonInput;
 import com.sowatch.service.admin.AdminClient;
 import com.sowatch.service.http.HttpError;
@@ -24,6 +25,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -31,11 +34,16 @@ import tools.jackson.databind.JsonNode;
 /**
  * Kills tracker processes during a stream of updates, in a cluster and in the upstream cluster that
  * it follows. Update N renames a PID to pN and sets every cost to N, so a mixed, partial or older
- * map shows in any one response. The property map.crash.rounds makes the run longer.
+ * map shows in any one response. The property map.crash.rounds makes the run longer, and with
+ * map.crash.prefixes=70000 each update is large enough to be relayed.
  */
 class MapCrashTest {
   private static final int ROUND_COUNT = Integer.getInteger("map.crash.rounds", 2);
   private static final int UPSTREAM_TRACKER_COUNT = Integer.getInteger("map.crash.upstreams", 1);
+  private static final String PREFIXES =
+      IntStream.range(0, Integer.getInteger("map.crash.prefixes", 0))
+          .mapToObj(index -> "'" + Address.fromIpv4(2 * index) + "/32'")
+          .collect(Collectors.joining(","));
 
   private record Member(LocalCluster cluster, LocalTracker tracker) {}
 
@@ -110,7 +118,8 @@ class MapCrashTest {
     long lastVersion = 0;
     for (int number = 1; isPushing || acknowledgedNumber != number - 1; number++) {
       String network =
-          "{'meta':{'vtag':{'resource-id':'n','tag':'N'}},'network-map':{'a':{},'pN':{}}}";
+          "{'meta':{'vtag':{'resource-id':'n','tag':'N'}},'network-map':{'a':{},'pN':{'ipv4':[%s]}}}"
+              .formatted(PREFIXES);
       String costs =
           "{'meta':{'cost-type':{'cost-mode':'numerical','cost-metric':'routingcost'}},"
               + "'cost-map':{'a':{'a':N,'pN':N},'pN':{'a':N,'pN':N}}}";
