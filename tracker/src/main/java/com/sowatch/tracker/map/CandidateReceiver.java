@@ -33,9 +33,10 @@ final class CandidateReceiver {
     this.replica = replica;
   }
 
-  /** Returns whether a candidate is being received or decoded. */
-  boolean isReceiving() {
-    return !transfersByTag.isEmpty();
+  /** Returns whether a candidate for the version after the active one is being staged. */
+  boolean isStagingNextVersion() {
+    String tagPrefix = (replica.getActive().getVersion() + 1) + "-";
+    return transfersByTag.keySet().stream().anyMatch(tag -> tag.startsWith(tagPrefix));
   }
 
   /** Returns once the candidate {@code tag} is verified and durable. */

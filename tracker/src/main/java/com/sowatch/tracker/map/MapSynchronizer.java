@@ -18,10 +18,8 @@ final class MapSynchronizer {
   private static final Logger LOG = LoggerFactory.getLogger(MapSynchronizer.class);
   private static final long PROBE_INTERVAL_NS = Duration.ofSeconds(1).toNanos();
 
-  /**
-   * A tracker outside the first majority is usually about to finish; its sender may also be dead.
-   */
-  private static final long RECEIVING_PROBE_INTERVAL_NS = Duration.ofSeconds(6).toNanos();
+  /** A fetch would duplicate the candidate that is arriving, unless its sender has died. */
+  private static final long STAGING_PROBE_INTERVAL_NS = Duration.ofSeconds(6).toNanos();
 
   private final MapReplica replica;
   private final CandidateReceiver receiver;
@@ -73,8 +71,8 @@ final class MapSynchronizer {
     boolean isHeadMissing = head != null && !replica.hasVersion(head);
     List<URI> peers = cluster.getPeerUrls();
     long intervalNs = isHeadMissing ? 0 : PROBE_INTERVAL_NS;
-    if (receiver.isReceiving()) {
-      intervalNs = RECEIVING_PROBE_INTERVAL_NS;
+    if (receiver.isStagingNextVersion()) {
+      intervalNs = STAGING_PROBE_INTERVAL_NS;
     }
     if (peers.isEmpty() || System.nanoTime() - lastProbeNs < intervalNs) {
       return;

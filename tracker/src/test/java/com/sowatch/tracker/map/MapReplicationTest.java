@@ -226,10 +226,27 @@ class MapReplicationTest {
         node.pushCostPatch(10 * node.index + index);
         successCount++;
       } catch (HttpError e) {
-        assertThat(e.getStatus()).isEqualTo(409);
+        assertThat(e.getStatus()).as(e.getMessage()).isEqualTo(409);
       }
     }
     return successCount;
+  }
+
+  @Test
+  void candidateThatWaitsForItsParentVersionDoesNotDeferTheCatchUp(@TempDir Path directory)
+      throws Exception {
+    var store = new MapStore(directory);
+    var receiver = new CandidateReceiver(store, new MapReplica(store, _ -> {}));
+
+    for (String tag : List.of("1-a", "2-a", "11-a")) {
+      assertThatThrownBy(() ->
+              receiver.receiveCandidate(
+                  tag,
+                  () -> {
+                    throw new IOException("staging: " + receiver.isStagingNextVersion());
+                  }))
+          .hasMessage("staging: " + tag.equals("1-a"));
+    }
   }
 
   @Test
