@@ -2,12 +2,15 @@ package com.sowatch.replication.storage;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -16,6 +19,8 @@ import java.util.zip.CRC32C;
 
 /** File operations whose effect survives power loss once they return. */
 public final class DurableFiles {
+  private static final int SYNCED_BLOCK_BYTES = 1 << 20;
+
   private DurableFiles() {}
 
   static void createDirectories(Path directory) throws IOException {
@@ -30,6 +35,15 @@ public final class DurableFiles {
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     Files.write(temporaryFile, content, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
     move(temporaryFile, file);
+  }
+
+  /**
+   * Opens a large file for writes that are synced in small blocks. One sync of the whole file would
+   * make the Raft logs on the same disk wait for all of it; see journal/map-distribution.md.
+   */
+  public static OutputStream openSyncedOutput(Path file) throws IOException {
+    return new BufferedOutputStream(
+        Files.newOutputStream(file, CREATE, TRUNCATE_EXISTING, WRITE, DSYNC), SYNCED_BLOCK_BYTES);
   }
 
   static void move(Path source, Path target) throws IOException {

@@ -11,7 +11,6 @@ import com.sowatch.replication.StateMachine;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -46,7 +45,7 @@ public final class SnapshotStore {
   public long writeSnapshot(SnapshotWriter writer, StateMachine.Snapshot snapshot)
       throws IOException {
     Path file = Path.of(writer.getPath(), DATA_FILE);
-    try (var fileOutput = new FileOutputStream(file.toFile())) {
+    try (var fileOutput = DurableFiles.openSyncedOutput(file)) {
       CRC32C checksum = startChecksum(writer.getCurrentMeta());
       try (var output =
           new BufferedOutputStream(
@@ -55,7 +54,6 @@ public final class SnapshotStore {
         snapshot.writeTo(output);
       }
       fileOutput.write(ByteBuffer.allocate(4).putInt((int) checksum.getValue()).array());
-      fileOutput.getFD().sync();
     }
     writer.addFile(DATA_FILE);
     return Files.size(file);

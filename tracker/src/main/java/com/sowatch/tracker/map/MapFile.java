@@ -5,6 +5,7 @@ import com.google.common.primitives.ImmutableIntArray;
 import com.sowatch.alto.MapDeltaCodec;
 import com.sowatch.alto.MapSources;
 import com.sowatch.alto.MapTopology;
+import com.sowatch.replication.storage.DurableFiles;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -14,7 +15,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
@@ -33,7 +33,6 @@ record MapFile(Path path, VersionInfo info, boolean isSnapshot) {
   private static final int FORMAT_WITHOUT_CODES = 1;
 
   private static final int BUFFER_SIZE = 1 << 16;
-  private static final int SYNCED_BLOCK_SIZE = 1 << 20;
 
   /** Above the encoding of any maps within the size limits. */
   private static final long MAX_FILE_LENGTH = 1L << 30;
@@ -82,19 +81,9 @@ record MapFile(Path path, VersionInfo info, boolean isSnapshot) {
     output.flush();
   }
 
-  /**
-   * Opens an existing, empty file whose writes are synced in small blocks. One sync of a whole file
-   * would make the Raft logs on the same disk wait for all of it.
-   */
-  static OutputStream openOutput(Path path) throws IOException {
-    return new BufferedOutputStream(
-        Files.newOutputStream(path, StandardOpenOption.WRITE, StandardOpenOption.DSYNC),
-        SYNCED_BLOCK_SIZE);
-  }
-
-  /** Copies {@code input} to the empty file {@code path} and reads its header. */
+  /** Copies {@code input} to {@code path} and reads its header. */
   static MapFile receiveFile(InputStream input, Path path) throws IOException {
-    try (OutputStream output = openOutput(path)) {
+    try (OutputStream output = DurableFiles.openSyncedOutput(path)) {
       ByteStreams.limit(input, MAX_FILE_LENGTH).transferTo(output);
     }
     return openFile(path);

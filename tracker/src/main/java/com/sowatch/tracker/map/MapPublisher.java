@@ -1,6 +1,7 @@
 package com.sowatch.tracker.map;
 
 import com.sowatch.alto.MapSources;
+import com.sowatch.replication.storage.DurableFiles;
 import com.sowatch.service.http.HttpError;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -143,7 +144,7 @@ final class MapPublisher {
       throws IOException, InterruptedException {
     Path path = store.createTemporaryFile();
     try {
-      try (OutputStream output = MapFile.openOutput(path)) {
+      try (OutputStream output = DurableFiles.openSyncedOutput(path)) {
         MapFile.writeVersion(info, base, content, output);
       }
       var file = new MapFile(path, info, base == null);

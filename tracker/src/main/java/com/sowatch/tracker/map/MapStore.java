@@ -1,5 +1,6 @@
 package com.sowatch.tracker.map;
 
+import com.sowatch.replication.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Files;
@@ -178,7 +179,7 @@ final class MapStore {
         || (deltaByteCount > MIN_DELTA_BYTES_PER_SNAPSHOT
             && deltaByteCount > Files.size(chain.getFirst().path()))) {
       Path path = createTemporaryFile();
-      try (var output = MapFile.openOutput(path)) {
+      try (var output = DurableFiles.openSyncedOutput(path)) {
         MapFile.writeVersion(version.info(), null, version.getContent(), output);
         commitFile(new MapFile(path, version.info(), true));
       } finally {
