@@ -10,8 +10,8 @@ import org.agrona.collections.LongArrayList;
 
 /** What some viewers need next at one instant, and what they could serve. */
 public final class SupplySnapshot {
-  /** A viewer that holds more than this many pieces ahead is playing from its cache. */
-  private static final int MAX_PREFETCHED_PIECE_COUNT = 3;
+  /** A viewer that holds more than this many pieces ahead is playing from a cache or a buffer. */
+  public static final int MAX_PREFETCHED_PIECE_COUNT = 3;
 
   private static final int TITLE_SHIFT =
       Integer.SIZE - Integer.numberOfLeadingZeros(Limits.MAX_PIECE_COUNT);

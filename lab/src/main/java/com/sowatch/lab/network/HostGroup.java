@@ -175,16 +175,22 @@ public final class HostGroup {
     for (ViewerHost viewer : viewers) {
       Session.Step step = viewer.session.findStep(nowMs);
       int isp = world.geography().getIsp(viewer.profile.location());
+      int turnPiece = step.getPieceAt(nowMs);
+      int bufferedCount = Math.max(0, viewer.probe.getLastFetchedPiece() - turnPiece);
       boolean isFetching =
           snapshot.addViewer(
               step.title(),
               // A viewer that has filled a buffer still needs a slot for its next piece.
-              Math.max(step.getPieceAt(nowMs), viewer.probe.getLastFetchedPiece()),
+              turnPiece + bufferedCount,
               viewer.inventory,
               viewer.isUsableSource(nowMs) ? viewer.profile.slotCount() : 0,
               isp,
               world.servers().hasServerInIsp(step.title().id(), isp, nowMs));
-      viewer.probe.countViewer(isFetching, viewer.mapVersion, nowMs);
+      // While it drains that buffer, it has no list that could be from an old map.
+      viewer.probe.countViewer(
+          isFetching && bufferedCount <= SupplySnapshot.MAX_PREFETCHED_PIECE_COUNT,
+          viewer.mapVersion,
+          nowMs);
     }
     return snapshot;
   }
