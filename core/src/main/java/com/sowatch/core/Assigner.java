@@ -102,7 +102,6 @@ final class Assigner {
       }
       selected.add(grantLease(source, viewer, nowMs));
     }
-    selected.sort(Comparator.comparingDouble(lease -> ranker.scoreSource(lease.source)));
     if (!demand.isUrgent() && (selected.isEmpty() || selected.getLast().source.isServer)) {
       swarm.recordShortage(demand.firstPiece(), nowMs);
     }

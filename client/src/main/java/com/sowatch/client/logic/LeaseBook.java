@@ -183,9 +183,6 @@ final class LeaseBook implements SourceSelector {
       listed.add(lease);
       hasPeer |= !assignment.isServer();
     }
-    // The first lease that can serve a piece is used, so the standby comes last.
-    leases.removeAll(listed);
-    leases.addAll(0, listed);
     // After a move, the former shard's peers remain better than the new shard's servers.
     boolean keepsFormerPeers = !hasPeer;
     dropLeases(lease ->

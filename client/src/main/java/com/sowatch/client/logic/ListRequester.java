@@ -2,7 +2,6 @@ package com.sowatch.client.logic;
 
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Exchange;
-import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
@@ -33,9 +32,6 @@ final class ListRequester implements TrackerClient.Delegate {
 
   /** Spaces repair requests whose lists did not help. */
   private static final int REPAIR_SPACING_MS = 500;
-
-  /** Leases beyond those that the bitrate needs, so that a failure waits for no list. */
-  private static final int STANDBY_COUNT = 1;
 
   private final PieceFetcher fetcher;
   private final LeaseBook leaseBook;
@@ -173,7 +169,7 @@ final class ListRequester implements TrackerClient.Delegate {
                 title.id(),
                 firstPiece,
                 pieceCount,
-                Math.min(fetcher.getSlotCount(title) + STANDBY_COUNT, Limits.MAX_LIST_SIZE),
+                fetcher.getSlotCount(title),
                 mapVersion,
                 leaseBook.isBlockedPieceCritical(),
                 isMoving || membership.isInFallback());
