@@ -3,6 +3,7 @@ package com.sowatch.client.logic;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.ServerAddress;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,43 +32,66 @@ final class DirectServers {
   /** A descriptor may name hundreds of servers, and each silent one costs a connect timeout. */
   private static final int MAX_UNREACHABLE_COUNT = 2;
 
+  /** Long enough to try a dozen others first. */
+  private static final int AVOIDANCE_MS = 10_000;
+
+  private record Failure(Endpoint endpoint, long timeMs) {}
+
   private List<ServerAddress> servers = List.of();
   private int index;
-  private int unreachableCount;
-
-  /** Where the search continues if the first server of a new descriptor fails too. */
-  private int resumeIndex;
-
   private long nextRequestMs = Long.MIN_VALUE;
+
+  /** The servers that were recently unreachable, whether listed or direct. */
+  private List<Failure> failures = List.of();
 
   /** An empty list is ignored: failures of the old servers are what prompts the next descriptor. */
   void setServers(List<ServerAddress> newServers) {
     if (!newServers.isEmpty() && !newServers.equals(servers)) {
       servers = newServers;
-      // The account service does not know which servers only this viewer cannot reach.
-      resumeIndex = unreachableCount == 0 ? 0 : Math.max(resumeIndex, index);
-      index = 0;
+      // A search goes on, since the account service does not know what this viewer cannot reach.
+      index = failures.isEmpty() ? 0 : index % servers.size();
     }
   }
 
-  @Nullable Source selectServer() {
-    return servers.isEmpty() ? null : new DirectSource(servers.get(index));
+  /** Skips the servers that were recently unreachable, unless all were. */
+  @Nullable Source selectServer(long nowMs) {
+    if (servers.isEmpty()) {
+      return null;
+    }
+    for (int count = 0;
+        count < servers.size() && wasUnreachable(servers.get(index).endpoint(), nowMs);
+        count++) {
+      index = (index + 1) % servers.size();
+    }
+    return new DirectSource(servers.get(index));
   }
 
-  /** Moves to the next server. Returns whether it is time to ask for a new descriptor. */
+  /** Returns whether {@code source} was recently unreachable, and some direct server was not. */
+  boolean hasBetterServer(Source source, long nowMs) {
+    return wasUnreachable(source.getEndpoint(), nowMs)
+        && servers.stream().anyMatch(server -> !wasUnreachable(server.endpoint(), nowMs));
+  }
+
+  /** Takes the failure of any server. Returns whether it is time to ask for a new descriptor. */
   boolean recordFailure(Source server, @Nullable FailureKind failure, long nowMs) {
-    if (servers.isEmpty() || servers.get(index).serverId() != server.getSourceId()) {
+    if (failure == FailureKind.UNREACHABLE && !wasUnreachable(server.getEndpoint(), nowMs)) {
+      failures = new ArrayList<>(failures);
+      failures.add(new Failure(server.getEndpoint(), nowMs));
+    }
+    if (!(server instanceof DirectSource(ServerAddress address))
+        || !address.equals(servers.get(index))) {
       return false;
     }
-    index = Math.max(index + 1, resumeIndex) % servers.size();
-    resumeIndex = 0;
-    unreachableCount += failure == FailureKind.UNREACHABLE ? 1 : 0;
-    return (index == 0 || unreachableCount >= MAX_UNREACHABLE_COUNT) && tryRequestDescriptor(nowMs);
+    index = (index + 1) % servers.size();
+    return (index == 0 || failures.size() >= MAX_UNREACHABLE_COUNT) && tryRequestDescriptor(nowMs);
   }
 
-  /** A piece has arrived, from any source. */
-  void recordSuccess() {
-    unreachableCount = 0;
+  private boolean wasUnreachable(Endpoint endpoint, long nowMs) {
+    if (failures.isEmpty()) {
+      return false;
+    }
+    failures.removeIf(failure -> nowMs - failure.timeMs() >= AVOIDANCE_MS);
+    return failures.stream().anyMatch(failure -> failure.endpoint().equals(endpoint));
   }
 
   /** Returns whether a descriptor may be requested now, and if so, counts it as requested. */

@@ -186,7 +186,6 @@ public final class PieceFetcher {
     }
     endTransfer(job, transfer, nowMs);
     queue.completeJob(job, nowMs);
-    directServers.recordSuccess();
     for (Transfer copy : job.suspectCopies) {
       blameSegments(copy, transfer, nowMs);
     }
@@ -256,7 +255,7 @@ public final class PieceFetcher {
       if (nowMs < directMs) {
         return directMs;
       }
-      source = directServers.selectServer();
+      source = directServers.selectServer(nowMs);
       if (source == null) {
         if (directServers.tryRequestDescriptor(nowMs)) {
           environment.requestDescriptor();
@@ -287,10 +286,15 @@ public final class PieceFetcher {
     if (job.attemptCount >= MAX_LATE_ATTEMPT_COUNT
         && nowMs > job.getDeadlineMs()
         && !job.hasDirectAttemptFailed
-        && directServers.selectServer() != null) {
+        && directServers.selectServer(nowMs) != null) {
       return null;
     }
     Source source = selector.acquireSource(title.id(), job.piece, urgency, nowMs);
+    // A shard that has no other server lists an unreachable one again.
+    if (source != null && job.attemptCount > 0 && directServers.hasBetterServer(source, nowMs)) {
+      selector.releaseSource(source, 0, nowMs);
+      return null;
+    }
     // Another shard, which has not heard the accusation, may list the corrupt peer again.
     if (source == null
         || job.corruptPeer == null
@@ -352,7 +356,8 @@ public final class PieceFetcher {
     job.hasDirectAttemptFailed = source instanceof DirectServers.DirectSource;
     if (!job.hasDirectAttemptFailed) {
       selector.discardSource(source, failure, nowMs);
-    } else if (directServers.recordFailure(source, failure, nowMs)) {
+    }
+    if (source.isServer() && directServers.recordFailure(source, failure, nowMs)) {
       environment.requestDescriptor();
     }
   }

@@ -79,7 +79,7 @@ class DeadlineMonitorTest {
     var servers = new DirectServers();
     servers.setServers(List.of(new ServerAddress(1, Endpoint.fromIpv4(1, 1))));
     var transfer =
-        new Transfer(TITLE, 0, 0, Objects.requireNonNull(servers.selectServer()), null, 0);
+        new Transfer(TITLE, 0, 0, Objects.requireNonNull(servers.selectServer(0)), null, 0);
     var job = new PieceJob(0, 0, 0);
     monitor.onTransferStarted(job, transfer, 0);
     while (receivedBytes.applyAsLong(job.checkMs) < TITLE.pieceBytes()) {
