@@ -29,6 +29,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <!-- Netty loads native transports; Agrona uses jdk.internal.misc.Unsafe. -->
     <sowatch.jvm.options>--enable-native-access=ALL-UNNAMED --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</sowatch.jvm.options>
+    <!-- Most test JVMs end before the top-tier compiler has paid for itself. -->
+    <sowatch.test.jvm.options>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</sowatch.test.jvm.options>
     <sowatch.style.mode>check</sowatch.style.mode>
     <sowatch.style.skip>false</sowatch.style.skip>
     <sbe.version>1.38.1</sbe.version>
@@ -187,12 +189,18 @@
         <plugin>
           <artifactId>maven-compiler-plugin</artifactId>
           <version>3.16.0</version>
+          <configuration>
+            <compilerArgs>
+              <arg>-J-XX:TieredStopAtLevel=1</arg>
+              <arg>-J-XX:+UseSerialGC</arg>
+            </compilerArgs>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>${sowatch.jvm.options}</argLine>
+            <argLine>${sowatch.jvm.options} ${sowatch.test.jvm.options}</argLine>
             <systemPropertyVariables>
               <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
               <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
@@ -295,13 +303,11 @@
                 <id>default-compile</id>
                 <configuration>
                   <fork>true</fork>
-                  <compilerArgs>
+                  <compilerArgs combine.children="append">
                     <arg>-Werror</arg>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
                     <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=com.sowatch -XepOpt:NullAway:UnannotatedSubPackages=com.sowatch.protocol.sbe</arg>
-                    <arg>-J-XX:TieredStopAtLevel=1</arg>
-                    <arg>-J-XX:+UseSerialGC</arg>
                     <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</arg>
                     <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.file=ALL-UNNAMED</arg>
                     <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.main=ALL-UNNAMED</arg>
