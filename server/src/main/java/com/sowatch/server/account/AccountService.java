@@ -16,6 +16,7 @@ import com.sowatch.service.http.HttpCall;
 import com.sowatch.service.http.HttpError;
 import com.sowatch.service.http.HttpService;
 import com.sowatch.source.runtime.CloseStack;
+import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.source.storage.ReloadingSecret;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -55,7 +56,7 @@ public final class AccountService implements AutoCloseable {
     keyRing = new ReloadingSecret<>(config.keyRingFile(), KeyRing::parse);
     AdminClient admin =
         resources.push(new AdminClient(config.trackers(), this::issueOwnCredential));
-    locations = resources.push(new LocationCache(admin));
+    locations = resources.push(new LocationCache(admin, MonotonicClock::readMs));
     http =
         resources.push(
             new HttpService(config.listenAddress().toSocketAddress(), config.tls(), _ -> null));

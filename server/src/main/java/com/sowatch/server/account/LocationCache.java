@@ -7,7 +7,6 @@ import com.sowatch.service.admin.CatalogueEntry;
 import com.sowatch.service.admin.TitleLocation;
 import com.sowatch.service.http.HttpError;
 import com.sowatch.source.net.LogThrottle;
-import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.List;
@@ -20,7 +19,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,16 +44,35 @@ final class LocationCache implements AutoCloseable {
 
   private static final int WARMING_INTERVAL_SECONDS = 30;
 
-  private record CachedTitle(CatalogueEntry entry, List<ServerAddress> servers) {}
+  /**
+   * The mean interval between queries for one title. A query runs on the serving thread of the
+   * title's shard, so a crowd's further viewers get the latest answer for another viewer.
+   */
+  private static final int QUERY_INTERVAL_MS = 5;
+
+  /** Below the mean rate, a burst of this many queries passes. */
+  private static final int MAX_QUERY_BURST = 20;
+
+  private record CachedTitle(
+      CatalogueEntry entry, List<ServerAddress> servers, AtomicLong nextQueryMs) {
+    boolean tryAcquireQuery(long nowMs) {
+      long earliestMs = nowMs - (MAX_QUERY_BURST - 1) * QUERY_INTERVAL_MS;
+      long dueMs = nextQueryMs.get();
+      return dueMs <= nowMs
+          && nextQueryMs.compareAndSet(dueMs, Math.max(dueMs, earliestMs) + QUERY_INTERVAL_MS);
+    }
+  }
 
   private final AdminClient admin;
+  private final LongSupplier clockMs;
   private final Map<String, CachedTitle> titles = new ConcurrentHashMap<>();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final LogThrottle throttle = new LogThrottle();
   private volatile @Nullable TrackerDirectory directory;
   private volatile long nextAttemptMs;
 
-  LocationCache(AdminClient admin) {
+  LocationCache(AdminClient admin, LongSupplier clockMs) {
+    this.clockMs = clockMs;
     this.admin = admin;
     executor.execute(this::warmUntilInterrupted);
   }
@@ -60,7 +80,9 @@ final class LocationCache implements AutoCloseable {
   /** Throws {@link HttpError} 404 or 410 as the catalogue does, or 503 if no server is known. */
   TitleLocation locateTitle(String name, InetAddress viewerAddress)
       throws IOException, InterruptedException {
-    if (titles.containsKey(name) && MonotonicClock.readMs() >= nextAttemptMs) {
+    long nowMs = clockMs.getAsLong();
+    CachedTitle known = titles.get(name);
+    if (known != null && nowMs >= nextAttemptMs && known.tryAcquireQuery(nowMs)) {
       Future<TitleLocation> fresh = executor.submit(() -> fetchLocation(name, viewerAddress));
       try {
         TitleLocation location = fresh.get(FRESH_TIMEOUT_MS, TimeUnit.MILLISECONDS);
@@ -70,7 +92,7 @@ final class LocationCache implements AutoCloseable {
       } catch (ExecutionException | TimeoutException e) {
         // A title that the catalogue refused has left the cache; that is no outage.
         if (titles.containsKey(name)) {
-          nextAttemptMs = MonotonicClock.readMs() + OUTAGE_BACKOFF_MS;
+          nextAttemptMs = clockMs.getAsLong() + OUTAGE_BACKOFF_MS;
           logOutage(e);
         }
       }
@@ -88,14 +110,14 @@ final class LocationCache implements AutoCloseable {
 
   private TitleLocation waitForServers(String name, InetAddress viewerAddress)
       throws IOException, InterruptedException {
-    long deadlineMs = MonotonicClock.readMs() + SERVER_WAIT_MS;
+    long deadlineMs = clockMs.getAsLong() + SERVER_WAIT_MS;
     do {
       TitleLocation location = fetchLocation(name, viewerAddress);
       if (!location.servers().isEmpty()) {
         return location;
       }
       Thread.sleep(200);
-    } while (MonotonicClock.readMs() < deadlineMs);
+    } while (clockMs.getAsLong() < deadlineMs);
     throw new HttpError(503, "no server has reported this title");
   }
 
@@ -104,7 +126,13 @@ final class LocationCache implements AutoCloseable {
       TitleLocation location = admin.locateTitle(name, viewerAddress);
       directory = location.directory();
       if (!location.servers().isEmpty()) {
-        titles.put(name, new CachedTitle(location.entry(), location.servers()));
+        titles.compute(
+            name,
+            (_, old) ->
+                new CachedTitle(
+                    location.entry(),
+                    location.servers(),
+                    old == null ? new AtomicLong() : old.nextQueryMs()));
       }
       return location;
     } catch (IOException e) {

@@ -1,0 +1,62 @@
+package com.sowatch.server.account;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.ServerAddress;
+import com.sowatch.protocol.Title;
+import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.service.admin.AdminClient;
+import com.sowatch.service.admin.AdminSettings;
+import com.sowatch.service.admin.CatalogueEntry;
+import com.sowatch.service.admin.TitleLocation;
+import com.sowatch.service.http.Access;
+import com.sowatch.service.http.HttpService;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class LocationCacheTest {
+  private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+
+  private final AtomicLong queryCount = new AtomicLong();
+  private final AtomicLong nowMs = new AtomicLong(1_000);
+
+  @Test
+  void crowdSharesTheLatestAnswerAndLaterViewersGetTheirOwn() throws Exception {
+    try (var tracker = new HttpService(new InetSocketAddress(LOOPBACK, 0), null, _ -> null)) {
+      tracker.addRoute(
+          "GET", "/v1/titles/film/location", Access.PUBLIC, call -> call.sendJson(answerQuery()));
+      tracker.start();
+      URI url = URI.create("http://" + Endpoint.fromSocketAddress(tracker.getLocalAddress()));
+      try (var admin = new AdminClient(new AdminSettings(List.of(url), null), () -> "");
+          var cache = new LocationCache(admin, nowMs::get)) {
+        for (int i = 0; i < 1_000; i++) {
+          assertThat(locateServerId(cache)).isEqualTo(Math.min(i + 1, 21));
+        }
+        assertThat(queryCount).hasValue(21);
+
+        nowMs.addAndGet(5);
+
+        assertThat(locateServerId(cache)).isEqualTo(22);
+        assertThat(locateServerId(cache)).isEqualTo(22);
+      }
+    }
+  }
+
+  private static long locateServerId(LocationCache cache) throws Exception {
+    return cache.locateTitle("film", LOOPBACK).servers().getFirst().serverId();
+  }
+
+  /** The server's id is the number of the query. */
+  private TitleLocation answerQuery() {
+    Endpoint address = Endpoint.fromAddress(LOOPBACK, 1);
+    return new TitleLocation(
+        new CatalogueEntry("film", new Title(0, 1, 1, 1), "0".repeat(64)),
+        new TrackerDirectory(1, List.of(List.of(address))),
+        List.of(new ServerAddress(queryCount.incrementAndGet(), address)));
+  }
+}
