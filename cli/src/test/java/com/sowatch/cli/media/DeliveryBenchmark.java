@@ -11,6 +11,7 @@ import com.sowatch.lab.launcher.Directories;
 import com.sowatch.lab.launcher.LocalCluster;
 import com.sowatch.lab.launcher.LocalDelivery;
 import com.sowatch.protocol.Title;
+import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.server.Publisher;
 import com.sowatch.source.http.PieceProtocol;
@@ -24,7 +25,9 @@ import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.URLConnection;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -106,7 +109,6 @@ final class DeliveryBenchmark {
           createBuilder("first").start().close();
           return 1_000L * PIECE_BYTES;
         });
-    measureStep("watch, default collector", () -> readThroughWatch(List.of()));
     measureStep(
         "watch, as bin/sowatch starts it",
         () -> readThroughWatch(List.of("-XX:+UseSerialGC", "-Xms64m", "-Xmn32m")));
@@ -122,6 +124,8 @@ final class DeliveryBenchmark {
         output.write(piece);
       }
     }
+    measureStep("limit: copy and sync " + 2 * pieceCount + " MB", () -> copyDurably(file));
+    measureStep("limit: read and hash it on one thread", () -> hashFile(file));
     measureStep(
         "publish " + 2 * pieceCount + " MB",
         () ->
@@ -138,13 +142,32 @@ final class DeliveryBenchmark {
     account.fetchDescriptor(name, account.fetchCredential(null).credential());
   }
 
+  private long copyDurably(Path file) throws IOException {
+    Path copy = Files.copy(file, directory.resolve(file.getFileName() + ".copy"));
+    try (FileChannel channel = FileChannel.open(copy)) {
+      channel.force(true);
+      return channel.size();
+    }
+  }
+
+  private static long hashFile(Path file) throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocateDirect(PIECE_BYTES);
+    try (FileChannel channel = FileChannel.open(file)) {
+      while (channel.read(buffer.clear()) > 0) {
+        Manifest.hashBytes(buffer.flip());
+      }
+      return channel.size();
+    }
+  }
+
   private long downloadPieces(String name, int pieceCount, int requestCount) throws Exception {
-    TitleDescriptor descriptor =
-        account.fetchDescriptor(name, account.fetchCredential(null).credential());
-    String serverUrl = "http://" + descriptor.servers().getFirst().endpoint();
     AtomicInteger nextRequest = new AtomicInteger();
     Callable<Long> client =
         () -> {
+          // A server gives one viewer only a few direct slots, so each client is a viewer.
+          TitleDescriptor descriptor =
+              account.fetchDescriptor(name, account.fetchCredential(null).credential());
+          String serverUrl = "http://" + descriptor.servers().getFirst().endpoint();
           long byteCount = 0;
           byte[] buffer = new byte[PIECE_BYTES];
           for (int request; (request = nextRequest.getAndIncrement()) < requestCount; ) {
