@@ -1,5 +1,6 @@
 package com.sowatch.protocol.auth;
 
+import com.sowatch.protocol.FileMoves;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -25,12 +26,9 @@ public final class SecretFiles {
     Path temporaryFile = Files.createTempFile(directory, ".secret", ".tmp");
     try {
       Files.writeString(temporaryFile, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      FileMoves.moveDurably(temporaryFile, file);
     } finally {
       Files.deleteIfExists(temporaryFile);
-    }
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
     }
   }
 

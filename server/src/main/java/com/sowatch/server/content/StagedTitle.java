@@ -1,5 +1,6 @@
 package com.sowatch.server.content;
 
+import com.sowatch.protocol.FileMoves;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -23,6 +24,9 @@ import java.util.stream.IntStream;
 public final class StagedTitle implements AutoCloseable {
   /** SHA-256 runs at about 1.5 GB/s a core, so a few threads saturate a disk. */
   private static final int MAX_THREAD_COUNT = 4;
+
+  /** Syncing during the copy lets the disk work while the other threads hash. */
+  private static final long SYNC_INTERVAL_BYTES = 128 << 20;
 
   private final Path contentDirectory;
   private final Path stagingPath;
@@ -73,7 +77,7 @@ public final class StagedTitle implements AutoCloseable {
       throw new IOException(
           target + " holds other content; the content directory belongs to another cluster");
     }
-    FileIo.moveDurably(stagingPath, target);
+    FileMoves.moveDurably(stagingPath, target);
   }
 
   @Override
@@ -106,7 +110,13 @@ public final class StagedTitle implements AutoCloseable {
             try {
               FileIo.readFully(input, offset, buffer);
               hashes.put(piece * Manifest.HASH_BYTES, Manifest.hashBytes(buffer));
-              FileIo.writeFully(output, contentOffset + offset, buffer);
+              // The kernel serializes writes to one file too, but its waiters spin.
+              synchronized (output) {
+                FileIo.writeFully(output, contentOffset + offset, buffer);
+              }
+              if (offset / SYNC_INTERVAL_BYTES != (offset + pieceBytes) / SYNC_INTERVAL_BYTES) {
+                output.force(false);
+              }
             } catch (IOException e) {
               throw new UncheckedIOException(e);
             }

@@ -8,7 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 
-/** Complete positional reads and writes, and durable renames. */
+/** Complete positional reads and writes. */
 public final class FileIo {
   private FileIo() {}
 
@@ -28,14 +28,6 @@ public final class FileIo {
       throws IOException {
     while (buffer.hasRemaining()) {
       file.write(buffer, offset + buffer.position());
-    }
-  }
-
-  /** Atomically renames a file that has been synced, then syncs the directory of {@code target}. */
-  public static void moveDurably(Path source, Path target) throws IOException {
-    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-    try (FileChannel directory = FileChannel.open(target.toAbsolutePath().getParent())) {
-      directory.force(true);
     }
   }
 }
