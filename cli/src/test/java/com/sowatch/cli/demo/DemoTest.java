@@ -2,10 +2,8 @@ package com.sowatch.cli.demo;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.cli.Main;
+import com.sowatch.cli.CommandRunner;
 import com.sowatch.cli.demo.DemoReport.Origin;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -17,14 +15,10 @@ class DemoTest {
   @Test
   @Timeout(300)
   void demoMeetsItsConditionsAndLeavesNoProcess() {
-    var output = new StringWriter();
-    var writer = new PrintWriter(output);
     List<ProcessHandle> earlierProcesses = ProcessHandle.current().children().toList();
 
-    int status = Main.createCommandLine().setOut(writer).setErr(writer).execute("demo");
-
-    assertThat(status).as(output.toString()).isZero();
-    assertThat(output.toString()).contains("Killed tracker", "0 of 120", "12 of 12 viewers");
+    assertThat(CommandRunner.runLocal("demo"))
+        .contains("Killed tracker", "0 of 120", "12 of 12 viewers");
     assertThat(
             ProcessHandle.current()
                 .children()

@@ -2,11 +2,9 @@ package com.sowatch.cli.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.cli.Main;
+import com.sowatch.cli.CommandRunner;
 import com.sowatch.lab.report.Report;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -16,16 +14,9 @@ record LabInvocation(int status, String output) {
   static final Path SCENARIOS = Path.of("../lab/src/test/resources/checker");
 
   static LabInvocation runLab(Object... arguments) {
-    var text = new StringWriter();
-    var writer = new PrintWriter(text, true);
-    int status =
-        Main.createCommandLine()
-            .setOut(writer)
-            .setErr(writer)
-            .execute(
-                Stream.concat(Stream.of("lab"), Stream.of(arguments).map(String::valueOf))
-                    .toArray(String[]::new));
-    return new LabInvocation(status, text.toString());
+    var result =
+        CommandRunner.tryLocal(Stream.concat(Stream.of("lab"), Stream.of(arguments)).toArray());
+    return new LabInvocation(result.status(), result.getAllOutput());
   }
 
   /**

@@ -3,6 +3,7 @@ package com.sowatch.cli.lab;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.cli.CommandRunner;
 import com.sowatch.lab.check.PartitionRecorder;
 import com.sowatch.lab.check.RecorderSettings;
 import com.sowatch.lab.check.RunRecorder;
@@ -26,6 +27,7 @@ import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.Usage;
+import com.sowatch.service.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,6 +101,17 @@ class MergeCommandTest {
 
     assertThat(merge.status()).isEqualTo(1);
     assertThat(merge.output()).contains("Void run", "host 1 lagged 101 ms");
+  }
+
+  @Test
+  void jsonOptionPrintsOnlyTheReport() throws IOException {
+    Path file = directory.resolve("report.json");
+
+    var result =
+        CommandRunner.tryLocal(
+            "lab", "merge", writeResult("run", 0, 1), "--report=" + file, "--json");
+
+    assertThat(Json.MAPPER.readTree(result.output())).isEqualTo(Report.readReport(file).json());
   }
 
   private void assertRefused(Path first, Path second, String message) {

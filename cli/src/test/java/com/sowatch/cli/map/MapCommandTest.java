@@ -2,11 +2,9 @@ package com.sowatch.cli.map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.cli.Main;
+import com.sowatch.cli.CommandRunner;
 import com.sowatch.service.Json;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -18,14 +16,10 @@ class MapCommandTest {
   @TempDir Path directory;
 
   private static String runCommand(int expectedStatus, Object... arguments) {
-    StringWriter text = new StringWriter();
-    PrintWriter writer = new PrintWriter(text, true);
-    String[] words =
-        Stream.concat(Stream.of("map"), Stream.of(arguments).map(Object::toString))
-            .toArray(String[]::new);
-    int status = Main.createCommandLine().setOut(writer).setErr(writer).execute(words);
-    assertThat(status).as(text.toString()).isEqualTo(expectedStatus);
-    return text.toString();
+    var result =
+        CommandRunner.tryLocal(Stream.concat(Stream.of("map"), Stream.of(arguments)).toArray());
+    assertThat(result.status()).as(result.getAllOutput()).isEqualTo(expectedStatus);
+    return result.getAllOutput();
   }
 
   @Test

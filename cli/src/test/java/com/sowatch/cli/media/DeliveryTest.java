@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.sowatch.cli.CommandRunner;
 import com.sowatch.cli.Main;
 import com.sowatch.client.AccountClient;
 import com.sowatch.client.HttpAccountClient;
@@ -30,8 +31,6 @@ import com.sowatch.service.config.ConfigLoader;
 import com.sowatch.service.http.TlsFiles;
 import com.sowatch.tracker.map.MapClient;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -68,8 +67,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class DeliveryTest {
-  private record CommandResult(int status, String output) {}
-
   private static final HttpClient HTTP = HttpClient.newHttpClient();
 
   @TempDir private static Path directory;
@@ -270,7 +267,7 @@ class DeliveryTest {
       SeekableByteChannel channel = title.openChannel();
       channel.read(ByteBuffer.allocate(1));
       title.playByClock(0);
-      assertThat(runCommand("policy", "withdraw-title", "withdrawn").status()).isZero();
+      CommandRunner.forCluster(cluster).runCommand("policy", "withdraw-title", "withdrawn");
       while (title.isOpen()) {
         Thread.sleep(20);
       }
@@ -460,25 +457,11 @@ class DeliveryTest {
     List<String> arguments = new ArrayList<>(List.of("publish", file.toString()));
     arguments.add("--content-directory=" + delivery.getContentDirectory());
     arguments.addAll(List.of(options));
-    CommandResult result = runCommand(arguments.toArray(String[]::new));
+    var result = CommandRunner.forCluster(cluster).tryCommand(arguments.toArray());
     assertThat(result.status())
-        .as(result.output())
-        .isEqualTo(result.output().startsWith("Published") ? 0 : 1);
-    return result.output();
-  }
-
-  private static CommandResult runCommand(String... commandArguments) {
-    List<String> arguments = new ArrayList<>(List.of(commandArguments));
-    arguments.add("--trackers=" + cluster.getTracker(1).getAdminUrl());
-    arguments.add("--credential-file=" + cluster.getCredentialFile());
-    var output = new StringWriter();
-    var writer = new PrintWriter(output);
-    int status =
-        Main.createCommandLine()
-            .setOut(writer)
-            .setErr(writer)
-            .execute(arguments.toArray(String[]::new));
-    return new CommandResult(status, output.toString());
+        .as(result.getAllOutput())
+        .isEqualTo(result.getAllOutput().startsWith("Published") ? 0 : 1);
+    return result.getAllOutput();
   }
 
   private static String runFfmpeg(String... arguments) throws IOException, InterruptedException {

@@ -1,11 +1,12 @@
 package com.sowatch.cli.tracker;
 
-import static com.sowatch.cli.tracker.CommandRunner.runLocal;
-import static com.sowatch.cli.tracker.CommandRunner.tryLocal;
+import static com.sowatch.cli.CommandRunner.runLocal;
+import static com.sowatch.cli.CommandRunner.tryLocal;
 import static com.sowatch.cli.tracker.ControlFailureTest.createRegistration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sowatch.cli.CommandRunner;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;

@@ -2,6 +2,7 @@ package com.sowatch.cli.tracker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.cli.CommandRunner;
 import com.sowatch.lab.launcher.LocalCluster;
 import com.sowatch.lab.launcher.LocalTracker;
 import com.sowatch.service.admin.AdminClient;

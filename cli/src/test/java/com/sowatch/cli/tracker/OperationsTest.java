@@ -1,8 +1,9 @@
 package com.sowatch.cli.tracker;
 
-import static com.sowatch.cli.tracker.CommandRunner.runLocal;
+import static com.sowatch.cli.CommandRunner.runLocal;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.cli.CommandRunner;
 import com.sowatch.client.HttpAccountClient;
 import com.sowatch.client.OpenTitle;
 import com.sowatch.client.Viewer;

@@ -2,6 +2,7 @@ package com.sowatch.cli.tracker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.cli.CommandRunner;
 import com.sowatch.client.HttpAccountClient;
 import com.sowatch.client.Viewer;
 import com.sowatch.client.ViewerListener;

@@ -1,7 +1,8 @@
 package com.sowatch.cli.tracker;
 
-import static com.sowatch.cli.tracker.CommandRunner.runLocal;
+import static com.sowatch.cli.CommandRunner.runLocal;
 
+import com.sowatch.cli.CommandRunner;
 import com.sowatch.lab.launcher.PortBlock;
 import com.sowatch.service.admin.AdminClient;
 import com.sowatch.service.admin.AdminSettings;

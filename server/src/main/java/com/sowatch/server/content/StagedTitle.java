@@ -1,9 +1,9 @@
 package com.sowatch.server.content;
 
-import com.sowatch.protocol.FileMoves;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.sowatch.protocol.FileMoves;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.source.storage.FileIo;
 import java.io.IOException;

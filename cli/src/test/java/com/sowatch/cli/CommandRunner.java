@@ -1,8 +1,7 @@
-package com.sowatch.cli.tracker;
+package com.sowatch.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.cli.Main;
 import com.sowatch.lab.launcher.LocalCluster;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -13,30 +12,36 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Runs sowatch commands in this process, against a given cluster. */
-record CommandRunner(List<URI> urls, Path credentialFile, Path trustFile) {
-  record Result(int status, String output, String errors) {}
+public record CommandRunner(List<URI> urls, Path credentialFile, Path trustFile) {
+  /** What a command returned and printed. */
+  public record Result(int status, String output, String errors) {
+    public String getAllOutput() {
+      return errors + output;
+    }
+  }
 
-  static CommandRunner forCluster(LocalCluster cluster) {
+  public static CommandRunner forCluster(LocalCluster cluster) {
     return new CommandRunner(cluster.getAdminSettings().urls(), cluster.getCredentialFile(), null);
   }
 
-  static Result tryLocal(Object... arguments) {
+  public static Result tryLocal(Object... arguments) {
     var output = new StringWriter();
     var errors = new StringWriter();
+    String[] words = Arrays.stream(arguments).map(Object::toString).toArray(String[]::new);
     int status =
-        Main.createCommandLine()
+        Main.createCommandLine(words)
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(errors))
-            .execute(Arrays.stream(arguments).map(Object::toString).toArray(String[]::new));
+            .execute(words);
     return new Result(status, output.toString(), errors.toString());
   }
 
   /** Runs a command that needs no cluster and must succeed, and returns its output. */
-  static String runLocal(Object... arguments) {
+  public static String runLocal(Object... arguments) {
     return requireSuccess(tryLocal(arguments));
   }
 
-  Result tryCommand(Object... arguments) {
+  public Result tryCommand(Object... arguments) {
     List<Object> all = new ArrayList<>(List.of(arguments));
     urls.forEach(url -> all.add("--trackers=" + url));
     all.add("--credential-file=" + credentialFile);
@@ -47,12 +52,12 @@ record CommandRunner(List<URI> urls, Path credentialFile, Path trustFile) {
   }
 
   /** Runs a command that must succeed, and returns its output. */
-  String runCommand(Object... arguments) {
+  public String runCommand(Object... arguments) {
     return requireSuccess(tryCommand(arguments));
   }
 
   private static String requireSuccess(Result result) {
-    assertThat(result.status).as(result.errors + result.output).isZero();
+    assertThat(result.status).as(result.getAllOutput()).isZero();
     return result.output;
   }
 }
