@@ -26,13 +26,21 @@ final class SaturationDetector {
 
   private static final double SATURATED_UTILIZATION = 0.9;
 
-  /**
-   * Where threads compete for processors, commits slow down first. Above this utilization, joins
-   * are therefore also shed with a probability that rises from 0 to 1 between these commit delays.
-   */
-  private static final double MIN_CONTENDED_UTILIZATION = 0.4;
+  /** Below this utilization, only a backlog sheds joins. */
+  private static final double LIGHT_UTILIZATION = 0.4;
 
+  /**
+   * A join's heartbeats arrive only seconds later. Weighting it this much more makes the number of
+   * members approach its limit over several heartbeat intervals, without overshooting.
+   */
+  private static final int JOIN_WEIGHT = 6;
+
+  /**
+   * Where threads compete for processors, commits slow down first. Joins are shed with a
+   * probability that rises from 0 to 1 between these commit delays.
+   */
   private static final int MIN_JOIN_COMMIT_DELAY_MS = 40;
+
   private static final int MAX_JOIN_COMMIT_DELAY_MS = 80;
   private static final double COMMIT_DELAY_GAIN = 0.1;
 
@@ -70,6 +78,8 @@ final class SaturationDetector {
   private final LongAdder busyMs;
   private double utilization;
   private double commitDelayMs;
+  private double recentExchangeCount;
+  private double recentJoinCount;
   private long recordedMs;
   private long saturatedMs;
   private int backlogMs;
@@ -85,7 +95,7 @@ final class SaturationDetector {
   /** Counts the time up to {@code endMs} as idle, unless the socket has not been drained. */
   void recordIdleTime(long endMs) {
     if (backlogDatagramCount == 0 && endMs > recordedMs) {
-      utilization = utilization * Math.exp((recordedMs - endMs) / TIME_CONSTANT_MS);
+      updateAverages(0, endMs - recordedMs);
       recordedMs = endMs;
     }
   }
@@ -94,7 +104,7 @@ final class SaturationDetector {
   void recordBusyTime(long endMs) {
     if (endMs > recordedMs) {
       int stepMs = (int) Math.min(endMs - recordedMs, MAX_STEP_MS);
-      utilization = 1 - (1 - utilization) * Math.exp(-stepMs / TIME_CONSTANT_MS);
+      updateAverages(1, stepMs);
       saturatedMs = utilization < SATURATED_UTILIZATION ? 0 : saturatedMs + stepMs;
       busyMs.add(stepMs);
       backlogMs += backlogDatagramCount > 0 ? stepMs : 0;
@@ -126,21 +136,35 @@ final class SaturationDetector {
   /** Returns null if the exchange is admitted, else its refusal. */
   @Nullable Refusal admitExchange(Purpose purpose) {
     if (!shouldShed(purpose)) {
+      recentExchangeCount++;
+      recentJoinCount += purpose == Purpose.JOIN ? 1 : 0;
       return null;
     }
     Refusal refusal = AdmissionController.createRefusal(purpose, random);
     return new Refusal(refusal.reason(), refusal.retryAfterMs() * getRetryFactor(purpose));
   }
 
+  private void updateAverages(double busyShare, long durationMs) {
+    double decay = Math.exp(-durationMs / TIME_CONSTANT_MS);
+    utilization = busyShare + (utilization - busyShare) * decay;
+    recentExchangeCount *= decay;
+    recentJoinCount *= decay;
+  }
+
+  private boolean shouldShedJoin() {
+    if (isBufferFilling || hasBacklog(JOIN_BACKLOG_MS)) {
+      return true;
+    }
+    double weightedUtilization =
+        utilization * (1 + JOIN_WEIGHT * recentJoinCount / (recentExchangeCount + 1));
+    return utilization > LIGHT_UTILIZATION
+        && (weightedUtilization > random.nextDouble(MIN_JOIN_UTILIZATION, SATURATED_UTILIZATION)
+            || commitDelayMs > random.nextInt(MIN_JOIN_COMMIT_DELAY_MS, MAX_JOIN_COMMIT_DELAY_MS));
+  }
+
   private boolean shouldShed(Purpose purpose) {
     return switch (purpose) {
-      case JOIN, AUDIT ->
-          isBufferFilling
-              || hasBacklog(JOIN_BACKLOG_MS)
-              || utilization > random.nextDouble(MIN_JOIN_UTILIZATION, SATURATED_UTILIZATION)
-              || (utilization > MIN_CONTENDED_UTILIZATION
-                  && commitDelayMs
-                      > random.nextInt(MIN_JOIN_COMMIT_DELAY_MS, MAX_JOIN_COMMIT_DELAY_MS));
+      case JOIN, AUDIT -> shouldShedJoin();
       case REFRESH -> isSaturated(REFRESH_BACKLOG_MS);
       case REPAIR -> isSaturated(REPAIR_BACKLOG_MS);
       case HEARTBEAT ->
