@@ -48,21 +48,16 @@ final class SaturationDetector {
   private static final int MIN_BACKLOG_DATAGRAM_COUNT = 256;
 
   private static final int JOIN_BACKLOG_MS = 150;
-
-  /** If refusals do not end the backlog, joins get no reply, with a probability that rises to 1. */
-  private static final int MIN_JOIN_DISCARD_BACKLOG_MS = 200;
-
-  private static final int MAX_JOIN_DISCARD_BACKLOG_MS = 400;
-  private static final int REFRESH_BACKLOG_MS = 400;
-  private static final int REPAIR_BACKLOG_MS = 450;
+  private static final int REFRESH_BACKLOG_MS = 300;
+  private static final int REPAIR_BACKLOG_MS = 400;
 
   /** Heartbeats are refused with a probability that rises from 0 to 1 between these backlogs. */
   private static final int MIN_HEARTBEAT_BACKLOG_MS = 500;
 
   private static final int MAX_HEARTBEAT_BACKLOG_MS = 800;
 
-  /** If the backlog lasts this long although nothing is admitted, reading alone saturates. */
-  private static final int DISCARD_BACKLOG_MS = 1_200;
+  /** If the backlog lasts this long although nothing is admitted, refusals alone saturate. */
+  private static final int DISCARD_BACKLOG_MS = 1_500;
 
   /** A shorter saturation may be the backlog of a pause, so it sheds only joins. */
   private static final int MIN_SATURATION_MS = 1_000;
@@ -185,13 +180,8 @@ final class SaturationDetector {
    * Returns whether to discard datagrams unread until the socket is drained. Otherwise the queue
    * would outlast the clients' timeouts, and every reply would be useless.
    */
-  boolean shouldDiscardAll() {
+  boolean shouldDiscard() {
     return isSaturated(DISCARD_BACKLOG_MS);
-  }
-
-  /** Returns whether to save even the refusal of a join, which costs more than reading it. */
-  boolean shouldDiscardJoin() {
-    return isSaturated(random.nextInt(MIN_JOIN_DISCARD_BACKLOG_MS, MAX_JOIN_DISCARD_BACKLOG_MS));
   }
 
   private boolean isSaturated(int minBacklogMs) {

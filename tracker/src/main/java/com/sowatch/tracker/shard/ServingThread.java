@@ -177,7 +177,7 @@ final class ServingThread implements UdpSocket.Receiver {
   @Override
   public void onDatagram(ByteBuffer datagram, InetSocketAddress origin) {
     saturation.recordDatagram(MonotonicClock.readMs());
-    if (saturation.shouldDiscardAll()) {
+    if (saturation.shouldDiscard()) {
       node.metrics.drops.incrementCount(DropCause.SATURATED);
     } else {
       received.addDatagram(datagram, origin);
@@ -255,10 +255,6 @@ final class ServingThread implements UdpSocket.Receiver {
       if (e.getRejectionCause() == RejectionCause.EXPIRED) {
         writeDatagram(codec.sealExpiryNotice(datagram), origin);
       }
-      return;
-    }
-    if (request.getExchange().purpose() == Purpose.JOIN && saturation.shouldDiscardJoin()) {
-      node.metrics.drops.incrementCount(DropCause.SATURATED);
       return;
     }
     var sender =

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Runs the detector in virtual time, in a model thread that saturates at 10,000 exchanges/s. */
@@ -30,17 +31,20 @@ class SaturationDetectorTest {
 
   @Test
   void admitsEverythingAt70PercentOfSaturation() {
-    runThread(10_000, 6, 1);
+    for (int i = 0; i < 1_000; i++) {
+      runThread(9, 7, 0);
+      runThread(1, 6, 1);
+    }
 
     assertThat(refusedCounts).containsOnly(0);
   }
 
   @Test
-  void floodOfJoinsTakesOnlyWhatHeartbeatsLeave() {
+  void floodOfJoinsIsAdmittedGraduallyAndDelaysNoHeartbeat() {
     runThread(10_000, 4, 16);
 
     assertThat(refusedCounts[Purpose.HEARTBEAT.ordinal()]).isZero();
-    assertThat(admittedCounts[Purpose.JOIN.ordinal()]).isGreaterThan(10_000);
+    assertThat(admittedCounts[Purpose.JOIN.ordinal()]).isBetween(1_000, 5_000);
     assertThat(discardedCount).isZero();
     assertThat(maxDelayMs).isLessThan(250);
   }
@@ -69,14 +73,24 @@ class SaturationDetectorTest {
   }
 
   @Test
-  void heartbeatsAreAdmittedWhenRefusalsAloneWouldSaturate() {
+  void queueStaysBoundedWhenRefusalsAloneSaturate() {
     runThread(3_000, 2, 100);
     resetCounts();
     runThread(5_000, 2, 100);
 
     assertThat(discardedCount).isPositive();
-    assertThat(refusedCounts[Purpose.HEARTBEAT.ordinal()]).isZero();
-    assertThat(maxDelayMs).isLessThan(250);
+    assertThat(admittedCounts[Purpose.HEARTBEAT.ordinal()]).isPositive();
+    assertThat(maxDelayMs).isLessThan(1_500);
+  }
+
+  @Test
+  void slowCommitsShedJoinsOnlyOnBusyThread() {
+    IntStream.range(0, 50).forEach(_ -> detector.recordCommitDelay(200));
+    runThread(2_000, 2, 0);
+    assertThat(detector.admitExchange(Purpose.JOIN)).isNull();
+
+    runThread(2_000, 6, 0);
+    assertThat(detector.admitExchange(Purpose.JOIN)).isNotNull();
   }
 
   @Test
@@ -124,8 +138,7 @@ class SaturationDetectorTest {
   /** Returns the cost in microseconds. */
   private int handleDatagram(Datagram datagram) {
     detector.recordDatagram(nowMs);
-    if (detector.shouldDiscardAll()
-        || (datagram.purpose() == Purpose.JOIN && detector.shouldDiscardJoin())) {
+    if (detector.shouldDiscard()) {
       discardedCount++;
       return DISCARD_MICROS;
     }
