@@ -26,19 +26,24 @@ final class SaturationDetector {
 
   private static final double SATURATED_UTILIZATION = 0.9;
 
-  /** Below this utilization, only a backlog sheds joins. */
-  private static final double LIGHT_UTILIZATION = 0.4;
-
   /**
    * A join's heartbeats arrive only seconds later. Weighting it this much more makes the number of
    * members approach its limit over several heartbeat intervals, without overshooting.
    */
   private static final int JOIN_WEIGHT = 6;
 
+  /** A viewer that finds no source asks again every second, so it counts as this many joins. */
+  private static final int SHORTAGE_WEIGHT = 4;
+
+  /** Keeps a few joins on a nearly idle thread from counting as a large share. */
+  private static final int MIN_EXCHANGE_COUNT = 200;
+
   /**
-   * Where threads compete for processors, commits slow down first. Joins are shed with a
-   * probability that rises from 0 to 1 between these commit delays.
+   * Where threads compete for processors, commits slow down first. Above this utilization, joins
+   * are shed with a probability that rises from 0 to 1 between these commit delays.
    */
+  private static final double MIN_CONTENDED_UTILIZATION = 0.4;
+
   private static final int MIN_JOIN_COMMIT_DELAY_MS = 40;
 
   private static final int MAX_JOIN_COMMIT_DELAY_MS = 80;
@@ -117,6 +122,11 @@ final class SaturationDetector {
     commitDelayMs += COMMIT_DELAY_GAIN * (Math.min(delayMs, MAX_STEP_MS) - commitDelayMs);
   }
 
+  /** Notes that a viewer was refused for lack of a source. */
+  void recordShortage() {
+    recentJoinCount += SHORTAGE_WEIGHT;
+  }
+
   /** Notes that the receive buffer is about to overflow. */
   void recordFillingBuffer() {
     isBufferFilling = true;
@@ -150,11 +160,11 @@ final class SaturationDetector {
     if (isBufferFilling || hasBacklog(JOIN_BACKLOG_MS)) {
       return true;
     }
-    double weightedUtilization =
-        utilization * (1 + JOIN_WEIGHT * recentJoinCount / (recentExchangeCount + 1));
-    return utilization > LIGHT_UTILIZATION
-        && (weightedUtilization > random.nextDouble(MIN_JOIN_UTILIZATION, SATURATED_UTILIZATION)
-            || commitDelayMs > random.nextInt(MIN_JOIN_COMMIT_DELAY_MS, MAX_JOIN_COMMIT_DELAY_MS));
+    double joinShare = recentJoinCount / Math.max(recentExchangeCount, MIN_EXCHANGE_COUNT);
+    return utilization * (1 + JOIN_WEIGHT * joinShare)
+            > random.nextDouble(MIN_JOIN_UTILIZATION, SATURATED_UTILIZATION)
+        || (utilization > MIN_CONTENDED_UTILIZATION
+            && commitDelayMs > random.nextInt(MIN_JOIN_COMMIT_DELAY_MS, MAX_JOIN_COMMIT_DELAY_MS));
   }
 
   private boolean shouldShed(Purpose purpose) {

@@ -6,6 +6,7 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Refusal;
+import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectedException;
@@ -207,6 +208,10 @@ final class ServingThread implements UdpSocket.Receiver {
     saturation.recordCommitDelay(commitDelayMs);
     saturation.recordIdleTime(MonotonicClock.readMs());
     for (Batch.AddressedReply addressed : replies) {
+      Refusal refusal = addressed.reply().refusal();
+      if (refusal != null && refusal.reason() == RefusalReason.NO_SOURCE) {
+        saturation.recordShortage();
+      }
       sendReply((ClientSender) addressed.recipient(), addressed.reply(), addressed.datagram());
     }
     socket.flush();

@@ -100,6 +100,17 @@ class SaturationDetectorTest {
     assertThat(detector.admitExchange(Purpose.JOIN).retryAfterMs()).isBetween(10_000, 30_000);
   }
 
+  @Test
+  void shortageOfSourcesShedsJoinsEarlier() {
+    runThread(2_000, 3, 0);
+    assertThat(detector.admitExchange(Purpose.JOIN)).isNull();
+
+    IntStream.range(0, 300).forEach(_ -> detector.recordShortage());
+
+    assertThat(detector.admitExchange(Purpose.JOIN)).isNotNull();
+    assertThat(detector.admitExchange(Purpose.REPAIR)).isNull();
+  }
+
   private void runThread(int durationMs, int heartbeatsPerMs, int joinsPerMs) {
     int budgetMicros = 0;
     for (int i = 0; i < durationMs; i++) {
