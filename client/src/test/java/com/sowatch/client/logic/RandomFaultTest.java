@@ -62,6 +62,10 @@ class RandomFaultTest {
       assertThat(viewer.startedTransfers)
           .hasSizeLessThanOrEqualTo(lastPiece - lastPieces.get(viewer) + 4)
           .noneMatch(Transfer::isDirect);
+      if (viewer.lastContendedMs < cluster.nowMs - 40_000 - BufferPolicy.FULL_BUFFER_MS) {
+        assertThat(viewer.startedTransfers).hasSizeBetween(8, 14);
+        assertThat(lastPiece).isLessThanOrEqualTo(turnPiece + 2);
+      }
       assertThat(viewer.latePieceCount).isZero();
       assertThat(viewer.sentExchanges).hasSizeLessThan(60);
     }

@@ -86,6 +86,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment {
   ViewerAgent agent;
   int firstByteDelayMs;
   int latePieceCount;
+  long lastContendedMs = Long.MIN_VALUE;
   long persistedMapVersion;
 
   TestViewer(TestCluster cluster, long peerId, int slotCount) {
@@ -190,6 +191,9 @@ final class TestViewer extends TestNode implements ViewerEnvironment {
 
   @Override
   void handleReply(Reply reply) {
+    if (reply.acknowledgement() != null && reply.acknowledgement().isSourceContended()) {
+      lastContendedMs = cluster.nowMs;
+    }
     agent.onReply(reply, cluster.nowMs);
   }
 
