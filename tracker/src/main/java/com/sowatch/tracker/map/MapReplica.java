@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -104,8 +105,18 @@ final class MapReplica {
   /** Activates the version {@code tag}, which must be committed, if it is staged here. */
   void activateStagedVersion(String tag) throws IOException {
     MapFile file = store.findStagedFile(tag);
-    if (file != null) {
+    if (file == null) {
+      return;
+    }
+    try {
       activateFile(file);
+    } catch (NoSuchFileException e) {
+      // Another thread may have activated and renamed it; it holds the lock until it is active.
+      synchronized (this) {
+        if (active.getVersion() < file.info().version()) {
+          throw e;
+        }
+      }
     }
   }
 
