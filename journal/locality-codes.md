@@ -45,5 +45,23 @@ A version with the same PIDs now keeps its predecessor's codes while they fit. F
 | Groups permuted | 2.156 | 1.703 | 1.788 | 6,000 |
 
 So fresh codes gain nothing after a repricing. My first threshold, 1.15, kept the meaningless codes of a flat map; it is 1.05. Averaging logarithms separated the cases only slightly better.
-Codes now depend on history, so the publisher computes them once and they travel with the version. Adding or removing a PID still derives all codes afresh.
+Codes now depend on history, so the publisher computes them once and they travel with the version.
 In two later runs p99 was back under 30 ms within 10 s of the update. A cap on datagram reads was fixed in between, so that gain cannot be credited to this change alone.
+
+## Adding and removing PIDs
+
+Removing one PID of 6,000 changed 638 codes, because siblings are halved by group count. The remaining PIDs now keep their codes, subject to the same test of fit, and an added PID takes the next free code after
+its nearest old PID. That holds only if it is as close to that PID as that PID's other neighbours are. Otherwise a new ISP would be scattered over the old ones, and 64 sampled viewers would not notice.
+
+Any change of locations made a shard re-index each swarm on its next use. I had assumed that this spread the work, but the large swarms, which have most holders, are all used within the first batch.
+A holder now moves at its next heartbeat. Until then a search meets it at its old key, and looks up its new group, which a version beside the stored group asks for. So costs are right at once,
+and only the search order is stale, for up to 5 s.
+
+One shard with 170,000 viewers, 3,000 servers and 500,000 prefixes, without I/O, in 20 ms batches; four changes each, with 638 changed codes:
+
+| | Longest batch, ms | Mean batch over the next 4 s, ms | Steady mean, ms |
+|---|---|---|---|
+| Each swarm at once | 83, 77, 97, 104 | 3.4 to 3.9 | 2.6 to 3.0 |
+| Each holder at its heartbeat | 9, 7, 6, 7 | 2.7 to 2.9 | 1.5 to 1.9 |
+
+The second build also had cheaper heartbeats, which explains the steady means. With no changed code, its longest batches were 7 to 10 ms, so stable codes do not shorten the stall; they only keep viewers in their partitions.

@@ -36,8 +36,66 @@ One cluster of three followed another over an update stream; the first 1 GB copy
 and of the upstream or a follower during the stream. Each push made exactly one version, and 15,641 samples of three columns from all six trackers showed no mixed map and no falling version.
 
 The protocol keeps maps away from Raft, but the collector does not: a new version is 144 MB of young objects that all survive. With a heap that grew and shrank on demand, the first full push gave G1 pauses of
-463 and 516 ms, and leaders lost their leases. With `-Xms2g -XX:+AlwaysPreTouch`, two runs had no pause above 100 ms and no lost lease. List p99 still reached 60 and 85 ms for 5 s during an update, on a busy machine;
-the cause was not isolated. Not tried: columns outside the heap, and ZGC.
+463 and 516 ms, and leaders lost their leases. With `-Xms2g -XX:+AlwaysPreTouch`, two runs had no pause above 100 ms and no lost lease. List p99 still reached 60 and 85 ms for 5 s during an update, on a busy machine.
+
+## List latency during a large update
+
+With 16 trackers on separate machines, list p99 reached 1,135 ms while the largest ISP's costs changed. I expected the collector, and had planned columns outside the heap.
+Logs of pauses, of commit delays and of each phase of an update showed two larger causes. The upload and the parser, which uses one thread, hardly showed.
+
+1. **The publisher sent the 63 MB delta to every peer at once.** Its own shards' commits took up to 107 ms during that second, a collector pause of 48 ms included. The load grows with the number of trackers.
+2. **A map file was written to the page cache and synced once.** Every Raft sync on that disk waited for all of it. The 144 MB snapshot that follows every third such update
+   was the worst, because all trackers write it at the same time.
+
+The setup: 6 trackers on 4-vCPU VMs with 2 GB heaps, user-space tunnels between them, 80,000 simulated viewers from an 8-vCPU VM, and a 480 MB patch every 20 s from another VM.
+One build held all variants, which took turns. Each figure is the highest list p99, in ms, of the 5 s windows around one update. Between updates it was 29 to 39 ms.
+
+| Variant | Run 1, default G1 | Run 2, 15 ms pause goal | Until every tracker has it, run 2 |
+|---|---|---|---|
+| Before | 45, 46, (70) | 53, 64, (74) | 2.1 to 2.9 s |
+| Only syncs of 1 MB blocks | 48, 48, (118) | 66, 43, (65) | 1.9 to 2.6 s |
+| Only the relay tree | 49, 40, (70) | 39, 41, 49 | 2.2 to 2.5 s |
+| Only 40 MB/s for each transfer | 40, 52, (67) | 44, 42, 51 | 2.4 to 2.6 s |
+| Only no second fetch | 54, (74), (79) | | |
+| All | 61, 34, 37, 30, (88), (65) | 77, 39, (61) | 2.4 to 2.8 s |
+
+In parentheses, one tracker's host was contended, and its windows between updates were at 43 to 65 ms too. The 61 and the 77 each fell in the second update of a run, during the upload,
+when no tracker had a slow commit. Their cause is unknown. With so few samples the ranges overlap; the next table is clearer.
+
+Those disks sync in under 1 ms. With the same disks limited to 125 MiB/s, as a common cloud volume is, and the other three changes on:
+
+| Map files | List p99, ms | Slowest commit, ms |
+|---|---|---|
+| One sync | 235, 215, 220; with a snapshot 847, 831 | 953 |
+| `O_DSYNC`, 1 MB blocks | 46, 54, 46; with a snapshot 39 | 79 |
+
+One more snapshot, with 321 ms, was written while the limit and the variant were being switched, and is in neither table. Raft snapshots had the same pattern, and now use the same stream. That was not measured.
+
+| Other options for the fan-out | Result |
+|---|---|
+| One peer at a time | 31 and 34 ms, against 54 and 67 in that run. About 1 s for each peer, so 6 trackers already miss the 5 s target |
+| 100 MB/s over all peers | 31 and 36 ms, but about 5 s with 6 trackers |
+| 40 MB/s for each peer, without a tree | In the table above. With 30 trackers it needs 9 Gbit/s |
+| Staging on three trackers, and the others pull | Not built: it gives up the majority, and each round of pulls waits for a whole file |
+| **A binary tree that relays while it receives** | Chosen. No link carries more than 80 MB/s at any cluster size. Acknowledgements go straight to the publisher, so the majority rule is unchanged |
+
+The tree has been measured with 6 trackers only, so it is an inference that it removes the 1,135 ms.
+
+The other suspects:
+
+- **The collector.** Young pauses around an update were 20 to 58 ms on 4 vCPUs, against 20 to 50 ms at other times. With three trackers on one 8-vCPU machine, the worst windows were
+  28, 34, 44 and 48, 32, 70 ms under G1, and 33, 27, 44 ms under ZGC, which had no pause above 8 ms. The highest of each three coincided with the snapshot's sync, and the 48 with a pause of 82 ms.
+  So the collector is the third cause. Columns stay on the heap.
+- **Viewers that are ahead of a shard.** 24 `MAP_BEHIND` refusals in 58 updates.
+- **A second fetch.** A tracker that was still decoding at the commit saw a missing version, and fetched and decoded it again: up to 10 times in 25 updates on one tracker.
+  It now waits up to 6 s. My first version waited during any candidate, even one that was itself waiting for the catch-up, and made a test of concurrent pushes several times slower.
+
+That test also exposed an older race. The publisher and the activation thread could both read a staged file while one of them renamed it, and a committed push then returned 503.
+
+## The lab's first push
+
+On loopback, the time before the warm-up was 5 s for building the maps, 6 s for formatting the full map, 6 s for formatting a patch, and 12 s for the upload and distribution, one after another.
+The full map is now formatted into the upload, and patches are formatted meanwhile. With 6 trackers on separate VMs and no patch, the warm-up began after 15 and 30 s; the tunnel then limits the upload.
 
 ## Known limits
 
