@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * predecessor could have committed.
  */
 final class LeaseLedger {
-  private static final int CHARGED_MS = Timing.LEASE_MS + Timing.DRIFT_MARGIN_MS;
+  static final int CHARGED_MS = Timing.LEASE_MS + Timing.DRIFT_MARGIN_MS;
   private static final int MAX_EXPIRIES_PER_TICK = 2_000;
   private static final int RECORD_BYTES = 32;
 

@@ -10,15 +10,17 @@ import com.sowatch.protocol.Role;
 final class MemberPrefetcher {
   private final MemberRegistry registry;
   private final SwarmRegistry swarms;
+  private final Locator locator;
   private final Member placeholder = new Member(0, 0);
 
   /** Stored so that the JIT compiler keeps the reads. */
   @SuppressWarnings("unused")
   private long checksum;
 
-  MemberPrefetcher(MemberRegistry registry, SwarmRegistry swarms) {
+  MemberPrefetcher(MemberRegistry registry, SwarmRegistry swarms, Locator locator) {
     this.registry = registry;
     this.swarms = swarms;
+    this.locator = locator;
   }
 
   void prefetchMembers(long[] peerIds, int count) {
@@ -51,11 +53,19 @@ final class MemberPrefetcher {
     }
     for (Member member : members) {
       for (Lease lease : member.leases) {
-        sum += readReferences(lease.source);
+        sum += readReferences(lease.source) + readCost(lease.source, member);
       }
       sum += readIndexEntries(member, 2);
     }
     checksum = sum;
+  }
+
+  /** An outdated group may lie outside the map. */
+  private int readCost(Member source, Member viewer) {
+    int version = locator.getLocationsVersion();
+    return source.locationsVersion == version && viewer.locationsVersion == version
+        ? (int) locator.getTopology().getCost(source.group, viewer.group)
+        : 0;
   }
 
   /** A member spans four cache lines. The JVM orders fields by size, with references last. */

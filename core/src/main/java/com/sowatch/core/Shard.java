@@ -32,16 +32,11 @@ import org.jspecify.annotations.Nullable;
  * rolled back.
  */
 public final class Shard {
-  /** Viewers send earlier when a piece completes, so the typical interval is one piece. */
-  private static final int VIEWER_INTERVAL_MS = 4_500;
-
-  private static final int INTERVAL_JITTER_MS = 250;
-
   /** After the interval, covers two retransmissions. Then the source has missed a heartbeat. */
   private static final int HEARTBEAT_GRACE_MS = 1_500;
 
   private static final int WARM_UP_MS =
-      VIEWER_INTERVAL_MS + INTERVAL_JITTER_MS + HEARTBEAT_GRACE_MS;
+      HeartbeatScheduler.VIEWER_INTERVAL_MS + HeartbeatScheduler.JITTER_MS + HEARTBEAT_GRACE_MS;
 
   /** A longer gap between calls means that the process was paused. */
   private static final int PAUSE_THRESHOLD_MS = 1_000;
@@ -49,7 +44,6 @@ public final class Shard {
   private static final int SHORTAGE_WEIGHT = 16;
 
   private final int shardId;
-  private final RandomGenerator random;
   private final Authenticator authenticator;
   private final RecordWriter writer = new RecordWriter();
   private final Locator locator;
@@ -62,6 +56,7 @@ public final class Shard {
   private final UsageProcessor usageProcessor;
   private final RankingInspector inspector;
   private final ListService listService;
+  private final HeartbeatScheduler scheduler;
   private RoutingTable routing;
   private List<Batch.AddressedReply> replies = new ArrayList<>();
   private long batchOpenedMs;
@@ -86,17 +81,17 @@ public final class Shard {
     Arguments.checkRange("term", term, 1, Long.MAX_VALUE);
     this.shardId = shardId;
     this.routing = routing;
-    this.random = random;
     this.authenticator = authenticator;
     locator = new Locator(topology);
     swarms = new SwarmRegistry(locator, nowMs);
     servers = new ServerIndex(locator);
     members = new MemberRegistry(table, writer, swarms, servers, nowMs);
-    prefetcher = new MemberPrefetcher(members, swarms);
+    prefetcher = new MemberPrefetcher(members, swarms, locator);
     ledger = new LeaseLedger(shardId, table, writer, members, swarms, term, nowMs);
     guard = new SessionGuard(term, authenticator, nowMs);
     usageProcessor = new UsageProcessor(members, swarms, locator, observer, nowMs);
     Ranker ranker = new Ranker(locator, servers, swarms);
+    scheduler = new HeartbeatScheduler(ranker, random);
     inspector = new RankingInspector(locator, servers, swarms, ranker);
     listService =
         new ListService(
@@ -147,7 +142,7 @@ public final class Shard {
           new Acknowledgement(
               stamp,
               true,
-              VIEWER_INTERVAL_MS,
+              HeartbeatScheduler.VIEWER_INTERVAL_MS,
               member.getHoldingsSequence(exchange.incarnation()),
               member.leaseCount,
               0,
@@ -269,8 +264,9 @@ public final class Shard {
     long nowMs = stamp.timeMs();
     boolean isRetransmission =
         member.incarnation == exchange.incarnation() && member.lastSequence == exchange.sequence();
+    long elapsedMs = nowMs - member.lastHeardMs;
     updateSession(member, sender, exchange, stamp);
-    int intervalMs = chooseIntervalMs(member);
+    int intervalMs = scheduler.chooseIntervalMs(member, routing.directory().getShardCount());
     member.listableUntilMs = Member.NEVER;
     if (isEchoFresh) {
       member.lastEchoedStampMs = Math.max(member.lastEchoedStampMs, exchange.echo().timeMs());
@@ -297,8 +293,12 @@ public final class Shard {
     if (demand != null) {
       Swarm swarm = swarms.getSwarm(demand.titleId());
       locator.locateMember(member);
-      swarm.recordExchange(member.localityKey, exchange.purpose() == Purpose.JOIN, nowMs);
+      swarm.recordExchange(
+          member.localityKey, exchange.purpose() == Purpose.JOIN, elapsedMs, nowMs);
       answer = listService.answerDemand(member, exchange.purpose(), demand, swarm, nowMs);
+    }
+    if (exchange.offer() == null && answer.refusal() == null) {
+      intervalMs = Math.max(intervalMs, scheduler.findIdleMs(member, demand, nowMs));
     }
     var acknowledgement =
         new Acknowledgement(
@@ -352,22 +352,12 @@ public final class Shard {
     }
   }
 
-  /** A server talks to every shard, so its interval grows with their number. */
-  private int chooseIntervalMs(Member member) {
-    int meanMs =
-        member.isServer
-            ? Math.clamp(routing.directory().getShardCount() * 160L, 1_000, 4_000)
-            : VIEWER_INTERVAL_MS;
-    return meanMs + random.nextInt(-INTERVAL_JITTER_MS, INTERVAL_JITTER_MS + 1);
-  }
-
   private int takeDemandWeight(Member source, long nowMs) {
     int recentDemand = source.recentDemand;
     source.recentDemand = 0;
     if (source.isServer) {
       return Math.min(65_535, 2 + recentDemand);
     }
-
     return source.leaseCount >= source.budget && swarms.hasShortage(source, nowMs)
         ? SHORTAGE_WEIGHT
         : 1;

@@ -11,6 +11,9 @@ final class Swarm {
   /** Keys are sampled only in swarms that exceed this many exchanges between load reports. */
   private static final int SAMPLE_THRESHOLD = 32;
 
+  /** A playing viewer sends about one exchange in this time, unless it idles. */
+  private static final int EXCHANGE_PERIOD_MS = 4_000;
+
   private static final int SHORTAGE_COUNT = 4;
   private static final int SHORTAGE_DURATION_MS = 10_000;
 
@@ -22,6 +25,10 @@ final class Swarm {
 
   // Since the last load report.
   int exchangeCount;
+
+  /** The viewing time that those exchanges stand for. */
+  long viewingMs;
+
   int joinCount;
   long lastDemandMs = Member.NEVER;
 
@@ -45,7 +52,9 @@ final class Swarm {
     return !freeHolders.isEmpty() || !claimableHolders.isEmpty();
   }
 
-  void recordExchange(long localityKey, boolean isJoin, long nowMs) {
+  /** {@code elapsedMs} is the time since the viewer's previous exchange. */
+  void recordExchange(long localityKey, boolean isJoin, long elapsedMs, long nowMs) {
+    viewingMs += Math.clamp(elapsedMs, EXCHANGE_PERIOD_MS, HeartbeatScheduler.IDLE_INTERVAL_MS);
     lastDemandMs = nowMs;
 
     joinCount += isJoin ? 1 : 0;

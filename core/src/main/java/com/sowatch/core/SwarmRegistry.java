@@ -16,9 +16,6 @@ final class SwarmRegistry {
   private static final int REPORTED_TITLE_COUNT = 8;
   private static final int IDLE_RETENTION_MS = 30_000;
 
-  /** A playing viewer sends about one exchange in this time. */
-  private static final double EXCHANGE_PERIOD_MS = 4_000;
-
   private final Locator locator;
   private final Int2ObjectHashMap<Swarm> swarms = new Int2ObjectHashMap<>();
   private long loadWindowStartMs;
@@ -109,10 +106,10 @@ final class SwarmRegistry {
     PriorityQueue<Swarm> busiest =
         new PriorityQueue<>(Comparator.comparingInt(swarm -> swarm.exchangeCount));
     List<Swarm> reported = new ArrayList<>();
-    long exchangeCount = 0;
+    long viewingMs = 0;
     long joinCount = 0;
     for (Swarm swarm : swarms.values()) {
-      exchangeCount += swarm.exchangeCount;
+      viewingMs += swarm.viewingMs;
       joinCount += swarm.joinCount;
       if (swarm.exchangeCount > 0) {
         (splitTitleIds.contains(swarm.titleId) ? reported : busiest).add(swarm);
@@ -127,22 +124,20 @@ final class SwarmRegistry {
             .map(swarm ->
                 new ShardLoad.TitleLoad(
                     swarm.titleId,
-                    (int) (swarm.exchangeCount * EXCHANGE_PERIOD_MS / windowMs),
+                    (int) (swarm.viewingMs / windowMs),
                     swarm.joinCount * 1_000.0 / windowMs,
                     swarm.getSampleKeys()))
             .toList();
     for (Iterator<Swarm> iterator = swarms.values().iterator(); iterator.hasNext(); ) {
       Swarm swarm = iterator.next();
       swarm.exchangeCount = 0;
+      swarm.viewingMs = 0;
       swarm.joinCount = 0;
       if (swarm.lastDemandMs < nowMs - IDLE_RETENTION_MS && !swarm.hasHolders()) {
         iterator.remove();
       }
     }
     return new ShardLoad(
-        shardId,
-        (int) (exchangeCount * EXCHANGE_PERIOD_MS / windowMs),
-        joinCount * 1_000.0 / windowMs,
-        titles);
+        shardId, (int) (viewingMs / windowMs), joinCount * 1_000.0 / windowMs, titles);
   }
 }
