@@ -113,6 +113,13 @@ class BrokenSystemTest {
   @Test
   void shardClockRunsSlowViolatesSilence() {
     system.shardClock = nowMs -> nowMs / 8;
+    // A report of an unreachable peer would usually unlist it before its silence counts.
+    system.exchangeFault =
+        exchange ->
+            replaceParts(
+                exchange,
+                exchange.offer(),
+                new Usage(exchange.usage().leases(), List.of(), 0, 0, 0));
 
     assertViolation(Promise.SILENCE, "whose last message was at");
   }
