@@ -19,7 +19,11 @@ import java.util.random.RandomGenerator;
  * every other method.
  */
 public final class ServerAgent implements TrackerClient.Delegate {
+  /** A new title may reach every server at once; they spread their reports over this time. */
+  static final int ADDITION_SPREAD_MS = 500;
+
   private final TrackerClient client;
+  private final RandomGenerator random;
   private final BitSet confirmedShardIds = new BitSet();
   private BitSet registeredTitleIds = new BitSet();
   private boolean isStopping;
@@ -39,6 +43,7 @@ public final class ServerAgent implements TrackerClient.Delegate {
       RandomGenerator random,
       long nowMs) {
     Arguments.checkRange("slotCount", slotCount, 1, Limits.MAX_SLOT_COUNT);
+    this.random = random;
     // A server keeps no record of its starts: it learns from the shards what is still leased.
     client =
         new TrackerClient(
@@ -55,9 +60,19 @@ public final class ServerAgent implements TrackerClient.Delegate {
     BitSet changedTitleIds = (BitSet) titleIds.clone();
     changedTitleIds.xor(registeredTitleIds);
     if (!changedTitleIds.isEmpty() && !isStopping) {
+      boolean isUrgent =
+          registeredTitleIds.isEmpty() || registeredTitleIds.intersects(changedTitleIds);
       registeredTitleIds = (BitSet) titleIds.clone();
       List<Holding> holdings = buildHoldings(changedTitleIds);
-      client.getLinks().forEach(link -> registerHoldings(link, holdings, nowMs));
+      for (TrackerLink link : client.getLinks()) {
+        if (isUrgent || link.pendingExchange != null) {
+          registerHoldings(link, holdings, nowMs);
+        } else {
+          holdings.forEach(link.holdings::putHolding);
+          long reportMs = Math.max(link.notBeforeMs, nowMs + random.nextInt(ADDITION_SPREAD_MS));
+          link.dueMs = Math.min(link.dueMs, reportMs);
+        }
+      }
     }
   }
 

@@ -78,6 +78,19 @@ class ServerAgentTest {
     assertThat(storedHoldings.values()).containsOnly(RangeSet.EMPTY);
   }
 
+  @Test
+  void reportsAddedTitleAfterARandomDelay() {
+    agent.setTitles(BitSet.valueOf(new long[] {0b01}), nowMs);
+    answerExchanges(3);
+
+    agent.setTitles(BitSet.valueOf(new long[] {0b11}), nowMs);
+    answerExchanges(1);
+    assertThat(storedHoldings).containsEntry(0, RangeSet.of(0, 1));
+    answerExchanges(ServerAgent.ADDITION_SPREAD_MS / 100);
+
+    assertThat(storedHoldings).containsEntry(0, RangeSet.of(0, 2));
+  }
+
   /** Each round takes 100 ms. Only the second shard's holdings are recorded. */
   private void answerExchanges(int roundCount) {
     for (int round = 0; round < roundCount; round++, nowMs += 100) {
