@@ -1,5 +1,7 @@
 package com.sowatch.lab.cluster;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.sowatch.lab.check.Measurements;
 import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.check.PartitionRecorder;
@@ -15,6 +17,7 @@ import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Route;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.auth.KeyRing;
 import java.io.IOException;
@@ -87,6 +90,7 @@ final class Generator implements HostRuntime, AutoCloseable {
   private final ClientSocket socket;
   private final HostGroup group;
   private final List<Arrival> arrivals = new ArrayList<>();
+  private final Interner<Route> routes = Interners.newStrongInterner();
   private int trackerFaultCount;
   private long discardedCount;
 
@@ -205,8 +209,22 @@ final class Generator implements HostRuntime, AutoCloseable {
 
   private void receiveReply(long peerId, Endpoint tracker, Reply reply) {
     if (!state.mutedTrackers.contains(tracker)) {
-      arrivals.add(new Arrival(peerId, reply));
+      arrivals.add(new Arrival(peerId, internRoute(reply)));
     }
+  }
+
+  /** Every host keeps its route. A shared copy stays cached, and saves six objects a host. */
+  private Reply internRoute(Reply reply) {
+    return reply.route() == null
+        ? reply
+        : new Reply(
+            reply.shardId(),
+            reply.incarnation(),
+            reply.sequence(),
+            reply.acknowledgement(),
+            reply.list(),
+            reply.refusal(),
+            routes.intern(reply.route()));
   }
 
   /** The time is read after the datagrams, so that no reply seems to precede its cause. */

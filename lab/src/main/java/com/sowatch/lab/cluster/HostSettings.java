@@ -36,6 +36,9 @@ public record HostSettings(int threadCount, double auditShare, @Nullable Sharing
   /** Leaves a thread about half idle, for crowds and failovers. */
   private static final int VIEWERS_PER_THREAD = 25_000;
 
+  /** Each thread wakes every millisecond. These carry as many viewers as 32 processors can. */
+  private static final int MAX_DEFAULT_THREAD_COUNT = 20;
+
   public HostSettings {
     Arguments.checkRange("the number of threads", threadCount, 1, 256);
     if (!(auditShare >= 0 && auditShare <= 1)) {
@@ -46,7 +49,9 @@ public record HostSettings(int threadCount, double auditShare, @Nullable Sharing
   /** Depends on the scenario alone, so that all hosts choose the same number. */
   public static int chooseThreadCount(Scenario scenario, int hostCount) {
     return Math.clamp(
-        (long) Math.ceil(scenario.getViewerCount() / hostCount / VIEWERS_PER_THREAD), 1, 256);
+        (long) Math.ceil(scenario.getViewerCount() / hostCount / VIEWERS_PER_THREAD),
+        1,
+        MAX_DEFAULT_THREAD_COUNT);
   }
 
   int getHostIndex() {

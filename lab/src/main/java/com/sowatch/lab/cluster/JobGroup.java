@@ -60,10 +60,10 @@ public final class JobGroup implements AutoCloseable {
   }
 
   private Thread startThread(String name, Job job) {
-    return Thread.ofPlatform()
-        .name("lab-" + name)
-        // Netty reuses buffers and their wrappers only on threads that declare their lifetime.
-        .start(() -> FastThreadLocalThread.runWithFastThreadLocal(() -> runJob(job)));
+    // Netty reuses buffers and their wrappers only on its own kind of thread.
+    Thread thread = new FastThreadLocalThread(() -> runJob(job), "lab-" + name);
+    thread.start();
+    return thread;
   }
 
   private void runJob(Job job) {

@@ -1,5 +1,6 @@
 package com.sowatch.lab.network;
 
+import com.sowatch.client.logic.Transfer;
 import com.sowatch.lab.memory.Prefetcher;
 import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.protocol.Reply;
@@ -22,7 +23,7 @@ final class HostPrefetcher {
       prefetcher.defineGraph(
           ViewerHost.class, "logic inventory.recentPieces recorder.lists recorder.links");
   private final Prefetcher.Node downloadingViewers =
-      prefetcher.defineGraph(ViewerHost.class, "downlink.downloads");
+      prefetcher.defineGraph(ViewerHost.class, "downlink.downloads.*.transfer");
   private final Prefetcher.Node uploadingViewers =
       prefetcher.defineGraph(
           ViewerHost.class,
@@ -31,6 +32,8 @@ final class HostPrefetcher {
   private final Prefetcher.Node uploadingServers =
       prefetcher.defineGraph(
           ServerHost.class, "recorder identity.address titleIds uplink.uploads uplink.gate");
+  private final Prefetcher.Node transfers =
+      prefetcher.defineGraph(Transfer.class, "source ticket title");
   private final Prefetcher.Node replies =
       prefetcher.defineGraph(Reply.class, "acknowledgement.stamp");
   private final Prefetcher.Node requests =
@@ -61,6 +64,7 @@ final class HostPrefetcher {
       polledViewers.addObject(viewer);
     } else if (task instanceof Download download && download.isSetTo(timeMs)) {
       polledViewers.addObject(download.viewer);
+      transfers.addObject(download.transfer);
     }
   }
 }
