@@ -52,7 +52,7 @@ final class ClusterOptions {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Generator threads. Default: one for 25,000 viewers.")
+      description = "Generator threads. Default: one for 25,000 viewers, at most 20.")
   @Nullable Integer threadCount;
 
   @Option(

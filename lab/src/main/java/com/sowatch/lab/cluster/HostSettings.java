@@ -49,7 +49,7 @@ public record HostSettings(int threadCount, double auditShare, @Nullable Sharing
   /** Depends on the scenario alone, so that all hosts choose the same number. */
   public static int chooseThreadCount(Scenario scenario, int hostCount) {
     return Math.clamp(
-        (long) Math.ceil(scenario.getViewerCount() / hostCount / VIEWERS_PER_THREAD),
+        (long) Math.ceil(scenario.getPeakViewerCount() / hostCount / VIEWERS_PER_THREAD),
         1,
         MAX_DEFAULT_THREAD_COUNT);
   }

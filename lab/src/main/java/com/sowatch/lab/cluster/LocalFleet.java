@@ -44,7 +44,8 @@ public record LocalFleet(LocalCluster cluster) implements TrackerFleet {
     Trackers trackers = scenario.trackers();
     double viewersPerTracker = scenario.getViewerCount() / trackers.count();
     List<String> options = new ArrayList<>();
-    options.add("-Xmx" + (BASE_HEAP_MB + Math.round(HEAP_MB_PER_VIEWER * viewersPerTracker)) + "m");
+    double viewerHeapMb = HEAP_MB_PER_VIEWER * scenario.getPeakViewerCount() / trackers.count();
+    options.add("-Xmx" + (BASE_HEAP_MB + Math.round(viewerHeapMb)) + "m");
     options.addAll(
         Splitter.on(' ')
             .omitEmptyStrings()

@@ -68,6 +68,15 @@ public record Scenario(
     return viewers.count() * scale;
   }
 
+  /** Like {@link #getViewerCount}, with the viewers of every {@code join} event. */
+  public double getPeakViewerCount() {
+    long joinCount =
+        timeline.stream()
+            .mapToLong(event -> event instanceof ArrivalEvent.Join join ? join.viewers() : 0)
+            .sum();
+    return getViewerCount() + joinCount * scale;
+  }
+
   private Scenario createCopy(
       double newScale, Duration newDuration, Trackers newTrackers, List<TimelineEvent> events) {
     return new Scenario(
