@@ -18,7 +18,7 @@ A snapshot is the same format as a batch. Ranking can change between releases wi
 one table for each shard, not three.
 
 The costs: a leader holds its members twice; a heartbeat rewrites the peer's whole record (about 40 bytes) where a delta would be
-about 24; and a takeover starts with one pass over the table. That pass builds no ranking index, because a new leader may list nobody
+about 24 (a server's record, which is large, is patched: see [tracker-speed.md](tracker-speed.md#a-new-title)); and a takeover starts with one pass over the table. That pass builds no ranking index, because a new leader may list nobody
 until they have echoed it: peers enter the index as their heartbeats arrive.
 
 ## The holder index

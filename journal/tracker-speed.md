@@ -1,6 +1,6 @@
 # Viewers per tracker core
 
-The work started from commit 2116acf. It is unfinished: there was one round of changes, and most gains are single runs.
+There were two rounds, from commits 2116acf and cadfbfa. Most gains are single runs on busy hosts. The [second round](#second-round) follows the first.
 
 ## Roofline
 
@@ -80,13 +80,107 @@ At 600,000 viewers, in cores: serving threads 3.5, replication I/O 0.8, log writ
 Inside the serving threads, from a profile on the overloaded shared machine: shard logic 35%, system calls 25%, the codecs 17%, Netty's buffers 7%.
 No method has more than 4% by itself.
 
-Next, in order of expected gain:
-
-1. Store a member's holdings in one array that is overwritten in place. Three objects now survive each heartbeat, and `findHoldingIndex` is the top method.
-2. Lengthen the batch interval of a lightly loaded shard, or use fewer shards: Raft is half of the cost at 300,000 viewers.
-3. The JDK's AES-GCM allocates 1.5 KB and expands the key for each message, twice an exchange.
-
 ## Admission limits
 
 One serving thread at about 80,000 exchanges a second answered with a p50 of 53 ms and a p99.9 of 11 s, so that is taken as its saturation. Its limit is
 60,000. The limit of a process is 25,000 for each processor, against 35,000 measured for a busy core. Goodput at three times these limits was not measured.
+
+## Second round
+
+Unless a row says otherwise: `steady` with one shard of 140,000 to 170,000 viewers, on three trackers that shared 8 vCPUs with the generator. One build's
+CPU varied by 20% between runs, more than most changes gain, so three methods were used:
+
+- **Profile:** async-profiler's samples of the serving thread by part, for 10 s. It misses about a fifth of the thread's CPU time.
+- **Switch:** a throwaway build switched the change at random every 400 ms in one process, and divided the thread's CPU time by its exchanges. One run
+  of 70 s at 15.9 µs an exchange. Switching off work that the profile puts at 0.4 µs read as a loss of 0.4, so gains below about 0.5 µs are not resolved.
+- **Pauses:** the leader's collection log over the last 30 s.
+
+### Each change
+
+| Change | Commit | Gain by itself |
+|---|---|---|
+| A peer's ranges in one array that is overwritten; the table's records in one array | 23a00a8 | Shard logic 2.7 and 3.0 µs to 2.1 and 2.7 (profile). Median pause 28 and 42 ms to 24 and 28 |
+| Seal a reply when it is decided, with the cipher that opened the request | 6d37af1 | 0.7 µs (switch). Sealing 1.1 and 1.2 µs to 0.7 and 0.7 (profile) |
+| Prefetch the members of 64 datagrams, one pointer level at a time | f02fc48 | 0.8 µs (switch). In the profile it moves 0.5 µs into the prefetch and gains 0 to 0.3 |
+| Promote survivors at once, with a pause goal of 15 ms | 95a920b | Median pause 43 to 15 ms, list p99 51 to 35 ms. In another pair, 26 to 15 and 31 to 28 |
+| At least a quarter of the heap is young | ef38425 | On saturated CPUs, 10 pauses of 0.5 s in all, against 41 of 1.5 s. Both runs were void. Otherwise not separable |
+| Touch the heap at startup | 408d666 | Longest pause of a run 53 to 81 ms, against 505 ms on another machine without it. It costs 0.7 s for each GB |
+| A viewer without slots idles | 23ceb57 | 12.5% fewer exchanges (simulated, 159,000 viewers, 480 s) |
+| Interned ISP names; prefetching a lease's cost; no Netty leak detection | b603af0, 23ceb57, 95a920b | Not separable; each had 0.05 to 0.3 µs in a profile |
+
+### Pauses
+The guess was that the three objects of each heartbeat made the pauses. Removing them left the survivor space at 60 MB. It held the members and leases of
+the last two minutes, which G1 copied up to 15 times before promoting them. With `MaxTenuringThreshold=1` it holds 4 MB. What remains is about
+half card scanning and half copying of leases and index entries. Reusing a member's index entries is the next step.
+
+The pauses of 100 to 500 ms had another cause. Their time was in the kernel, which was faulting in the regions that survivors were copied to. That
+goes on until every region has been used once. `bin/sowatch tracker` does not touch the heap by default, because its default heap on a 125 GB machine
+would take 20 s. The systemd unit does. This does not explain the 525 ms in [scale.md](scale.md), whose heaps were touched; 60 MB of survivors on
+stolen vCPUs might.
+
+| Collector, same build and machine | Tracker cores | List p99, ms | Longest pause in 30 s, ms |
+|---|---|---|---|
+| G1, default tenuring | 1.05 | 31 | 34 |
+| **G1, early promotion** | 0.98 | 28 | 16 |
+| ZGC, without huge pages for shared memory | 1.27 | 37 | 0.1 |
+| Generational Shenandoah | 1.40 | 32 | 1.6 |
+
+On a noisier machine, ZGC with huge pages (1.45 cores) and G1 with `MaxTenuringThreshold=0` (1.43) or four workers (1.17) all lay inside the range of the
+chosen settings (1.49 and 1.92, the second void), so they are undecided.
+
+### Cryptography
+Sealing and opening 130 bytes under a new key each time, in a loop over 4,096 keys, best of six:
+
+| Implementation | µs | Bytes allocated |
+|---|---|---|
+| **JDK AES-GCM** | 1.6 | 3,256 |
+| OpenSSL 3 AES-GCM through the foreign function API | 1.9 | 0 |
+| JDK ChaCha20-Poly1305 | 2.3 | 4,600 |
+| Corretto's AES-GCM provider | 2.8 | 584 |
+| Bouncy Castle ChaCha20-Poly1305 | 3.4 | 728 |
+
+The JDK was expected to lose, and won. It skips the key expansion when a cipher gets the same key twice, which is why a reply is now sealed at its
+decision and held as bytes until the commit. A client opens its reply much later, so the generator gains nothing. Deriving the session key costs
+0.3 µs, and was left.
+
+### Idle viewers
+35% of viewers have no slots, so their heartbeats report no holdings. Such a viewer now gets an interval of up to 13 s if it holds no lease and needs
+none, or if its peer is near, uncontended and 5 pieces ahead. It still refreshes at 20 s. Delivery cost went from 0.3339 to 0.3341 in the run above, and from
+0.6405 to 0.6402 in `peak` at scale 0.03, with 10% fewer exchanges; no piece was late. A shard now estimates its viewers from the time between their
+exchanges.
+
+### A new title
+3,000 servers add one title at the same instant, beside 100,000 viewers in 4 shards. One run each; the last was on another machine.
+
+| Build | List p99 in those 5 s, ms |
+|---|---|
+| Before | 345 |
+| The log gets the changed scope (120 bytes), not the server's whole record (2.7 KB) | 232 |
+| A server rebuilds only that scope, not all 79 for each shard | 190 and 140 |
+| Servers spread their reports of an added title over 500 ms | 116 |
+
+The calm windows had 25 to 50 ms. In every run the generator, which hosts all the servers, lagged 49 to 111 ms at p99 over the 30 s, so part or all of
+the remainder is its own. That was not separated.
+
+### Takeover and snapshots
+A table of 170,000 viewers with a lease each and 3,000 servers, in a fresh JVM, three runs each:
+
+| | Before | After |
+|---|---|---|
+| Building the leader's state, ms | 281 to 372 | 196 to 224 |
+| Copying a snapshot, first time and later, ms | 23 to 26; 7 to 11 | 35 to 44; 11 to 18 |
+| Snapshot, MB; table in the heap, MB | 20; 36 | 29; 60 |
+
+Bitmaps load by a copy, but are twice the size of the ranges that they replace. A third of the remaining load is hash lookups that miss the cache.
+
+Under load, a shard of 170,000 viewers copied its snapshot in 4 to 8 ms once warm, about once a minute. None of the leader's four snapshots in the last
+three minutes of a run came with a batch slower than 45 ms. That run's p99 was 102 ms all the same, on a contended machine where the generator lagged too.
+
+After a full collection, 100,000 viewers take 990 bytes each on the leader and 240 on a follower, beside 175 MB for the map and the rest.
+
+### Not changed
+- **Raft** costs about 1.7 cores for 12 shards. A fifth of that is context switches themselves, and a fifth `fdatasync`. Only fewer entries or one log for
+  all groups would cut much, and a longer batch would use up the p99's margin at 170,000 viewers a shard.
+- **Server heartbeats** are 3.5% of a full shard's exchanges with 12 shards, and 1.7% from 25 shards on, with 3,000 servers. They dominate only in shards
+  that are nearly empty. A longer interval would delay a new leader's first list from each server.
+- **Slices of one Netty buffer** for replies gained 0.1 µs (switch).
