@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,22 +31,34 @@ class ClientFaultTest {
         "restart_viewers",
         "pause_servers, duration: 20s",
         "change_server_addresses",
-        "partition_servers_from_isp, isp: 0, duration: 20s",
-        "replay_datagrams, share: 1, duration: 20s, max_delay: 60s"
+        "partition_servers_from_isp, isp: 0, duration: 20s"
       })
   void faultTakesEffectAndDeliveryRecovers(String event) throws IOException {
     Measurements expected = runTimeline("[]");
 
     Measurements actual = runTimeline("[{at: %ds, event: %s}]".formatted(FAULT_SECOND, event));
 
+    assertThat(countFailedTransfers(actual)).isGreaterThan(1.2 * countFailedTransfers(expected));
+    assertRecovery(actual, expected);
+  }
+
+  /** Shards ignore most replays, so {@code DatagramReplayerTest} shows that they are sent. */
+  @Test
+  void deliveryOutlastsReplays() throws IOException {
+    assertRecovery(
+        runTimeline(
+            "[{at: 30s, event: replay_datagrams, share: 1, duration: 20s, max_delay: 60s}]"),
+        runTimeline("[]"));
+  }
+
+  private static void assertRecovery(Measurements actual, Measurements expected) {
     assertThat(actual.getViolationExamples()).isEmpty();
-    assertThat(sumSeconds(actual, Metric.INCOMPLETE_TRANSFERS, FAULT_SECOND, FAULT_SECOND + 20))
-        .isGreaterThan(
-            1.2
-                * sumSeconds(
-                    expected, Metric.INCOMPLETE_TRANSFERS, FAULT_SECOND, FAULT_SECOND + 20));
     assertThat(getFinalPeerShare(actual)).isCloseTo(getFinalPeerShare(expected), within(0.1));
     assertThat(sumSeconds(actual, Metric.DIRECT_PIECES, 120, 150)).isLessThan(10);
+  }
+
+  private static double countFailedTransfers(Measurements measurements) {
+    return sumSeconds(measurements, Metric.INCOMPLETE_TRANSFERS, FAULT_SECOND, FAULT_SECOND + 20);
   }
 
   private Measurements runTimeline(String timeline) throws IOException {
