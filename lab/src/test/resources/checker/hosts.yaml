@@ -5,4 +5,4 @@ warm_up: 10s
 duration: 8s
 timeline:
   - {at: 0s, event: leave, select: {share: 0.2}}
-  - {at: 0s, event: change_servers, slot_factor: 0.02}
+  - {at: 0s, event: change_servers, slot_factor: 0.007}
