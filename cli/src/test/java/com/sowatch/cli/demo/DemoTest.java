@@ -17,8 +17,10 @@ class DemoTest {
   void demoMeetsItsConditionsAndLeavesNoProcess() {
     List<ProcessHandle> earlierProcesses = ProcessHandle.current().children().toList();
 
-    assertThat(CommandRunner.runLocal("demo"))
-        .contains("Killed tracker", "0 of 120", "12 of 12 viewers");
+    var result = CommandRunner.tryLocal("demo");
+
+    assertThat(result.status()).as(result.getAllOutput()).isZero();
+    assertThat(result.getAllOutput()).contains("Killed tracker", "0 of 120", "12 of 12 viewers");
     assertThat(
             ProcessHandle.current()
                 .children()
