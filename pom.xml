@@ -31,6 +31,7 @@
     <sowatch.jvm.options>--enable-native-access=ALL-UNNAMED --add-opens=java.base/jdk.internal.misc=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</sowatch.jvm.options>
     <!-- Most test JVMs end before the top-tier compiler has paid for itself. -->
     <sowatch.test.jvm.options>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</sowatch.test.jvm.options>
+    <sowatch.java>java</sowatch.java>
     <sowatch.style.mode>check</sowatch.style.mode>
     <sowatch.style.skip>false</sowatch.style.skip>
     <sbe.version>1.38.1</sbe.version>
@@ -238,7 +239,7 @@
             </goals>
             <configuration>
               <skip>${sowatch.style.skip}</skip>
-              <executable>java</executable>
+              <executable>${sowatch.java}</executable>
               <includePluginDependencies>true</includePluginDependencies>
               <arguments>
                 <argument>-XX:TieredStopAtLevel=1</argument>
@@ -287,56 +288,15 @@
         <maven.test.skip>true</maven.test.skip>
       </properties>
     </profile>
+    <!-- Maven on JDK 25 selects no toolchain, and the java on the PATH may be older. -->
     <profile>
-      <id>static-analysis</id>
+      <id>jdk-25</id>
       <activation>
-        <property>
-          <name>!quick</name>
-        </property>
+        <jdk>[25,26)</jdk>
       </activation>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-compiler-plugin</artifactId>
-            <executions>
-              <execution>
-                <id>default-compile</id>
-                <configuration>
-                  <fork>true</fork>
-                  <compilerArgs combine.children="append">
-                    <arg>-Werror</arg>
-                    <arg>-XDcompilePolicy=simple</arg>
-                    <arg>--should-stop=ifError=FLOW</arg>
-                    <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=com.sowatch -XepOpt:NullAway:UnannotatedSubPackages=com.sowatch.protocol.sbe</arg>
-                    <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</arg>
-                    <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.file=ALL-UNNAMED</arg>
-                    <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.main=ALL-UNNAMED</arg>
-                    <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.model=ALL-UNNAMED</arg>
-                    <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.parser=ALL-UNNAMED</arg>
-                    <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.processing=ALL-UNNAMED</arg>
-                    <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.tree=ALL-UNNAMED</arg>
-                    <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.util=ALL-UNNAMED</arg>
-                    <arg>-J--add-opens=jdk.compiler/com.sun.tools.javac.code=ALL-UNNAMED</arg>
-                    <arg>-J--add-opens=jdk.compiler/com.sun.tools.javac.comp=ALL-UNNAMED</arg>
-                  </compilerArgs>
-                  <annotationProcessorPaths>
-                    <path>
-                      <groupId>com.google.errorprone</groupId>
-                      <artifactId>error_prone_core</artifactId>
-                      <version>2.53.0</version>
-                    </path>
-                    <path>
-                      <groupId>com.uber.nullaway</groupId>
-                      <artifactId>nullaway</artifactId>
-                      <version>0.14.4</version>
-                    </path>
-                  </annotationProcessorPaths>
-                </configuration>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
+      <properties>
+        <sowatch.java>${java.home}/bin/java</sowatch.java>
+      </properties>
     </profile>
   </profiles>
 </project>

@@ -30,6 +30,66 @@
 
   <build>
     <plugins>
+      <!-- Error Prone checks every module in one pass, because its warm-up dominates a small one. -->
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>static-analysis</id>
+            <phase>process-classes</phase>
+            <goals>
+              <!-- Unlike compile, it does not make its output the module's artifact. -->
+              <goal>testCompile</goal>
+            </goals>
+            <configuration>
+              <skip>${sowatch.style.skip}</skip>
+              <compileSourceRoots>
+                <root>${project.parent.basedir}/protocol/src/main/java</root>
+                <root>${project.parent.basedir}/alto/src/main/java</root>
+                <root>${project.parent.basedir}/core/src/main/java</root>
+                <root>${project.parent.basedir}/replication/src/main/java</root>
+                <root>${project.parent.basedir}/service/src/main/java</root>
+                <root>${project.parent.basedir}/source/src/main/java</root>
+                <root>${project.parent.basedir}/client/src/main/java</root>
+                <root>${project.parent.basedir}/server/src/main/java</root>
+                <root>${project.parent.basedir}/tracker/src/main/java</root>
+                <root>${project.parent.basedir}/lab/src/main/java</root>
+                <root>${project.parent.basedir}/cli/src/main/java</root>
+              </compileSourceRoots>
+              <outputDirectory>${project.build.directory}/static-analysis</outputDirectory>
+              <fork>true</fork>
+              <compilerArgs combine.children="append">
+                <arg>-Werror</arg>
+                <arg>-XDcompilePolicy=simple</arg>
+                <arg>--should-stop=ifError=FLOW</arg>
+                <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=com.sowatch -XepOpt:NullAway:UnannotatedSubPackages=com.sowatch.protocol.sbe</arg>
+                <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</arg>
+                <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.file=ALL-UNNAMED</arg>
+                <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.main=ALL-UNNAMED</arg>
+                <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.model=ALL-UNNAMED</arg>
+                <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.parser=ALL-UNNAMED</arg>
+                <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.processing=ALL-UNNAMED</arg>
+                <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.tree=ALL-UNNAMED</arg>
+                <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.util=ALL-UNNAMED</arg>
+                <arg>-J--add-opens=jdk.compiler/com.sun.tools.javac.code=ALL-UNNAMED</arg>
+                <arg>-J--add-opens=jdk.compiler/com.sun.tools.javac.comp=ALL-UNNAMED</arg>
+              </compilerArgs>
+              <annotationProcessorPaths>
+                <path>
+                  <groupId>com.google.errorprone</groupId>
+                  <artifactId>error_prone_core</artifactId>
+                  <version>2.53.0</version>
+                </path>
+                <path>
+                  <groupId>com.uber.nullaway</groupId>
+                  <artifactId>nullaway</artifactId>
+                  <version>0.14.4</version>
+                </path>
+              </annotationProcessorPaths>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>

@@ -68,7 +68,7 @@
                   <goal>exec</goal>
                 </goals>
                 <configuration>
-                  <executable>java</executable>
+                  <executable>${sowatch.java}</executable>
                   <classpathScope>test</classpathScope>
                   <commandlineArgs>${sowatch.jvm.options} -cp %classpath org.openjdk.jmh.Main ${benchmark}</commandlineArgs>
                 </configuration>

@@ -6,7 +6,6 @@ import com.puppycrawl.tools.checkstyle.DefaultLogger;
 import com.puppycrawl.tools.checkstyle.PropertiesExpander;
 import com.puppycrawl.tools.checkstyle.api.CheckstyleException;
 import java.io.File;
-import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,15 +57,19 @@ final class CheckStyle {
     return checker.process(files.stream().map(File::new).toList());
   }
 
-  private static List<String> findChangedFiles() throws IOException {
+  private static List<String> findChangedFiles() {
     boolean haveRulesChanged = isChanged(CHECKSTYLE_CONFIG) || isChanged(Path.of("pom.xml"));
-    try (Stream<Path> paths = Files.walk(Path.of("."))) {
-      return paths
-          .map(Path::toString)
-          .filter(path -> path.endsWith(".java") && !path.contains("/target/"))
-          .filter(path -> haveRulesChanged || isChanged(Path.of(path)))
-          .toList();
-    }
+    return listFiles(new File("."))
+        .filter(path -> path.endsWith(".java") && (haveRulesChanged || isChanged(Path.of(path))))
+        .toList();
+  }
+
+  /** Does not enter build directories, where a concurrent test run may be deleting files. */
+  private static Stream<String> listFiles(File file) {
+    File[] children = file.listFiles((_, name) -> !name.equals("target") && !name.equals(".git"));
+    return children == null
+        ? Stream.of(file.getPath())
+        : Stream.of(children).flatMap(CheckStyle::listFiles);
   }
 
   /** A missing stamp has the time 0. */
