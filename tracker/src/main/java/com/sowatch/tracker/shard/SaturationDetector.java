@@ -21,19 +21,28 @@ final class SaturationDetector {
   /** A longer step is a pause of the process, which says nothing about the load. */
   private static final int MAX_STEP_MS = 100;
 
-  /** Joins are shed with a probability that rises from 0 to 1 between these utilizations. */
-  private static final double MIN_JOIN_UTILIZATION = 0.8;
-
   private static final double SATURATED_UTILIZATION = 0.9;
+
+  /** In a storm, joins stop at this utilization, which leaves a reserve for pauses and retries. */
+  private static final double STORM_UTILIZATION = 0.65;
+
+  /** The probability of shedding a join rises from 0 to 1 over this range below the limit. */
+  private static final double UTILIZATION_RANGE = 0.1;
+
+  /** It is a storm if admitted and refused joins cost this share of the work. */
+  private static final double MIN_STORM_SHARE = 0.125;
+
+  /** Relative to an admitted exchange. */
+  private static final double REFUSAL_COST = 0.3;
 
   /**
    * A join's heartbeats arrive only seconds later. Weighting it this much more makes the number of
    * members approach its limit over several heartbeat intervals, without overshooting.
    */
-  private static final int JOIN_WEIGHT = 6;
+  private static final int JOIN_WEIGHT = 4;
 
-  /** A viewer that finds no source asks again every second, so it counts as this many joins. */
-  private static final int SHORTAGE_WEIGHT = 4;
+  /** A viewer without a source asks every second, so in a storm it counts as this many joins. */
+  private static final int SHORTAGE_WEIGHT = 5;
 
   /** Keeps a few joins on a nearly idle thread from counting as a large share. */
   private static final int MIN_EXCHANGE_COUNT = 200;
@@ -45,7 +54,6 @@ final class SaturationDetector {
   private static final double MIN_CONTENDED_UTILIZATION = 0.4;
 
   private static final int MIN_JOIN_COMMIT_DELAY_MS = 40;
-
   private static final int MAX_JOIN_COMMIT_DELAY_MS = 80;
   private static final double COMMIT_DELAY_GAIN = 0.1;
 
@@ -67,10 +75,8 @@ final class SaturationDetector {
   /** A shorter saturation may be the backlog of a pause, so it sheds only joins. */
   private static final int MIN_SATURATION_MS = 1_000;
 
-  /**
-   * The retry time of list requests grows by its initial value for each such period of saturation.
-   */
-  private static final int RETRY_GROWTH_MS = 1_000;
+  /** Under overload, retry times of list requests grow from this utilization to saturation. */
+  private static final double MIN_RETRY_GROWTH_UTILIZATION = 0.5;
 
   private static final int MAX_RETRY_FACTOR = 5;
 
@@ -80,6 +86,8 @@ final class SaturationDetector {
   private double commitDelayMs;
   private double recentExchangeCount;
   private double recentJoinCount;
+  private double recentRefusedJoinCount;
+  private double recentShortageCount;
   private long recordedMs;
   private long saturatedMs;
   private int backlogMs;
@@ -124,7 +132,7 @@ final class SaturationDetector {
 
   /** Notes that a viewer was refused for lack of a source. */
   void recordShortage() {
-    recentJoinCount += SHORTAGE_WEIGHT;
+    recentShortageCount++;
   }
 
   /** Notes that the receive buffer is about to overflow. */
@@ -145,8 +153,9 @@ final class SaturationDetector {
       recentJoinCount += purpose == Purpose.JOIN ? 1 : 0;
       return null;
     }
+    recentRefusedJoinCount += purpose == Purpose.JOIN ? 1 : 0;
     Refusal refusal = AdmissionController.createRefusal(purpose, random);
-    return new Refusal(refusal.reason(), refusal.retryAfterMs() * getRetryFactor(purpose));
+    return new Refusal(refusal.reason(), (int) (refusal.retryAfterMs() * getRetryFactor(purpose)));
   }
 
   private void updateAverages(double busyShare, long durationMs) {
@@ -154,15 +163,19 @@ final class SaturationDetector {
     utilization = busyShare + (utilization - busyShare) * decay;
     recentExchangeCount *= decay;
     recentJoinCount *= decay;
+    recentShortageCount *= decay;
+    recentRefusedJoinCount *= decay;
   }
 
   private boolean shouldShedJoin() {
     if (isBufferFilling || hasBacklog(JOIN_BACKLOG_MS)) {
       return true;
     }
-    double joinShare = recentJoinCount / Math.max(recentExchangeCount, MIN_EXCHANGE_COUNT);
-    return utilization * (1 + JOIN_WEIGHT * joinShare)
-            > random.nextDouble(MIN_JOIN_UTILIZATION, SATURATED_UTILIZATION)
+    boolean isStorm = isJoinStorm();
+    double limit = isStorm ? STORM_UTILIZATION : SATURATED_UTILIZATION;
+    double joinCount = recentJoinCount + (isStorm ? SHORTAGE_WEIGHT * recentShortageCount : 0);
+    double weightedUtilization = utilization * (1 + JOIN_WEIGHT * getWorkShare(joinCount));
+    return weightedUtilization > limit - random.nextDouble(UTILIZATION_RANGE)
         || (utilization > MIN_CONTENDED_UTILIZATION
             && commitDelayMs > random.nextInt(MIN_JOIN_COMMIT_DELAY_MS, MAX_JOIN_COMMIT_DELAY_MS));
   }
@@ -180,10 +193,23 @@ final class SaturationDetector {
   /**
    * Otherwise the retries of refused joins could keep the thread saturated, and none would enter.
    */
-  private int getRetryFactor(Purpose purpose) {
-    return purpose.isListRequest()
-        ? (int) Math.min(MAX_RETRY_FACTOR, 1 + saturatedMs / RETRY_GROWTH_MS)
-        : 1;
+  private double getRetryFactor(Purpose purpose) {
+    if (!purpose.isListRequest() || (saturatedMs < MIN_SATURATION_MS && !isJoinStorm())) {
+      return 1;
+    }
+    double growth =
+        (utilization - MIN_RETRY_GROWTH_UTILIZATION)
+            / (SATURATED_UTILIZATION - MIN_RETRY_GROWTH_UTILIZATION);
+    return 1 + (MAX_RETRY_FACTOR - 1) * Math.clamp(growth, 0, 1);
+  }
+
+  private boolean isJoinStorm() {
+    return getWorkShare(recentJoinCount + REFUSAL_COST * recentRefusedJoinCount) > MIN_STORM_SHARE;
+  }
+
+  private double getWorkShare(double exchangeCount) {
+    return exchangeCount
+        / Math.max(MIN_EXCHANGE_COUNT, recentExchangeCount + REFUSAL_COST * recentRefusedJoinCount);
   }
 
   /**

@@ -8,7 +8,6 @@ import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
-import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.auth.RejectionCause;
@@ -280,7 +279,9 @@ final class ServingThread implements UdpSocket.Receiver {
   private @Nullable Reply dispatchExchange(ClientSender sender, Exchange exchange, long nowMs) {
     ShardLeader leader = findLeader(exchange.shardId());
     Refusal refusal =
-        isSourceOverdue(exchange, nowMs) ? null : saturation.admitExchange(exchange.purpose());
+        leader != null && leader.isSourceOverdue(exchange, nowMs)
+            ? null
+            : saturation.admitExchange(exchange.purpose());
     if (leader == null || leader.isStalled(nowMs)) {
       // A hint costs as much as a refusal, and would bring the join back at once.
       return refusal != null && exchange.purpose() == Purpose.JOIN
@@ -296,13 +297,6 @@ final class ServingThread implements UdpSocket.Receiver {
     return refusal == null
         ? leader.handleExchange(sender, exchange, nowMs)
         : Reply.refuse(exchange, refusal, null);
-  }
-
-  /** Another refusal could let the source's stamp expire. */
-  private static boolean isSourceOverdue(Exchange exchange, long nowMs) {
-    return exchange.offer() != null
-        && exchange.purpose() != Purpose.JOIN
-        && nowMs - exchange.echo().timeMs() > Timing.STAMP_VALIDITY_MS / 3;
   }
 
   private static Reply refuseAsOverloaded(Exchange exchange) {

@@ -41,10 +41,10 @@ class SaturationDetectorTest {
 
   @Test
   void floodOfJoinsIsAdmittedGraduallyAndDelaysNoHeartbeat() {
-    runThread(10_000, 4, 16);
+    runThread(10_000, 3, 9);
 
     assertThat(refusedCounts[Purpose.HEARTBEAT.ordinal()]).isZero();
-    assertThat(admittedCounts[Purpose.JOIN.ordinal()]).isBetween(1_000, 5_000);
+    assertThat(admittedCounts[Purpose.JOIN.ordinal()]).isBetween(1_000, 7_000);
     assertThat(discardedCount).isZero();
     assertThat(maxDelayMs).isLessThan(250);
   }
@@ -101,13 +101,15 @@ class SaturationDetectorTest {
   }
 
   @Test
-  void shortageOfSourcesShedsJoinsEarlier() {
-    runThread(2_000, 3, 0);
+  void shortageOfSourcesShedsJoinsOnlyInStorm() {
+    runThread(2_000, 2, 0);
+    IntStream.range(0, 300).forEach(_ -> detector.recordShortage());
     assertThat(detector.admitExchange(Purpose.JOIN)).isNull();
 
-    IntStream.range(0, 300).forEach(_ -> detector.recordShortage());
+    runThread(200, 1, 1);
 
     assertThat(detector.admitExchange(Purpose.JOIN)).isNotNull();
+    assertThat(admittedCounts[Purpose.JOIN.ordinal()]).isLessThan(190);
     assertThat(detector.admitExchange(Purpose.REPAIR)).isNull();
   }
 
