@@ -29,6 +29,12 @@ public record LocalFleet(LocalCluster cluster) implements TrackerFleet {
   /** bin/sowatch sets it to the JVM options that it gives a tracker. */
   private static final String TRACKER_OPTIONS_PROPERTY = "sowatch.tracker.javaOptions";
 
+  /**
+   * Page faults inside a collection made its pause last 100 to 500 ms. Below this many viewers for
+   * each tracker, touching the whole heap first would mostly waste memory.
+   */
+  private static final int PRETOUCH_VIEWER_COUNT = 50_000;
+
   /** Trackers share this machine, so each sizes its thread pools as for a machine of its own. */
   private static final int TRACKER_CORE_COUNT = 8;
 
@@ -44,8 +50,8 @@ public record LocalFleet(LocalCluster cluster) implements TrackerFleet {
     Trackers trackers = scenario.trackers();
     double viewersPerTracker = scenario.getViewerCount() / trackers.count();
     List<String> options = new ArrayList<>();
-    double viewerHeapMb = HEAP_MB_PER_VIEWER * scenario.getPeakViewerCount() / trackers.count();
-    options.add("-Xmx" + (BASE_HEAP_MB + Math.round(viewerHeapMb)) + "m");
+    double peakViewerCount = scenario.getPeakViewerCount() / trackers.count();
+    options.add("-Xmx" + (BASE_HEAP_MB + Math.round(HEAP_MB_PER_VIEWER * peakViewerCount)) + "m");
     options.addAll(
         Splitter.on(' ')
             .omitEmptyStrings()
@@ -53,6 +59,9 @@ public record LocalFleet(LocalCluster cluster) implements TrackerFleet {
     options.add(
         "-XX:ActiveProcessorCount="
             + Math.min(TRACKER_CORE_COUNT, Runtime.getRuntime().availableProcessors()));
+    if (peakViewerCount >= PRETOUCH_VIEWER_COUNT) {
+      options.add("-XX:+AlwaysPreTouch");
+    }
     options.addAll(jvmOptions);
     double steadyLoad =
         VIEWER_EXCHANGES_PER_SECOND * viewersPerTracker
