@@ -63,3 +63,31 @@ Both modes take their viewers from one generator, so a seed gives the same arriv
 matching's sensitivity to timing: changing only the tracker round trip (28 to 34 ms) moved `sim` between 14.2% and 15.0% cross-ISP.
 
 Separate caches would take over 30 GB. Smaller pieces would have changed the transfers under test, so each verified piece is replaced by a hard link instead.
+
+## Several machines
+Each machine keeps the single-machine layout, a core namespace and its ISPs, and the cores are joined by tunnels after the inter-ISP link and the delay.
+So shaping, delay and the probes are the same code in both cases.
+
+| Choice | Alternative |
+|---|---|
+| VXLAN, created from the caller's namespace directly into the core's | Real routes: the hosts' addresses come from the map, and a cloud network drops them. The kernel had no IPIP, GRE or WireGuard |
+| Host 0 starts the trackers, and the others reach its 127.0.0.1 through the tunnel | `--trackers`, as in cluster mode: they would need routes back to the viewers' addresses, and the account service ranks servers by the address that asks |
+| Every machine generates and publishes the titles, which is idempotent | Copying 1 GB to each |
+
+Three surprises. VXLAN drops a frame whose source is the device's own MAC address, so the one address of all other links could not be used. Between two
+devices on one machine, the kernel bypasses encapsulation and keeps the sender's route, so packets looped; the test therefore gives each host a
+namespace. And a dead run's devices held their network ids for over 20 s, so the id now derives from the run.
+
+| Run, at 100b05a | vCPUs | Between ISPs | Outcome |
+|---|---|---|---|
+| 1 | 6 and 6 x 2 | 500 Mbit/s | Void: lag p99 up to 763 ms, 10% late. 5 `hash` violations, see below |
+| 2 | 8, 3 x 6, 2 x 4, 2 | 500 Mbit/s | Valid; in docs/lab-bytes.md |
+| 3 | The same | 20 Mbit/s | Void: host 0's round trips inside its ISP were 3.5 to 3.8 ms too long at p50, against a tolerance of 3 |
+
+Run 3 is only a hint, but a clear one. With links that fill, the round trip between ISPs reached 118 to 164 ms at p99, 0.52% of pieces were late, and the
+server share was 8.1%. The cross-ISP share rose, to 19%, probably because slow transfers are moved and more is prefetched. A cost map is the only way to
+tell the trackers about a small link, and that was not tried.
+
+The violations of run 1 said that a viewer accepted a piece before its last byte, although the SDK accepts a piece only after hashing it. The driver's
+thread recorded a departure and then closed the viewer, whose lagging event loop could accept a piece in between; the recorder has no fetch for that
+piece. The departure is now recorded on the event loop. The cause was found by reading, and the overloaded run was not repeated.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.client.ViewerListener.Outcome;
 import com.sowatch.client.ViewerListener.TransferReport;
+import com.sowatch.client.logic.Transfer;
 import com.sowatch.client.storage.PieceCache;
 import com.sowatch.client.storage.StateDirectory;
 import com.sowatch.protocol.Endpoint;
@@ -164,6 +165,30 @@ class ViewerTest implements AccountClient, ViewerListener {
     viewer.close();
 
     assertThatThrownBy(read::get).hasCauseInstanceOf(ClosedChannelException.class);
+  }
+
+  @Test
+  void interceptorSeesTheDepartureOnTheThreadThatAcceptsPieces() throws IOException {
+    startServer(Behavior.HONEST);
+    List<Thread> threads = new CopyOnWriteArrayList<>();
+    var interceptor =
+        new ViewerInterceptor() {
+          @Override
+          public void onPieceAccepted(Transfer transfer) {
+            threads.add(Thread.currentThread());
+          }
+
+          @Override
+          public void onLeave() {
+            threads.add(Thread.currentThread());
+          }
+        };
+
+    try (Viewer viewer = createBuilder().setInterceptor(interceptor).start()) {
+      assertThat(readTitle(viewer)).isEqualTo(content);
+    }
+
+    assertThat(threads).hasSize(2).containsOnly(threads.getFirst());
   }
 
   @Test
