@@ -41,7 +41,7 @@ public final class OpenTitle implements AutoCloseable {
 
   /**
    * Returns a read-only channel with its own position. A read blocks until its piece is verified.
-   * Fetching follows the reads: it keeps up with a fast reader, and stops about 80 s of playback
+   * Fetching follows the reads: it keeps up with a fast reader, and stops about 60 s of playback
    * past a paused one. Any number of channels may be in use at once.
    */
   public SeekableByteChannel openChannel() {

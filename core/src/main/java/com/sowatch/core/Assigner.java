@@ -162,10 +162,14 @@ final class Assigner {
   private Lease improveLease(Lease lease, boolean isReranking, long nowMs) {
     Member source = lease.source;
     float score = ranker.scoreSource(source);
-    Member alternative =
-        source.isServer && isReranking
-            ? ranker.findSource(score)
-            : ranker.findPeer(Float.POSITIVE_INFINITY);
+    Member alternative;
+    if (source.isServer) {
+      alternative =
+          isReranking ? ranker.findSource(score) : ranker.findPeer(Float.POSITIVE_INFINITY);
+    } else {
+      // A viewer with a near server can yield its peer to one whose servers are all distant.
+      alternative = ranker.findSource(Float.POSITIVE_INFINITY);
+    }
     float loss =
         alternative == null || alternative == source
             ? Float.POSITIVE_INFINITY
@@ -183,7 +187,9 @@ final class Assigner {
   private Lease grantLease(Member source, Member viewer, long nowMs) {
     ClaimBroker.withdrawClaim(viewer);
     source.recentDemand++;
-    return ledger.grantLease(source, viewer, nowMs);
+    Lease lease = ledger.grantLease(source, viewer, nowMs);
+    lease.isCostly = ranker.scoreSource(source) > Ranker.COSTLY_SCORE;
+    return lease;
   }
 
   private boolean isUsable(Lease lease) {

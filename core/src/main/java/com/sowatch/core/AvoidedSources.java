@@ -1,5 +1,6 @@
 package com.sowatch.core;
 
+import com.sowatch.protocol.FailureKind;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -8,15 +9,20 @@ final class AvoidedSources {
   private static final int CAPACITY = 6;
   private static final int DURATION_MS = 120_000;
 
+  /** A slow peer is usually just busy for a moment, and may be the only one nearby. */
+  private static final int SLOW_PEER_DURATION_MS = 30_000;
+
   private record Failure(long sourceId, ServerIndex.@Nullable Site site, long untilMs) {}
 
   private final ArrayDeque<Failure> failures = new ArrayDeque<>(CAPACITY);
 
-  void addSource(Member source, long nowMs) {
+  void addSource(Member source, FailureKind kind, long nowMs) {
     if (failures.size() == CAPACITY) {
       failures.removeFirst();
     }
-    failures.add(new Failure(source.peerId, source.site, nowMs + DURATION_MS));
+    int durationMs =
+        kind == FailureKind.SLOW && !source.isServer ? SLOW_PEER_DURATION_MS : DURATION_MS;
+    failures.add(new Failure(source.peerId, source.site, nowMs + durationMs));
   }
 
   boolean containsSource(Member source, long nowMs) {

@@ -30,6 +30,9 @@ final class ClaimBroker {
    */
   private static final int CONTENTION_DURATION_MS = 200_000;
 
+  /** The same for a distant viewer, whose buffer wastes costly bytes at a seek. */
+  private static final int COSTLY_CONTENTION_DURATION_MS = 40_000;
+
   /** The occupant moves, then confirms it, then the claimant asks: three heartbeats. */
   private static final int CLAIM_DURATION_MS = 14_000;
 
@@ -72,7 +75,7 @@ final class ClaimBroker {
   /** Returns whether another viewer is waiting for a slot that {@code viewer} has. */
   static boolean isSourceContended(Member viewer, long nowMs) {
     for (Lease lease : viewer.leases) {
-      if (isContended(lease.source, nowMs) || getBid(lease, nowMs) > 0) {
+      if (isContended(lease, nowMs) || getBid(lease, nowMs) > 0) {
         return true;
       }
     }
@@ -82,7 +85,7 @@ final class ClaimBroker {
   /**
    * Declines any claim on a lease that its viewer keeps, and publishes the lease's price.
    *
-   * @param price infinite if the viewer has no other peer
+   * @param price infinite if the viewer has no other source
    */
   void setPrice(Lease lease, float price, long nowMs) {
     Member source = lease.source;
@@ -126,9 +129,10 @@ final class ClaimBroker {
     }
   }
 
-  private static boolean isContended(Member peer, long nowMs) {
-    int jitterMs = Math.floorMod(Hashing.mixBits(peer.peerId), CONTENTION_DURATION_MS);
-    return nowMs < peer.contendedAtMs + CONTENTION_DURATION_MS + jitterMs;
+  private static boolean isContended(Lease lease, long nowMs) {
+    int durationMs = lease.isCostly ? COSTLY_CONTENTION_DURATION_MS : CONTENTION_DURATION_MS;
+    int jitterMs = Math.floorMod(Hashing.mixBits(lease.source.peerId), durationMs);
+    return nowMs < lease.source.contendedAtMs + durationMs + jitterMs;
   }
 
   @SuppressWarnings("ReferenceEquality")

@@ -17,6 +17,9 @@ final class Lease {
 
   boolean isReleased;
 
+  /** Whether the source was costly when this leader granted the lease. */
+  boolean isCostly;
+
   Lease(long id, Member source, Member viewer, long viewerIncarnation, long grantedSequence) {
     this.id = id;
     this.source = source;

@@ -77,7 +77,7 @@ final class UsageProcessor {
     if (viewer.avoidedSources == null) {
       viewer.avoidedSources = new AvoidedSources();
     }
-    viewer.avoidedSources.addSource(source, nowMs);
+    viewer.avoidedSources.addSource(source, kind, nowMs);
     for (Lease lease : viewer.leases) {
       if (lease.source == source) {
         LeaseLedger.setRetired(lease, true);

@@ -238,6 +238,25 @@ class ShardRankingTest {
   }
 
   @Test
+  void viewerReturnsToASlowPeerSoonerThanToAnUnreachableOne() {
+    long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
+    long serverId = fixture.addServer(0, 9).peerId;
+    ScriptedClient first = fixture.addViewer(0);
+    ScriptedClient second = fixture.addViewer(0);
+    first.requestList(Purpose.JOIN, 5);
+    second.requestList(Purpose.JOIN, 5);
+    first.reportFailure(peerId, FailureKind.SLOW, 5);
+    second.reportFailure(peerId, FailureKind.UNREACHABLE, 5);
+
+    fixture.advanceTime(34_000);
+
+    assertThat(ScriptedClient.getSourceIds(second.requestList(Purpose.REPAIR, 13)))
+        .containsExactly(serverId);
+    assertThat(ScriptedClient.getSourceIds(first.requestList(Purpose.REPAIR, 13)))
+        .containsExactly(peerId);
+  }
+
+  @Test
   void policyExcludesSourcesIspsAndTitles() {
     long blockedId = fixture.addPeer(2, 9, 0, 50).peerId;
     fixture.addPeer(0, 9, 0, 50);

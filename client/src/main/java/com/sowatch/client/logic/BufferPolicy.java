@@ -16,7 +16,7 @@ public final class BufferPolicy {
   static final int REFILL_MS = 20_000;
 
   /** The deepest buffer. */
-  public static final int FULL_BUFFER_MS = 80_000;
+  public static final int FULL_BUFFER_MS = 60_000;
 
   private boolean isFilling;
 
