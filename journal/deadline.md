@@ -19,7 +19,9 @@ A corrupt piece is found only when it is complete, so its refetch is urgent at o
 - **A check every 250 ms** costs eight timer events a piece. Checking at the last moment at which another slot could still fetch the
   remainder needs one or two, and is as safe.
 - **Standby sources in each list** would save one round trip of the 1.3 s of slack, but every standby is an assignment: supply is 1.5
-  slots a viewer, so one standby each cannot even be provided by peers.
+  slots a viewer, so one standby each cannot even be provided by peers. Built and measured later (commit d441dfb, removed by d98961f), on the
+  [title sample](turn-taking.md#a-faster-experiment): the delivery cost rose from 33.4% to 41.4%, because standbys held the slots of near peers. Neither run had a late
+  piece, and the p99.9 of a fetch fell from 2,383 to 2,335 ms.
 - **Blaming every slow transfer** lets one viewer on a bad link accuse every peer. After two slow sources in a row, a viewer compares
   with what it has observed instead of with the slot rate.
 

@@ -48,6 +48,7 @@ fewer server bytes than we do (4.7%). And its tracker lists only peers that can 
 which have no slot, it costs 60.6% and the ratio is 0.499; the stronger baseline was kept. On our side, 27.7% of fetching viewers have no match in
 their own ISP under an optimal matching, and 26.2% have none even with unlimited slots (reduced model). An optimal matching would cost about
 27.5%, a ratio of 0.50. So ranking alone can at best touch the target.
+[turn-taking.md](turn-taking.md) continues from here, and reaches it.
 
 | Attempt | Server | Cross-ISP | Cost | Outcome |
 |---|---|---|---|---|
@@ -69,7 +70,7 @@ gains more from it (21%), because it sees a near peer only now and then. The hon
 each assignment, and in the reduced model it fetched 3% more bytes that were never played (8% at 120 s). It remains the largest known saving
 in absolute terms, for an operator whose viewers do not pay for data.
 
-### Taking turns on scarce slots
+### Taking turns on scarce slots (replaced in 899d70a)
 A lease holds a slot that a 4 Mbit/s title uses 40% of the time. With the reference supply of 1.5 slots a viewer that hardly matters, which
 is why the first design ignored it. That was a wrong generalization: with 0.7 slots a viewer (20,000 viewers, 200 titles, 200 s scored),
 the product was worse than the baseline.
@@ -92,10 +93,3 @@ because each partition needs its own first viewers.
 
 ### Cached titles
 `long-tail` at 2M, 30 s scored: 5.21% from servers without them and 1.68% with them. The price is 47% more heartbeats, for the extra shards.
-
-### Not built
-Reserved standby sources were rejected by arithmetic ([deadline.md](deadline.md)), not by measurement: with repair on demand, fewer than one piece in 10 million is late.
-
-### Open: a cold start looks like scarcity
-In a `peak` run on real trackers, peer bytes oscillated by about 15% with a period of 50 s before any event. The likely cause is that every viewer is on a server in the
-first seconds of a run, or after an outage, which turns on turn-taking for 10 minutes, in step. The detector should ignore a leader's warm-up, and the refill level needs jitter.
