@@ -68,7 +68,7 @@ is the rejected one above: the viewer would use a lease before the checker's tim
 **suspended** until that reply's time, as if its process had paused. The lag still counts in list latency, and in the limits that void a run.
 
 The first version ended the suspension when the reply was received, before its modelled delay, so with a modelled network it did not prevent the
-retransmission. Its gain was not measured alone. In attempt 7, hosts that lagged by up to 7.4 s sent at most 3% more than the others while scoring
+retransmission. Its gain was not measured alone. In attempt 7, hosts that lagged by up to 7.4 s received at most 3% more replies than the others while scoring
 and finished the run, where earlier ones had exited; the run was still void, and had 159 `live_source` violations, the first ones during the worst lag.
 
 ## Relaying transfer messages in a grid
@@ -99,7 +99,7 @@ rest, so the curve measures the cost of packets and the slowest VM. A serving th
 threads of one tracker were saturated at about 4,000 exchanges a second each, while the process averaged 0.6 cores.
 
 Going straight to 100% efficiency was the second mistake. 48 trackers get 10% more exchanges for each viewer, from servers, and these machines lost 0.29
-vCPUs to steal against 0.03 for the six. They ran out of idle time at the end of the joins and stayed overloaded: 562,000 exchanges a second were sent
+vCPUs to steal against 0.03 for the six, which may be a cause or an effect of saturation. They ran out of idle time at the end of the joins and stayed overloaded: 562,000 exchanges a second were sent
 against a nominal 332,000, 59% were acknowledged, and sources expired. The two lagging generators make the run void, but are too few to explain that.
 
 The runs of 12 and 24 trackers at 80% were set up but not started, because the budget ran out while the machines sat idle. Next: trackers of 4 vCPUs,
