@@ -20,6 +20,9 @@ At the default threshold a scaled run takes a snapshot only every few minutes, s
 | One changed byte in a map file's header kept a tracker from starting | It was taken for another release's format, which is fatal by design | The checksum decides between the two. `MapReplicationTest` |
 | `live_source`, in simulated schedules 85, 159, 937, 1076 and 1199: viewers starved for 10 to 14 s after servers changed their addresses | A viewer asked for a new descriptor only after it had tried every server of the old one. A real descriptor can name hundreds | It asks after two unreachable servers, and a new descriptor does not restart its search. `SourceFailureTest` |
 | `live_source`, in schedules 1202 and 1585: the same, while most servers were unreachable from one ISP | Once a piece was 4 s late, each silent server got 2.8 s, and up to 1 s more passed before the next. One pass over four servers took 10 s | Only every seventh attempt gets the long timeout, and the spacing counts from an attempt's start ([deadline.md](deadline.md#the-connect-timeout)). `FaultScheduleTest` |
+| `live_source`, in schedule 8051, after those two fixes | The shard listed a server again and again that only one ISP could not reach, and after a reordered descriptor the viewer's search skipped the one live server | A viewer avoids a server for 10 s after a timeout, on both paths. `DirectServersTest` |
+| `live_source`, in schedule 489 | That fix itself: with the others avoided, the viewer kept asking one server that refused | A refusal ends the avoidance. `DirectServersTest` |
+| After a total outage, six trackers on their own 2-vCPU machines took 21 s to be ready, against 9 s without clients | Probably the cold JVMs spent their processors refusing datagrams, before they knew any route. I did not profile it | A tracker reads datagrams only once it has the routing table, and clients back off further. Together: 16 s on five machines, and 2.2 times the normal load in place of 3.6 |
 | Above 350 ms of round trip, every new source counted as unreachable | A fixed connect timeout | The same entry. `DeadlineMonitorTest` |
 | Removing a key stranded the viewers that had not renewed | They got no answer, did not renew, and would have refused a new peer id | [viewer-identity.md](viewer-identity.md#a-key-that-is-removed-too-early). `SilenceTimerTest`, `ViewerTest` |
 | Under turnover, a tracker's disk grew for 16 minutes, to 850 MB | A snapshot was taken after 128 MiB of log whatever the state's size, and JRaft keeps the log back to the snapshot before the last | After 16 MiB, or four times the last snapshot's size. The disk levels off at half the size, in 12 minutes. Once per snapshot's size would double the writes of a large shard; I did not measure that |
@@ -63,8 +66,9 @@ the error names the file. The schedule spares that one file.
 | Read limit fixed | 15, 24, 26 | 16 and 17: generator lag. 25: a damaged identity and map header. 27: port in use |
 | Retry storm fixed | 111, 114, 116, 124 to 127 | 115: port in use. 117: the emptied disk. Separate machines at 20,000 viewers: generator lag |
 | All four fixed | 211 to 217, 224 to 227, 911 to 914; separate machines, once | None |
+| With the client faults (9352c2e) | Separate machines, once | 301: generator lag of 147 ms. 302: stopped to free the machine |
 
-The void runs of the last three builds that wrote a report had no violation either. Runs with seeds 27, 115 and 117 were not repeated.
+The void runs of the last four builds that wrote a report had no violation either. Runs with seeds 27, 115 and 117 were not repeated.
 
 The availability scenarios ran twice, before and after viewers began to take turns on slots. The longest failover gap was 0.79 and 0.88 s, and the lowest
 goodput 94% of the highest both times. The second `tracker-outage` run was void from generator lag, so the manual has the first. In the second runs the
