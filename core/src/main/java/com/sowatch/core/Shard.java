@@ -151,12 +151,19 @@ public final class Shard {
       queueReply(sender, exchange, acknowledgement, ListService.Answer.NONE, null);
       return null;
     }
-    Route redirect = findRedirect(sender, exchange);
-    if (redirect != null && exchange.purpose() == Purpose.JOIN) {
-      return Reply.refuse(exchange, new Refusal(RefusalReason.WRONG_SHARD, 0), redirect);
+    Reply redirect = redirectJoin(sender, exchange);
+    if (redirect == null) {
+      applyExchange(member, sender, exchange, stamp, isEchoFresh, findRedirect(sender, exchange));
     }
-    applyExchange(member, sender, exchange, stamp, isEchoFresh, redirect);
-    return null;
+    return redirect;
+  }
+
+  /** Returns the refusal of a join that belongs to another shard, or null. It changes no state. */
+  public @Nullable Reply redirectJoin(Sender sender, Exchange exchange) {
+    Route route = exchange.purpose() == Purpose.JOIN ? findRedirect(sender, exchange) : null;
+    return route == null
+        ? null
+        : Reply.refuse(exchange, new Refusal(RefusalReason.WRONG_SHARD, 0), route);
   }
 
   /** Expires leases and members. Call at least every 100 ms. */

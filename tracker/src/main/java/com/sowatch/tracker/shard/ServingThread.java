@@ -278,6 +278,13 @@ final class ServingThread implements UdpSocket.Receiver {
 
   private @Nullable Reply dispatchExchange(ClientSender sender, Exchange exchange, long nowMs) {
     ShardLeader leader = findLeader(exchange.shardId());
+    // Every join of a split title comes to its home shard first. A redirect costs as much as a
+    // refusal and adds no member, so it is neither shed nor counted as a join.
+    Reply redirect =
+        leader == null || leader.isStalled(nowMs) ? null : leader.redirectJoin(sender, exchange);
+    if (redirect != null) {
+      return redirect;
+    }
     Refusal refusal =
         leader != null && leader.isSourceOverdue(exchange, nowMs)
             ? null

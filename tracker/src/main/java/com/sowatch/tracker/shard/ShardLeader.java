@@ -118,6 +118,11 @@ final class ShardLeader {
     }
   }
 
+  /** See {@link Shard#redirectJoin}. */
+  @Nullable Reply redirectJoin(ClientSender sender, Exchange exchange) {
+    return shard.redirectJoin(sender, exchange);
+  }
+
   /** Takes up the control plane's changes, runs the shard's timers and proposes a batch. */
   void runCycle(long nowMs) {
     if (isEnded) {

@@ -4,15 +4,19 @@ import static com.sowatch.tracker.shard.DataPlaneCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sowatch.core.RoutingTable;
 import com.sowatch.core.Shard;
 import com.sowatch.core.ShardStatistics;
+import com.sowatch.core.TitleSplit;
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
+import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectionCause;
@@ -28,6 +32,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -156,6 +163,26 @@ class DataPlaneTest {
   }
 
   @Test
+  void joinsForAnotherShardAreRedirectedBeyondTheAdmissionLimit() throws Exception {
+    startCluster(10);
+    TestClient viewer = startClient(1);
+    Node leader = cluster.waitForLeader();
+    List<Endpoint> replicas = cluster.getDirectory().shardReplicas().getFirst();
+    var split = new TitleSplit(List.of(new TitleSplit.Partition(0, 1)));
+    leader
+        .dataPlane()
+        .setRouting(
+            new RoutingTable(
+                new TrackerDirectory(2, List.of(replicas, replicas)),
+                Map.of(TestClient.TITLE_ID, split)));
+    Supplier<Reply> join =
+        () -> viewer.callTracker(leader.getEndpoint(), viewer.createExchange(Purpose.JOIN, null));
+    waitUntil("the first redirect", () -> isRedirect(join.get()));
+
+    assertThat(Stream.generate(join).limit(30)).allMatch(DataPlaneTest::isRedirect);
+  }
+
+  @Test
   void failingShardIsRebuiltFromCommittedRecords() throws Exception {
     startCluster(10_000);
     TestClient peer = startClient(1);
@@ -172,6 +199,10 @@ class DataPlaneTest {
 
     assertThat(audit.stamp().term()).isGreaterThan(firstTerm);
     assertThat(audit.storedHoldings()).containsExactly(TestClient.HOLDING);
+  }
+
+  private static boolean isRedirect(Reply reply) {
+    return reply.refusal() != null && reply.refusal().reason() == RefusalReason.WRONG_SHARD;
   }
 
   private void assertStateIsIntact(TestClient peer) {
