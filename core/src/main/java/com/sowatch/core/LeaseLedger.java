@@ -106,12 +106,17 @@ final class LeaseLedger {
       if (lease.isOfCurrentIncarnation()
           && lease.grantedSequence < viewer.lastSequence
           && findHeldLease(heldLeases, lease) == null) {
-        if (!lease.source.isServer) {
-          viewer.lastReleasedSourceId = lease.source.peerId;
-        }
-        releaseLease(lease, nowMs);
+        endLease(lease, nowMs);
       }
     }
+  }
+
+  /** The viewer can still accuse the lease's peer, such as after a partition. */
+  private void endLease(Lease lease, long nowMs) {
+    if (!lease.source.isServer) {
+      lease.viewer.lastReleasedSourceId = lease.source.peerId;
+    }
+    releaseLease(lease, nowMs);
   }
 
   static @Nullable HeldLease findHeldLease(List<HeldLease> heldLeases, Lease lease) {
@@ -134,7 +139,8 @@ final class LeaseLedger {
           if (nowMs < lease.expiryMs) {
             expiries.schedule(lease, lease.expiryMs);
           } else {
-            releaseLease(lease, nowMs);
+            lease.viewer.hasExpiredLease = true;
+            endLease(lease, nowMs);
           }
         });
   }

@@ -84,6 +84,8 @@ final class Member {
   /** The peer whose lease the viewer gave up last. It can still be accused. */
   long lastReleasedSourceId = NEVER;
 
+  boolean hasExpiredLease;
+
   ClaimBroker.@Nullable Claim ownClaim;
   @Nullable AvoidedSources avoidedSources;
 

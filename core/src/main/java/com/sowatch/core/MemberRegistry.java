@@ -20,6 +20,9 @@ final class MemberRegistry {
    */
   private static final int TOMBSTONE_MS = Timing.STAMP_VALIDITY_MS + 5_000;
 
+  /** A viewer that was cut off during a lease can accuse its peer for this long. */
+  private static final int LATE_REPORT_MS = 120_000;
+
   /** Bounds the record that each heartbeat of a peer rewrites. */
   private static final int MAX_PEER_RANGE_TOTAL = 8_192;
 
@@ -144,8 +147,8 @@ final class MemberRegistry {
     }
     // An empty record is an acknowledged eviction, which a delayed exchange must not undo.
     boolean isRetained = member.hasRecord || member.isBanned;
-    long removalMs =
-        member.lastHeardMs + (isRetained ? Timing.HOLDINGS_RETENTION_MS : TOMBSTONE_MS);
+    int silenceMs = member.hasExpiredLease ? LATE_REPORT_MS : TOMBSTONE_MS;
+    long removalMs = member.lastHeardMs + (isRetained ? Timing.HOLDINGS_RETENTION_MS : silenceMs);
     if (nowMs < removalMs || member.leaseCount > 0 || member.leases.length > 0) {
       expiries.schedule(member, Math.max(removalMs, nowMs + 5_000));
       return;

@@ -223,6 +223,20 @@ class ShardRankingTest {
   }
 
   @Test
+  void corruptionCountsAfterAPartitionThatOutlastsTheLease() {
+    long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
+    List<ScriptedClient> viewers = List.of(fixture.addViewer(0), fixture.addViewer(0));
+    for (ScriptedClient viewer : viewers) {
+      viewer.requestList(Purpose.JOIN, 5);
+    }
+    fixture.advanceTime(60_000);
+
+    viewers.forEach(viewer -> viewer.reportFailure(peerId, FailureKind.CORRUPT, 99));
+    fixture.advanceTime(60_000);
+    assertThat(fixture.findSourceId(0, 5)).isZero();
+  }
+
+  @Test
   void slowPeerIsBackedOffThenProbedWithOneLease() {
     long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
     for (int i = 0; i < 2; i++) {
