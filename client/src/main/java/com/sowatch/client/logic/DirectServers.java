@@ -32,8 +32,8 @@ final class DirectServers {
   /** A descriptor may name hundreds of servers, and each silent one costs a connect timeout. */
   private static final int MAX_UNREACHABLE_COUNT = 2;
 
-  /** Long enough to try a dozen others first. */
-  private static final int AVOIDANCE_MS = 10_000;
+  /** Long enough to try six others first. */
+  private static final int AVOIDANCE_MS = 5_000;
 
   private record Failure(Endpoint endpoint, long timeMs) {}
 
@@ -77,6 +77,10 @@ final class DirectServers {
     if (failure == FailureKind.UNREACHABLE && !wasUnreachable(server.getEndpoint(), nowMs)) {
       failures = new ArrayList<>(failures);
       failures.add(new Failure(server.getEndpoint(), nowMs));
+    }
+    if (server instanceof DirectSource && failure != FailureKind.UNREACHABLE) {
+      // Otherwise the viewer would ask only this server, until the others' failures had expired.
+      failures = List.of();
     }
     if (!(server instanceof DirectSource(ServerAddress address))
         || !address.equals(servers.get(index))) {

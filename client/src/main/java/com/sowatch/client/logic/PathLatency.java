@@ -10,6 +10,9 @@ final class PathLatency {
 
   private static final int MAX_ROUND_TRIP_MS = 1_250;
 
+  /** A late first byte may come from a paused source, and must not slow every later verdict. */
+  private static final int MAX_SOURCE_ROUND_TRIP_MS = 500;
+
   /** A long round trip is forgotten over about this many transfers. */
   private static final int DECAY_TRANSFER_COUNT = 32;
 
@@ -23,8 +26,8 @@ final class PathLatency {
 
   /** The first byte of a transfer takes two round trips. */
   void recordFirstByteDelay(long delayMs) {
-    sourceRoundTripMs =
-        (int) Math.max(delayMs / 2, sourceRoundTripMs - sourceRoundTripMs / DECAY_TRANSFER_COUNT);
+    int decayedMs = sourceRoundTripMs - sourceRoundTripMs / DECAY_TRANSFER_COUNT;
+    sourceRoundTripMs = Math.clamp(delayMs / 2, decayedMs, MAX_SOURCE_ROUND_TRIP_MS);
   }
 
   int getRoundTripMs() {

@@ -50,6 +50,13 @@ class DeadlineMonitorTest {
   }
 
   @Test
+  void pausedSourceDelaysLaterVerdictsOnlyALittle() {
+    monitor.latency.recordFirstByteDelay(2_800);
+
+    assertThat(findVerdict(_ -> 0)).isEqualTo(new Verdict(FailureKind.UNREACHABLE, 1_300));
+  }
+
+  @Test
   void slowTrackerRepliesDoNotDelayTheVerdict() {
     List.of(40, 2_000, 2_000, 2_000).forEach(monitor.latency::recordTrackerRoundTrip);
 

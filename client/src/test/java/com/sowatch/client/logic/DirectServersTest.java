@@ -24,7 +24,7 @@ class DirectServersTest {
 
     assertThat(requireNonNull(servers.selectServer(0)).getSourceId()).isEqualTo(4);
     assertThat(servers.hasBetterServer(firstServer, 0)).isTrue();
-    assertThat(servers.hasBetterServer(firstServer, 10_000)).isFalse();
+    assertThat(servers.hasBetterServer(firstServer, 5_000)).isFalse();
   }
 
   @Test
@@ -33,6 +33,16 @@ class DirectServersTest {
 
     assertThat(IntStream.range(0, 6).mapToObj(_ -> failServer().getSourceId()))
         .containsExactly(1L, 2L, 3L, 1L, 2L, 3L);
+  }
+
+  @Test
+  void refusalEndsTheAvoidanceOfUnreachableServers() {
+    servers.setServers(createServers(1, 2));
+    failServer();
+
+    servers.recordFailure(requireNonNull(servers.selectServer(0)), FailureKind.REFUSED, 0);
+
+    assertThat(requireNonNull(servers.selectServer(0)).getSourceId()).isEqualTo(1);
   }
 
   private Source failServer() {
