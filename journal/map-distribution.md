@@ -79,6 +79,9 @@ One more snapshot, with 321 ms, was written while the limit and the variant were
 | Staging on three trackers, and the others pull | Not built: it gives up the majority, and each round of pulls waits for a whole file |
 | **A binary tree that relays while it receives** | Chosen. No link carries more than 80 MB/s at any cluster size. Acknowledgements go straight to the publisher, so the majority rule is unchanged |
 
+On one 8-vCPU machine, the final build's nine updates gave 24 to 35 ms, against 28 to 70 ms for six before; the collector's options changed in between too.
+The price is time: the largest ISP takes 2.4 to 2.8 s to reach every tracker there, not under 1 s.
+
 The tree has been measured with 6 trackers only, so it is an inference that it removes the 1,135 ms.
 
 The other suspects:
