@@ -53,7 +53,7 @@ viewers' retry logic and in the generator.
 ## Against the baseline
 
 With 0.2% of round trips lost, nothing in the tracker can bring the p99.9 below the retransmission timeout, so 9f2f2dd lowered a list request's first timeout
-from 250 to 100 ms. Six runs at 500,000 viewers followed, in this order; [performance.md](../docs/performance.md) has the command. None was void.
+from 250 to 100 ms. Six runs at 500,000 viewers followed, in this order; [performance.md](../docs/performance.md) has the command, and later runs. None was void.
 
 | Commit | Viewers a core | List p99 / p99.9, ms | vCPU-seconds spent waiting for the host |
 |---|---|---|---|
@@ -115,7 +115,7 @@ half card scanning and half copying of leases and index entries. Reusing a membe
 
 The pauses of 100 to 500 ms had another cause. Their time was in the kernel, which was faulting in the regions that survivors were copied to. That
 goes on until every region has been used once. `bin/sowatch tracker` does not touch the heap by default, because its default heap on a 125 GB machine
-would take 20 s. The systemd unit does. This does not explain the 525 ms in [scale.md](scale.md), whose heaps were touched; 60 MB of survivors on
+would take 20 s. The systemd unit does, and so does the lab from 50,000 viewers a tracker. This does not explain the 525 ms in [scale.md](scale.md), whose heaps were touched; 60 MB of survivors on
 stolen vCPUs might.
 
 | Collector, same build and machine | Tracker cores | List p99, ms | Longest pause in 30 s, ms |
@@ -178,8 +178,25 @@ three minutes of a run came with a batch slower than 45 ms. That run's p99 was 1
 
 After a full collection, 100,000 viewers take 990 bytes each on the leader and 240 on a follower, beside 175 MB for the map and the rest.
 
+### Against the baseline again
+500,000 viewers on 32 vCPUs, in this order. None was void.
+
+| Commit | Viewers a core | List p99 / p99.9, ms | vCPU-seconds spent waiting for the host |
+|---|---|---|---|
+| 9368451 | 122,734 | 29 / 265 | 25 |
+| 3c5773a | 133,044 | 27 / 114 | 7 |
+| 9368451 | 117,406 | 31 / 267 | 30 |
+| 3c5773a | 125,615 | 28 / 116 | 19 |
+| 9368451 | 125,541 | 29 / 265 | 40 |
+| 3c5773a | 125,520 | 28 / 116 | 43 |
+
+The single changes predicted about 10%, and the medians differ by 2%. Exchanges fell by 10%, so the CPU for each rose from 32 to 35 µs. Raft's share does not
+fall with the exchanges. A shard has 42,000 viewers here, a quarter of the size that the changes were measured at, so it had fewer cache misses to save. And
+ranking now searches at every heartbeat of a costly lease (899d70a), which took 0.6 µs in one profile. These were not separated. The goal of 250,000 is
+not met: the best valid run of this round, one shard of 170,000 viewers before the last two ranking and heartbeat changes, had 163,000.
+
 ### Not changed
-- **Raft** costs about 1.7 cores for 12 shards. A fifth of that is context switches themselves, and a fifth `fdatasync`. Only fewer entries or one log for
+- **Raft** cost 1.7 cores for 12 shards in a void run on 7 vCPUs. A fifth of that is context switches themselves, and a fifth `fdatasync`. Only fewer entries or one log for
   all groups would cut much, and a longer batch would use up the p99's margin at 170,000 viewers a shard.
 - **Server heartbeats** are 3.5% of a full shard's exchanges with 12 shards, and 1.7% from 25 shards on, with 3,000 servers. They dominate only in shards
   that are nearly empty. A longer interval would delay a new leader's first list from each server.
