@@ -22,7 +22,9 @@ At the default threshold a scaled run takes a snapshot only every few minutes, s
 | `live_source`, in schedules 1202 and 1585: the same, while most servers were unreachable from one ISP | Once a piece was 4 s late, each silent server got 2.8 s, and up to 1 s more passed before the next. One pass over four servers took 10 s | Only every seventh attempt gets the long timeout, and the spacing counts from an attempt's start ([deadline.md](deadline.md#the-connect-timeout)). `FaultScheduleTest` |
 | `live_source`, in schedule 8051, after those two fixes | The shard listed a server again and again that only one ISP could not reach, and after a reordered descriptor the viewer's search skipped the one live server | A viewer avoids a server for 10 s after a timeout, on both paths. `DirectServersTest` |
 | `live_source`, in schedule 489 | That fix itself: with the others avoided, the viewer kept asking one server that refused | A refusal ends the avoidance. `DirectServersTest` |
-| After a total outage, six trackers on their own 2-vCPU machines took 21 s to be ready, against 9 s without clients | Probably the cold JVMs spent their processors refusing datagrams, before they knew any route. I did not profile it | A tracker reads datagrams only once it has the routing table, and clients back off further. Together: 16 s on five machines, and 2.2 times the normal load in place of 3.6 |
+| `live_source`, in schedule 8001 | Judging by its trace: a paused server's late first byte was taken for a round trip of 1.25 s, so each later attempt waited 2.8 s, while that server was still avoided | A round trip learned from sources is at most 0.5 s, and avoidance lasts 5 s. `DeadlineMonitorTest` |
+| `hash`, in schedule 492: a peer was listed after four reports of corruption | The accusers had been cut off for 45 s. Their leases had expired, and the shard takes a report only from a viewer that it knows to have had one | The shard remembers the peer of an expired lease for 2 minutes. `ShardRankingTest` |
+| After a total outage, six trackers on their own 2-vCPU machines took 21 s to be ready, against 9 s without clients | Probably the cold JVMs spent their processors refusing datagrams, before they knew any route. I did not profile it | A tracker reads datagrams only once it has the routing table, and clients back off further. Together: 16 and 18 s in two runs on five machines, and 2.3 times the normal load in place of 3.6 |
 | Above 350 ms of round trip, every new source counted as unreachable | A fixed connect timeout | The same entry. `DeadlineMonitorTest` |
 | Removing a key stranded the viewers that had not renewed | They got no answer, did not renew, and would have refused a new peer id | [viewer-identity.md](viewer-identity.md#a-key-that-is-removed-too-early). `SilenceTimerTest`, `ViewerTest` |
 | Under turnover, a tracker's disk grew for 16 minutes, to 850 MB | A snapshot was taken after 128 MiB of log whatever the state's size, and JRaft keeps the log back to the snapshot before the last | After 16 MiB, or four times the last snapshot's size. The disk levels off at half the size, in 12 minutes. Once per snapshot's size would double the writes of a large shard; I did not measure that |
@@ -53,10 +55,11 @@ the error names the file. The schedule spares that one file.
   6 s in 5 minutes, which prefetching hides until an outage. I did not confirm it.
 
 ## Open
-- The first 10 s of a total outage still carry 11 times the normal load: the home shard and the first fallback are each searched for 4 s at the pace of
-  a failover. Backing off after 2 s would halve that, but would delay a slow failover; I did not measure it.
-- The admission limit is a fixed rate. On a machine that saturates below it, the kernel drops the excess, heartbeats included. Shedding joins
-  while a socket stays undrained would adapt to the machine.
+- The search for a live server is sequential, so three dead servers and bad timing can approach the checker's 10 s. Three of the last six sweeps of 10,000
+  or more schedules failed one or two seeds, each time different ones, because any change of the product changes every schedule's timing. Racing two
+  servers would remove the cause.
+- A report of corruption is lost if its viewer was cut off for over 2 minutes, or held leases on several peers. Sending the ticket with the report would prove the lease without any state.
+- When all viewers restart within a second, their turns on slots stay in phase: the server share still swung by 25 points, every 20 s, 2 minutes later.
 - After a total outage, shards refuse with `NO_SOURCE` until servers have echoed. Viewers use the direct path meanwhile.
 
 ## Runs
@@ -71,5 +74,10 @@ the error names the file. The schedule spares that one file.
 The void runs of the last four builds that wrote a report had no violation either. Runs with seeds 27, 115 and 117 were not repeated.
 
 The availability scenarios ran twice, before and after viewers began to take turns on slots. The longest failover gap was 0.79 and 0.88 s, and the lowest
-goodput 94% of the highest both times. The second `tracker-outage` run was void from generator lag, so the manual has the first. In the second runs the
+goodput 94% of the highest both times. The second `tracker-outage` run was void from generator lag, and the first had 770 live sources expire. In the second runs the
 peer share swung between 53% and 69% for a minute after a recovery; before, it rose smoothly to 59%.
+
+That first run had six trackers and the generator on 8 vCPUs, where a rerun was void too. With a machine for each tracker, no live source expired, even
+before any fix, so I take the expiries for a shortage of processors.
+
+The turnover run used 0bc2a3c. Since then, shards keep a viewer whose lease has expired for 2 minutes instead of 20 s, which adds heap that I did not measure.
