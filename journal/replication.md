@@ -38,6 +38,8 @@ hop on each side. The module's transport is length-prefixed frames over Netty an
 - **Node ids, not addresses, in the log.** A node can move without a change of members.
 
 ## Failover
+[failover.md](failover.md) has since changed the timers that this section describes.
+
 The evaluation used a timeout of 300 ms with JRaft's timer as it is, and saw 0.5 s typically and 1.2 s at worst. Polling at a fifth of the timeout allows
 500 ms, which tolerates longer pauses, and still starts an election 500 to 800 ms after the last heartbeat. One split vote adds up to 700 ms, so 1.5 s holds unless there
 are two in a row. The figures are in [docs/replication.md](../docs/replication.md#measurements).

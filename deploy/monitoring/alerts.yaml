@@ -38,7 +38,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} is at its admission limit. Add a tracker."
+          summary: "{{ $labels.instance }} is saturated or at its admission limit. Add a tracker."
       - alert: SowatchNoSource
         expr: >
           sum(rate(sowatch_tracker_refusals_total{reason="no_source"}[5m]))
@@ -48,11 +48,11 @@ groups:
         annotations:
           summary: "Servers are out of slots, or do not hold a title."
       - alert: SowatchDroppedDatagrams
-        expr: rate(sowatch_tracker_dropped_datagrams_total{cause="receive_buffer_full"}[5m]) > 1
+        expr: rate(sowatch_tracker_dropped_datagrams_total{cause=~"receive_buffer_full|saturated"}[5m]) > 1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} drops requests without a refusal. Lower admission_limit, or raise net.core.rmem_max."
+          summary: "{{ $labels.instance }} drops requests without a refusal. Add a tracker, or raise net.core.rmem_max."
       - alert: SowatchSlowReplies
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(sowatch_tracker_reply_duration_seconds_bucket[5m]))) > 0.05
         for: 10m
