@@ -124,8 +124,12 @@ final class DeliveryBenchmark {
         output.write(piece);
       }
     }
-    measureStep("limit: copy and sync " + 2 * pieceCount + " MB", () -> copyDurably(file));
-    measureStep("limit: read and hash it on one thread", () -> hashFile(file));
+    measureStep("limit: read and hash on one thread", () -> hashFile(file));
+    // The first copy also pays for the page faults of a guest's unused memory.
+    for (String label : List.of("warm-up: copy", "limit: copy and sync")) {
+      measureStep(label + " " + 2 * pieceCount + " MB", () -> copyDurably(file));
+      Files.delete(directory.resolve("copy"));
+    }
     measureStep(
         "publish " + 2 * pieceCount + " MB",
         () ->
@@ -143,7 +147,7 @@ final class DeliveryBenchmark {
   }
 
   private long copyDurably(Path file) throws IOException {
-    Path copy = Files.copy(file, directory.resolve(file.getFileName() + ".copy"));
+    Path copy = Files.copy(file, directory.resolve("copy"));
     try (FileChannel channel = FileChannel.open(copy)) {
       channel.force(true);
       return channel.size();
