@@ -1,6 +1,6 @@
 # The path of a piece: uploads, downloads and readers
 
-Figures are from `DeliveryBenchmark` on 6 vCPUs of an overloaded machine; docs/delivery.md has the
+Figures are from `DeliveryBenchmark` on 6 vCPUs of an overloaded machine; docs/interfaces.md has the
 current ones. They are single runs unless a range is given.
 
 ## Slots and socket buffers
