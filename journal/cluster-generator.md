@@ -46,3 +46,79 @@ VM; `-Xms` with `-XX:+AlwaysPreTouch` would tell them apart.
 It was the other load. With a pre-touched heap, `peak` at 500,000 viewers was void while a test suite and builds ran beside it (lag 1,703 ms at p99, and
 1,415 slot violations in that void run; the five examples are from the warm-up, where the hosts' clocks stood still for longer than the drift margin allows). On the idle machine
 it lagged 2 ms at p99, with no violation.
+
+## Toward 2M viewers on one machine
+The goal was 8 cores for each million viewers, which would leave room for the trackers on 32 vCPUs. **It was missed: 12 to 13.** Each
+figure below is from one run. "Shared" runs had 10 of 32 vCPUs of a machine at a load average of 13 to 30; "quiet" ones had a whole guest.
+
+### Counts
+For each exchange, a group runs 7 timer tasks: 0.75 finished transfers, 1.6 wake-ups of a viewer (a start, or a progress check), 1 reply,
+0.75 requests at a source, 0.85 progress messages, and 2 superseded alarms. A viewer is about 105 objects and 4.3 KB with the checker's
+records. An exchange allocates 5.1 KB, and the JDK's AES-GCM is 46% of that. The guest has no hardware counters, so misses were not counted.
+
+| Access to 2 GB, in C (shared) | 4 KB pages | Huge pages |
+|---|---|---|
+| Dependent | 630 ns | 415 to 434 ns |
+| Independent | 51 ns | 25 to 42 ns |
+| 16 dependent ones within 2 KB | 1,772 ns | 1,289 to 2,468 ns |
+
+### Prefetching: a tenth, where I expected a half
+An independent miss costs a tenth of a dependent one, and the timer wheel knows its next tasks. So `Prefetcher` loads their objects one
+depth at a time. The table gives the hosts' µs for each exchange in `sim` mode, without I/O, with 125,000 viewers in a group. The variants
+of one row alternated every 70 to 100 virtual ms in one process (shared).
+
+| What is loaded | None | With prefetching | Of which prefetching |
+|---|---|---|---|
+| Every reachable object, found by reflection: 280 for each exchange | 25.8 | 29.7 to 35.7 | 21 |
+| Only the paths that the task uses (39f146e) | 20.9 | 19.0 | 9.7 |
+| **Their first three levels** (357a7bf) | 20.9 | **18.3** | 3.7 |
+| Only the task and its host | 20.9 | 19.9 | 1.1 |
+
+With everything loaded, the tasks themselves take 8.4 µs, so misses are indeed two thirds of the time. My mistake was to price them all
+at 415 ns. Most of a viewer's objects share a page, and cost about 60 ns each; prefetching them costs 25 to 70 ns, and loads lines that
+the task never reads. Only the first touch of a page is worth it. Batches of 48 and 128 tasks were equal, and 400 was slower.
+In real time (quiet, but overloaded, so mostly exchanges), three levels gained 0 to 4%, and all levels lost 3 to 18%.
+
+The checker is nearly all first touches. With prefetching, its threads use 0.5 to 0.7 cores for each million viewers (quiet), against 0.8
+to 1.0 before (shared).
+
+### The collector
+1.4M viewers, quiet, 63 GB of heap, or 80 GB for ZGC. All four runs were void.
+
+| Collector | Generator threads, µs an exchange | Longest lag | Remark |
+|---|---|---|---|
+| ZGC | 44 to 55 | 17 s, growing | No compressed references; no huge pages, because its heap is shared memory |
+| Shenandoah, 4 threads | 39 to 41 | 4.6 s | Started too late: 0.5 s pauses. 4.5 cores |
+| Shenandoah, 8 threads | 38 to 43 | 16 s, growing | 2.5 cores. The host was contended |
+| **Generational Shenandoah** | 37 to 40 | 2.0 s, then recovered | 4.4 s of 8 threads every 16 s |
+
+Each piece replaces about 35 objects that live until the next piece, so a young collection traces most viewers, whatever its interval.
+Only a large heap makes it cheap. `-XX:ObjectAlignmentInBytes=16` keeps references compressed up to 64 GB.
+Shenandoah was the default in 0e3376c and not in 8d55ff8: without a pre-touched heap, 4,000 viewers took 2.1 to 2.8 cores, against 0.7.
+
+### Other changes
+| Change | Gain |
+|---|---|
+| Running the hosts every 5 ms instead of every 1 ms | None: 27.2 to 36.8 µs against 27.3 to 37.3, alternating. Not kept |
+| An array of hosts instead of a hash map; no map and no list of expiring pieces in `PieceInventory`; searching a buffer's fetches from both ends | Not measured apart. `getReportedPieces` had 7.8% of the samples, and is now below 0.3% |
+| Shared routes; Netty's own kind of thread, without which it recycles nothing | Not measured apart. Six fewer objects a viewer |
+| The thread count and the trackers' heap count `join` events | `one-title` had run a million viewers on one thread |
+
+### What is left
+At 1M viewers (357a7bf, quiet), an exchange takes 39 µs on the generator's threads: 20 in the hosts, 6.6 in `sendmmsg`, which on loopback
+includes delivery, 4 in sealing, 5 in receiving and opening, and 1.3 in waiting. The collector and the checker add 8. Not tried:
+UDP segmentation offload, which needs datagrams of equal length; AES-GCM without allocation, which would halve the collector's work; and
+replaying the progress checks of a healthy transfer at its end, which would remove 0.7 wake-ups.
+
+## False slot violations in void runs
+The hosts' clock stops while a thread lags, but the trackers' clocks do not. After 2 s of that, a tracker rightly expires a dead viewer's
+lease and grants the slot again, while the checker, on the hosts' clock, still counts the first lease.
+
+1. **Stamping replies in real time** (39f146e) keeps the clocks together. But once the lag exceeds the 3 s reply timeout, every reply is
+   late, and the run never recovers: 66% of the pieces were late at 1M viewers. Violations remained; I did not look at their kind.
+2. **Telling the checker the lag** (357a7bf). Each grant records how far the clock was behind, and earlier leases expire in real time.
+   The lag is 0 while every thread is within 100 ms, so nothing changes in a healthy run.
+
+Before, runs that lagged by 17, 25 and 26 s reported 624, 35,269 and 12,662 violations. After, runs that lagged by 4, 4.6 and 16 s reported
+none. `LeaseCounterTest` has the case. A clock that catches up runs fast, which could still make a source seem silent, so violations
+in a run with more than 2 s of lag still void it.
