@@ -104,6 +104,18 @@ Shenandoah was the default in 0e3376c and not in 8d55ff8: without a pre-touched 
 | Shared routes; Netty's own kind of thread, without which it recycles nothing | Not measured apart. Six fewer objects a viewer |
 | The thread count and the trackers' heap count `join` events | `one-title` had run a million viewers on one thread |
 
+### The largest runs
+All with generational Shenandoah, on a whole guest. [performance.md](../docs/performance.md) has the figures.
+
+| Run | Result |
+|---|---|
+| `steady`, 1.2M | Void, with 1 to 16% of the CPU stolen |
+| `one-title` at 3c5773a | Valid, with no late piece, but 94% of list requests were refused: redirects counted as joins ([admission.md](admission.md)). The simulator has no saturation detector, so it could not show this |
+| `peak`, 820,000 | Valid |
+| `one-title` at 152435d, with 18 threads and with 20 | Both void, by 44 and 50 ms. 7% of list requests were refused; I did not find which shard refused them |
+| `steady`, 1M | Valid |
+| `steady`, 2M | No result. I disturbed it with full collections of the trackers, and stopped it as scoring began. The machine was 85 to 95% busy, and the lag was below 30 s |
+
 ### What is left
 At 1M viewers (357a7bf, quiet), an exchange takes 39 µs on the generator's threads: 20 in the hosts, 6.6 in `sendmmsg`, which on loopback
 includes delivery, 4 in sealing, 5 in receiving and opening, and 1.3 in waiting. The collector and the checker add 8. Not tried:
