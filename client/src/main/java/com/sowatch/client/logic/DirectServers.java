@@ -27,7 +27,8 @@ final class DirectServers {
     }
   }
 
-  private static final int DESCRIPTOR_REQUEST_SPACING_MS = 5_000;
+  /** Short, because a descriptor is outdated for some seconds after servers have changed. */
+  private static final int DESCRIPTOR_REQUEST_SPACING_MS = 2_000;
 
   /** A descriptor may name hundreds of servers, and each silent one costs a connect timeout. */
   private static final int MAX_UNREACHABLE_COUNT = 2;

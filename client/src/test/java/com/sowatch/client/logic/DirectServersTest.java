@@ -45,6 +45,16 @@ class DirectServersTest {
     assertThat(requireNonNull(servers.selectServer(0)).getSourceId()).isEqualTo(1);
   }
 
+  @Test
+  void outdatedDescriptorIsRequestedAgainAfterTwoSeconds() {
+    servers.setServers(createServers(1));
+    Source server = requireNonNull(servers.selectServer(0));
+
+    assertThat(servers.recordFailure(server, FailureKind.UNREACHABLE, 0)).isTrue();
+    assertThat(servers.recordFailure(server, FailureKind.UNREACHABLE, 1_999)).isFalse();
+    assertThat(servers.recordFailure(server, FailureKind.UNREACHABLE, 2_000)).isTrue();
+  }
+
   private Source failServer() {
     Source server = requireNonNull(servers.selectServer(0));
     servers.recordFailure(server, FailureKind.UNREACHABLE, 0);
