@@ -12,7 +12,7 @@ import com.sowatch.protocol.Hashing;
  *
  * <p>If the occupant would lose too much, the peer becomes contended instead: its viewers fill
  * their buffers at the slots' full rate and then release them, so that they take turns. Claims are
- * advice, so they are not logged. See journal/matching.md.
+ * advice, so they are not logged. See journal/turn-taking.md.
  */
 final class ClaimBroker {
   /** A claim moves two viewers, so it must gain more than a plain switch. */

@@ -6,7 +6,7 @@ package com.sowatch.client.logic;
  * <p>A lease reserves a whole slot, but a title at half the slot rate uses it half of the time. The
  * viewers of a contended peer therefore take turns: each fills a buffer at the slot's full rate,
  * then gives up its lease until the buffer has drained. Elsewhere the buffer stays short, because
- * whatever it holds at a seek or a departure is wasted. See journal/matching.md.
+ * whatever it holds at a seek or a departure is wasted. See journal/turn-taking.md.
  */
 public final class BufferPolicy {
   /** The normal buffer, which rides out a failover. */
