@@ -31,7 +31,8 @@ At the default threshold a scaled run takes a snapshot only every few minutes, s
 
 I attributed the seven schedules to their two causes by their timelines, and fixed both at once. Pauses and replays from another address found nothing.
 
-No run on real processes broke one of the five promises for a cause in the product. These bugs cost availability, and the first two fed each other.
+Until [the independent check](#the-independent-check), no run on real processes broke a promise for a cause in the product. These bugs cost availability, and
+the first two fed each other.
 
 A damaged `identity` file also keeps a tracker from starting. That stays: the tracker cannot tell its own damaged data from another node's, and
 the error names the file. The schedule spares that one file.
@@ -71,6 +72,7 @@ the error names the file. The schedule spares that one file.
 | All four fixed | 211 to 217, 224 to 227, 911 to 914; separate machines, once | None |
 | With the client faults (9352c2e) | Separate machines, once | 301: generator lag of 147 ms. 302: stopped to free the machine |
 
+The valid runs add up to 242 minutes on one machine and 26 on separate machines, without a violation.
 The void runs of the last four builds that wrote a report had no violation either. Runs with seeds 27, 115 and 117 were not repeated.
 
 The availability scenarios ran twice, before and after viewers began to take turns on slots. The longest failover gap was 0.79 and 0.88 s, and the lowest
@@ -81,3 +83,47 @@ That first run had six trackers and the generator on 8 vCPUs, where a rerun was 
 before any fix, so I take the expiries for a shortage of processors.
 
 The turnover run used 0bc2a3c. Since then, shards keep a viewer whose lease has expired for 2 minutes instead of 20 s, which adds heap that I did not measure.
+
+## The independent check
+I wrote none of the code under test, apart from the fix below. I read the changes to replication, shards, maps, clients and the checker from cadfbfa
+to c8c7aa4, and then ran the faults.
+
+### Review
+I found no wrong answer and no loss of data by reading. Four tests or fixtures had been replaced:
+
+| Change | Verdict |
+|---|---|
+| `RandomFaultTest`, for turn-taking (899d70a) | Weaker: it passed when every viewer ignored `isSourceContended` and filled a deep buffer. The old bounds apply again to viewers that take no turns (9938296), and that mutation now fails |
+| `BrokenSystemTest`, slow clock (26ce7d9) | As strict: with a normal clock it sees no violation, and fails |
+| `ClientFaultTest`, replays (734918a) | As strict: the recovery assertions stay, and `DatagramReplayerTest` checks each copy |
+| `MultiHostTest`, fewer slots (9c7476a) | The same assertions, with more refusals to check |
+
+### Runs
+| Commit | Runs | Result |
+|---|---|---|
+| 3c5773a | Seeds 401 to 407 and 411 to 417, 8 minutes each | 416: one `live_source` violation. Late pieces, which are not judged here, were 0.09 to 0.87% |
+| 3c5773a | Separate machines, 10 and 8 minutes | No violation, and every group recovered. In all: 4 power losses of every tracker and 4 of one, 13 partitions, 9 disk faults. The first 3 minutes had no tracker fault |
+| c8c7aa4 | 416 | No violation, by chance: see below. I stopped 421 after a minute to free its machine |
+| fedf050 | 416, and 10,000 simulated schedules | No violation |
+
+For the last two rows I compiled the changed classes into the jars of 3c5773a. Every `ERROR` in the trackers' logs on separate machines followed a corrupt or full disk.
+
+### The violation
+In seed 416, servers changed their addresses at 414.8 s and again at 420.2 s, with all trackers down from 416.1 s. One viewer got no byte from 418.7 to 430.3 s.
+The lab's descriptors show a new address after 4 s, and a viewer asked for one at most every 5 s. So it could get two outdated ones in a row, and the third too late.
+
+A real-time run does not repeat, so I put those events in a simulated `process-faults` at `--scale 0.005`, with all servers of the largest ISP:
+
+| Build | Between the changes | Violations |
+|---|---|---|
+| 3c5773a, c8c7aa4 | 5.4 s | 4 each |
+| c8c7aa4 | One change only | 0 |
+| A request every 2 s (fedf050) | 4, 5.4 (two seeds), 6.4 and 7.4 s | 0 |
+
+While a viewer's servers keep failing, it now asks the account service up to 2.5 times as often. I did not measure that load. The search is still sequential, so
+further changes in a row could exceed 10 s again. The real account service learns addresses from trackers, so during their outage it would have no new ones at all.
+
+### Wrong guesses
+- I expected c8c7aa4, which bounds the avoidance of servers, to have fixed seed 416, and the rerun passed. Only the simulation showed that it had not.
+- A leader now steps down after 3 s, so I expected one that can send but not receive to block its group for that long. In five such cases another
+  replica led 1.1 to 1.4 s after the partition was requested.
