@@ -102,8 +102,8 @@ I found no wrong answer and no loss of data by reading. Four tests or fixtures h
 | Commit | Runs | Result |
 |---|---|---|
 | 3c5773a | Seeds 401 to 407 and 411 to 417, 8 minutes each | 416: one `live_source` violation. Late pieces, which are not judged here, were 0.09 to 0.87% |
-| 3c5773a | Separate machines, 10 and 8 minutes | No violation, and every group recovered. In all: 4 power losses of every tracker and 4 of one, 13 partitions, 9 disk faults. The first 3 minutes had no tracker fault |
-| c8c7aa4 | 416 | No violation, by chance: see below. I stopped 421 after a minute to free its machine |
+| 3c5773a | Separate machines, 10 and 8 minutes | No violation, and every group recovered. In all: 4 power losses of every tracker and 4 of one, 12 partitions, 9 disk faults. The first 3 minutes had no tracker fault |
+| c8c7aa4 | 416 | No violation, by chance: see below. I stopped 421 within a minute to free its machine |
 | fedf050 | 416, and 10,000 simulated schedules | No violation |
 
 For the last two rows I compiled the changed classes into the jars of 3c5773a. Every `ERROR` in the trackers' logs on separate machines followed a corrupt or full disk.
