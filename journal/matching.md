@@ -48,7 +48,7 @@ fewer server bytes than we do (4.7%). And its tracker lists only peers that can 
 which have no slot, it costs 60.6% and the ratio is 0.499; the stronger baseline was kept. On our side, 27.7% of fetching viewers have no match in
 their own ISP under an optimal matching, and 26.2% have none even with unlimited slots (reduced model). An optimal matching would cost about
 27.5%, a ratio of 0.50. So ranking alone can at best touch the target.
-[turn-taking.md](turn-taking.md) continues from here, and reaches it.
+[turn-taking.md](turn-taking.md) continues from here, and reaches 0.48 to 0.50.
 
 | Attempt | Server | Cross-ISP | Cost | Outcome |
 |---|---|---|---|---|

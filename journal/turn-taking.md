@@ -81,6 +81,10 @@ It is not free: viewers fetch 0.3% more bytes, which a seek or a departure waste
 - **That the bounds would be unaffected.** They counted a buffering viewer as playing from its cache, which lowered `server_share_bound` from 5.2% to 4.2%. They now count
   its next missing piece, and agree with the baseline's bounds to within 3%.
 
+## At full size
+`steady` fell from 30.0% to 27.3% on the worst of the three held-out seeds, and its server share from 4.8% to 3.9%. The ratios were 0.501, 0.483 and 0.496. Nothing was tuned
+after those runs. Seeds differ by more than the changes of the last table together, and so does their bound.
+
 ## Not built
 A viewer up to 15 pieces behind a holder's eviction point, or behind a near viewer without slots, could prefetch its way into a better position. The
 estimate is 0.5 to 0.8 points, but it must then keep that lead, which the fill-and-drain buffer cannot.
