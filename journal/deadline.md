@@ -31,7 +31,7 @@ the timeout was quadrupled. The timeout is now the longest of:
 
 - 700 ms.
 - Two round trips and 300 ms. The round trip is the larger of the trackers' (a minimum that rises by 10 ms a reply, because samples include
-  retransmissions and commits) and the one that the slowest recent first byte implies.
+  retransmissions and commits) and the one that the slowest recent first byte implies. The latter counts for at most 0.5 s, because a paused source also sends late.
 - A share of the time that the deadline leaves: half for a peer, two thirds for a server. With 2 MB pieces that is 725 and 966 ms.
 - 2.8 s for every seventh silent source in a row, in case all sources are distant and the trackers are not.
 
