@@ -4,6 +4,7 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.ServerAddress;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +31,6 @@ final class DirectServers {
   /** Short, because a descriptor is outdated for some seconds after servers have changed. */
   private static final int DESCRIPTOR_REQUEST_SPACING_MS = 2_000;
 
-  /** A descriptor may name hundreds of servers, and each silent one costs a connect timeout. */
-  private static final int MAX_UNREACHABLE_COUNT = 2;
-
-  /** Long enough to try six others first. */
   private static final int AVOIDANCE_MS = 5_000;
 
   private record Failure(Endpoint endpoint, long timeMs) {}
@@ -73,22 +70,30 @@ final class DirectServers {
         && servers.stream().anyMatch(server -> !wasUnreachable(server.endpoint(), nowMs));
   }
 
-  /** Takes the failure of any server. Returns whether it is time to ask for a new descriptor. */
-  boolean recordFailure(Source server, @Nullable FailureKind failure, long nowMs) {
+  /** Returns all servers, beginning with the current one. */
+  List<ServerAddress> listServers() {
+    List<ServerAddress> rotated = new ArrayList<>(servers);
+    Collections.rotate(rotated, -index);
+    return rotated;
+  }
+
+  /** Takes the failure of any server, listed or direct. */
+  void recordFailure(Source server, @Nullable FailureKind failure, long nowMs) {
     if (failure == FailureKind.UNREACHABLE && !wasUnreachable(server.getEndpoint(), nowMs)) {
       failures = new ArrayList<>(failures);
       failures.add(new Failure(server.getEndpoint(), nowMs));
     }
-    if (server instanceof DirectSource && failure != FailureKind.UNREACHABLE) {
-      // Otherwise the viewer would ask only this server, until the others' failures had expired.
-      failures = List.of();
+    if (server instanceof DirectSource(ServerAddress address)
+        && address.equals(servers.get(index))) {
+      index = (index + 1) % servers.size();
     }
-    if (!(server instanceof DirectSource(ServerAddress address))
-        || !address.equals(servers.get(index))) {
-      return false;
-    }
-    index = (index + 1) % servers.size();
-    return (index == 0 || failures.size() >= MAX_UNREACHABLE_COUNT) && tryRequestDescriptor(nowMs);
+  }
+
+  /** Makes {@code server}, which has answered a search, the current one. */
+  void recordAnswer(DirectSource server) {
+    index = Math.max(0, servers.indexOf(server.address()));
+    failures = new ArrayList<>(failures);
+    failures.removeIf(failure -> failure.endpoint().equals(server.getEndpoint()));
   }
 
   private boolean wasUnreachable(Endpoint endpoint, long nowMs) {

@@ -38,9 +38,6 @@ public final class PieceFetcher {
   /** After this many attempts at a late piece, lists alternate with the direct path. */
   private static final int MAX_LATE_ATTEMPT_COUNT = 4;
 
-  /** Spaces direct attempts that are refused at once. */
-  private static final int MAX_DIRECT_SPACING_MS = 1_000;
-
   private static final int MAX_SUSPECT_COPY_COUNT = 4;
 
   private final SourceSelector selector;
@@ -125,10 +122,8 @@ public final class PieceFetcher {
 
   private void restart(@Nullable Playback playback, long nowMs) {
     for (PieceJob job : queue.getJobs()) {
-      if (job.transfer != null) {
-        environment.cancelTransfer(job.transfer);
-        endTransfer(job, job.transfer, nowMs);
-      }
+      stopSearch(job);
+      cancelTransfer(job, nowMs);
     }
     queue.restart(playback);
   }
@@ -161,9 +156,11 @@ public final class PieceFetcher {
     PieceJob job = queue.findJob(transfer.getPiece());
     if (job != null && job.transfer == transfer) {
       if (!job.isWaiting()) {
-        discardSource(job, transfer.getSource(), failure, nowMs);
+        discardSource(job, transfer, failure, nowMs);
       }
       endTransfer(job, transfer, nowMs);
+    } else if (job != null && job.search != null) {
+      job.search.onRequestFailed(transfer, failure, nowMs);
     }
   }
 
@@ -176,9 +173,13 @@ public final class PieceFetcher {
    */
   public boolean onTransferFinished(Transfer transfer, boolean isVerified, long nowMs) {
     PieceJob job = queue.findJob(transfer.getPiece());
+    if (job != null) {
+      adoptSearchRequest(job, transfer, nowMs);
+    }
     if (job == null || job.transfer != transfer) {
       return false;
     }
+    stopSearch(job);
     monitor.onTransferFinished(job, transfer, nowMs);
     if (!isVerified) {
       rejectPiece(job, transfer, nowMs);
@@ -207,19 +208,22 @@ public final class PieceFetcher {
         queue.createJobs(
             playback, getSlotCount(playback.title), selector.isSourceContended(), nowMs);
     for (PieceJob job : queue.getJobs()) {
+      checkSearch(job, nowMs);
       Transfer transfer = job.transfer;
       if (transfer != null && nowMs >= transfer.expiryMs) {
-        environment.cancelTransfer(transfer);
-        endTransfer(job, transfer, nowMs);
+        cancelTransfer(job, nowMs);
         job.waitingSinceMs = Math.min(job.waitingSinceMs, nowMs);
       } else if (transfer != null && !job.isWaiting() && nowMs >= job.checkMs) {
         FailureKind failure =
             monitor.checkTransfer(job, transfer, environment.getReceivedBytes(transfer), nowMs);
         if (failure != null) {
-          discardSource(job, transfer.getSource(), failure, nowMs);
+          discardSource(job, transfer, failure, nowMs);
         }
       }
       long jobMs = job.isWaiting() ? seekSource(playback.title, job, nowMs) : job.checkMs;
+      if (job.search != null) {
+        jobMs = Math.min(jobMs, job.search.poll(nowMs));
+      }
       nextMs =
           Math.min(nextMs, job.transfer == null ? jobMs : Math.min(jobMs, job.transfer.expiryMs));
     }
@@ -248,10 +252,11 @@ public final class PieceFetcher {
       if (!isDue) {
         return nowMs < prefetchMs ? prefetchMs : job.turnMs - DUE_MS;
       }
-      long directMs =
-          job.hasDirectAttemptFailed
-              ? job.lastAttemptMs + Math.min(25 * job.attemptCount, MAX_DIRECT_SPACING_MS)
-              : Math.max(job.waitingSinceMs + MIN_WAIT_MS, latestStartMs - DIRECT_SLACK_MS);
+      if (job.search != null) {
+        cancelTransfer(job, nowMs);
+        return Long.MAX_VALUE;
+      }
+      long directMs = Math.max(job.waitingSinceMs + MIN_WAIT_MS, latestStartMs - DIRECT_SLACK_MS);
       if (nowMs < directMs) {
         return directMs;
       }
@@ -263,19 +268,54 @@ public final class PieceFetcher {
         return nowMs + MIN_WAIT_MS;
       }
     }
-    if (job.transfer != null) {
-      environment.cancelTransfer(job.transfer);
-      endTransfer(job, job.transfer, nowMs);
-    }
+    cancelTransfer(job, nowMs);
     Transfer transfer = new Transfer(title, job.piece, job.offset, source, job.lastSegment, nowMs);
+    beginAttempt(job, transfer, nowMs);
+    environment.startTransfer(transfer);
+    return job.checkMs;
+  }
+
+  private void beginAttempt(PieceJob job, Transfer transfer, long nowMs) {
     job.transfer = transfer;
     job.attemptCount++;
-    job.lastAttemptMs = nowMs;
     job.firstAttemptMs = Math.min(job.firstAttemptMs, nowMs);
     job.waitingSinceMs = Long.MAX_VALUE;
     monitor.onTransferStarted(job, transfer, nowMs);
-    environment.startTransfer(transfer);
-    return job.checkMs;
+  }
+
+  /** Ends the job's search once a listed source or one of its own requests has sent a byte. */
+  private void checkSearch(PieceJob job, long nowMs) {
+    if (job.search == null) {
+      return;
+    }
+    Transfer winner = job.search.findWinner();
+    if (job.transfer != null
+        && !job.isWaiting()
+        && environment.getReceivedBytes(job.transfer) > 0) {
+      stopSearch(job);
+    } else if (winner != null) {
+      adoptSearchRequest(job, winner, nowMs);
+    }
+  }
+
+  /** Makes {@code request} the job's transfer if it is open in the job's search. */
+  private void adoptSearchRequest(PieceJob job, Transfer request, long nowMs) {
+    if (job.search == null || !job.search.removeRequest(request)) {
+      return;
+    }
+    stopSearch(job);
+    cancelTransfer(job, nowMs);
+    job.offset = request.getOffset();
+    job.lastSegment = request.getPrevious();
+    directServers.recordAnswer((DirectServers.DirectSource) request.getSource());
+    beginAttempt(job, request, nowMs);
+  }
+
+  private static void stopSearch(PieceJob job) {
+    if (job.search != null) {
+      job.search.cancelRequests();
+      job.search = null;
+    }
   }
 
   /**
@@ -285,7 +325,7 @@ public final class PieceFetcher {
       Title title, PieceJob job, SourceSelector.Urgency urgency, long nowMs) {
     if (job.attemptCount >= MAX_LATE_ATTEMPT_COUNT
         && nowMs > job.getDeadlineMs()
-        && !job.hasDirectAttemptFailed
+        && job.search == null
         && directServers.selectServer(nowMs) != null) {
       return null;
     }
@@ -304,6 +344,13 @@ public final class PieceFetcher {
     selector.discardSource(source, FailureKind.CORRUPT, nowMs);
     selector.releaseSource(source, 0, nowMs);
     return selector.acquireSource(title.id(), job.piece, urgency, nowMs);
+  }
+
+  private void cancelTransfer(PieceJob job, long nowMs) {
+    if (job.transfer != null) {
+      environment.cancelTransfer(job.transfer);
+      endTransfer(job, job.transfer, nowMs);
+    }
   }
 
   /** Releases the source, and keeps the received bytes for the next transfer to resume. */
@@ -326,7 +373,7 @@ public final class PieceFetcher {
   /** A stitched copy blames nobody until a verified copy shows which segment differs. */
   private void rejectPiece(PieceJob job, Transfer transfer, long nowMs) {
     boolean isStitched = transfer.getPrevious() != null;
-    discardSource(job, transfer.getSource(), isStitched ? null : FailureKind.CORRUPT, nowMs);
+    discardSource(job, transfer, isStitched ? null : FailureKind.CORRUPT, nowMs);
     endTransfer(job, transfer, nowMs);
     if (isStitched && job.suspectCopies.size() < MAX_SUSPECT_COPY_COUNT) {
       job.suspectCopies = new ArrayList<>(job.suspectCopies);
@@ -351,14 +398,16 @@ public final class PieceFetcher {
   }
 
   private void discardSource(
-      PieceJob job, Source source, @Nullable FailureKind failure, long nowMs) {
+      PieceJob job, Transfer transfer, @Nullable FailureKind failure, long nowMs) {
+    Source source = transfer.getSource();
     job.waitingSinceMs = nowMs;
-    job.hasDirectAttemptFailed = source instanceof DirectServers.DirectSource;
-    if (!job.hasDirectAttemptFailed) {
+    if (transfer.isDirect()) {
+      job.search = new ServerSearch(job, transfer, failure, directServers, environment);
+    } else {
       selector.discardSource(source, failure, nowMs);
     }
-    if (source.isServer() && directServers.recordFailure(source, failure, nowMs)) {
-      environment.requestDescriptor();
+    if (source.isServer()) {
+      directServers.recordFailure(source, failure, nowMs);
     }
   }
 }

@@ -16,12 +16,12 @@ final class PieceJob {
   boolean isAwaited = true;
 
   int attemptCount;
-  long lastAttemptMs;
 
   /** Since when the job has needed a source; {@link Long#MAX_VALUE} if it needs none. */
   long waitingSinceMs;
 
-  boolean hasDirectAttemptFailed;
+  /** Runs from the failure of a direct attempt until some transfer receives a byte. */
+  @Nullable ServerSearch search;
 
   /** The running transfer. It continues while a replacement is sought. */
   @Nullable Transfer transfer;

@@ -20,9 +20,7 @@ public interface TransferEnvironment {
    */
   boolean isSegmentCorrupt(Transfer segment, int endOffset, Transfer verified);
 
-  /**
-   * Every direct server has failed. The title may have moved, so its descriptor is fetched again.
-   */
+  /** Direct servers are failing. The title may have moved, so its descriptor is fetched again. */
   void requestDescriptor();
 
   /** The piece that {@code transfer} completed is now held. */

@@ -36,23 +36,10 @@ class DirectServersTest {
   }
 
   @Test
-  void refusalEndsTheAvoidanceOfUnreachableServers() {
-    servers.setServers(createServers(1, 2));
-    failServer();
-
-    servers.recordFailure(requireNonNull(servers.selectServer(0)), FailureKind.REFUSED, 0);
-
-    assertThat(requireNonNull(servers.selectServer(0)).getSourceId()).isEqualTo(1);
-  }
-
-  @Test
   void outdatedDescriptorIsRequestedAgainAfterTwoSeconds() {
-    servers.setServers(createServers(1));
-    Source server = requireNonNull(servers.selectServer(0));
-
-    assertThat(servers.recordFailure(server, FailureKind.UNREACHABLE, 0)).isTrue();
-    assertThat(servers.recordFailure(server, FailureKind.UNREACHABLE, 1_999)).isFalse();
-    assertThat(servers.recordFailure(server, FailureKind.UNREACHABLE, 2_000)).isTrue();
+    assertThat(servers.tryRequestDescriptor(0)).isTrue();
+    assertThat(servers.tryRequestDescriptor(1_999)).isFalse();
+    assertThat(servers.tryRequestDescriptor(2_000)).isTrue();
   }
 
   private Source failServer() {

@@ -28,8 +28,11 @@ final class PlaybackScorer {
 
     long acceptedMs = NEVER;
     boolean isDirect;
-    boolean isRunning;
-    @Nullable Transfer completedTransfer;
+
+    /** A search for a server runs several transfers at once. */
+    int runningCount;
+
+    List<Transfer> completedTransfers = List.of();
     List<Transfer> corruptTransfers = List.of();
 
     /** The latest peer that sent the whole piece, corrupt. */
@@ -78,7 +81,7 @@ final class PlaybackScorer {
       highestPiece = Math.max(highestPiece, piece);
     }
     fetch.latestAttemptMs = nowMs;
-    fetch.isRunning = true;
+    fetch.runningCount++;
     return fetch;
   }
 
@@ -94,7 +97,7 @@ final class PlaybackScorer {
       if (fetch != null) {
         // A running fetch of an accepted piece replaces an evicted copy, and is still to be
         // checked.
-        if (!fetch.isRunning) {
+        if (fetch.runningCount == 0) {
           fetches.remove(fetch);
         }
         stallMs = Math.max(0, fetch.acceptedMs - turnMs - Timing.PIECE_DEADLINE_MS);
@@ -126,7 +129,7 @@ final class PlaybackScorer {
               : turnMs + stallMs + (long) (fetch.piece - nextPiece) * title.pieceDurationMs();
       boolean isLate = Math.min(fetch.acceptedMs, nowMs) > getDeadlineMs(fetch, fetchTurnMs);
       if (fetch.piece >= nextPiece && (isLate || (isEndOfRun && fetch.acceptedMs != NEVER))) {
-        if (fetch.isRunning) {
+        if (fetch.runningCount > 0) {
           // Its bytes are unknown until it ends.
           fetch.firstDeliveryMs = Math.min(fetch.firstDeliveryMs, fetch.latestAttemptMs);
         }

@@ -11,6 +11,7 @@ import com.sowatch.protocol.Title;
 import com.sowatch.source.TrackerTransport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Records a viewer: its playback, its transfers, its cache and its lists. */
@@ -98,15 +99,16 @@ public final class ViewerRecorder extends ClientRecorder {
     if (fetch == null) {
       return;
     }
-    fetch.isRunning = false;
-    fetch.completedTransfer = isComplete ? transfer : null;
+    fetch.runningCount = Math.max(0, fetch.runningCount - 1);
+    if (isComplete) {
+      fetch.completedTransfers = appendTransfer(fetch.completedTransfers, transfer);
+    }
     if (receivedBytes > 0) {
       fetch.firstDeliveryMs = Math.min(fetch.firstDeliveryMs, fetch.latestAttemptMs);
       fetch.isDirect |= transfer.isDirect();
       if (isCorrupt) {
         measurements.add(Metric.CORRUPT_TRANSFERS, nowMs, 1);
-        fetch.corruptTransfers = new ArrayList<>(fetch.corruptTransfers);
-        fetch.corruptTransfers.add(transfer);
+        fetch.corruptTransfers = appendTransfer(fetch.corruptTransfers, transfer);
         if (isComplete && transfer.getOffset() == 0 && !transfer.getSource().isServer()) {
           fetch.corruptPeerId = transfer.getSource().getSourceId();
         }
@@ -117,7 +119,7 @@ public final class ViewerRecorder extends ClientRecorder {
   /** The viewer accepted the piece that {@code transfer} completed. */
   public void onPieceAccepted(Transfer transfer, long nowMs) {
     PlaybackScorer.Fetch fetch = playback == null ? null : playback.findFetch(transfer);
-    if (fetch == null || !transfer.equals(fetch.completedTransfer)) {
+    if (fetch == null || !fetch.completedTransfers.contains(transfer)) {
       recordHashViolation(transfer, "accepts it before its last byte", nowMs);
       return;
     }
@@ -127,7 +129,7 @@ public final class ViewerRecorder extends ClientRecorder {
         return;
       }
     }
-    fetch.completedTransfer = null;
+    fetch.completedTransfers = List.of();
     fetch.acceptedMs = nowMs;
     measurements.recordFetchTime(fetch.firstAttemptMs, nowMs);
     addCachedPieces(transfer.getTitle().id(), transfer.getPiece(), transfer.getPiece() + 1);
@@ -200,6 +202,12 @@ public final class ViewerRecorder extends ClientRecorder {
     if (reply.list() != null) {
       lists.onStaleList(reply.shardId(), reply.list(), nowMs);
     }
+  }
+
+  private static List<Transfer> appendTransfer(List<Transfer> transfers, Transfer transfer) {
+    return transfers.isEmpty()
+        ? List.of(transfer)
+        : Stream.concat(transfers.stream(), Stream.of(transfer)).toList();
   }
 
   private void countViewer(int delta, long nowMs) {

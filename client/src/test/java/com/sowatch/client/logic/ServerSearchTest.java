@@ -1,0 +1,125 @@
+package com.sowatch.client.logic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.protocol.ServerAddress;
+import com.sowatch.protocol.Timing;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No tracker is reachable, and only the last server of the descriptor can serve. */
+class ServerSearchTest extends ClusterFixture {
+  /** The time after a piece's deadline at which the lab's checker reports a violation. */
+  private static final int STARVATION_MS = 10_000;
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 20, 100})
+  void findsServerAfterSilentOnes(int silentCount) {
+    addOtherServers(silentCount).forEach(other -> other.isCrashed = true);
+
+    assertPieceArrivesWithin(Timing.PIECE_DEADLINE_MS + STARVATION_MS);
+  }
+
+  @Test
+  void findsServerAfterFullOnes() {
+    addOtherServers(64).forEach(other -> other.gate.setSlotCount(0));
+
+    assertPieceArrivesWithin(Timing.PIECE_DEADLINE_MS + STARVATION_MS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20_000, 21_000, 22_000, 23_000, 24_000})
+  void findsServerThatReturnsDuringTheSearch(int outageMs) {
+    addOtherServers(64).forEach(other -> other.isCrashed = true);
+    server.isCrashed = true;
+    cluster.runFor(outageMs);
+
+    server.restart();
+
+    assertPieceArrivesWithin(STARVATION_MS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5_000, 6_000, 7_000, 8_000, 9_000})
+  void findsServerThatOnlyALaterDescriptorNames(int delayMs) {
+    addOtherServers(5).forEach(other -> other.isCrashed = true);
+    ServerAddress address = cluster.servers.removeLast();
+    viewer.agent.applyDescriptor(cluster.directory, List.copyOf(cluster.servers));
+    cluster.runFor(delayMs);
+
+    cluster.servers.add(address);
+
+    // The spacing of descriptor requests, two checks, and the transfer at the slot rate.
+    assertPieceArrivesWithin(2_000 + 500 + 2_000);
+  }
+
+  @Test
+  void fullServerDoesNotHideOneThatWasUnreachable() {
+    addOtherServers(1).getFirst().gate.setSlotCount(0);
+    server.isCrashed = true;
+    cluster.runFor(4_000);
+
+    server.restart();
+
+    assertPieceArrivesWithin(6_000);
+  }
+
+  @Test
+  void staysWithTheServerThatAnswered() {
+    addOtherServers(20).forEach(other -> other.isCrashed = true);
+    viewer.fetchPieces(3);
+    cluster.runFor(10_000);
+    viewer.startedTransfers.clear();
+
+    viewer.fetchPieces(3);
+
+    assertThat(viewer.startedTransfers).hasSizeLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void fullServersAreAskedOnceASecondInAll() {
+    addOtherServers(64).forEach(other -> other.gate.setSlotCount(0));
+    server.gate.setSlotCount(0);
+    cluster.runFor(30_000);
+    viewer.startedTransfers.clear();
+
+    cluster.runFor(30_000);
+
+    assertThat(viewer.startedTransfers)
+        .filteredOn(transfer -> transfer.getPiece() == 0)
+        .hasSizeBetween(29, 31);
+  }
+
+  @Test
+  void stopCancelsEveryRequest() {
+    List<TestServer> others = addOtherServers(5);
+    viewer.firstByteDelayMs = 60_000;
+    cluster.runFor(4_000);
+    assertThat(others).filteredOn(other -> other.gate.getDirectLoadPercent() > 0).hasSize(5);
+
+    viewer.stop();
+
+    assertThat(others).allMatch(other -> other.gate.getDirectLoadPercent() == 0);
+  }
+
+  /** Puts {@code count} servers before {@code server} in the descriptor, and starts playback. */
+  private List<TestServer> addOtherServers(int count) {
+    cluster.shards.forEach(shard -> shard.isReachable = false);
+    List<TestServer> others = Stream.generate(() -> cluster.addServer(2)).limit(count).toList();
+    Collections.rotate(cluster.servers, -1);
+    viewer.restart();
+    viewer.play(TITLE, 0);
+    return others;
+  }
+
+  private void assertPieceArrivesWithin(int timeoutMs) {
+    cluster.runFor(timeoutMs);
+    assertThat(viewer.acceptedTransfers)
+        .isNotEmpty()
+        .allMatch(transfer -> transfer.getSource().getSourceId() == server.getPeerId());
+  }
+}
