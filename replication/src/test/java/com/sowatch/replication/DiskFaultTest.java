@@ -24,9 +24,14 @@ class DiskFaultTest extends ClusterFixture {
       strings = {"vote", "log/\\d+", "snapshot/snapshot_.*/data", "snapshot/snapshot_.*/.*_meta"})
   void corruptReplicaIsSetAsideAndRebuilt(String filePattern) throws Exception {
     startWithSnapshots();
-    // Damage in the last batch of a log is a torn write, so another batch must follow.
-    cluster.commitEntries(1);
+    // Damage in the last batch of a log is a torn write, so another batch must follow. The restart
+    // keeps a late snapshot from deleting the first.
+    cluster.stopNodes(2);
+    cluster.useRareSnapshots();
+    cluster.startNodes(2);
     cluster.waitForConvergence(2);
+    appendBatch(2);
+    appendBatch(2);
     cluster.stopNodes(2);
     corruptFiles(2, filePattern);
 
@@ -129,7 +134,7 @@ class DiskFaultTest extends ClusterFixture {
         "the log is compacted",
         () -> {
           cluster.commitEntries(10);
-          return Stream.of(cluster.listSegments(1)).mapToLong(File::length).sum() < 250_000;
+          return measureLogBytes(1) < 250_000;
         });
   }
 
@@ -138,6 +143,17 @@ class DiskFaultTest extends ClusterFixture {
     cluster.startNodes(1, 2, 3);
     cluster.commitUntilCompacted(1, 2, 3);
     cluster.waitForConvergence(1, 2, 3);
+  }
+
+  /** A follower can apply an entry before writing it, so this waits for the file to grow. */
+  private void appendBatch(int nodeId) {
+    long expectedBytes = measureLogBytes(nodeId) + TestCluster.ENTRY_BYTES;
+    cluster.commitEntries(1);
+    cluster.waitUntil("the entry is written", () -> measureLogBytes(nodeId) >= expectedBytes);
+  }
+
+  private long measureLogBytes(int nodeId) {
+    return Stream.of(cluster.listSegments(nodeId)).mapToLong(File::length).sum();
   }
 
   private void corruptFiles(int nodeId, String filePattern) throws IOException {
