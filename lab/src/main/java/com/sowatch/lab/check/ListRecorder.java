@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class ListRecorder {
   private static final long NEVER = Long.MAX_VALUE;
 
+  /** Longer than the interval between a viewer's heartbeats. */
+  private static final int RETRY_TOLERANCE_MS = 6_000;
+
   private record Lease(Observation.LeaseGranted grant, long mapVersion, boolean isOutdated) {
     boolean isExpired(long nowMs) {
       return nowMs >= grant.firstSentMs() + Timing.LEASE_MS;
@@ -42,6 +45,9 @@ final class ListRecorder {
 
   private long latestRequestActivityMs;
 
+  /** A refused viewer that names no demand by this time no longer needs the list. */
+  private long retryDeadlineMs = NEVER;
+
   ListRecorder(ViewerRecorder viewer) {
     this.viewer = viewer;
     partition = viewer.partition;
@@ -56,9 +62,16 @@ final class ListRecorder {
   }
 
   void onExchangeBegun(Exchange exchange, long nowMs) {
+    if (nowMs > retryDeadlineMs) {
+      abandonRequest();
+      retryDeadlineMs = NEVER;
+    }
     if (exchange.purpose().isListRequest()) {
       requestedMs = Math.min(requestedMs, nowMs);
       latestRequestActivityMs = nowMs;
+      retryDeadlineMs = NEVER;
+    } else if (exchange.demand() != null) {
+      retryDeadlineMs = Math.max(retryDeadlineMs, nowMs + RETRY_TOLERANCE_MS);
     }
     for (int i = leases.size() - 1; i >= 0; i--) {
       Observation.LeaseGranted grant = leases.get(i).grant();
@@ -89,6 +102,7 @@ final class ListRecorder {
         endRequest(nowMs);
       }
     } else if (reply.refusal() != null) {
+      retryDeadlineMs = nowMs + reply.refusal().retryAfterMs() + RETRY_TOLERANCE_MS;
       recordRefusal(reply.refusal().reason(), nowMs);
     } else {
       viewer.recordViolation(

@@ -175,10 +175,12 @@ public final class Measurements {
     }
   }
 
+  /** The part of the wait that fell in the warm-up is not scored. */
   void recordListLatency(long firstSentMs, long receivedMs) {
     if (isScored(receivedMs)) {
+      long startMs = Math.max(firstSentMs, settings.scoreStartMs());
       listLatencies[getSecond(receivedMs) / LATENCY_INTERVAL_SECONDS].recordValue(
-          Math.max(0, receivedMs - firstSentMs - settings.trackerRoundTripMs()));
+          Math.max(0, receivedMs - startMs - settings.trackerRoundTripMs()));
     }
   }
 

@@ -37,7 +37,9 @@ class ScoringTest {
   private static final Title TITLE = new Title(7, 10 * PIECE_BYTES, PIECE_BYTES, 4_000);
   private static final Endpoint ENDPOINT = Endpoint.fromIpv4(1, 1);
 
-  private final RunRecorder run = new RunRecorder(new RecorderSettings(0, 100_000, 30), 1);
+  private final RunRecorder run =
+      new RunRecorder(
+          new RecorderSettings(0, 100_000, 30, RecorderSettings.DEFAULT_AUDIT_SHARE, null), 1);
   private final ViewerRecorder viewer = run.getPartition(0).addViewer(1, 0, true, (_, _) -> {}, 0);
 
   @Test
@@ -127,6 +129,39 @@ class ScoringTest {
   }
 
   @Test
+  void listLatencyEndsAtARefusalThatTheViewerDoesNotRetry() {
+    Exchange refused = sendRequest(1, Purpose.REPAIR, 1_000);
+    viewer.receiveReply(
+        Reply.refuse(refused, new Refusal(RefusalReason.NO_SOURCE, 500), null), 1_030);
+    answerWithList(sendRequest(2, Purpose.REPAIR, 31_000), 31_040);
+
+    assertThat(run.finish().getListLatencies().get(6).getMaxValue()).isEqualTo(10);
+  }
+
+  @Test
+  void listLatencyIncludesALongRetryTime() {
+    Exchange refused = sendRequest(1, Purpose.JOIN, 1_000);
+    viewer.receiveReply(
+        Reply.refuse(refused, new Refusal(RefusalReason.OVERLOADED, 30_000), null), 1_030);
+    answerWithList(sendRequest(2, Purpose.JOIN, 31_030), 31_070);
+
+    assertThat(run.finish().getListLatencies().get(6).getMaxValue()).isGreaterThan(30_000);
+  }
+
+  @Test
+  void listLatencyExcludesTheWarmUp() {
+    var measurements =
+        new Measurements(
+            new RecorderSettings(30_000, 100_000, 30, RecorderSettings.DEFAULT_AUDIT_SHARE, null));
+
+    measurements.recordListLatency(1_000, 30_100);
+
+    assertThat(measurements.getListLatencies())
+        .extracting(histogram -> histogram.getMaxValue())
+        .containsOnly(0L, 70L);
+  }
+
+  @Test
   void deferredRefreshCountsApartOnlyWhileListIsValid() {
     answerWithList(sendRequest(1, Purpose.JOIN, 0), 40);
     var deferral = new Refusal(RefusalReason.DEFERRED, 100);
@@ -194,7 +229,7 @@ class ScoringTest {
         0,
         1,
         exchange.sequence(),
-        new Acknowledgement(new Stamp(1, 0, 0), true, 4_000, 0, 0, 0, List.of(), List.of()),
+        new Acknowledgement(new Stamp(1, 0, 0), true, 4_000, 0, 0, 0, List.of(), List.of(), false),
         new SourceList(mapVersion, TITLE.id(), 0, List.of(assignment)),
         null,
         null);
