@@ -38,7 +38,6 @@ public final class SyntheticNetwork implements CostFunction {
   private final TierCosts tierCosts;
   private final int maxJitterSteps;
   private final long jitterSeed;
-  private final int ispCount;
   private final int[] isps;
   private final int[] metros;
   private final String[] names;
@@ -60,14 +59,13 @@ public final class SyntheticNetwork implements CostFunction {
     this.tierCosts = tierCosts;
     maxJitterSteps = (int) (jitter * JITTER_STEP_COUNT);
     jitterSeed = new SplittableRandom(seed).nextLong();
-    ispCount = groupCountsByIsp.length;
     isps = new int[groupCount];
     metros = new int[groupCount];
     names = new String[groupCount];
     ipv4Length = IPV4_BASE_LENGTH + Math.max(4, IntMath.log2(groupCount, RoundingMode.CEILING));
     int group = 0;
     int metro = -1;
-    for (int isp = 0; isp < ispCount; isp++) {
+    for (int isp = 0; isp < groupCountsByIsp.length; isp++) {
       for (int index = 0; index < groupCountsByIsp[isp]; index++, group++) {
         metro += index % groupsPerMetro == 0 ? 1 : 0;
         isps[group] = isp;
@@ -118,10 +116,6 @@ public final class SyntheticNetwork implements CostFunction {
   /** Returns the number of PIDs, which excludes the group of unmapped addresses. */
   public int getGroupCount() {
     return isps.length;
-  }
-
-  public int getIspCount() {
-    return ispCount;
   }
 
   public int getIsp(int group) {

@@ -41,23 +41,4 @@ public record HostSettings(
           "electionTimeout must be at least 50 ms, and snapshotThresholdBytes positive");
     }
   }
-
-  /** Uses the default election timeout and snapshot threshold. */
-  public HostSettings(
-      String clusterId,
-      int nodeId,
-      Path dataDirectory,
-      InetSocketAddress bindAddress,
-      ClusterIdentity identity,
-      AddressResolver resolver) {
-    this(
-        clusterId,
-        nodeId,
-        dataDirectory,
-        bindAddress,
-        identity,
-        resolver,
-        DEFAULT_ELECTION_TIMEOUT,
-        DEFAULT_SNAPSHOT_THRESHOLD_BYTES);
-  }
 }

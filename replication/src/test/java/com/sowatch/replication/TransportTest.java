@@ -182,7 +182,9 @@ class TransportTest {
         directory.resolve("node-" + nodeId),
         address,
         ClusterIdentity.deriveFromSecrets(secrets),
-        addresses::get);
+        addresses::get,
+        HostSettings.DEFAULT_ELECTION_TIMEOUT,
+        HostSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES);
   }
 
   private static byte[] createSecret(char letter) {

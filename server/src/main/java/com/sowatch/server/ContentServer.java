@@ -52,7 +52,6 @@ public final class ContentServer implements AutoCloseable {
   private final UploadAdmission admission;
   private final PieceServer pieceServer;
   private final TrackerSession session;
-  private final HttpService health;
   private final LogThrottle throttle = new LogThrottle();
 
   private ContentServer(ServerConfig config, SourceInterceptor interceptor, CloseStack resources)
@@ -79,7 +78,7 @@ public final class ContentServer implements AutoCloseable {
         resources.push(
             new TrackerSession(
                 eventLoop, address.getAddress(), credential.readValue(), interceptor));
-    health =
+    HttpService health =
         resources.push(
             new HttpService(
                 config.healthAddress().toSocketAddress(), config.healthTls(), _ -> null));
@@ -103,10 +102,6 @@ public final class ContentServer implements AutoCloseable {
 
   public Endpoint getAddress() {
     return Endpoint.fromSocketAddress(pieceServer.getAddress());
-  }
-
-  public Endpoint getHealthAddress() {
-    return Endpoint.fromSocketAddress(health.getLocalAddress());
   }
 
   /** Stops once no lease and no upload is left, or after {@code drainSeconds}. */

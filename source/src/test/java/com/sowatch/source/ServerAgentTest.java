@@ -115,7 +115,8 @@ class ServerAgentTest {
                 0,
                 shardId == 0 ? firstShardWeight : 2,
                 List.of(),
-                List.of());
+                List.of(),
+                false);
         agent.onReply(
             new Reply(
                 shardId,

@@ -129,6 +129,7 @@ class SlotAllocatorTest {
             leaseCount,
             demandWeight,
             List.of(),
-            List.of()));
+            List.of(),
+            false));
   }
 }

@@ -279,7 +279,8 @@ class TrackerClientTest {
             leaseCount,
             1,
             List.of(),
-            List.of());
+            List.of(),
+            false);
     return new Reply(
         0, exchange.incarnation(), exchange.sequence(), acknowledgement, null, null, null);
   }

@@ -166,7 +166,8 @@ class TrackerFailureTest extends ClusterFixture {
             join.shardId(),
             join.incarnation(),
             join.sequence(),
-            new Acknowledgement(new Stamp(1, 0, 0), false, 4_000, 0, 0, 1, List.of(), List.of()),
+            new Acknowledgement(
+                new Stamp(1, 0, 0), false, 4_000, 0, 0, 1, List.of(), List.of(), false),
             new SourceList(mapVersion, TITLE.id(), 0, List.of(assignment)),
             null,
             null));

@@ -32,10 +32,6 @@ public record RecorderSettings(
     Arguments.checkRange("scoreStartMs", scoreStartMs, 0, scoreEndMs - 1_000);
   }
 
-  public RecorderSettings(long scoreStartMs, long scoreEndMs, int trackerRoundTripMs) {
-    this(scoreStartMs, scoreEndMs, trackerRoundTripMs, DEFAULT_AUDIT_SHARE, null);
-  }
-
   public int countSeconds() {
     return (int) Math.ceilDiv(scoreEndMs - scoreStartMs, 1_000);
   }

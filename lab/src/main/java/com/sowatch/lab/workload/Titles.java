@@ -43,10 +43,6 @@ public final class Titles {
                 .mapToDouble(rank -> StrictMath.pow(rank, -catalogue.zipf())));
   }
 
-  public int getTitleCount() {
-    return titles.size();
-  }
-
   public Title getTitle(int titleId) {
     return titles.get(titleId);
   }

@@ -34,7 +34,9 @@ final class DatagramReplayerTest implements HostRuntime {
   @Test
   void eachExchangeOfThePeriodIsSentAgainFromAnotherAddress() {
     long endMs = startMs + DURATION_MS + 2 * MAX_DELAY_MS;
-    var recorder = new RunRecorder(new RecorderSettings(0, endMs, 0), 1);
+    var recorder =
+        new RunRecorder(
+            new RecorderSettings(0, endMs, 0, RecorderSettings.DEFAULT_AUDIT_SHARE, null), 1);
 
     new HostGroup(world, 0, 1, this, recorder.getPartition(0), ViewerLogic.Factory.SOWATCH)
         .runUntil(endMs);

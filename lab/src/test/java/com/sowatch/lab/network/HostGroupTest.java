@@ -21,7 +21,9 @@ final class HostGroupTest implements HostRuntime {
   @Test
   void suspendedHostRetransmitsOnlyAfterItsSuspension() {
     World world = World.createWorld(TestScenarios.loadScenario("small.yaml"), 1);
-    var recorder = new RunRecorder(new RecorderSettings(0, 10_000, 0), 1);
+    var recorder =
+        new RunRecorder(
+            new RecorderSettings(0, 10_000, 0, RecorderSettings.DEFAULT_AUDIT_SHARE, null), 1);
     var group =
         new HostGroup(world, 0, 1, this, recorder.getPartition(0), ViewerLogic.Factory.SOWATCH);
     while (sendTimesByPeer.size() < 2) {

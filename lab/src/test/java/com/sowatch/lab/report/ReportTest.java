@@ -23,7 +23,9 @@ import tools.jackson.databind.JsonNode;
 class ReportTest {
   private static final String MARKUP = "<img src=x onerror=alert(1)></title>&amp;";
 
-  private final Measurements measurements = new Measurements(new RecorderSettings(0, 30_000, 30));
+  private final Measurements measurements =
+      new Measurements(
+          new RecorderSettings(0, 30_000, 30, RecorderSettings.DEFAULT_AUDIT_SHARE, null));
 
   @Test
   void unmeasuredValuesAreAbsent() {

@@ -83,7 +83,8 @@ class TestVectorsTest {
   @Test
   void replyMatches() throws RejectedException {
     var acknowledgement =
-        new Acknowledgement(new Stamp(9, 123_456, -2), false, 4_500, 1, 0, 1, List.of(), List.of());
+        new Acknowledgement(
+            new Stamp(9, 123_456, -2), false, 4_500, 1, 0, 1, List.of(), List.of(), false);
     var assignment =
         new Assignment(
             2002,

@@ -52,7 +52,9 @@ final class BenchmarkNode {
                 Path.of(arguments[1]),
                 addresses.get(nodeId),
                 identity,
-                addresses::get));
+                addresses::get,
+                HostSettings.DEFAULT_ELECTION_TIMEOUT,
+                HostSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES));
     List<Group> groups = new ArrayList<>();
     for (int index = 0; index < Integer.parseInt(arguments[2]); index++) {
       var group = new Group(index);

@@ -79,7 +79,9 @@ final class DataPlaneCluster implements ShardObserver, AutoCloseable {
               directory.resolve("node-" + nodeId),
               ANY_LOOPBACK_PORT,
               identity,
-              this::resolveAddress);
+              this::resolveAddress,
+              HostSettings.DEFAULT_ELECTION_TIMEOUT,
+              HostSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES);
       DataPlane dataPlane = DataPlane.start(nodeId, settings, keyRing, _ -> this);
       ReplicationHost host = ReplicationHost.start(hostSettings);
       HttpService http = new HttpService(ANY_LOOPBACK_PORT, tls, _ -> null);
