@@ -147,7 +147,8 @@ public final class Shard {
               member.leaseCount,
               0,
               List.of(),
-              page);
+              page,
+              false);
       queueReply(sender, exchange, acknowledgement, ListService.Answer.NONE, null);
       return null;
     }
