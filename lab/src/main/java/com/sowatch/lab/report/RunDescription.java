@@ -1,5 +1,6 @@
 package com.sowatch.lab.report;
 
+import com.sowatch.lab.scenario.ArrivalEvent;
 import com.sowatch.lab.scenario.Scenario;
 import java.util.List;
 
@@ -7,7 +8,8 @@ import java.util.List;
  * What was run. Every host of one run has an equal description.
  *
  * @param overrides the options that changed the scenario, apart from its scale
- * @param isOverload whether the scenario limits admission, which exempts refusals from the gate
+ * @param isOverload whether the scenario limits admission or has a join storm, which exempts
+ *     refusals from the gate
  */
 public record RunDescription(
     String scenario,
@@ -64,7 +66,8 @@ public record RunDescription(
         scenario.getWarmUpMs() / 1e3,
         scenario.duration().toMillis() / 1e3,
         overrides,
-        scenario.trackers().admissionLimit() != null,
+        scenario.trackers().admissionLimit() != null
+            || scenario.timeline().stream().anyMatch(ArrivalEvent.JoinStorm.class::isInstance),
         scenario.timeline().stream()
             .filter(event -> scenario.getStartMs(event) < scenario.getEndMs())
             .map(event -> new Event(event.at().toMillis() / 1e3, event.getLabel()))
