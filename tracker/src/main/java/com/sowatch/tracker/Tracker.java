@@ -48,6 +48,7 @@ public final class Tracker implements AutoCloseable {
 
   /** Binds every listener and starts the replicas, without waiting for other trackers. */
   public static Tracker start(TrackerConfig config) throws IOException {
+    CompilerThreads.lowerPriority();
     var tracker = new Tracker(config);
     try {
       tracker.startParts();

@@ -1,0 +1,85 @@
+package com.sowatch.tracker;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandleProxies;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The threads of the JVM's optimizing compiler. An overload takes new code paths, so it starts many
+ * seconds of compilation just when the serving threads need the CPU. See journal/admission.md.
+ */
+public final class CompilerThreads {
+  /** A tenth of a normal thread's share of a busy CPU. Admission leaves idle time for the rest. */
+  static final int NICE_INCREMENT = 10;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(CompilerThreads.class);
+  private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
+  private static final int PRIO_PROCESS = 0;
+
+  /** The C function setpriority, which on Linux accepts a thread id. */
+  public interface PrioritySetter {
+    int setPriority(int which, int id, int nice);
+  }
+
+  private CompilerThreads() {}
+
+  /**
+   * Lowers their priority on Linux. The JVM's own options for this print a warning unless it runs
+   * as root, and also lower the quick compiler, on which deoptimized code depends.
+   */
+  @SuppressWarnings("restricted")
+  static void lowerPriority() {
+    if (!Files.isDirectory(TASK_DIRECTORY)) {
+      return;
+    }
+    Linker linker = Linker.nativeLinker();
+    PrioritySetter setter =
+        MethodHandleProxies.asInterfaceInstance(
+            PrioritySetter.class,
+            linker.downcallHandle(
+                linker.defaultLookup().findOrThrow("setpriority"),
+                FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT)));
+    try {
+      int nice = readNice(ProcessHandle.current().pid()) + NICE_INCREMENT;
+      for (int threadId : listThreadIds()) {
+        if (setter.setPriority(PRIO_PROCESS, threadId, nice) != 0) {
+          LOGGER.debug("Cannot set the nice value of compiler thread {} to {}", threadId, nice);
+        }
+      }
+    } catch (IOException e) {
+      LOGGER.warn("Cannot lower the priority of the compiler threads", e);
+    }
+  }
+
+  static List<Integer> listThreadIds() throws IOException {
+    List<Integer> threadIds = new ArrayList<>();
+    try (DirectoryStream<Path> tasks = Files.newDirectoryStream(TASK_DIRECTORY)) {
+      for (Path task : tasks) {
+        try {
+          if (Files.readString(task.resolve("comm")).startsWith("C2 Compiler")) {
+            threadIds.add(Integer.valueOf(task.getFileName().toString()));
+          }
+        } catch (IOException _) {
+          // The thread has exited.
+        }
+      }
+    }
+    return threadIds;
+  }
+
+  static int readNice(long threadId) throws IOException {
+    String stat = Files.readString(TASK_DIRECTORY.resolve(threadId + "/stat"));
+    // The nice value is the 17th field after the name, which may contain spaces.
+    return Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[16]);
+  }
+}
