@@ -37,8 +37,8 @@ public final class UdpSocket implements AutoCloseable {
     /** {@code datagram} is valid only during the call. */
     void onDatagram(ByteBuffer datagram, InetSocketAddress sender);
 
-    /** Ends a run of datagrams. Unless {@code isDrained}, more are probably waiting. */
-    default void onReadComplete(boolean isDrained) {}
+    /** Ends a run of datagrams, which is all that were waiting, up to 16 system calls' worth. */
+    default void onReadComplete() {}
   }
 
   /** Sizes the buffers. The operating system may grant less than is asked. */
@@ -64,19 +64,15 @@ public final class UdpSocket implements AutoCloseable {
 
   private static final int CALLS_PER_READ = 16;
 
-  /**
-   * Linux's SO_MEMINFO: nine 32-bit counters; 0 is the queued bytes, 1 their limit, 8 the drops.
-   */
+  /** Linux's SO_MEMINFO: nine 32-bit counters, of which the last is the drops. */
   private static final RawUnixChannelOption MEMORY_INFO =
       new RawUnixChannelOption("SO_MEMINFO", 1, 55, 36);
 
   private final DatagramChannel channel;
-  private final int maxDatagramsPerRead;
   private final LogThrottle errorThrottle = new LogThrottle();
 
-  private UdpSocket(DatagramChannel channel, Capacity capacity) {
+  private UdpSocket(DatagramChannel channel) {
     this.channel = channel;
-    maxDatagramsPerRead = CALLS_PER_READ * capacity.datagramsPerCall;
   }
 
   /** Returns the fastest kind of event loop on this platform. */
@@ -89,13 +85,13 @@ public final class UdpSocket implements AutoCloseable {
       throws IOException {
     boolean isEpoll = loop instanceof IoEventLoop ioLoop && ioLoop.isIoType(EpollIoHandler.class);
     DatagramChannel channel = isEpoll ? new EpollDatagramChannel() : new NioDatagramChannel();
-    UdpSocket socket = new UdpSocket(channel, capacity);
+    UdpSocket socket = new UdpSocket(channel);
     var allocator =
         new FixedRecvByteBufAllocator(READ_BYTES * (isEpoll ? capacity.datagramsPerCall : 1));
     DatagramChannelConfig config = channel.config();
     config.setAutoRead(false).setRecvByteBufAllocator(allocator);
     // Netty counts datagrams here, also when one recvmmsg call returns many.
-    allocator.maxMessagesPerRead(socket.maxDatagramsPerRead);
+    allocator.maxMessagesPerRead(CALLS_PER_READ * capacity.datagramsPerCall);
     config.setReceiveBufferSize(capacity.bufferBytes).setSendBufferSize(capacity.bufferBytes);
     config.setWriteBufferWaterMark(
         new WriteBufferWaterMark(capacity.bufferBytes / 2, capacity.bufferBytes));
@@ -151,21 +147,12 @@ public final class UdpSocket implements AutoCloseable {
 
   /** Returns the datagrams that Linux dropped at this socket, modulo 2^32; elsewhere, 0. */
   public int getDropCount() {
-    return readMemoryInfo(8);
-  }
-
-  /** Returns whether Linux has filled over half of the receive buffer; elsewhere, false. */
-  public boolean isReceiveBufferHalfFull() {
-    return readMemoryInfo(0) > readMemoryInfo(1) / 2;
-  }
-
-  private int readMemoryInfo(int index) {
     if (channel instanceof EpollDatagramChannel && channel.isOpen()) {
       return channel
           .config()
           .getOption(MEMORY_INFO)
           .order(ByteOrder.nativeOrder())
-          .getInt(Integer.BYTES * index);
+          .getInt(Integer.BYTES * 8);
     }
     return 0;
   }
@@ -180,7 +167,6 @@ public final class UdpSocket implements AutoCloseable {
 
   private final class InboundHandler extends SimpleChannelInboundHandler<DatagramPacket> {
     private final Receiver receiver;
-    private int datagramCount;
 
     InboundHandler(Receiver receiver) {
       super(DatagramPacket.class);
@@ -189,7 +175,6 @@ public final class UdpSocket implements AutoCloseable {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
-      datagramCount++;
       ByteBuf content = packet.content();
       receiver.onDatagram(
           content.internalNioBuffer(content.readerIndex(), content.readableBytes()),
@@ -198,9 +183,7 @@ public final class UdpSocket implements AutoCloseable {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-      boolean isDrained = datagramCount < maxDatagramsPerRead;
-      datagramCount = 0;
-      receiver.onReadComplete(isDrained);
+      receiver.onReadComplete();
     }
 
     @Override

@@ -15,12 +15,12 @@ class UdpSocketBacklogTest {
   /** More than one system call returns, and few enough for Linux's default receive buffer. */
   private static final int BACKLOG_COUNT = 200;
 
-  /** A tracker stops reading until its next batch once the socket is reported as drained. */
+  /** A tracker stops reading until its next batch once it has handled a short run. */
   @Test
-  void reportsDrainedOnlyAfterTheWholeBacklog() throws Exception {
+  void readCompletesOnlyAfterTheWholeBacklog() throws Exception {
     var loops = new MultiThreadIoEventLoopGroup(1, UdpSocket.createIoHandlerFactory());
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    var countWhenDrained = new CompletableFuture<Integer>();
+    var firstRunLength = new CompletableFuture<Integer>();
     try (UdpSocket socket = UdpSocket.bind(loops.next(), address, UdpSocket.Capacity.LARGE);
         DatagramChannel sender = DatagramChannel.open()) {
       for (int i = 0; i < BACKLOG_COUNT; i++) {
@@ -37,14 +37,12 @@ class UdpSocketBacklogTest {
             }
 
             @Override
-            public void onReadComplete(boolean isDrained) {
-              if (isDrained) {
-                countWhenDrained.complete(datagramCount);
-              }
+            public void onReadComplete() {
+              firstRunLength.complete(datagramCount);
             }
           });
 
-      assertThat(countWhenDrained.get(30, TimeUnit.SECONDS)).isEqualTo(BACKLOG_COUNT);
+      assertThat(firstRunLength.get(30, TimeUnit.SECONDS)).isEqualTo(BACKLOG_COUNT);
     } finally {
       loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
     }

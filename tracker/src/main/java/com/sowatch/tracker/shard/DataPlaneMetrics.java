@@ -21,7 +21,7 @@ public final class DataPlaneMetrics {
   public enum DropCause {
     /** The kernel dropped a request, because the receive buffer was full. */
     RECEIVE_BUFFER_FULL,
-    /** A request was discarded, because refusals alone saturated the serving thread. */
+    /** A request was discarded, because the serving thread did not reach it in time. */
     SATURATED,
     /** A reply did not fit in the send queue. */
     SEND_QUEUE_FULL,
@@ -37,7 +37,6 @@ public final class DataPlaneMetrics {
   private final RejectionLog rejections = new RejectionLog();
   private final List<LongAdder> busyCounters = new CopyOnWriteArrayList<>();
   private final LongAdder listCount = new LongAdder();
-  private final LongAdder batchCount = new LongAdder();
   private final LongAdder latencySumMs = new LongAdder();
   private final AtomicLongArray latencyCounts = new AtomicLongArray(LATENCY_BOUNDS_MS.size() + 1);
 
@@ -61,10 +60,6 @@ public final class DataPlaneMetrics {
 
   public long getListCount() {
     return listCount.sum();
-  }
-
-  public long getCommittedBatchCount() {
-    return batchCount.sum();
   }
 
   /**
@@ -105,7 +100,6 @@ public final class DataPlaneMetrics {
     while (bucket < LATENCY_BOUNDS_MS.size() && latencyMs > LATENCY_BOUNDS_MS.get(bucket)) {
       bucket++;
     }
-    batchCount.increment();
     latencyCounts.addAndGet(bucket, replyCount);
     latencySumMs.add(replyCount * latencyMs);
   }

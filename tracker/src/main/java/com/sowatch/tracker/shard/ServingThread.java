@@ -53,6 +53,12 @@ final class ServingThread implements UdpSocket.Receiver {
   /** A timer that fires later than this has waited for a processor. */
   private static final int TIMER_TOLERANCE_MS = 2;
 
+  /**
+   * The socket is read again, and commits are handled, after this many groups of datagrams. A full
+   * read is longer, so an empty queue implies an empty socket.
+   */
+  private static final int MAX_GROUP_COUNT_PER_READ = 4;
+
   private static final int MAX_WAITING_CALL_COUNT = 4_096;
 
   /** Linux charges about 1 KB for a datagram; this covers 200,000 a second. */
@@ -65,10 +71,10 @@ final class ServingThread implements UdpSocket.Receiver {
   private final EventLoop loop;
   private final UdpSocket socket;
   private final int readPauseMs;
+  private final LoadMeter meter;
   private final SaturationDetector saturation;
   private final Semaphore callPermits = new Semaphore(MAX_WAITING_CALL_COUNT);
-  private final DatagramQueue received =
-      new DatagramQueue(this::prefetchMembers, this::handleDatagram);
+  private final DatagramQueue received;
 
   /** Changed only on the loop. */
   private final Map<Integer, ShardLeader> leaders = new ConcurrentHashMap<>();
@@ -79,6 +85,7 @@ final class ServingThread implements UdpSocket.Receiver {
   private boolean isCycleScheduled;
   private boolean isIdleTimerRunning;
   private boolean isReadPaused;
+  private boolean isQueueTaskScheduled;
   private long dropsCountedMs = lastCycleMs;
   private int countedDrops;
 
@@ -88,8 +95,13 @@ final class ServingThread implements UdpSocket.Receiver {
     this.socket = socket;
     keyRing = node.keyRing;
     codec = new TrackerCodec(keyRing);
-    saturation =
-        new SaturationDetector(new SplittableRandom(), node.metrics.addBusyCounter(), lastCycleMs);
+    meter = new LoadMeter(node.metrics.addBusyCounter(), lastCycleMs);
+    saturation = new SaturationDetector(meter, new SplittableRandom());
+    received =
+        new DatagramQueue(
+            this::prefetchMembers,
+            this::handleDatagram,
+            () -> node.metrics.drops.incrementCount(DropCause.SATURATED));
     int bufferBytes = socket.getReceiveBufferBytes();
     readPauseMs =
         Math.clamp(bufferBytes / RECEIVED_BYTES_PER_MS, 1, node.settings.batchIntervalMs());
@@ -166,10 +178,10 @@ final class ServingThread implements UdpSocket.Receiver {
     }
     execute(() -> {
       callPermits.release();
-      saturation.recordIdleTime(MonotonicClock.readMs());
+      meter.recordIdleTime(MonotonicClock.readMs());
       handleExchange(sender, exchange);
       requestCycle(0);
-      saturation.recordBusyTime(MonotonicClock.readMs());
+      meter.recordBusyTime(MonotonicClock.readMs());
     });
   }
 
@@ -177,45 +189,53 @@ final class ServingThread implements UdpSocket.Receiver {
 
   @Override
   public void onDatagram(ByteBuffer datagram, InetSocketAddress origin) {
-    saturation.recordDatagram(MonotonicClock.readMs());
-    if (saturation.shouldDiscard()) {
-      node.metrics.drops.incrementCount(DropCause.SATURATED);
-    } else {
-      received.addDatagram(datagram, origin);
-    }
+    long nowMs = MonotonicClock.readMs();
+    meter.startBacklog(nowMs);
+    received.addDatagram(datagram, origin, nowMs);
   }
 
   @Override
-  public void onReadComplete(boolean isDrained) {
-    received.drainDatagrams();
+  public void onReadComplete() {
+    for (int i = 0; i < MAX_GROUP_COUNT_PER_READ && !received.isEmpty(); i++) {
+      received.handleGroup(MonotonicClock.readMs());
+      meter.recordBusyTime(MonotonicClock.readMs());
+    }
     socket.flush();
+    boolean isDrained = received.isEmpty();
     // Before a pause, this is the last chance to fill the batch.
     requestCycle(isDrained ? readPauseMs : 0);
     long nowMs = MonotonicClock.readMs();
-    saturation.recordBusyTime(nowMs);
+    meter.recordBusyTime(nowMs);
     if (isDrained) {
-      saturation.recordDrainedSocket();
+      meter.endBacklog();
       if (!isReadPaused) {
         pauseReading(nowMs);
       }
-    } else if (socket.isReceiveBufferHalfFull()) {
-      saturation.recordFillingBuffer();
+    } else if (!isQueueTaskScheduled) {
+      // No further datagram may arrive. Unlike a plain task, a scheduled one lets a read go first.
+      isQueueTaskScheduled = true;
+      scheduleTask(
+          () -> {
+            isQueueTaskScheduled = false;
+            if (!received.isEmpty()) {
+              onReadComplete();
+            }
+          },
+          0);
     }
   }
 
-  /** {@code commitDelayMs} is the time since the batch was proposed. */
-  void sendReplies(List<Batch.AddressedReply> replies, long commitDelayMs) {
-    saturation.recordCommitDelay(commitDelayMs);
-    saturation.recordIdleTime(MonotonicClock.readMs());
+  void sendReplies(List<Batch.AddressedReply> replies) {
+    meter.recordIdleTime(MonotonicClock.readMs());
     for (Batch.AddressedReply addressed : replies) {
       Refusal refusal = addressed.reply().refusal();
       if (refusal != null && refusal.reason() == RefusalReason.NO_SOURCE) {
-        saturation.recordShortage();
+        meter.recordShortage();
       }
       sendReply((ClientSender) addressed.recipient(), addressed.reply(), addressed.datagram());
     }
     socket.flush();
-    saturation.recordBusyTime(MonotonicClock.readMs());
+    meter.recordBusyTime(MonotonicClock.readMs());
   }
 
   /** Returns null for a recipient that is not answered with a datagram. */
@@ -237,8 +257,8 @@ final class ServingThread implements UdpSocket.Receiver {
     scheduleTask(
         () -> {
           long resumedMs = MonotonicClock.readMs();
-          saturation.recordIdleTime(Math.min(resumedMs, resumeMs + TIMER_TOLERANCE_MS));
-          saturation.recordBusyTime(resumedMs);
+          meter.recordIdleTime(Math.min(resumedMs, resumeMs + TIMER_TOLERANCE_MS));
+          meter.recordBusyTime(resumedMs);
           isReadPaused = false;
           socket.setReading(true);
         },
@@ -271,33 +291,35 @@ final class ServingThread implements UdpSocket.Receiver {
   private void handleExchange(ClientSender sender, Exchange exchange) {
     node.metrics.exchanges.incrementCount(exchange.purpose());
     Reply refusal = dispatchExchange(sender, exchange, MonotonicClock.readMs());
-    if (refusal != null) {
+    if (refusal == null) {
+      meter.recordAdmission(exchange.purpose());
+    } else {
+      meter.recordRefusal();
       sendReply(sender, refusal, sealReply(sender, refusal));
     }
   }
 
   private @Nullable Reply dispatchExchange(ClientSender sender, Exchange exchange, long nowMs) {
     ShardLeader leader = findLeader(exchange.shardId());
-    // Every join of a split title comes to its home shard first. A redirect costs as much as a
-    // refusal and adds no member, so it is neither shed nor counted as a join.
-    Reply redirect =
-        leader == null || leader.isStalled(nowMs) ? null : leader.redirectJoin(sender, exchange);
-    if (redirect != null) {
-      return redirect;
-    }
-    Refusal refusal =
-        leader != null && leader.isSourceOverdue(exchange, nowMs)
-            ? null
-            : saturation.admitExchange(exchange.purpose());
     if (leader == null || leader.isStalled(nowMs)) {
       // A hint costs as much as a refusal, and would bring the join back at once.
-      return refusal != null && exchange.purpose() == Purpose.JOIN
-          ? Reply.refuse(exchange, refusal, null)
-          : node.refuseAsNonLeader(exchange);
+      Refusal refusal =
+          exchange.purpose() == Purpose.JOIN ? saturation.findMisdirectedJoinRefusal() : null;
+      return refusal == null
+          ? node.refuseAsNonLeader(exchange)
+          : Reply.refuse(exchange, refusal, null);
+    }
+    // Every join of a split title comes to its home shard first. A redirect costs as much as a
+    // refusal and adds no member, so it is not shed.
+    Reply redirect = leader.redirectJoin(sender, exchange);
+    if (redirect != null) {
+      return redirect;
     }
     if (leader.isBacklogged(nowMs)) {
       return refuseAsOverloaded(exchange);
     }
+    Refusal refusal =
+        leader.isSourceOverdue(exchange, nowMs) ? null : saturation.findRefusal(exchange.purpose());
     if (refusal == null) {
       refusal = node.admitExchange(exchange.purpose(), nowMs);
     }
@@ -350,7 +372,8 @@ final class ServingThread implements UdpSocket.Receiver {
   /** Runs a cycle now if one is due within {@code maxAdvanceMs}, else schedules it. */
   private void requestCycle(int maxAdvanceMs) {
     long nowMs = MonotonicClock.readMs();
-    long delayMs = lastCycleMs + node.settings.batchIntervalMs() - nowMs;
+    int intervalMs = node.settings.batchIntervalMs() * saturation.getBatchFactor();
+    long delayMs = lastCycleMs + intervalMs - nowMs;
     if (delayMs <= maxAdvanceMs) {
       runCycle(nowMs);
     } else if (!isCycleScheduled) {

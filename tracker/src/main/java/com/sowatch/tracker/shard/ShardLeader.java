@@ -197,7 +197,7 @@ final class ShardLeader {
     long nowMs = MonotonicClock.readMs();
     committedMs = nowMs;
     if (batch.isDeliverable(nowMs)) {
-      thread.sendReplies(batch.replies(), nowMs - pending.proposedMs());
+      thread.sendReplies(batch.replies());
       node.metrics.recordBatch(batch.replies().size(), nowMs - batch.openedMs());
     } else {
       node.metrics.drops.addCount(DropCause.UNCOMMITTED, batch.replies().size());

@@ -4,160 +4,187 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Purpose;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Runs the detector in virtual time, in a model thread that saturates at 10,000 exchanges/s. */
+/**
+ * Runs the detector in virtual time, in a model thread that saturates at 10,000 exchanges/s. Each
+ * admitted join adds a member, which sends a heartbeat after 2 to 4 s and then every 4 s.
+ */
 class SaturationDetectorTest {
-  private static final int EXCHANGE_MICROS = 100;
-  private static final int REFUSAL_MICROS = 20;
-  private static final int DISCARD_MICROS = 2;
+  private static final int HEARTBEAT_INTERVAL_MS = 4_000;
 
-  private record Datagram(Purpose purpose, long arrivalMs) {}
-
-  private final SaturationDetector detector =
-      new SaturationDetector(new SplittableRandom(1), new LongAdder(), 0);
-  private final Queue<Datagram> socket = new ArrayDeque<>();
-  private final int[] admittedCounts = new int[Purpose.values().length];
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final LongAdder busyMs = new LongAdder();
+  private final LoadMeter meter = new LoadMeter(busyMs, 0);
+  private final SaturationDetector detector = new SaturationDetector(meter, random);
+  private final Queue<Purpose> queue = new ArrayDeque<>();
+  private final int[] memberCountsByPhase = new int[HEARTBEAT_INTERVAL_MS];
   private final int[] refusedCounts = new int[Purpose.values().length];
+  private int exchangeMicros = 100;
   private boolean isPaused;
-  private int discardedCount;
-  private long maxDelayMs;
+  private long maxBacklogMs;
   private long nowMs;
 
   @Test
-  void admitsEverythingAt70PercentOfSaturation() {
-    for (int i = 0; i < 1_000; i++) {
-      runThread(9, 7, 0);
-      runThread(1, 6, 1);
+  void admitsEverythingAt65PercentOfSaturation() {
+    for (int i = 0; i < 100; i++) {
+      runThread(99, 6, 0);
+      runThread(1, 56, 1);
     }
 
     assertThat(refusedCounts).containsOnly(0);
   }
 
   @Test
-  void floodOfJoinsIsAdmittedGraduallyAndDelaysNoHeartbeat() {
-    runThread(10_000, 3, 9);
+  void crowdThatFitsIsNotShed() {
+    runThread(15_000, 0, 1);
 
+    assertThat(refusedCounts).containsOnly(0);
+    assertThat(detector.getBatchFactor()).isOne();
+  }
+
+  @Test
+  void stormIsAdmittedUpToHalfOfSaturationAndDelaysNoHeartbeat() {
+    runThread(100_000, 1, 4);
+    busyMs.reset();
+    runThread(20_000, 1, 4);
+
+    assertThat(busyMs.sum() / 20_000.0).isBetween(0.5, 0.7);
     assertThat(refusedCounts[Purpose.HEARTBEAT.ordinal()]).isZero();
-    assertThat(admittedCounts[Purpose.JOIN.ordinal()]).isBetween(1_000, 7_000);
-    assertThat(discardedCount).isZero();
-    assertThat(maxDelayMs).isLessThan(250);
+    assertThat(maxBacklogMs).isLessThan(100);
+    assertThat(detector.getBatchFactor()).isGreaterThan(1);
+  }
+
+  @Test
+  void stormDoesNotFillCapacityThatComesAndGoes() {
+    for (int i = 0; i < 15; i++) {
+      exchangeMicros = 100;
+      runThread(3_000, 2, 6);
+      exchangeMicros = 35;
+      runThread(3_000, 2, 6);
+    }
+
+    assertThat(maxBacklogMs).isLessThan(250);
+  }
+
+  @Test
+  void limitRecoversAfterStorm() {
+    runThread(5_000, 1, 10);
+    runThread(30_000, 6, 0);
+
+    assertThat(meter.getUtilization()).isGreaterThan(0.65);
+    assertThat(detector.getBatchFactor()).isOne();
+    assertThat(IntStream.range(0, 100).mapToObj(_ -> detector.findRefusal(Purpose.JOIN)))
+        .containsNull();
   }
 
   @Test
   void backlogAfterPauseRefusesNoHeartbeat() {
     runThread(2_000, 5, 0);
-    for (int i = 0; i < 900; i++) {
-      receiveDatagrams(5, 0);
-    }
+    IntStream.range(0, 1_500).forEach(_ -> receiveDatagrams(5, 0));
 
-    runThread(2_000, 5, 0);
+    runThread(4_000, 5, 0);
 
     assertThat(refusedCounts).containsOnly(0);
   }
 
   @Test
-  void excessHeartbeatsAreRefusedBeforeTheyTimeOut() {
-    runThread(4_000, 15, 0);
-    resetCounts();
-    runThread(6_000, 15, 0);
+  void lastingBacklogShedsRefreshesThenRepairsThenHeartbeats() {
+    runThread(3_500, 12, 0);
+    assertThat(detector.findRefusal(Purpose.REFRESH)).isNotNull();
+    assertThat(detector.findRefusal(Purpose.REPAIR)).isNull();
 
-    assertThat(admittedCounts[Purpose.HEARTBEAT.ordinal()]).isGreaterThan(45_000);
-    assertThat(discardedCount).isZero();
-    assertThat(maxDelayMs).isLessThan(500);
+    runThread(1_000, 12, 0);
+    assertThat(detector.findRefusal(Purpose.REPAIR)).isNotNull();
+    assertThat(refusedCounts).containsOnly(0);
+
+    runThread(1_000, 12, 0);
+    assertThat(refusedCounts[Purpose.HEARTBEAT.ordinal()]).isPositive();
   }
 
   @Test
-  void queueStaysBoundedWhenRefusalsAloneSaturate() {
-    runThread(3_000, 2, 100);
-    resetCounts();
-    runThread(5_000, 2, 100);
+  void heartbeatsAreAdmittedWhenRefusedJoinsAloneSaturate() {
+    runThread(10_000, 2, 30);
 
-    assertThat(discardedCount).isPositive();
-    assertThat(admittedCounts[Purpose.HEARTBEAT.ordinal()]).isPositive();
-    assertThat(maxDelayMs).isLessThan(1_500);
-  }
-
-  @Test
-  void slowCommitsShedJoinsOnlyOnBusyThread() {
-    IntStream.range(0, 50).forEach(_ -> detector.recordCommitDelay(200));
-    runThread(2_000, 2, 0);
-    assertThat(detector.admitExchange(Purpose.JOIN)).isNull();
-
-    runThread(2_000, 6, 0);
-    assertThat(detector.admitExchange(Purpose.JOIN)).isNotNull();
-  }
-
-  @Test
-  void retryTimeOfJoinsGrowsWhileSaturationLasts() {
-    runThread(10_000, 8, 10);
-
-    assertThat(detector.admitExchange(Purpose.JOIN).retryAfterMs()).isBetween(10_000, 30_000);
+    assertThat(meter.getBacklogMs()).isGreaterThan(9_000);
+    assertThat(refusedCounts[Purpose.HEARTBEAT.ordinal()]).isZero();
+    assertThat(detector.findRefusal(Purpose.JOIN).retryAfterMs()).isBetween(10_000, 30_000);
   }
 
   @Test
   void shortageOfSourcesShedsJoinsOnlyInStorm() {
     runThread(2_000, 2, 0);
-    IntStream.range(0, 300).forEach(_ -> detector.recordShortage());
-    assertThat(detector.admitExchange(Purpose.JOIN)).isNull();
+    IntStream.range(0, 300).forEach(_ -> meter.recordShortage());
+    assertThat(detector.findRefusal(Purpose.JOIN)).isNull();
 
-    runThread(200, 1, 1);
+    runThread(1_000, 0, 12);
+    runThread(15_000, 1, 0);
+    assertThat(detector.findRefusal(Purpose.JOIN)).isNull();
+    IntStream.range(0, 300).forEach(_ -> meter.recordShortage());
 
-    assertThat(detector.admitExchange(Purpose.JOIN)).isNotNull();
-    assertThat(admittedCounts[Purpose.JOIN.ordinal()]).isLessThan(190);
-    assertThat(detector.admitExchange(Purpose.REPAIR)).isNull();
+    assertThat(detector.findRefusal(Purpose.JOIN)).isNotNull();
+    assertThat(detector.findRefusal(Purpose.REPAIR)).isNull();
+  }
+
+  @Test
+  void misdirectedJoinIsRefusedOnlyIfHintsAreCostly() {
+    runThread(2_000, 5, 0);
+    assertThat(detector.findMisdirectedJoinRefusal()).isNull();
+
+    IntStream.range(0, 10_000).forEach(_ -> meter.recordRefusal());
+
+    assertThat(detector.findMisdirectedJoinRefusal()).isNotNull();
   }
 
   private void runThread(int durationMs, int heartbeatsPerMs, int joinsPerMs) {
     int budgetMicros = 0;
     for (int i = 0; i < durationMs; i++) {
       receiveDatagrams(heartbeatsPerMs, joinsPerMs);
-      budgetMicros += 1_000;
       // Like a serving thread, the model resumes reading only every 20 ms.
       if (isPaused && nowMs % 20 != 0) {
-        budgetMicros = 0;
         continue;
       }
-      while (budgetMicros > 0 && !socket.isEmpty()) {
-        budgetMicros -= handleDatagram(socket.remove());
+      meter.startBacklog(nowMs - 1);
+      budgetMicros = 1_000 + Math.min(0, budgetMicros);
+      while (budgetMicros > 0 && !queue.isEmpty()) {
+        budgetMicros -= handleExchange(queue.remove());
       }
-      isPaused = socket.isEmpty();
+      meter.recordBusyTime(nowMs);
+      maxBacklogMs = Math.max(maxBacklogMs, meter.getBacklogMs());
+      isPaused = queue.isEmpty();
       if (isPaused) {
-        detector.recordDrainedSocket();
+        meter.endBacklog();
       }
     }
-  }
-
-  /** Excludes the onset of an overload, in which only joins are shed. */
-  private void resetCounts() {
-    Arrays.fill(admittedCounts, 0);
-    Arrays.fill(refusedCounts, 0);
-    discardedCount = 0;
-    maxDelayMs = 0;
   }
 
   private void receiveDatagrams(int heartbeatCount, int joinCount) {
     nowMs++;
-    for (int i = 0; i < heartbeatCount + joinCount; i++) {
-      socket.add(new Datagram(i < heartbeatCount ? Purpose.HEARTBEAT : Purpose.JOIN, nowMs));
+    int totalHeartbeatCount = heartbeatCount + memberCountsByPhase[getPhase(nowMs)];
+    for (int i = 0; i < totalHeartbeatCount + joinCount; i++) {
+      queue.add(i < totalHeartbeatCount ? Purpose.HEARTBEAT : Purpose.JOIN);
     }
   }
 
   /** Returns the cost in microseconds. */
-  private int handleDatagram(Datagram datagram) {
-    detector.recordDatagram(nowMs);
-    if (detector.shouldDiscard()) {
-      discardedCount++;
-      return DISCARD_MICROS;
+  private int handleExchange(Purpose purpose) {
+    if (detector.findRefusal(purpose) != null) {
+      meter.recordRefusal();
+      refusedCounts[purpose.ordinal()]++;
+      return exchangeMicros / 2;
     }
-    maxDelayMs = Math.max(maxDelayMs, nowMs - datagram.arrivalMs());
-    boolean isShed = detector.admitExchange(datagram.purpose()) != null;
-    (isShed ? refusedCounts : admittedCounts)[datagram.purpose().ordinal()]++;
-    return isShed ? REFUSAL_MICROS : EXCHANGE_MICROS;
+    meter.recordAdmission(purpose);
+    if (purpose == Purpose.JOIN) {
+      memberCountsByPhase[getPhase(nowMs + HEARTBEAT_INTERVAL_MS - random.nextInt(2_000))]++;
+    }
+    return exchangeMicros;
+  }
+
+  private static int getPhase(long timeMs) {
+    return (int) (timeMs % HEARTBEAT_INTERVAL_MS);
   }
 }
