@@ -11,9 +11,13 @@ import java.io.IOException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An operator's changes to the maps. They run one at a time, which bounds their memory. */
 final class MapUpdater {
+  private static final Logger LOG = LoggerFactory.getLogger(MapUpdater.class);
+
   /** A version can never be taken back, so a mistyped one must leave room for later ones. */
   private static final long MAX_RESTORED_VERSION = 1_000_000_000;
 
@@ -55,7 +59,9 @@ final class MapUpdater {
           checkNotFollowed(sourceName);
           SourceMaps original = start.sources().getSource(sourceName);
           MapDraft draft = new MapDraft(original);
+          LOG.info("Map upload started for {}", sourceName);
           editor.editDraft(draft);
+          LOG.info("Map upload ended for {}", sourceName);
           SourceMaps maps = draft.buildMaps();
           return base -> {
             if (!base.sources().getSource(sourceName).equals(original)) {
