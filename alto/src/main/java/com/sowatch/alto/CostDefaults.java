@@ -13,10 +13,12 @@ final class CostDefaults {
 
   CostDefaults(CostMatrix costs) {
     diagonalCosts = new float[costs.getSize()];
+    float[] column = new float[costs.getSize()];
     float highestCost = 0;
     for (int group = 0; group < costs.getSize(); group++) {
       float lowestCost = Float.POSITIVE_INFINITY;
-      for (float cost : costs.getColumn(group)) {
+      costs.copyColumn(group, column);
+      for (float cost : column) {
         if (cost < lowestCost) {
           lowestCost = cost;
         }

@@ -2,11 +2,13 @@ package com.sowatch.alto;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
  * An immutable square matrix of directed costs. It is stored by column (one destination), which is
- * what ranking reads, and an edited copy shares every column that the edit leaves unchanged.
+ * what ranking reads, and an edited copy shares every block of columns that the edit leaves
+ * unchanged.
  */
 public final class CostMatrix implements CostFunction {
   public static final float UNDEFINED = Float.NaN;
@@ -14,19 +16,33 @@ public final class CostMatrix implements CostFunction {
   /** Leaves room for sums and multiples of costs in a float. */
   public static final float MAX_COST = 1e30f;
 
-  private final float[][] columns;
+  /**
+   * A block of a large map is a humongous object, which G1 never copies. With an array for each
+   * column, pauses copied each new version twice; see journal/map-representation.md.
+   */
+  static final int COLUMNS_PER_BLOCK = 1_024;
 
-  private CostMatrix(float[][] columns) {
-    this.columns = columns;
+  private final int size;
+  private final float[][] blocks;
+
+  private CostMatrix(int size, float[][] blocks) {
+    this.size = size;
+    this.blocks = blocks;
   }
 
   /** Returns a matrix of {@code size} groups in which every cost is undefined. */
   public static CostMatrix createUndefined(int size) {
-    float[] column = new float[size];
-    Arrays.fill(column, UNDEFINED);
-    float[][] columns = new float[size][];
-    Arrays.fill(columns, column);
-    return new CostMatrix(columns);
+    float[][] blocks = new float[Math.ceilDiv(size, COLUMNS_PER_BLOCK)][];
+    for (int index = 0; index < blocks.length; index++) {
+      int length = size * Math.min(COLUMNS_PER_BLOCK, size - index * COLUMNS_PER_BLOCK);
+      if (index > 0 && length == blocks[0].length) {
+        blocks[index] = blocks[0];
+      } else {
+        blocks[index] = new float[length];
+        Arrays.fill(blocks[index], UNDEFINED);
+      }
+    }
+    return new CostMatrix(size, blocks);
   }
 
   /** Returns whether {@code cost} is a number from 0 to {@link #MAX_COST}. */
@@ -53,29 +69,47 @@ public final class CostMatrix implements CostFunction {
   }
 
   public int getSize() {
-    return columns.length;
+    return size;
   }
 
   @Override
   public float getCost(int sourceGroup, int destinationGroup) {
-    return columns[destinationGroup][sourceGroup];
+    return getBlock(destinationGroup)[getOffset(sourceGroup, destinationGroup)];
+  }
+
+  /** Returns the shared array that holds a column; the caller must not modify it. */
+  float[] getBlock(int destinationGroup) {
+    return blocks[destinationGroup / COLUMNS_PER_BLOCK];
+  }
+
+  private int getOffset(int sourceGroup, int destinationGroup) {
+    return destinationGroup % COLUMNS_PER_BLOCK * size + Objects.checkIndex(sourceGroup, size);
+  }
+
+  /** Copies the costs to {@code destinationGroup} into {@code column}, indexed by source. */
+  void copyColumn(int destinationGroup, float[] column) {
+    System.arraycopy(getBlock(destinationGroup), getOffset(0, destinationGroup), column, 0, size);
   }
 
   /** Returns whether both matrices, which must be of one size, agree on every cost to a group. */
+  @SuppressWarnings("ReferenceEquality") // A shared block needs no comparison.
   public boolean hasSameColumn(CostMatrix other, int destinationGroup) {
-    return Arrays.equals(columns[destinationGroup], other.columns[destinationGroup]);
+    float[] block = getBlock(destinationGroup);
+    float[] otherBlock = other.getBlock(destinationGroup);
+    int start = getOffset(0, destinationGroup);
+    return block == otherBlock
+        || Arrays.equals(block, start, start + size, otherBlock, start, start + size);
   }
 
   public boolean hasDefinedCost() {
-    return Arrays.stream(columns)
-        .anyMatch(
-            column -> IntStream.range(0, column.length).anyMatch(i -> !Float.isNaN(column[i])));
+    return Arrays.stream(blocks)
+        .anyMatch(block -> IntStream.range(0, block.length).anyMatch(i -> !Float.isNaN(block[i])));
   }
 
   public long countDefinedCosts() {
     long count = 0;
-    for (float[] column : columns) {
-      for (float cost : column) {
+    for (float[] block : blocks) {
+      for (float cost : block) {
         count += Float.isNaN(cost) ? 0 : 1;
       }
     }
@@ -96,37 +130,36 @@ public final class CostMatrix implements CostFunction {
     return editor.build();
   }
 
-  /** Returns the shared array; the caller must not modify it. */
-  float[] getColumn(int destinationGroup) {
-    return columns[destinationGroup];
+  public Editor createEditor() {
+    return new Editor(shareBlocks());
   }
 
-  public Editor createEditor() {
-    return new Editor(columns.clone());
+  private CostMatrix shareBlocks() {
+    return new CostMatrix(size, blocks.clone());
   }
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof CostMatrix matrix && Arrays.deepEquals(columns, matrix.columns);
+    return other instanceof CostMatrix matrix && Arrays.deepEquals(blocks, matrix.blocks);
   }
 
   @Override
   public int hashCode() {
-    return Arrays.deepHashCode(columns);
+    return Arrays.deepHashCode(blocks);
   }
 
   /** A copy-on-write copy of a matrix. Not thread-safe. */
   public static final class Editor implements CostFunction {
-    private final float[][] columns;
-    private final BitSet copiedColumns = new BitSet();
+    private final CostMatrix matrix;
+    private final BitSet copiedBlocks = new BitSet();
 
-    private Editor(float[][] columns) {
-      this.columns = columns;
+    private Editor(CostMatrix matrix) {
+      this.matrix = matrix;
     }
 
     @Override
     public float getCost(int sourceGroup, int destinationGroup) {
-      return columns[destinationGroup][sourceGroup];
+      return matrix.getCost(sourceGroup, destinationGroup);
     }
 
     /** Sets a valid cost or {@link #UNDEFINED}. */
@@ -135,27 +168,28 @@ public final class CostMatrix implements CostFunction {
         throw AltoException.forFieldValue("cost", cost, "is outside 0 to " + MAX_COST);
       }
       float normalizedCost = Math.abs(cost); // Negative zero.
-      if (!copiedColumns.get(destinationGroup)) {
+      int blockIndex = destinationGroup / COLUMNS_PER_BLOCK;
+      if (!copiedBlocks.get(blockIndex)) {
         if (isSameCost(normalizedCost, getCost(sourceGroup, destinationGroup))) {
           return;
         }
-        columns[destinationGroup] = columns[destinationGroup].clone();
-        copiedColumns.set(destinationGroup);
+        matrix.blocks[blockIndex] = matrix.blocks[blockIndex].clone();
+        copiedBlocks.set(blockIndex);
       }
-      columns[destinationGroup][sourceGroup] = normalizedCost;
+      matrix.blocks[blockIndex][matrix.getOffset(sourceGroup, destinationGroup)] = normalizedCost;
     }
 
     public void setCosts(CostFunction function) {
-      for (int destination = 0; destination < columns.length; destination++) {
-        for (int source = 0; source < columns.length; source++) {
+      for (int destination = 0; destination < matrix.size; destination++) {
+        for (int source = 0; source < matrix.size; source++) {
           setCost(source, destination, function.getCost(source, destination));
         }
       }
     }
 
     public CostMatrix build() {
-      copiedColumns.clear();
-      return new CostMatrix(columns.clone());
+      copiedBlocks.clear();
+      return matrix.shareBlocks();
     }
   }
 }

@@ -154,11 +154,10 @@ final class LocalityCodes {
   /** Returns the index of the nearest pending group. An undefined cost fails each comparison. */
   private static int relaxLinks(
       CostMatrix costs, int group, int[] pendingGroups, float[] pendingLinks, int pendingCount) {
-    float[] column = costs.getColumn(group);
     int nearestIndex = 0;
     float nearestLink = Float.POSITIVE_INFINITY;
     for (int index = 0; index < pendingCount; index++) {
-      float inboundCost = column[pendingGroups[index]];
+      float inboundCost = costs.getCost(pendingGroups[index], group);
       // The outbound cost is a cache miss, so it is read only when it can matter.
       if (inboundCost < pendingLinks[index]) {
         float outboundCost = costs.getCost(group, pendingGroups[index]);

@@ -67,11 +67,14 @@ public final class MapDeltaCodec {
       writeNetwork(diff, output);
     }
     output.writeInt(diff.getChangedColumns().length);
-    byte[] buffer = new byte[Float.BYTES * maps.costs().getSize()];
+    float[] oldColumn = new float[maps.costs().getSize()];
+    float[] newColumn = new float[oldColumn.length];
+    byte[] buffer = new byte[Float.BYTES * oldColumn.length];
     for (int destination : diff.getChangedColumns()) {
       output.writeInt(destination);
-      float[] oldColumn = diff.getAlignedOldCosts().getColumn(destination);
-      writeRuns(oldColumn, maps.costs().getColumn(destination), buffer, output);
+      diff.getAlignedOldCosts().copyColumn(destination, oldColumn);
+      maps.costs().copyColumn(destination, newColumn);
+      writeRuns(oldColumn, newColumn, buffer, output);
     }
   }
 

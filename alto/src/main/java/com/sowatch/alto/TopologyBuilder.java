@@ -39,7 +39,7 @@ public final class TopologyBuilder {
     return this;
   }
 
-  /** Sets every cost. Columns for which {@code function} returns the old costs stay shared. */
+  /** Sets every cost. Blocks in which {@code function} returns the old costs stay shared. */
   public TopologyBuilder setCosts(CostFunction function) {
     costFunction = function;
     return this;

@@ -80,8 +80,7 @@ class MapTopologyTest {
     MapTopology newCosts = base.toBuilder().setCosts((_, destination) -> 1 + destination).build(2);
     MapTopology moved = base.toBuilder().movePrefix(Prefix.parse("192.0.2.0/24"), 1).build(3);
 
-    assertThat(newCosts.getMaps().costs().getColumn(0))
-        .isSameAs(base.getMaps().costs().getColumn(0));
+    assertThat(moved.getMaps().costs().getBlock(0)).isSameAs(base.getMaps().costs().getBlock(0));
     assertThat(newCosts.getCost(0, 1)).isEqualTo(2);
     assertThat(base.getCost(0, 1)).isEqualTo(1);
     assertThat(newCosts.hasSameLocations(base)).isTrue();
