@@ -26,9 +26,6 @@ public final class Arrivals {
   /** The part of a long warm-up in which no initial viewer starts. */
   private static final int SETTLING_MS = 75_000;
 
-  /** If a storm's admitted viewers left together, their notices would be the busiest second. */
-  private static final int STORM_DEPARTURE_MS = 10_000;
-
   private final World world;
   private final int groupIndex;
   private final int groupCount;
@@ -176,9 +173,7 @@ public final class Arrivals {
               ViewerPlan.Kind.JOIN_STORM,
               profile.withEquipment(0, 0, profile.downlinkMbit(), profile.cachePieceCount()),
               new Session(
-                  session.steps(),
-                  Math.min(session.endMs(), endMs + random.nextInt(STORM_DEPARTURE_MS)),
-                  session.leavesWithNotice()),
+                  session.steps(), Math.min(session.endMs(), endMs), session.leavesWithNotice()),
               nowMs);
         });
   }

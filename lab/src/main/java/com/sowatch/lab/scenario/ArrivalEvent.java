@@ -23,8 +23,8 @@ public sealed interface ArrivalEvent extends TimelineEvent {
 
   /**
    * Join attempts raise the load offered to trackers. Each attempt is a new viewer without slots,
-   * which leaves if its join is refused, and otherwise plays until up to 10 s after the event. None
-   * of them is scored.
+   * which leaves if its join is refused, and otherwise plays until the event ends. None of them is
+   * scored.
    *
    * @param offeredLoad the total, as a multiple of the steady load
    */
