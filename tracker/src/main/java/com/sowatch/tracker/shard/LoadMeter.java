@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.LongAdder;
 final class LoadMeter {
   private static final double TIME_CONSTANT_MS = 500;
   private static final double PEAK_TIME_CONSTANT_MS = 20_000;
-  private static final double SHEDDING_PEAK_TIME_CONSTANT_MS = 10_000;
+  private static final double SHEDDING_PEAK_TIME_CONSTANT_MS = 5_000;
 
   /** The utilization includes a new member's load only after about one heartbeat interval. */
   private static final double NEW_MEMBER_TIME_CONSTANT_MS = 4_000;

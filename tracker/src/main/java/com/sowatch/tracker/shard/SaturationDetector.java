@@ -21,8 +21,10 @@ final class SaturationDetector {
   /** The probability of shedding a join rises from 0 to 1 over this range below the limit. */
   private static final double UTILIZATION_RANGE = 0.1;
 
-  /** A storm lasts while shedding has recently taken this utilization. */
-  private static final double MIN_STORM_UTILIZATION = 0.05;
+  /** A storm starts and ends at these recent peaks of the utilization that shedding takes. */
+  private static final double STORM_START_UTILIZATION = 0.05;
+
+  private static final double STORM_END_UTILIZATION = 0.01;
 
   /** Twice the usual rate, so that the number of members approaches its limit from below. */
   private static final double NEW_MEMBER_EXCHANGES_PER_SECOND = 0.5;
@@ -30,7 +32,10 @@ final class SaturationDetector {
   /** Spreads the growth in a storm over about 15 s, in which the capacity shows its variation. */
   private static final double STORM_MEMBER_EXCHANGES_PER_SECOND = 1;
 
-  /** Viewers without a source ask every second. Above this share, a storm adds no more of them. */
+  /** Once sources run out, each further viewer asks every second, so that work counts this much. */
+  private static final int SHORTAGE_WEIGHT = 8;
+
+  /** Above this share of requests without a source, a storm's joins stop. */
   private static final double MAX_STORM_SHORTAGE_SHARE = 0.01;
 
   /** A backlog of this duration counts as full utilization. It shows a burst before the average. */
@@ -58,6 +63,7 @@ final class SaturationDetector {
 
   private final LoadMeter meter;
   private final RandomGenerator random;
+  private boolean isStorm;
 
   SaturationDetector(LoadMeter meter, RandomGenerator random) {
     this.meter = meter;
@@ -85,19 +91,23 @@ final class SaturationDetector {
 
   /** Returns the multiple of the configured batch interval to use. */
   int getBatchFactor() {
-    return isStorm() ? STORM_BATCH_FACTOR : 1;
+    return detectStorm() ? STORM_BATCH_FACTOR : 1;
   }
 
-  private boolean isStorm() {
-    return meter.getPeakSheddingUtilization() > MIN_STORM_UTILIZATION;
+  private boolean detectStorm() {
+    double threshold = isStorm ? STORM_END_UTILIZATION : STORM_START_UTILIZATION;
+    isStorm = meter.getPeakSheddingUtilization() > threshold;
+    return isStorm;
   }
 
   private boolean shouldShedJoin() {
     double margin =
         meter.getBacklogMs() / SATURATING_BACKLOG_MS + random.nextDouble(UTILIZATION_RANGE);
-    if (!isStorm()) {
-      return meter.getUtilization() * meter.predictGrowthFactor(NEW_MEMBER_EXCHANGES_PER_SECOND)
-          > UTILIZATION_LIMIT - margin;
+    if (!detectStorm()) {
+      double factor =
+          meter.predictGrowthFactor(NEW_MEMBER_EXCHANGES_PER_SECOND)
+              + SHORTAGE_WEIGHT * meter.getShortageShare();
+      return meter.getUtilization() * factor > UTILIZATION_LIMIT - margin;
     }
     return meter.getShortageShare() > MAX_STORM_SHORTAGE_SHARE
         || meter.getPeakUtilization() * meter.predictGrowthFactor(STORM_MEMBER_EXCHANGES_PER_SECOND)

@@ -116,18 +116,27 @@ class SaturationDetectorTest {
   }
 
   @Test
-  void shortageOfSourcesShedsJoinsOnlyInStorm() {
+  void smallShortageOfSourcesShedsJoinsOnlyInStorm() {
     runThread(2_000, 2, 0);
-    IntStream.range(0, 300).forEach(_ -> meter.recordShortage());
+    IntStream.range(0, 50).forEach(_ -> meter.recordShortage());
     assertThat(detector.findRefusal(Purpose.JOIN)).isNull();
 
-    runThread(1_000, 0, 12);
-    runThread(15_000, 1, 0);
+    runThread(2_000, 0, 8);
+    runThread(14_000, 1, 0);
     assertThat(detector.findRefusal(Purpose.JOIN)).isNull();
-    IntStream.range(0, 300).forEach(_ -> meter.recordShortage());
+    IntStream.range(0, 50).forEach(_ -> meter.recordShortage());
 
     assertThat(detector.findRefusal(Purpose.JOIN)).isNotNull();
     assertThat(detector.findRefusal(Purpose.REPAIR)).isNull();
+  }
+
+  @Test
+  void largeShortageOfSourcesShedsJoins() {
+    runThread(2_000, 3, 0);
+
+    IntStream.range(0, 500).forEach(_ -> meter.recordShortage());
+
+    assertThat(detector.findRefusal(Purpose.JOIN)).isNotNull();
   }
 
   @Test
