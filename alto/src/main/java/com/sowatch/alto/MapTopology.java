@@ -21,6 +21,7 @@ public final class MapTopology implements Topology {
   private final CostDefaults defaults;
   private final int[] localityCodes;
   private final String[] ispNames;
+  private final CostScale costScale;
 
   /** Derives the locality codes from the costs alone. */
   public MapTopology(long version, MapPair maps) {
@@ -40,6 +41,7 @@ public final class MapTopology implements Topology {
         maps.network().getPids().stream()
             .map(pid -> pid.getIspName().intern())
             .toArray(String[]::new);
+    this.costScale = CostScale.measureCosts(costs, ispNames, defaults.getMissingCost());
   }
 
   /** Returns a builder without PIDs. */
@@ -106,8 +108,8 @@ public final class MapTopology implements Topology {
   }
 
   @Override
-  public float getMedianCost() {
-    return defaults.getMedianCost();
+  public CostScale getCostScale() {
+    return costScale;
   }
 
   @Override

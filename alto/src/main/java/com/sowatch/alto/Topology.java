@@ -27,11 +27,8 @@ public interface Topology {
    */
   float getCost(int sourceGroup, int viewerGroup);
 
-  /**
-   * Returns the positive median cost between distinct groups. Prices are multiples of it, so they
-   * do not depend on the unit of the map.
-   */
-  float getMedianCost();
+  /** Returns the conversion that makes prices independent of the unit of the map. */
+  CostScale getCostScale();
 
   /**
    * Returns the path of {@code group} in a binary hierarchy derived from the costs, most

@@ -24,7 +24,6 @@ class MapTopologyTest {
     assertThat(MapTopology.EMPTY.getGroupCount()).isEqualTo(1);
     assertThat(MapTopology.EMPTY.findGroup(-1, -1)).isZero();
     assertThat(MapTopology.EMPTY.getCost(0, 0)).isEqualTo(1);
-    assertThat(MapTopology.EMPTY.getMedianCost()).isEqualTo(1);
   }
 
   @Test
@@ -65,7 +64,7 @@ class MapTopologyTest {
     assertThat(topology.getCost(2, 0)).isEqualTo(20);
     assertThat(topology.getCost(2, 2)).isEqualTo(20);
     assertThat(topology.getCost(3, 3)).isEqualTo(20);
-    assertThat(topology.getMedianCost()).isEqualTo(10);
+    assertThat(topology.getCostScale().scaleCost(10)).isEqualTo(1);
   }
 
   @Test

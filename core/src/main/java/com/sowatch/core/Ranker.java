@@ -1,5 +1,6 @@
 package com.sowatch.core;
 
+import com.sowatch.alto.CostScale;
 import com.sowatch.alto.Topology;
 import com.sowatch.protocol.Demand;
 import java.util.ArrayList;
@@ -8,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Scores sources for one viewer's demand; lower is better. The unit is the map's median cost.
+ * Scores sources for one viewer's demand; lower is better. The unit is that of {@link CostScale}.
  *
  * <p>A peer's score is its map cost, plus terms for its load and for how far it is ahead of the
  * viewer. The last one is a shadow price: a peer far ahead can serve viewers that nobody else can,
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * plus the operator's price.
  */
 final class Ranker implements HolderIndex.Visitor {
-  /** A source above this score is far from the viewer: most pairs of groups cost about 1. */
+  /** A source above this score is far from the viewer: one in another ISP costs about 1. */
   static final float COSTLY_SCORE = 0.7f;
 
   /** A distant viewer leaves a peer's last slot, if it can, to one who is near that peer. */
@@ -45,7 +46,7 @@ final class Ranker implements HolderIndex.Visitor {
   private Demand demand = new Demand(0, 0, 0, 1, 0, false, false);
   private Swarm swarm = new Swarm(0);
   private Topology topology;
-  private float costScale;
+  private CostScale costScale;
   private long nowMs;
   private @Nullable Member bestPeer;
   private float bestScore;
@@ -55,6 +56,7 @@ final class Ranker implements HolderIndex.Visitor {
     this.servers = servers;
     this.swarms = swarms;
     topology = locator.getTopology();
+    costScale = topology.getCostScale();
   }
 
   void setPolicy(ShardPolicy newPolicy) {
@@ -68,7 +70,7 @@ final class Ranker implements HolderIndex.Visitor {
     swarm = newSwarm;
     nowMs = newNowMs;
     topology = locator.getTopology();
-    costScale = 1 / topology.getMedianCost();
+    costScale = topology.getCostScale();
     locator.locateMember(viewer);
   }
 
@@ -220,10 +222,13 @@ final class Ranker implements HolderIndex.Visitor {
     return best;
   }
 
+  private float scoreGroup(int group) {
+    return costScale.scaleCost(topology.getCost(group, viewer.group));
+  }
+
   private float scoreRange(int group, int endPiece) {
     float lead = (float) (endPiece - demand.firstPiece());
-    return topology.getCost(group, viewer.group) * costScale
-        + LEAD_WEIGHT * lead / (lead + HALF_WEIGHT_LEAD);
+    return scoreGroup(group) + LEAD_WEIGHT * lead / (lead + HALF_WEIGHT_LEAD);
   }
 
   /** Returns the price of taking one of {@code holder}'s slots, at a range's {@code score}. */
@@ -238,7 +243,7 @@ final class Ranker implements HolderIndex.Visitor {
     boolean isFailing =
         site.reputation.isBackedOff(nowMs)
             || (viewer.avoidedSources != null && viewer.avoidedSources.containsSite(site, nowMs));
-    return topology.getCost(site.group, viewer.group) * costScale
+    return scoreGroup(site.group)
         + (float) policy.serverPrice()
         + (isFailing ? FAILURE_PENALTY : 0);
   }

@@ -5,7 +5,7 @@ import java.util.Set;
 /**
  * The operator's settings for ranking.
  *
- * @param serverPrice what a server costs beyond its map cost, as a multiple of the median cost
+ * @param serverPrice what a server costs beyond its map cost, in median costs between ISPs
  * @param excludedSourceIds blocked peers and drained servers, which are never assigned
  * @param serverOnlyIsps ISPs whose viewers neither fetch from peers nor upload
  * @param drainedGroupNames PIDs whose servers are never assigned

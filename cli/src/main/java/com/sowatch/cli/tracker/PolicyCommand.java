@@ -69,7 +69,9 @@ public final class PolicyCommand {
 
   @Command(name = "server-price", description = "Set what a server costs beyond its map cost.")
   void setServerPrice(
-      @Parameters(paramLabel = "PRICE", description = "0 to 1000 times the map's median cost.")
+      @Parameters(
+              paramLabel = "PRICE",
+              description = "0 to 1000 times the median cost between ISPs.")
           double price,
       @Mixin AdminOptions admin,
       @Mixin OutputOptions output)
