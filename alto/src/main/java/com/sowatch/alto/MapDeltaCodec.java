@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -102,21 +103,22 @@ public final class MapDeltaCodec {
   private static void writeRuns(
       float[] oldColumn, float[] newColumn, byte[] bytes, DataOutputStream output)
       throws IOException {
-    for (int start = 0; start < newColumn.length; start++) {
-      if (!CostMatrix.isSameCost(oldColumn[start], newColumn[start])) {
-        // A gap of up to two unchanged costs is no longer than the header of another run.
-        int end = start + 1;
-        for (int index = end; index < newColumn.length && index <= end + 2; index++) {
-          if (!CostMatrix.isSameCost(oldColumn[index], newColumn[index])) {
-            end = index + 1;
-          }
+    int size = newColumn.length;
+    int end = 0;
+    int gapLength;
+    while ((gapLength = Arrays.mismatch(oldColumn, end, size, newColumn, end, size)) >= 0) {
+      int start = end + gapLength;
+      end = start + 1;
+      // A gap of up to two unchanged costs is no longer than the header of another run.
+      for (int index = end; index < size && index <= end + 2; index++) {
+        if (!CostMatrix.isSameCost(oldColumn[index], newColumn[index])) {
+          end = index + 1;
         }
-        output.writeInt(end - start);
-        output.writeInt(start);
-        ByteBuffer.wrap(bytes).asFloatBuffer().put(newColumn, start, end - start);
-        output.write(bytes, 0, Float.BYTES * (end - start));
-        start = end;
       }
+      output.writeInt(end - start);
+      output.writeInt(start);
+      ByteBuffer.wrap(bytes).asFloatBuffer().put(newColumn, start, end - start);
+      output.write(bytes, 0, Float.BYTES * (end - start));
     }
     output.writeInt(0);
   }
