@@ -27,8 +27,12 @@ final class ShowCommand implements Callable<Integer> {
       MapStatus status = new MapClient(client).getStatus();
       List<String> lines = new ArrayList<>();
       lines.add("version " + HistoryCommand.formatVersion(status.active()));
-      lines.addAll(status.summary());
-      status.feeds().forEach((name, summary) -> lines.add("feed " + name + ": " + summary));
+      if (status.active().version() > 0) {
+        lines.addAll(status.summary().formatLines());
+      }
+      status
+          .feeds()
+          .forEach((name, summary) -> lines.add("feed " + name + ": " + summary.formatSize()));
       status
           .upstreams()
           .forEach((name, upstream) ->

@@ -2,6 +2,7 @@ package com.sowatch.service.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.sowatch.service.Json;
 import com.sun.net.httpserver.HttpExchange;
@@ -9,6 +10,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URLDecoder;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -40,14 +43,31 @@ public final class HttpCall {
 
   /** Returns the decoded value of the first query parameter called {@code name}, or null. */
   public @Nullable String getQueryParameter(String name) {
-    String query = exchange.getRequestURI().getRawQuery();
-    for (String pair : query == null ? new String[0] : query.split("&", -1)) {
-      String[] parts = pair.split("=", 2);
+    for (String[] parts : splitQuery()) {
       if (parts[0].equals(name)) {
         return parts.length == 1 ? "" : URLDecoder.decode(parts[1], UTF_8);
       }
     }
     return null;
+  }
+
+  /** Throws 400 if the query has a parameter that is not in {@code expectedNames}. */
+  public void checkQueryNames(List<String> expectedNames) throws HttpError {
+    for (String[] parts : splitQuery()) {
+      if (!expectedNames.contains(parts[0])) {
+        throw new HttpError(
+            400, "the parameter '" + parts[0] + "' is unknown; expected " + expectedNames);
+      }
+    }
+  }
+
+  /** Returns the encoded name of each parameter, followed by its value if it has one. */
+  private List<String[]> splitQuery() {
+    String query = requireNonNullElse(exchange.getRequestURI().getRawQuery(), "");
+    return Arrays.stream(query.split("&"))
+        .filter(pair -> !pair.isEmpty())
+        .map(pair -> pair.split("=", 2))
+        .toList();
   }
 
   /** Returns the unverified text after {@code Authorization: Bearer}, or null. */

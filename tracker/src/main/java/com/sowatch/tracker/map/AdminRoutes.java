@@ -19,10 +19,12 @@ import com.sowatch.service.http.HttpService;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The operator's routes under /v1/maps; docs/maps.md lists their parameters. */
@@ -52,19 +54,18 @@ record AdminRoutes(
 
   private void sendStatus(HttpCall call) throws IOException {
     MapVersion version = replica.getActive();
-    Map<String, String> feeds = new TreeMap<>();
+    Map<String, MapSummary> feeds = new TreeMap<>();
     version
         .sources()
         .getFeeds()
-        .forEach(
-            (name, feed) -> feeds.put(name, MapSummary.summarizeMaps(feed.maps()).formatSize()));
+        .forEach((name, feed) -> feeds.put(name, MapSummary.summarizeMaps(feed.maps())));
     Map<String, MapStatus.Upstream> upstreams = new TreeMap<>();
     for (var entry : subscriptions.listLocalSubscriptions().entrySet()) {
       String status = subscriptions.getLocalStatus(entry.getKey());
       upstreams.put(
           entry.getKey(), new MapStatus.Upstream(entry.getValue().directoryUrl(), status));
     }
-    var summary = MapSummary.summarizeMaps(version.topology().getMaps()).formatLines();
+    var summary = MapSummary.summarizeMaps(version.topology().getMaps());
     call.sendJson(new MapStatus(version.info(), summary, feeds, upstreams));
   }
 
@@ -88,6 +89,7 @@ record AdminRoutes(
     }
     InputStream body = call.getExchange().getRequestBody();
     try {
+      checkChangeParameters(call, "network", "costs", "network_length", "isp", "as_version");
       String sourceName = getSourceName(call);
       MapUpdater.Request request = readRequest(call, "push " + sourceName);
       MapUpdater.DraftEditor editor = draft -> readDocuments(call, body, draft);
@@ -140,16 +142,19 @@ record AdminRoutes(
   }
 
   private void handleRevert(HttpCall call) throws IOException, InterruptedException {
+    checkChangeParameters(call, "to");
     long version = getNumber(call, "to");
     call.sendJson(updater.revertMaps(readRequest(call, "revert to " + version), version));
   }
 
   private void handleFeedRemoval(HttpCall call) throws IOException, InterruptedException {
+    checkChangeParameters(call, "isp");
     String ispName = getSourceName(call);
     call.sendJson(updater.removeFeed(readRequest(call, "remove feed " + ispName), ispName));
   }
 
   private void handleFollow(HttpCall call) throws IOException, InterruptedException {
+    call.checkQueryNames(List.of("isp"));
     String sourceName = getSourceName(call);
     Subscription subscription = call.readJson(Subscription.class);
     if (!sourceName.equals(MapSources.OPERATOR)) {
@@ -165,6 +170,7 @@ record AdminRoutes(
   }
 
   private void handleUnfollow(HttpCall call) throws IOException {
+    call.checkQueryNames(List.of("isp"));
     subscriptions.writeSubscription(getSourceName(call), null);
     call.sendJson(Map.of());
   }
@@ -176,6 +182,13 @@ record AdminRoutes(
     }
     Pid.checkName("isp", ispName);
     return ispName;
+  }
+
+  /** If it were ignored, a misspelled "isp" would replace the operator's maps with a feed. */
+  private static void checkChangeParameters(HttpCall call, String... routeNames) throws HttpError {
+    call.checkQueryNames(
+        Stream.concat(Stream.of(routeNames), Stream.of("if_version", "message", "request_id"))
+            .toList());
   }
 
   private static MapUpdater.Request readRequest(HttpCall call, String action) {

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MapReplicationTest {
   private TestCluster cluster;
@@ -63,6 +65,7 @@ class MapReplicationTest {
         .containsExactly("push (operator)", "push (operator)", "revert to 1: bad costs");
     assertThat(first.client.listChanges(null, null, 5).formatLines())
         .endsWith("  a:1 to a:2: 4 -> 3");
+    assertThat(first.client.getStatus().summary().costCount()).isEqualTo(4);
   }
 
   @Test
@@ -78,6 +81,26 @@ class MapReplicationTest {
         .hasMessage("the current map version is 1, not 0");
     assertThatThrownBy(() -> first.client.revertMaps(9, ChangeOptions.NONE))
         .hasMessageContaining("version 9 is not in");
+    cluster.assertConverges(1, 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "POST, ?costs=patch&if-version=0, if-version",
+    "POST, ?costs=patch&ISP=a, ISP",
+    "POST, /revert?to=1&if-version=0, if-version",
+    "DELETE, /feed?isp=a&if-version=0, if-version",
+    "PUT, /subscription?ISP=a, ISP",
+    "DELETE, /subscription?ISP=a, ISP"
+  })
+  void changeWithAnUnknownParameterIsRefused(String method, String route, String name)
+      throws Exception {
+    var body = createDocument(formatCosts(5), true).body();
+
+    assertThatThrownBy(() ->
+            first.admin.sendRequest(
+                AdminRoutes.PATH + route, request -> request.method(method, body)))
+        .hasMessageContaining("the parameter '" + name + "' is unknown");
     cluster.assertConverges(1, 3);
   }
 
