@@ -1,5 +1,7 @@
 package com.sowatch.tracker.map;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.sowatch.alto.AltoException;
 import com.sowatch.alto.SourceMaps;
 import com.sowatch.alto.service.FollowedMaps;
@@ -25,6 +27,7 @@ final class UpstreamFollower {
   private final MapPublisher publisher;
   private volatile boolean isStopped;
   private long retryDelayMs = MIN_RETRY_DELAY_MS;
+  private long nextPollNs = System.nanoTime();
   private boolean needsFullMaps;
   private String status = "";
 
@@ -83,8 +86,7 @@ final class UpstreamFollower {
       return;
     }
 
-    try (InputStream stream =
-        connection.openUpdateStream(streamUrl, resources, selectResumeBase())) {
+    try (InputStream stream = openStreamOrPoll(connection, streamUrl, resources)) {
       reportStatus("streaming");
       UpdateStreamClient client = new UpdateStreamClient(resources, selectResumeBase(), stream);
       for (SourceMaps maps = client.readNextMaps(); maps != null; maps = client.readNextMaps()) {
@@ -92,6 +94,21 @@ final class UpstreamFollower {
       }
     }
     throw new IOException("the server closed the update stream");
+  }
+
+  /** A server may advertise a stream that it refuses, or that a proxy blocks. */
+  private InputStream openStreamOrPoll(
+      UpstreamConnection connection, URI streamUrl, UpstreamResources resources)
+      throws IOException, InterruptedException {
+    try {
+      return connection.openUpdateStream(streamUrl, resources, selectResumeBase());
+    } catch (IOException e) {
+      if (System.nanoTime() - nextPollNs >= 0) {
+        publishMaps(connection.fetchMaps(resources));
+        nextPollNs = System.nanoTime() + SECONDS.toNanos(subscription.pollIntervalSeconds());
+      }
+      throw new IOException(e.getMessage() + "; polling meanwhile", e);
+    }
   }
 
   private SourceMaps selectResumeBase() {

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MapFollowTest {
   @TempDir Path directory;
+  private final Map<String, String> documents = new ConcurrentHashMap<>();
   private TestCluster cluster;
   private Node node;
 
@@ -79,29 +80,49 @@ class MapFollowTest {
     }
   }
 
-  @Test
-  void pollingKeepsTheLastGoodMapsWhileTheUpstreamIsInvalid() throws Exception {
-    Map<String, String> documents = new ConcurrentHashMap<>();
+  /** Follows a server of {@code documents}, whose directory also has {@code otherResources}. */
+  private HttpService followStaticServer(String otherResources) throws IOException {
     documents.put(
         "directory",
         "{'resources':{'n':{'uri':'n','media-type':'application/alto-networkmap+json'},"
-            + "'c':{'uri':'c','media-type':'application/alto-costmap+json'}}}");
+            + "'c':{'uri':'c','media-type':'application/alto-costmap+json'}"
+            + otherResources
+            + "}}");
     documents.put("n", NETWORK);
     documents.put("c", formatCosts(3));
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    try (HttpService upstream = new HttpService(address, null, _ -> null)) {
-      upstream.addRoute(
-          "GET",
-          "/{name}",
-          Access.PUBLIC,
-          call -> {
-            String json = documents.get(call.getPathParameter("name")).replace('\'', '"');
-            call.sendBytes(200, "application/json", json.getBytes(UTF_8));
-          });
-      upstream.start();
-      URI url =
-          URI.create("http://127.0.0.1:" + upstream.getLocalAddress().getPort() + "/directory");
-      node.client.setSubscription(null, new Subscription("s", url, 1, null, null));
+    HttpService upstream = new HttpService(address, null, _ -> null);
+    upstream.addRoute(
+        "GET",
+        "/{name}",
+        Access.PUBLIC,
+        call -> {
+          String json = documents.get(call.getPathParameter("name")).replace('\'', '"');
+          call.sendBytes(200, "application/json", json.getBytes(UTF_8));
+        });
+    upstream.start();
+    URI url = URI.create("http://127.0.0.1:" + upstream.getLocalAddress().getPort() + "/directory");
+    node.client.setSubscription(null, new Subscription("s", url, 1, null, null));
+    return upstream;
+  }
+
+  @Test
+  void serverThatRefusesItsUpdateStreamIsPolled() throws Exception {
+    String stream =
+        ",'u':{'uri':'u','media-type':'text/event-stream','uses':['n','c'],"
+            + "'accepts':'application/alto-updatestreamparams+json'}";
+    try (var _ = followStaticServer(stream)) {
+      cluster.assertConverges(1, 3);
+      waitUntil(() -> getFollowStatus().endsWith("HTTP status 405; polling meanwhile"));
+
+      documents.put("c", formatCosts(5));
+      cluster.assertConverges(2, 5);
+    }
+  }
+
+  @Test
+  void pollingKeepsTheLastGoodMapsWhileTheUpstreamIsInvalid() throws Exception {
+    try (var _ = followStaticServer("")) {
       cluster.assertConverges(1, 3);
 
       documents.put("c", formatCosts(4).substring(0, 110));
