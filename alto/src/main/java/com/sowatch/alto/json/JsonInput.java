@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -33,6 +34,10 @@ public final class JsonInput {
 
   /** A patch may remove the most PIDs allowed and add as many others. */
   private static final int MAX_MEMBER_COUNT = 2 * NetworkMap.MAX_PID_COUNT;
+
+  /** Jackson names features that would allow the input, which an operator cannot enable. */
+  private static final Pattern PARSER_ADVICE_PATTERN =
+      Pattern.compile(": enable `.*| \\(not recognized as one since .*");
 
   static final JsonMapper MAPPER =
       JsonMapper.builder(
@@ -100,7 +105,7 @@ public final class JsonInput {
         location == null || location.getLineNr() < 1
             ? ""
             : " at line " + location.getLineNr() + ", column " + location.getColumnNr();
-    String cause = error.getOriginalMessage();
+    String cause = PARSER_ADVICE_PATTERN.matcher(error.getOriginalMessage()).replaceAll("");
     boolean isTruncated =
         error instanceof UnexpectedEndOfInputException || cause.contains("end-of-input");
     return AltoException.forSyntax(

@@ -71,8 +71,9 @@ final class FollowCommand extends MapSubcommand {
     try (AdminClient client = admin.createClient()) {
       new MapClient(client).setSubscription(ispName, subscription);
     }
-    return List.of(
-        isStop ? "stopped following" : "following " + directoryUrl + "; see 'sowatch map show'");
+    String source = ispName == null ? "the operator's maps" : "the feed of " + ispName;
+    String server = isStop ? "no server" : String.valueOf(directoryUrl);
+    return List.of("following " + server + " for " + source + "; see 'sowatch map show'");
   }
 
   private static @Nullable String readText(@Nullable Path file) throws IOException {
