@@ -44,6 +44,18 @@ public final class MapTopology implements Topology {
     this.costScale = CostScale.measureCosts(costs, ispNames, defaults.getMissingCost());
   }
 
+  /** Replaces the codes of {@code other} without another pass over the costs. */
+  private MapTopology(MapTopology other, int[] localityCodes) {
+    this.version = other.version;
+    this.maps = other.maps;
+    this.costs = other.costs;
+    this.unmappedGroup = other.unmappedGroup;
+    this.defaults = other.defaults;
+    this.localityCodes = localityCodes;
+    this.ispNames = other.ispNames;
+    this.costScale = other.costScale;
+  }
+
   /** Returns a builder without PIDs. */
   public static TopologyBuilder createBuilder() {
     return EMPTY.toBuilder();
@@ -66,7 +78,7 @@ public final class MapTopology implements Topology {
     return codes != null
             && !Arrays.equals(codes, next.localityCodes)
             && LocalityCodes.areCodesAdequate(codes, next)
-        ? new MapTopology(nextVersion, nextMaps, ImmutableIntArray.copyOf(codes))
+        ? new MapTopology(next, codes)
         : next;
   }
 
