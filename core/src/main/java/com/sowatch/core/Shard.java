@@ -17,7 +17,6 @@ import com.sowatch.protocol.Route;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Timing;
-import com.sowatch.protocol.TrackerDirectory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -153,7 +152,7 @@ public final class Shard {
       queueReply(sender, exchange, acknowledgement, ListService.Answer.NONE, null);
       return null;
     }
-    Reply redirect = redirectJoin(sender, exchange, nowMs);
+    Reply redirect = redirectJoin(sender, exchange);
     if (redirect == null) {
       applyExchange(member, sender, exchange, stamp, isEchoFresh, findRedirect(sender, exchange));
     }
@@ -161,14 +160,8 @@ public final class Shard {
   }
 
   /** Returns the refusal of a join that belongs to another shard, or null. It changes no state. */
-  public @Nullable Reply redirectJoin(Sender sender, Exchange exchange, long nowMs) {
-    if (exchange.purpose() != Purpose.JOIN) {
-      return null;
-    }
-    Route route = findRedirect(sender, exchange);
-    if (route == null) {
-      route = findOverflowRoute(sender, exchange.demand(), nowMs);
-    }
+  public @Nullable Reply redirectJoin(Sender sender, Exchange exchange) {
+    Route route = exchange.purpose() == Purpose.JOIN ? findRedirect(sender, exchange) : null;
     return route == null
         ? null
         : Reply.refuse(exchange, new Refusal(RefusalReason.WRONG_SHARD, 0), route);
@@ -255,34 +248,18 @@ public final class Shard {
         || (exchange.purpose() != Purpose.JOIN && exchange.purpose() != Purpose.REFRESH)) {
       return null;
     }
-    long localityKey =
-        routing.splits().containsKey(demand.titleId())
-            ? LocalityKey.computeKey(locator.getTopology(), findGroup(sender), sender.getPeerId())
-            : 0;
+    long localityKey = 0;
+    if (routing.splits().containsKey(demand.titleId())) {
+      Topology topology = locator.getTopology();
+      Endpoint address = sender.getAddress();
+      localityKey =
+          LocalityKey.computeKey(
+              topology,
+              topology.findGroup(address.addressHigh(), address.addressLow()),
+              sender.getPeerId());
+    }
     int targetShardId = routing.findShard(demand.titleId(), localityKey);
     return targetShardId == shardId ? null : routing.directory().getRoute(targetShardId);
-  }
-
-  /**
-   * A split takes about 2 s, in which a crowd could saturate the title's home shard. The excess
-   * joins go to the other shards by group, and move to their partition at their first refresh.
-   */
-  private @Nullable Route findOverflowRoute(Sender sender, @Nullable Demand demand, long nowMs) {
-    TrackerDirectory directory = routing.directory();
-    if (demand == null
-        || demand.isFallback()
-        || directory.getShardCount() == 1
-        || routing.splits().containsKey(demand.titleId())
-        || !swarms.hasExcessJoins(demand.titleId(), nowMs)) {
-      return null;
-    }
-    int rank = 1 + Math.floorMod(findGroup(sender), directory.getShardCount() - 1);
-    return directory.getRoute(directory.findShard(demand.titleId(), rank));
-  }
-
-  private int findGroup(Sender sender) {
-    Endpoint address = sender.getAddress();
-    return locator.getTopology().findGroup(address.addressHigh(), address.addressLow());
   }
 
   private void applyExchange(

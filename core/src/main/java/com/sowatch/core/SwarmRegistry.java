@@ -16,11 +16,6 @@ final class SwarmRegistry {
   private static final int REPORTED_TITLE_COUNT = 8;
   private static final int IDLE_RETENTION_MS = 30_000;
 
-  /** With their echoes, these take about a fifth of a serving thread. */
-  private static final int MAX_SWARM_JOINS_PER_MS = 4;
-
-  private static final int MAX_SWARM_JOIN_BURST = 1_000;
-
   private final Locator locator;
   private final Int2ObjectHashMap<Swarm> swarms = new Int2ObjectHashMap<>();
   private long loadWindowStartMs;
@@ -102,14 +97,6 @@ final class SwarmRegistry {
       }
     }
     return false;
-  }
-
-  /** Returns whether the title has had more joins since the last load report than suit a shard. */
-  boolean hasExcessJoins(int titleId, long nowMs) {
-    Swarm swarm = swarms.get(titleId);
-    return swarm != null
-        && swarm.joinCount
-            >= MAX_SWARM_JOIN_BURST + MAX_SWARM_JOINS_PER_MS * (nowMs - loadWindowStartMs);
   }
 
   /** Returns the load since the previous call, and drops unused swarms. */

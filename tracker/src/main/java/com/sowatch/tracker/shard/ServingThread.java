@@ -311,7 +311,7 @@ final class ServingThread implements UdpSocket.Receiver {
     }
     // Every join of a split title comes to its home shard first. A redirect costs as much as a
     // refusal and adds no member, so it is not shed.
-    Reply redirect = leader.redirectJoin(sender, exchange, nowMs);
+    Reply redirect = leader.redirectJoin(sender, exchange);
     if (redirect != null) {
       return redirect;
     }

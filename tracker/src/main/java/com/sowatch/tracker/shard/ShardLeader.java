@@ -119,8 +119,8 @@ final class ShardLeader {
   }
 
   /** See {@link Shard#redirectJoin}. */
-  @Nullable Reply redirectJoin(ClientSender sender, Exchange exchange, long nowMs) {
-    return shard.redirectJoin(sender, exchange, nowMs);
+  @Nullable Reply redirectJoin(ClientSender sender, Exchange exchange) {
+    return shard.redirectJoin(sender, exchange);
   }
 
   /** Takes up the control plane's changes, runs the shard's timers and proposes a batch. */
