@@ -22,6 +22,14 @@ public final class SplitPlanner {
   /** A partition is split when it exceeds this share of the mean shard. */
   private static final double MAX_SHARE_OF_SHARD = 0.25;
 
+  /** A boundary may move by a partition over this divisor, to fall between ISPs or metros. */
+  private static final int TOLERANCE_DIVISOR = 3;
+
+  /** Partitions above this multiple of the size limit decide their shards' load, so are even. */
+  private static final double MIN_EVEN_PARTITION_RATIO = 2;
+
+  private static final int EVEN_TOLERANCE_DIVISOR = 12;
+
   private static final double PREDICTION_SECONDS = 60;
   private static final int MIN_SAMPLE_SIZE = 32;
   private static final int MERGE_DELAY_MS = 120_000;
@@ -92,7 +100,8 @@ public final class SplitPlanner {
     for (int part = 0; part < shardIds.size(); part++) {
       partitions.add(
           new TitleSplit.Partition(
-              part == 0 ? 0 : findBoundary(keys, part, shardIds.size()), shardIds.get(part)));
+              part == 0 ? 0 : findBoundary(keys, part, shardIds.size(), TOLERANCE_DIVISOR),
+              shardIds.get(part)));
     }
     return new TitleSplit(partitions);
   }
@@ -135,6 +144,10 @@ public final class SplitPlanner {
       }
       double partSize = partitionRatio * sizeLimit / partCount;
       shardSizes[shardId] -= partSize * (partCount - 1);
+      int toleranceDivisor =
+          partSize > MIN_EVEN_PARTITION_RATIO * sizeLimit
+              ? EVEN_TOLERANCE_DIVISOR
+              : TOLERANCE_DIVISOR;
       result.add(partition);
       for (int part = 1; part < partCount; part++) {
         int target =
@@ -143,7 +156,9 @@ public final class SplitPlanner {
                 .min(Comparator.comparingDouble(id -> shardSizes[id]))
                 .orElseThrow();
         shardSizes[target] += partSize;
-        result.add(new TitleSplit.Partition(findBoundary(keys, part, partCount), target));
+        result.add(
+            new TitleSplit.Partition(
+                findBoundary(keys, part, partCount, toleranceDivisor), target));
       }
     }
     return new TitleSplit(result);
@@ -153,9 +168,9 @@ public final class SplitPlanner {
    * Returns a key near the quantile {@code part / partCount} of the sorted {@code keys}, where
    * neighbours share the shortest prefix: between ISPs if possible, else between metros.
    */
-  private static long findBoundary(long[] keys, int part, int partCount) {
+  private static long findBoundary(long[] keys, int part, int partCount, int toleranceDivisor) {
     int center = part * keys.length / partCount;
-    int tolerance = keys.length / partCount / 3;
+    int tolerance = keys.length / partCount / toleranceDivisor;
     int bestIndex = center;
     for (int i = center - tolerance; i <= center + tolerance; i++) {
       if (Long.highestOneBit(keys[i - 1] ^ keys[i])

@@ -1,5 +1,7 @@
 package com.sowatch.core;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Endpoint;
@@ -34,6 +36,15 @@ class SplitPlannerTest {
         .doesNotHaveDuplicates();
     assertThat(partitions).allMatch(partition -> partition.firstKey() % (1L << 58) == 0);
     assertThat(planSplits(splits, 6_000, 3_000, 1_000)).as("while viewers move").isEqualTo(splits);
+  }
+
+  @Test
+  void titleThatDominatesEveryShardIsSplitEvenly() {
+    TitleSplit split = planSplits(Map.of(), 10_000, 100_000, 0).get(TITLE);
+
+    assertThat(keys.stream().collect(groupingBy(split::findShard, counting())).values())
+        .hasSize(SHARD_COUNT)
+        .allMatch(keyCount -> keyCount <= 1.17 * keys.size() / SHARD_COUNT);
   }
 
   @Test
