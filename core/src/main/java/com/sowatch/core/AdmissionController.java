@@ -8,14 +8,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the exchanges that one tracker accepts, before any ranking or logging. All purposes draw
- * on one token bucket, and each is refused below its own level, so joins are shed first and
- * heartbeats last. Not thread-safe.
+ * on one token bucket, and each is refused below its own level, so heartbeats are shed last. Joins
+ * are shed first, by a second bucket that fills more slowly. Not thread-safe.
  */
 public final class AdmissionController {
   /** A join commits the tracker to a stream of heartbeats, which arrive only seconds later. */
   private static final int JOIN_COST = 2;
 
-  /** The bucket holds this many seconds of the limit. */
+  /** Joins stop at this share of the limit. The rest is for the members' seeks and departures. */
+  private static final double JOIN_SHARE = 0.95;
+
+  /** A bucket holds this many seconds of the limit. */
   private static final double CAPACITY_SECONDS = 1;
 
   private final double exchangesPerSecond;
@@ -24,6 +27,7 @@ public final class AdmissionController {
   /** In seconds of the limit. Heartbeats may overdraw it. */
   private double level = CAPACITY_SECONDS;
 
+  private double joinLevel = CAPACITY_SECONDS;
   private long refilledMs;
 
   public AdmissionController(double exchangesPerSecond, RandomGenerator random, long nowMs) {
@@ -38,19 +42,24 @@ public final class AdmissionController {
 
   /** Returns null if the exchange is admitted, else its refusal, with a jittered retry time. */
   public @Nullable Refusal admitExchange(Purpose purpose, long nowMs) {
-    level = Math.min(CAPACITY_SECONDS, level + (nowMs - refilledMs) / 1_000.0);
+    double elapsedSeconds = (nowMs - refilledMs) / 1_000.0;
+    level = Math.min(CAPACITY_SECONDS, level + elapsedSeconds);
+    joinLevel = Math.min(CAPACITY_SECONDS, joinLevel + JOIN_SHARE * elapsedSeconds);
     refilledMs = nowMs;
-    double minLevel =
+    boolean isShed =
         switch (purpose) {
-          case JOIN, AUDIT -> 0.5;
-          case REFRESH -> 0;
-          case REPAIR -> -1;
-          case HEARTBEAT -> -2;
+          case JOIN, AUDIT -> joinLevel < 0.5;
+          case REFRESH -> level < 0;
+          case REPAIR -> level < -1;
+          case HEARTBEAT -> level < -2;
         };
-    if (level < minLevel) {
+    if (isShed) {
       return createRefusal(purpose, random);
     }
-    level -= (purpose == Purpose.JOIN ? JOIN_COST : 1) / exchangesPerSecond;
+    double cost = (purpose == Purpose.JOIN ? JOIN_COST : 1) / exchangesPerSecond;
+    level -= cost;
+    // Without a floor, a long time at the full limit would block joins long afterwards.
+    joinLevel = Math.max(Math.min(0, level), joinLevel - cost);
     return null;
   }
 

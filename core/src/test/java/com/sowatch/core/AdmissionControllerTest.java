@@ -11,6 +11,19 @@ import org.junit.jupiter.api.Test;
 
 class AdmissionControllerTest {
   @Test
+  void joinsLeaveReserveForMembers() {
+    var limiter = new AdmissionController(1_000, new SplittableRandom(1), 0);
+    for (int nowMs = 0; nowMs < 60_000; nowMs++) {
+      if (nowMs % 100 < 97) {
+        assertThat(limiter.admitExchange(Purpose.REFRESH, nowMs)).isNull();
+      }
+    }
+
+    assertThat(limiter.admitExchange(Purpose.JOIN, 60_000)).isNotNull();
+    assertThat(limiter.admitExchange(Purpose.JOIN, 61_000)).isNull();
+  }
+
+  @Test
   void floodOfJoinsTakesOnlyWhatHeartbeatsAndRepairsLeave() {
     var controller = new AdmissionController(10_000, new SplittableRandom(1), 0);
     int admittedJoinCount = 0;
@@ -24,7 +37,8 @@ class AdmissionControllerTest {
             .isNull();
       }
     }
-    assertThat(admittedJoinCount).isBetween(8_000, 18_000);
+    // For 9 s, 95% of the limit leaves 1,500 a second, and a join costs two.
+    assertThat(admittedJoinCount).isBetween(6_500, 7_000);
   }
 
   @Test
