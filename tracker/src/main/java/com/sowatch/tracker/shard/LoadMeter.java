@@ -29,7 +29,7 @@ final class LoadMeter {
   private final LongAdder busyMs;
   private double utilization;
   private double peakUtilization;
-  private double peakSheddingUtilization;
+  private double peakSheddingShare;
   private double admissionCount;
   private double refusalCount;
   private double shedCount;
@@ -103,12 +103,12 @@ final class LoadMeter {
     return peakUtilization;
   }
 
-  double getSheddingUtilization() {
-    return utilization * REFUSAL_COST * shedCount / getWork();
+  double getSheddingShare() {
+    return REFUSAL_COST * shedCount / getWork();
   }
 
-  double getPeakSheddingUtilization() {
-    return peakSheddingUtilization;
+  double getPeakSheddingShare() {
+    return peakSheddingShare;
   }
 
   double getRefusalShare() {
@@ -143,7 +143,7 @@ final class LoadMeter {
     newMemberCount *= Math.exp(-durationMs / NEW_MEMBER_TIME_CONSTANT_MS);
     peakUtilization *= Math.exp(-durationMs / PEAK_TIME_CONSTANT_MS);
     peakUtilization = Math.max(peakUtilization, utilization);
-    peakSheddingUtilization *= Math.exp(-durationMs / SHEDDING_PEAK_TIME_CONSTANT_MS);
-    peakSheddingUtilization = Math.max(peakSheddingUtilization, getSheddingUtilization());
+    peakSheddingShare *= Math.exp(-durationMs / SHEDDING_PEAK_TIME_CONSTANT_MS);
+    peakSheddingShare = Math.max(peakSheddingShare, getSheddingShare());
   }
 }

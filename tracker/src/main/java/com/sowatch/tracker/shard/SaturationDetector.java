@@ -15,16 +15,16 @@ import org.jspecify.annotations.Nullable;
  * lower one. Members are shed only on a lasting backlog. See journal/admission.md.
  */
 final class SaturationDetector {
-  private static final double UTILIZATION_LIMIT = 0.85;
+  private static final double UTILIZATION_LIMIT = 0.9;
   private static final double STORM_UTILIZATION_LIMIT = 0.6;
 
   /** The probability of shedding a join rises from 0 to 1 over this range below the limit. */
   private static final double UTILIZATION_RANGE = 0.1;
 
-  /** A storm starts and ends at these recent peaks of the utilization that shedding takes. */
-  private static final double STORM_START_UTILIZATION = 0.05;
+  /** A storm starts and ends at these recent peaks of shedding's share of the work. */
+  private static final double STORM_START_SHARE = 0.15;
 
-  private static final double STORM_END_UTILIZATION = 0.01;
+  private static final double STORM_END_SHARE = 0.07;
 
   /** Twice the usual rate, so that the number of members approaches its limit from below. */
   private static final double NEW_MEMBER_EXCHANGES_PER_SECOND = 0.5;
@@ -38,14 +38,16 @@ final class SaturationDetector {
   /** Above this share of requests without a source, a storm's joins stop. */
   private static final double MAX_STORM_SHORTAGE_SHARE = 0.01;
 
-  /** A backlog of this duration counts as full utilization. It shows a burst before the average. */
+  /** Between these, a backlog counts as no to full utilization. It shows a burst early. */
+  private static final int NORMAL_BACKLOG_MS = 50;
+
   private static final double SATURATING_BACKLOG_MS = 500;
 
   /** A refused member soon asks again, which would only prolong the backlog of a pause. */
-  private static final int REFRESH_BACKLOG_MS = 3_000;
+  private static final int REFRESH_BACKLOG_MS = 1_500;
 
-  private static final int REPAIR_BACKLOG_MS = 4_000;
-  private static final int HEARTBEAT_BACKLOG_MS = 5_000;
+  private static final int REPAIR_BACKLOG_MS = 1_750;
+  private static final int HEARTBEAT_BACKLOG_MS = 2_000;
 
   /** Above this share of the work, more refusals would lower goodput without ending a backlog. */
   private static final double MAX_REFUSAL_SHARE = 0.5;
@@ -95,14 +97,15 @@ final class SaturationDetector {
   }
 
   private boolean detectStorm() {
-    double threshold = isStorm ? STORM_END_UTILIZATION : STORM_START_UTILIZATION;
-    isStorm = meter.getPeakSheddingUtilization() > threshold;
+    double threshold = isStorm ? STORM_END_SHARE : STORM_START_SHARE;
+    isStorm = meter.getPeakSheddingShare() > threshold;
     return isStorm;
   }
 
   private boolean shouldShedJoin() {
-    double margin =
-        meter.getBacklogMs() / SATURATING_BACKLOG_MS + random.nextDouble(UTILIZATION_RANGE);
+    double backlogUtilization =
+        (meter.getBacklogMs() - NORMAL_BACKLOG_MS) / (SATURATING_BACKLOG_MS - NORMAL_BACKLOG_MS);
+    double margin = Math.max(0, backlogUtilization) + random.nextDouble(UTILIZATION_RANGE);
     if (!detectStorm()) {
       double factor =
           meter.predictGrowthFactor(NEW_MEMBER_EXCHANGES_PER_SECOND)
@@ -125,8 +128,8 @@ final class SaturationDetector {
       return refusal;
     }
     // Otherwise the retries of refused joins could saturate the thread, and none would enter.
-    double factor =
-        Math.clamp(meter.getSheddingUtilization() / RETRY_GROWTH_UTILIZATION, 1, MAX_RETRY_FACTOR);
+    double sheddingUtilization = meter.getUtilization() * meter.getSheddingShare();
+    double factor = Math.clamp(sheddingUtilization / RETRY_GROWTH_UTILIZATION, 1, MAX_RETRY_FACTOR);
     return new Refusal(refusal.reason(), (int) (refusal.retryAfterMs() * factor));
   }
 }

@@ -30,10 +30,10 @@ class SaturationDetectorTest {
   private long nowMs;
 
   @Test
-  void admitsEverythingAt65PercentOfSaturation() {
+  void admitsEverythingAt70PercentOfSaturation() {
     for (int i = 0; i < 100; i++) {
-      runThread(99, 6, 0);
-      runThread(1, 56, 1);
+      runThread(99, 7, 0);
+      runThread(1, 6, 1);
     }
 
     assertThat(refusedCounts).containsOnly(0);
@@ -83,9 +83,17 @@ class SaturationDetectorTest {
   }
 
   @Test
+  void fewRefusedJoinsDoNotLowerLimit() {
+    runThread(3_000, 8, 1);
+    assertThat(refusedCounts[Purpose.JOIN.ordinal()]).isGreaterThan(1_000);
+
+    assertThat(detector.getBatchFactor()).isOne();
+  }
+
+  @Test
   void backlogAfterPauseRefusesNoHeartbeat() {
     runThread(2_000, 5, 0);
-    IntStream.range(0, 1_500).forEach(_ -> receiveDatagrams(5, 0));
+    IntStream.range(0, 1_200).forEach(_ -> receiveDatagrams(5, 0));
 
     runThread(4_000, 5, 0);
 
@@ -94,16 +102,25 @@ class SaturationDetectorTest {
 
   @Test
   void lastingBacklogShedsRefreshesThenRepairsThenHeartbeats() {
-    runThread(3_500, 12, 0);
+    runThread(1_600, 12, 0);
     assertThat(detector.findRefusal(Purpose.REFRESH)).isNotNull();
     assertThat(detector.findRefusal(Purpose.REPAIR)).isNull();
 
-    runThread(1_000, 12, 0);
+    runThread(250, 12, 0);
     assertThat(detector.findRefusal(Purpose.REPAIR)).isNotNull();
     assertThat(refusedCounts).containsOnly(0);
 
     runThread(1_000, 12, 0);
     assertThat(refusedCounts[Purpose.HEARTBEAT.ordinal()]).isPositive();
+  }
+
+  @Test
+  void excessHeartbeatsAreRefusedAndMostAreServed() {
+    runThread(30_000, 12, 0);
+
+    int refusedCount = refusedCounts[Purpose.HEARTBEAT.ordinal()];
+    assertThat(12 * 30_000 - refusedCount - queue.size()).isGreaterThan(7_500 * 30);
+    assertThat(queue).hasSizeLessThan(5_000);
   }
 
   @Test
@@ -122,7 +139,7 @@ class SaturationDetectorTest {
     assertThat(detector.findRefusal(Purpose.JOIN)).isNull();
 
     runThread(2_000, 0, 8);
-    runThread(14_000, 1, 0);
+    runThread(6_000, 1, 0);
     assertThat(detector.findRefusal(Purpose.JOIN)).isNull();
     IntStream.range(0, 50).forEach(_ -> meter.recordShortage());
 
