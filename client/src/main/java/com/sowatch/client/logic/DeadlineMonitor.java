@@ -57,14 +57,22 @@ final class DeadlineMonitor {
    * which so excludes the handshake and most of TCP's slow start.
    */
   void onTransferStarted(PieceJob job, Transfer transfer, long nowMs) {
-    int verdictMs = Math.max(FIRST_VERDICT_MS, 2 * latency.getRoundTripMs() + 300);
+    int verdictMs = computeFirstByteTimeoutMs(latency.getRoundTripMs());
     // Once the piece is late, a very slow path must get the time to deliver something.
     boolean isVeryLate = nowMs > job.getDeadlineMs() + Timing.PIECE_DEADLINE_MS;
     job.firstVerdictMs = nowMs + (isVeryLate ? SLOW_PATH_FACTOR * FIRST_VERDICT_MS : verdictMs);
-    job.connectDeadlineMs = nowMs + Math.max(verdictMs, computeSpareMs(job, transfer, nowMs));
+    int connectMs =
+        transfer.getSource().isServer()
+            ? computeFirstByteTimeoutMs(latency.getServerRoundTripMs())
+            : verdictMs;
+    job.connectDeadlineMs = nowMs + Math.max(connectMs, computeSpareMs(job, transfer, nowMs));
     job.silentUntilMs = nowMs;
     job.checkMs = nowMs + FIRST_VERDICT_MS - MIN_CHECK_SPACING_MS;
     recordSample(job, 0, 0, nowMs);
+  }
+
+  private static int computeFirstByteTimeoutMs(int roundTripMs) {
+    return Math.max(FIRST_VERDICT_MS, 2 * roundTripMs + 300);
   }
 
   /** Returns how long the deadline lets the transfer wait for its first byte. */
@@ -146,7 +154,9 @@ final class DeadlineMonitor {
   void onTransferFinished(PieceJob job, Transfer transfer, long nowMs) {
     connectTimeoutCount = 0;
     // The first byte came before the check that followed the last silent one.
-    latency.recordFirstByteDelay(job.silentUntilMs - transfer.startedMs + MIN_CHECK_SPACING_MS);
+    latency.recordFirstByteDelay(
+        job.silentUntilMs - transfer.startedMs + MIN_CHECK_SPACING_MS,
+        transfer.getSource().isServer());
     if (nowMs - transfer.startedMs <= getSlotTimeMs(transfer.getLength()) + getSwitchMs()) {
       slowSourceCount = 0;
     }

@@ -16,8 +16,14 @@ final class PathLatency {
   /** A long round trip is forgotten over about this many transfers. */
   private static final int DECAY_TRANSFER_COUNT = 32;
 
+  /** Assumed until a server has delivered, since a rescue's one server may be distant. */
+  private static final int INITIAL_SERVER_ROUND_TRIP_MS = 330;
+
   private int trackerRoundTripMs = -1;
   private int sourceRoundTripMs;
+
+  /** Kept apart, because transfers from near peers say nothing about the servers. */
+  private int serverRoundTripMs = -1;
 
   void recordTrackerRoundTrip(long sampleMs) {
     int limitMs = trackerRoundTripMs < 0 ? MAX_ROUND_TRIP_MS : trackerRoundTripMs + MAX_INCREASE_MS;
@@ -25,12 +31,24 @@ final class PathLatency {
   }
 
   /** The first byte of a transfer takes two round trips. */
-  void recordFirstByteDelay(long delayMs) {
-    int decayedMs = sourceRoundTripMs - sourceRoundTripMs / DECAY_TRANSFER_COUNT;
-    sourceRoundTripMs = Math.clamp(delayMs / 2, decayedMs, MAX_SOURCE_ROUND_TRIP_MS);
+  void recordFirstByteDelay(long delayMs, boolean isServer) {
+    sourceRoundTripMs = computeEstimateMs(sourceRoundTripMs, delayMs / 2);
+    if (isServer) {
+      serverRoundTripMs = computeEstimateMs(serverRoundTripMs, delayMs / 2);
+    }
+  }
+
+  int getServerRoundTripMs() {
+    return Math.max(
+        getRoundTripMs(), serverRoundTripMs < 0 ? INITIAL_SERVER_ROUND_TRIP_MS : serverRoundTripMs);
   }
 
   int getRoundTripMs() {
     return Math.min(Math.max(trackerRoundTripMs, sourceRoundTripMs), MAX_ROUND_TRIP_MS);
+  }
+
+  private static int computeEstimateMs(int previousMs, long sampleMs) {
+    return Math.clamp(
+        sampleMs, previousMs - previousMs / DECAY_TRANSFER_COUNT, MAX_SOURCE_ROUND_TRIP_MS);
   }
 }

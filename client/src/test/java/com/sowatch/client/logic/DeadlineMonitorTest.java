@@ -7,7 +7,6 @@ import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -51,9 +50,30 @@ class DeadlineMonitorTest {
 
   @Test
   void pausedSourceDelaysLaterVerdictsOnlyALittle() {
-    monitor.latency.recordFirstByteDelay(2_800);
+    monitor.latency.recordFirstByteDelay(2_800, true);
 
     assertThat(findVerdict(_ -> 0)).isEqualTo(new Verdict(FailureKind.UNREACHABLE, 1_300));
+  }
+
+  @Test
+  void nearPeersDoNotShortenTheTimeoutOfDistantServers() {
+    monitor.latency.recordFirstByteDelay(950, true);
+    for (int count = 0; count < 100; count++) {
+      monitor.latency.recordFirstByteDelay(250, false);
+    }
+
+    assertThat(findVerdict(_ -> 0)).isEqualTo(new Verdict(FailureKind.UNREACHABLE, 1_250));
+  }
+
+  @Test
+  void rescueWaitsLongerForAServerUntilOneHasBeenMeasured() {
+    var job = new PieceJob(0, 0, 0);
+    monitor.onTransferStarted(job, createTransfer(), 1_000);
+    assertThat(job.connectDeadlineMs).isEqualTo(1_960);
+
+    monitor.latency.recordFirstByteDelay(250, true);
+    monitor.onTransferStarted(job, createTransfer(), 1_000);
+    assertThat(job.connectDeadlineMs).isEqualTo(1_700);
   }
 
   @Test
@@ -81,12 +101,14 @@ class DeadlineMonitorTest {
     return byteCount;
   }
 
+  private static Transfer createTransfer() {
+    var server = new DirectServers.DirectSource(new ServerAddress(1, Endpoint.fromIpv4(1, 1)));
+    return new Transfer(TITLE, 0, 0, server, null, 0);
+  }
+
   /** Returns null if a transfer that starts at time 0 finishes without being replaced. */
   private @Nullable Verdict findVerdict(LongUnaryOperator receivedBytes) {
-    var servers = new DirectServers();
-    servers.setServers(List.of(new ServerAddress(1, Endpoint.fromIpv4(1, 1))));
-    var transfer =
-        new Transfer(TITLE, 0, 0, Objects.requireNonNull(servers.selectServer(0)), null, 0);
+    Transfer transfer = createTransfer();
     var job = new PieceJob(0, 0, 0);
     monitor.onTransferStarted(job, transfer, 0);
     while (receivedBytes.applyAsLong(job.checkMs) < TITLE.pieceBytes()) {
