@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sowatch.protocol.Role;
 import com.sowatch.service.admin.AdminClient;
 import com.sowatch.service.admin.AdminSettings;
+import com.sun.net.httpserver.HttpsExchange;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -133,6 +134,21 @@ class HttpServiceTest {
         createClient("OPERATOR", otherTls.certificateFile(), url, getUrl("https", otherService));
     assertThatThrownBy(() -> client.getJson("/value", Integer.class))
         .hasMessageContainingAll("PKIX path", "No subject alternative names matching");
+  }
+
+  @Test
+  void handshakeMakesNoReverseLookup() throws IOException {
+    TlsFiles tls = generateTls("server", "127.0.0.1");
+    HttpService service = startService(tls);
+    service.addRoute(
+        "GET",
+        "/peer",
+        Access.PUBLIC,
+        call -> call.sendJson(((HttpsExchange) call.getExchange()).getSSLSession().getPeerHost()));
+    AdminClient client = createClient("OPERATOR", tls.certificateFile(), getUrl("https", service));
+
+    assertThat(client.getJson("/peer", String.class)).isEqualTo("127.0.0.1");
+    assertThat(InetAddress.getByName("localhost").isLoopbackAddress()).isTrue();
   }
 
   private TlsFiles generateTls(String name, String host) throws IOException {
