@@ -31,26 +31,4 @@ public record Acknowledgement(
     Arguments.checkRange("demandWeight", demandWeight, 0, 65_535);
     Arguments.checkRange("extension count", extensions.size(), 0, Limits.MAX_LIST_SIZE);
   }
-
-  /** Creates an acknowledgement for a sender whose sources nobody is waiting for. */
-  public Acknowledgement(
-      Stamp stamp,
-      boolean isEchoFresh,
-      int intervalMs,
-      long holdingsSequence,
-      int leaseCount,
-      int demandWeight,
-      List<RangeExtension> extensions,
-      List<Holding> storedHoldings) {
-    this(
-        stamp,
-        isEchoFresh,
-        intervalMs,
-        holdingsSequence,
-        leaseCount,
-        demandWeight,
-        extensions,
-        storedHoldings,
-        false);
-  }
 }
