@@ -1,4 +1,4 @@
-# Prometheus rules for one cluster, scraped as the job "sowatch-tracker". See docs/runbook.md.
+# Prometheus rules for one cluster, whose trackers are scraped as the job "sowatch-tracker". See docs/runbook.md.
 groups:
   - name: sowatch-tracker
     rules:
@@ -65,3 +65,10 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A tracker has not loaded the current map."
+  - name: sowatch-server
+    rules:
+      - alert: SowatchServerCredentialExpiring
+        expr: sowatch_server_credential_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "Trackers will stop listing {{ $labels.instance }} when its credential expires. Replace its credential_file."

@@ -82,7 +82,8 @@ public final class ContentServer implements AutoCloseable {
         resources.push(
             new HttpService(
                 config.healthAddress().toSocketAddress(), config.healthTls(), _ -> null));
-    HealthRoutes.addRoutes(health, config.slotCount(), content, admission, session);
+    HealthRoutes.addRoutes(
+        health, config.slotCount(), content, admission, session, credential::readValue);
     health.start();
     AdminClient admin = new AdminClient(config.trackers(), () -> credential.readValue().toText());
     resources.push(admin);

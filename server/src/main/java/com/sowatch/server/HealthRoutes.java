@@ -1,5 +1,6 @@
 package com.sowatch.server;
 
+import com.sowatch.protocol.auth.Credential;
 import com.sowatch.server.content.ContentDirectory;
 import com.sowatch.service.http.Access;
 import com.sowatch.service.http.HttpError;
@@ -12,6 +13,7 @@ import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** A server's liveness, readiness and Prometheus metrics. */
 final class HealthRoutes {
@@ -26,7 +28,8 @@ final class HealthRoutes {
       int slotCount,
       ContentDirectory content,
       UploadAdmission admission,
-      TrackerSession session) {
+      TrackerSession session,
+      Supplier<Credential> credential) {
     var routes = new HealthRoutes();
     routes.addGauge("slots", "Upload slots.", () -> slotCount);
     routes.addGauge(
@@ -41,6 +44,10 @@ final class HealthRoutes {
         "registered",
         "1 once every shard has confirmed the server.",
         () -> session.isRegistered() ? 1 : 0);
+    routes.addGauge(
+        "credential_expiry_timestamp_seconds",
+        "The Unix time at which trackers stop accepting the server's credential.",
+        () -> credential.get().token().getExpiry().getEpochSecond());
     routes.addUploadCounters(admission);
     service.addRoute(
         "GET", "/healthz", Access.PUBLIC, call -> call.sendJson(Map.of("status", "live")));

@@ -432,7 +432,8 @@ class DeliveryTest {
     assertThat(
             sendRequest("GET", URI.create("http://" + config.healthAddress() + "/metrics")).body())
         .asString()
-        .containsPattern("sowatch_server_requests_total\\{admission=\"direct\"} [1-9]");
+        .containsPattern("sowatch_server_requests_total\\{admission=\"direct\"} [1-9]")
+        .containsPattern("sowatch_server_credential_expiry_timestamp_seconds [1-9]");
   }
 
   private static ServerConfig loadServerConfig(int serverId) throws IOException {
