@@ -13,8 +13,8 @@ public final class TrustOptions {
       description = "PEM certificates to trust. Default: SOWATCH_TRUST_FILE, or the JDK's.")
   @Nullable Path file;
 
-  /** Returns null for the JDK's certificates. */
+  /** Returns null for the JDK's certificates. An empty variable counts as unset. */
   public @Nullable Path getFile() {
-    return file;
+    return file == null || file.toString().isEmpty() ? null : file;
   }
 }

@@ -65,6 +65,7 @@ final class ViewerSession
   private final FallbackTransport transport;
   private final TrackerTransport agentTransport;
   private final LogThrottle damageThrottle = new LogThrottle();
+  private final LogThrottle descriptorThrottle = new LogThrottle();
   private final SilenceTimer silenceTimer = new SilenceTimer(new SplittableRandom());
 
   /** Null until the first descriptor names the trackers. */
@@ -293,7 +294,9 @@ final class ViewerSession
       try {
         refreshDescriptor(title);
       } catch (IOException e) {
-        LOGGER.warn("Servers have failed, and the descriptor is unavailable: {}", e.getMessage());
+        if (descriptorThrottle.tryAcquire()) {
+          LOGGER.warn("Servers have failed, and the descriptor is unavailable: {}", e.getMessage());
+        }
         credentials.requestRenewal(); // All of them refuse a credential whose key was removed.
       }
     });

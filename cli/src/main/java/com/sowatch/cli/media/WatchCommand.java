@@ -7,6 +7,7 @@ import com.sowatch.client.Viewer;
 import com.sowatch.client.ViewerBuilder;
 import com.sowatch.client.ViewerStatistics;
 import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Limits;
 import com.sowatch.service.Shutdown;
 import com.sowatch.service.http.TlsFiles;
 import com.sowatch.source.runtime.CloseStack;
@@ -82,6 +83,7 @@ public final class WatchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Arguments.checkRange("--port", port, 0, 65_535);
+    Arguments.checkRange("--slots", slotCount, 0, Limits.MAX_SLOT_COUNT);
     Arguments.checkRange("--cache-mb", cacheMegabytes, 1, Integer.MAX_VALUE);
     HttpClient httpClient =
         HttpClient.newBuilder().sslContext(TlsFiles.createClientContext(trust.getFile())).build();
