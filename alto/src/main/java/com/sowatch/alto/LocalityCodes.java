@@ -41,6 +41,7 @@ final class LocalityCodes {
   private final int[] visitOrder;
   private final float[] visitLinks;
   private final int[] codes;
+  private final float[] column;
 
   private LocalityCodes(MapPair maps) {
     int size = maps.costs().getSize();
@@ -48,6 +49,7 @@ final class LocalityCodes {
     visitOrder = IntStream.rangeClosed(0, size).toArray();
     visitLinks = new float[size];
     codes = new int[size + 1];
+    column = new float[size];
   }
 
   private static float getTierRatio(MapPair maps) {
@@ -152,12 +154,13 @@ final class LocalityCodes {
   }
 
   /** Returns the index of the nearest pending group. An undefined cost fails each comparison. */
-  private static int relaxLinks(
+  private int relaxLinks(
       CostMatrix costs, int group, int[] pendingGroups, float[] pendingLinks, int pendingCount) {
+    costs.copyColumn(group, column);
     int nearestIndex = 0;
     float nearestLink = Float.POSITIVE_INFINITY;
     for (int index = 0; index < pendingCount; index++) {
-      float inboundCost = costs.getCost(pendingGroups[index], group);
+      float inboundCost = column[pendingGroups[index]];
       // The outbound cost is a cache miss, so it is read only when it can matter.
       if (inboundCost < pendingLinks[index]) {
         float outboundCost = costs.getCost(group, pendingGroups[index]);
