@@ -12,9 +12,11 @@ but JSON lists them by source. A real cost patch can be most of the map, so patc
 | A JSON tree, patched by a library | Several GB (estimate) | Does not fit |
 | 16-bit quantized costs | 72 MB | The served map would differ from the published one, and one outlier would rescale everything |
 | Floats by source | 144 MB | Each candidate that ranking looks at is a cache miss |
-| **Floats by destination, one array each, copied on write** | 144 MB | Chosen. A tracker's live heap grows by 177 MB, prefixes included |
+| Floats by destination, one array each, copied on write | 144 MB | Replaced in 574e9cb. A new version was 6,000 young arrays, which G1 copied twice |
+| Columns outside the heap | 144 MB | Not built. Readers share versions, so only an old-generation collection could free one |
+| **Floats by destination, in blocks of 1,024 columns, copied on write** | 144 MB | Chosen. A block is a humongous object, which G1 never copies and frees at the next young collection. [The gain](map-distribution.md#at-500000-viewers) |
 
-The price of columns: changing one source's row copies every column. That takes tens of milliseconds, and the old version is then garbage.
+The price of columns: changing one source's row copies every block, and changing one cost copies 25 MB. That takes tens of milliseconds, and the old version is then garbage.
 Prefixes are flattened into disjoint ranges and found by binary search; a trie would need pointers for 500,000 prefixes, and lookups happen only when a viewer registers or the map changes.
 
 ## Parsing speed
@@ -37,6 +39,22 @@ The remaining 200 ns a cost leaves a margin of four to the target, so there is n
 - A JSON patch may append to `"ipv4": []`, which the model does not record. Both arrays are now present when a PID is patched.
 - A merge patch that lacks its `cost-map` wrapper has only unknown members, and succeeded without effect. It is now rejected.
 - The CSV import refused metro names in non-Latin scripts. They now become Punycode.
+- A second pass ran 248 variants of both CSV tables, both full maps and all four kinds of patch, and found no misread and no crash. Two messages advised enabling a feature of Jackson, which no operator can.
+- `?if-version=1`, the command's spelling of `if_version`, was ignored, so the push was unconditional. `?ISP=` would have replaced the operator's maps with a feed. Changes now refuse unknown parameters.
+- A server that advertised an update stream but answered it with 501 was retried for ever, although its maps could be downloaded. It is now polled between the attempts.
+
+## The fixed cost of a small update
+
+An update of 1,000 costs makes several passes over all 36 million. Each was timed alone in one JVM on a busy machine, four updates in a row, so the first of each range is barely compiled.
+
+| Change | Before, ms | After, ms |
+|---|---|---|
+| The encoder finds the next changed cost with `Arrays.mismatch` | 62 to 115 | 18 to 34 |
+| A version that keeps its locality codes reuses the defaults of the one built with fresh codes | 51 to 67 | None |
+| The clustering copies a column before its scattered reads of it | 109 to 173 | 82 to 123 |
+| Each column's lowest and highest cost by integer comparisons of the bits, which I expected to vectorize | 47 to 62, and 141 to 153 at first | 76 to 84: slower, not kept |
+
+Skipping the clustering for a small patch would save the most, but many small patches could then leave stale codes that nothing checks.
 
 ## Defaults
 
