@@ -32,6 +32,16 @@ public record MapSummary(
         notes.add("no PID has " + prefix + ". An unmapped address is far from every PID");
       }
     }
+    return createSummary(maps, costCount, notes);
+  }
+
+  /** Has no notes, because the operator's maps apply where a feed defines nothing. */
+  public static MapSummary summarizeFeed(MapPair maps) {
+    return createSummary(maps, maps.costs().countDefinedCosts(), List.of());
+  }
+
+  private static MapSummary createSummary(MapPair maps, long costCount, List<String> notes) {
+    NetworkMap network = maps.network();
     return new MapSummary(
         network.getPidCount(),
         network.getPids().stream().map(Pid::getIspName).distinct().count(),

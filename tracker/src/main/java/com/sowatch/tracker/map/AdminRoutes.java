@@ -58,7 +58,7 @@ record AdminRoutes(
     version
         .sources()
         .getFeeds()
-        .forEach((name, feed) -> feeds.put(name, MapSummary.summarizeMaps(feed.maps())));
+        .forEach((name, feed) -> feeds.put(name, MapSummary.summarizeFeed(feed.maps())));
     Map<String, MapStatus.Upstream> upstreams = new TreeMap<>();
     for (var entry : subscriptions.listLocalSubscriptions().entrySet()) {
       String status = subscriptions.getLocalStatus(entry.getKey());

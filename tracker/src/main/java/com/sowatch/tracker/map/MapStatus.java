@@ -8,7 +8,7 @@ import java.util.Map;
  * The active version of one tracker.
  *
  * @param summary the size of the maps, and notes on the defaults that apply
- * @param feeds the same for each ISP's feed
+ * @param feeds the size of each ISP's feed
  * @param upstreams the followed server of each source that has one
  */
 public record MapStatus(

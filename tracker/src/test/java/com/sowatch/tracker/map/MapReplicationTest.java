@@ -281,6 +281,7 @@ class MapReplicationTest {
     third.pushFullMaps(12);
     cluster.assertConverges(3, 12);
     assertThat(first.getTopology().getCost(1, 0)).isEqualTo(6.5f);
+    assertThat(first.client.getStatus().feeds().get("a").notes()).isEmpty();
 
     first.client.removeFeed("a", ChangeOptions.NONE);
     assertThat(first.getTopology().getCost(1, 0)).isEqualTo(9);
