@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.LongAdder;
  */
 final class LoadMeter {
   private static final double TIME_CONSTANT_MS = 500;
+  private static final double SUSTAINED_TIME_CONSTANT_MS = 4_000;
   private static final double PEAK_TIME_CONSTANT_MS = 20_000;
   private static final double SHEDDING_PEAK_TIME_CONSTANT_MS = 5_000;
 
@@ -28,9 +29,11 @@ final class LoadMeter {
 
   private final LongAdder busyMs;
   private double utilization;
+  private double sustainedUtilization;
   private double peakUtilization;
   private double peakSheddingShare;
   private double admissionCount;
+  private double joinCount;
   private double refusalCount;
   private double shedCount;
   private double shortageCount;
@@ -77,7 +80,10 @@ final class LoadMeter {
 
   void recordAdmission(Purpose purpose) {
     admissionCount++;
-    newMemberCount += purpose == Purpose.JOIN ? 1 : 0;
+    if (purpose == Purpose.JOIN) {
+      joinCount++;
+      newMemberCount++;
+    }
   }
 
   /** Notes a refusal or a redirect that needed no commit. */
@@ -97,6 +103,15 @@ final class LoadMeter {
 
   double getUtilization() {
     return utilization;
+  }
+
+  double getSustainedUtilization() {
+    return sustainedUtilization;
+  }
+
+  /** Returns the share of the work that joins would take if none were shed. */
+  double getJoinShare() {
+    return (joinCount + shedCount) / getWork();
   }
 
   double getPeakUtilization() {
@@ -136,7 +151,12 @@ final class LoadMeter {
   private void updateAverages(double busyShare, long durationMs) {
     double decay = Math.exp(-durationMs / TIME_CONSTANT_MS);
     utilization = busyShare + (utilization - busyShare) * decay;
+    sustainedUtilization =
+        busyShare
+            + (sustainedUtilization - busyShare)
+                * Math.exp(-durationMs / SUSTAINED_TIME_CONSTANT_MS);
     admissionCount *= decay;
+    joinCount *= decay;
     refusalCount *= decay;
     shedCount *= decay;
     shortageCount *= decay;

@@ -43,6 +43,11 @@ final class SaturationDetector {
 
   private static final double SATURATING_BACKLOG_MS = 500;
 
+  /** Shedding a smaller share would not shorten a burst, so only sustained load sheds it. */
+  private static final double MIN_BURST_JOIN_SHARE = 0.2;
+
+  private static final int JOIN_BACKLOG_MS = 1_000;
+
   /** A refused member soon asks again, which would only prolong the backlog of a pause. */
   private static final int REFRESH_BACKLOG_MS = 1_500;
 
@@ -103,18 +108,23 @@ final class SaturationDetector {
   }
 
   private boolean shouldShedJoin() {
+    double margin = random.nextDouble(UTILIZATION_RANGE);
     double backlogUtilization =
-        (meter.getBacklogMs() - NORMAL_BACKLOG_MS) / (SATURATING_BACKLOG_MS - NORMAL_BACKLOG_MS);
-    double margin = Math.max(0, backlogUtilization) + random.nextDouble(UTILIZATION_RANGE);
-    if (!detectStorm()) {
-      double factor =
-          meter.predictGrowthFactor(NEW_MEMBER_EXCHANGES_PER_SECOND)
-              + SHORTAGE_WEIGHT * meter.getShortageShare();
-      return meter.getUtilization() * factor > UTILIZATION_LIMIT - margin;
+        Math.max(0, meter.getBacklogMs() - NORMAL_BACKLOG_MS)
+            / (SATURATING_BACKLOG_MS - NORMAL_BACKLOG_MS);
+    if (detectStorm()) {
+      double factor = meter.predictGrowthFactor(STORM_MEMBER_EXCHANGES_PER_SECOND);
+      return meter.getShortageShare() > MAX_STORM_SHORTAGE_SHARE
+          || meter.getPeakUtilization() * factor + backlogUtilization
+              > STORM_UTILIZATION_LIMIT - margin;
     }
-    return meter.getShortageShare() > MAX_STORM_SHORTAGE_SHARE
-        || meter.getPeakUtilization() * meter.predictGrowthFactor(STORM_MEMBER_EXCHANGES_PER_SECOND)
-            > STORM_UTILIZATION_LIMIT - margin;
+    double factor =
+        meter.predictGrowthFactor(NEW_MEMBER_EXCHANGES_PER_SECOND)
+            + SHORTAGE_WEIGHT * meter.getShortageShare();
+    if (meter.getJoinShare() < MIN_BURST_JOIN_SHARE && meter.getBacklogMs() < JOIN_BACKLOG_MS) {
+      return meter.getSustainedUtilization() * factor > UTILIZATION_LIMIT - margin;
+    }
+    return meter.getUtilization() * factor + backlogUtilization > UTILIZATION_LIMIT - margin;
   }
 
   private boolean shouldShedMember(int minBacklogMs) {

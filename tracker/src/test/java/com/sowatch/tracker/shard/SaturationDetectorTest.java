@@ -84,10 +84,20 @@ class SaturationDetectorTest {
 
   @Test
   void fewRefusedJoinsDoNotLowerLimit() {
-    runThread(3_000, 8, 1);
+    runThread(10_000, 8, 0);
+    runThread(5_000, 8, 1);
     assertThat(refusedCounts[Purpose.JOIN.ordinal()]).isGreaterThan(1_000);
 
     assertThat(detector.getBatchFactor()).isOne();
+  }
+
+  @Test
+  void burstOfHeartbeatsShedsNoTrickleOfJoins() {
+    runThread(5_000, 6, 0);
+    runThread(500, 13, 1);
+
+    assertThat(meter.getBacklogMs()).isGreaterThan(400);
+    assertThat(refusedCounts).containsOnly(0);
   }
 
   @Test
@@ -101,8 +111,12 @@ class SaturationDetectorTest {
   }
 
   @Test
-  void lastingBacklogShedsRefreshesThenRepairsThenHeartbeats() {
-    runThread(1_600, 12, 0);
+  void lastingBacklogShedsJoinsThenRefreshesThenRepairsThenHeartbeats() {
+    runThread(1_100, 12, 0);
+    assertThat(detector.findRefusal(Purpose.JOIN)).isNotNull();
+    assertThat(detector.findRefusal(Purpose.REFRESH)).isNull();
+
+    runThread(500, 12, 0);
     assertThat(detector.findRefusal(Purpose.REFRESH)).isNotNull();
     assertThat(detector.findRefusal(Purpose.REPAIR)).isNull();
 
@@ -149,7 +163,7 @@ class SaturationDetectorTest {
 
   @Test
   void largeShortageOfSourcesShedsJoins() {
-    runThread(2_000, 3, 0);
+    runThread(10_000, 3, 0);
 
     IntStream.range(0, 500).forEach(_ -> meter.recordShortage());
 
