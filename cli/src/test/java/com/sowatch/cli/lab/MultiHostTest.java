@@ -58,9 +58,11 @@ class MultiHostTest {
     assertThat(report.at("/run/tracker_count").asInt()).isEqualTo(1);
     assertThat(report.get("viewers_per_tracker_core").asLong()).isPositive();
     assertThat(report.at("/totals/checked_listings").asLong()).isGreaterThan(200);
+    long refusedCount = report.at("/totals/refused_transfers").asLong();
+    assertThat(refusedCount).isPositive();
     // Half of all transfers cross hosts, so losing their messages would leave half incomplete.
+    // Refusals are retried at once, and would hide that.
     assertThat(report.at("/totals/incomplete_transfers").asLong())
-        .isBetween(20L, report.at("/totals/transfers").asLong() / 3);
-    assertThat(report.at("/totals/refused_transfers").asLong()).isPositive();
+        .isBetween(20L, (report.at("/totals/transfers").asLong() - refusedCount) / 3);
   }
 }
