@@ -39,6 +39,11 @@ A source repairs a loss with its next heartbeat, so a later read proves nothing.
 A stall could start at a piece's turn or 4 s after it. The second keeps later turns earlier, so it is the stricter reading, and was
 chosen.
 
+## List latency after a refusal
+A list that was refused during the warm-up was scored as 30 s of latency. By reading, two things could cause that: the clock ran on after a refusal that the viewer had no need to retry,
+and a wait that began in the warm-up counted in full. d99d0df ends the first at the refusal, and counts the second from the start of scoring. A viewer that keeps retrying is charged as before.
+Both only lower the high percentiles, so those of runs with refusals are not comparable across that commit.
+
 ## Showing that it fires
 `BrokenSystemTest` runs the production shard and viewers with eleven defects, at least one for each counter, and twice without any.
 `ClusterCrashTest` requires evidence in each phase that the promise was at stake: corrupt transfers, leases that fill a source, audits.

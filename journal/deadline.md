@@ -48,6 +48,20 @@ The delivery cost of `steady` stayed at 0.722, and that of `server-outage` went 
 value: checks 250 ms apart see no growth within one long round trip, and took the source for slow. They are now a round trip apart,
 which made the last two rows 39 and 173. Both miss the gate of 0.01%: 2 s of transfer and 0.8 s of handshake leave no time for a failure.
 
+### Servers' round trip, apart from peers'
+That explanation was wrong where only some paths are long. Nearly all of those late pieces had been cancelled while connecting: near peers erased the learned round trip, or the viewer had never used a
+server, so a rescue gave each distant server 700 ms for a first byte that takes 800. Late pieces of about 356,000, seed 1:
+
+| Change, each on top of the last | Other ISPs 400 ms away | All sources 400 to 460 ms away, trackers 30 ms |
+|---|---|---|
+| None | 166 | 654 |
+| Only servers' transfers update the servers' round trip | 136 | |
+| It is 330 ms until measured, for the connect timeout and the verdict on speed | 57 | |
+| For the connect timeout only (a3a6972, measured at f8341c0) | 28 (0.008%); 11 with seed 2 | 27 |
+
+The initial value made no difference in `server-outage` at scale 0.003: 11, 2, 6 and 6 late pieces of 180,000 with it and without. At full size more viewers have never used a server; I did not measure that.
+With the trackers 400 ms away too, 45 pieces (0.013%) are late, most of them without a failed attempt. That still misses the gate.
+
 ## Heartbeats follow pieces
 A holder is useful only once it has reported the piece. On a free-running 4 s timer that report is 2 s late on average, and the
 consumer learns of it another 2 s later. So the timer is 4.5 s, and a viewer sends early when a piece completes after two thirds of

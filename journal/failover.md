@@ -42,8 +42,23 @@ found no violation. List p99 was 651 ms. One run.
 ## Costs
 - A leader that is paused for good is replaced after 1 s, not 0.5 s. So is one behind a TCP proxy.
 - An isolated leader keeps its role for 3 s. It used to answer `OVERLOADED` once commits were 1 s late, which would now hold its clients, so it answers
-  `NOT_LEADER` when nothing has committed for 1 s. A leader that can send but not receive may keep its followers for those 3 s; that gap was not measured here.
+  `NOT_LEADER` when nothing has committed for 1 s. A leader that can send but not receive does not keep its followers for those 3 s; see below.
 - A tracker that is added or restarted gets its first large shard to lead after 20 s.
+
+## A leader that can send but not receive
+I expected its heartbeats to hold the followers until it stepped down, after 3 s. They do not: without acknowledgements TCP stops sending new data, and the followers' probe of its port fails.
+
+Three trackers ran in network namespaces behind a router namespace, with 1,991 modelled viewers, all on 2 vCPUs, at 5bd4469. A blackhole rule on the router dropped
+what was sent to shard 0's leader for 5 s: six times from the other trackers only, and twice from clients too.
+
+| Measure | Result |
+|---|---|
+| From the rule to a new leader | 0.78 to 1.12 s |
+| Gaps in acknowledgements, all shards | 17; median 903 ms, longest 1,151 ms |
+| Late pieces, violations | 0 of 65,221; 0 |
+
+So nothing was changed. A TCP proxy between trackers would acknowledge for the leader, and was not measured. In a run without clients, the controller moved the idle shard back
+as soon as the partition healed. The former leader could not yet win, probably because its connections were still being reopened, which cost 0.55 s and two terms.
 
 ## Wrong guess
 Greedy placement was expected to give each of 24 trackers at least 8 of 12 possible neighbours. The last triple of each round is forced, and some get 7.

@@ -56,9 +56,7 @@ the error names the file. The schedule spares that one file.
   6 s in 5 minutes, which prefetching hides until an outage. I did not confirm it.
 
 ## Open
-- The search for a live server is sequential, so three dead servers and bad timing can approach the checker's 10 s. Three of the last six sweeps of 10,000
-  or more schedules failed one or two seeds, each time different ones, because any change of the product changes every schedule's timing. Racing two
-  servers would remove the cause.
+- The manifest is still requested from one more server every 500 ms, for 20 s, so opening a title fails if the descriptor's first 40 servers are silent.
 - A report of corruption is lost if its viewer was cut off for over 2 minutes, or held leases on several peers. Sending the ticket with the report would prove the lease without any state.
 - When all viewers restart within a second, their turns on slots stay in phase: the server share still swung by 25 points, every 20 s, 2 minutes later.
 - After a total outage, shards refuse with `NO_SOURCE` until servers have echoed. Viewers use the direct path meanwhile.
@@ -120,10 +118,37 @@ A real-time run does not repeat, so I put those events in a simulated `process-f
 | c8c7aa4 | One change only | 0 |
 | A request every 2 s (fedf050) | 4, 5.4 (two seeds), 6.4 and 7.4 s | 0 |
 
-While a viewer's servers keep failing, it now asks the account service up to 2.5 times as often. I did not measure that load. The search is still sequential, so
-further changes in a row could exceed 10 s again. The real account service learns addresses from trackers, so during their outage it would have no new ones at all.
+While a viewer's servers keep failing, it now asks the account service up to 2.5 times as often. I did not measure that load. The search was still sequential;
+[that was the root cause](#the-sequential-search). The real account service learns addresses from trackers, so during their outage it would have no new ones at all.
 
 ### Wrong guesses
 - I expected c8c7aa4, which bounds the avoidance of servers, to have fixed seed 416, and the rerun passed. Only the simulation showed that it had not.
 - A leader now steps down after 3 s, so I expected one that can send but not receive to block its group for that long. In five such cases another
   replica led 1.1 to 1.4 s after the partition was requested.
+
+## The sequential search
+fedf050 had not fixed the cause of seed 416, but only one of the delays that add up. Each silent server cost 0.7 s, every seventh 2.8 s, and each refusal up to 1 s.
+Three of six sweeps of 10,000 schedules had failed a seed or two in this way. The lab also hid most of it: its descriptors name 6 servers, and a real one names the live candidates and up to 64 more.
+
+`ServerSearchTest` reproduces it without trackers. Before the fix, the viewer had no piece 10 s after the deadline behind 20 silent servers, or behind 64 full ones.
+
+| Option | Verdict |
+|---|---|
+| Shorter timeouts | They fail distant servers ([deadline.md](deadline.md#the-connect-timeout)), and the time stays linear. Not built |
+| A TCP probe of all servers | The kernel accepts for a paused or full server. Not built |
+| Ask all at once | Every live server would start sending 2 MB. Not built |
+| Overlapping requests at a rising rate; the first byte wins (6468c62) | Chosen. It starts only after a direct request has failed |
+
+| Simulated, one seed | Before | After |
+|---|---|---|
+| The events of seed 416, `process-faults` at `--scale 0.005`: late pieces of 138,000 | 333 | 131 |
+| `steady` at `--scale 0.002` | | The same pieces, shares and latency |
+
+There was no violation in schedules 1 to 300 at 6468c62, or in 301 to 1,500 at f8341c0. Servers that have refused are still asked once a second in all: faster passes would
+multiply the load on servers exactly when they are full.
+
+## Two tests
+| Test | Finding | Change |
+|---|---|---|
+| `DiskFaultTest`, log case, failed once | By reading, not reproduced: a late or installed snapshot can leave one segment, whose damaged byte then lies in its last batch. The log rightly takes that for a torn write, and sets nothing aside | The node restarts without frequent snapshots, and two batches are on disk before the damage |
+| `MultiHostTest`, `slot_factor` from 0.02 to 0.007 (9c7476a) | Not as strict, against the verdict above. Retried refusals count as transfers, and dilute the bound of a third on incomplete ones. With every message between hosts dropped, they were 28% at 0.02 and 21% at 0.007, so the test passed with both | The bound leaves refusals out. The share is then 16% normally and 59% with that defect, which now fails |
