@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class PlaybackScorer {
   private static final long NEVER = Long.MAX_VALUE;
 
+  /** A period in which no transfer delivered a byte of a piece. */
+  private record DeliveryGap(long startMs, long endMs) {}
+
   /** A piece that has been attempted, and not yet played. */
   static final class Fetch {
     final int piece;
@@ -24,7 +27,13 @@ final class PlaybackScorer {
     long latestAttemptMs;
 
     /** When the first transfer that delivered any byte started. */
-    long firstDeliveryMs = NEVER;
+    private long firstDeliveryMs = NEVER;
+
+    /** When the latest transfer that delivered any byte ended. */
+    private long lastDeliveryMs = NEVER;
+
+    /** The gaps after the first delivery that are long enough to be a starvation. */
+    private List<DeliveryGap> laterGaps = List.of();
 
     long acceptedMs = NEVER;
     boolean isDirect;
@@ -41,6 +50,18 @@ final class PlaybackScorer {
     Fetch(int piece, long firstAttemptMs) {
       this.piece = piece;
       this.firstAttemptMs = firstAttemptMs;
+    }
+
+    /** Counts the time from the latest attempt to {@code nowMs} as a delivery of bytes. */
+    void recordDelivery(long nowMs) {
+      // An accepted piece is fetched again only after its eviction, so the viewer was not waiting.
+      if (acceptedMs == NEVER
+          && latestAttemptMs - lastDeliveryMs >= StarvationChecker.STARVATION_MS) {
+        laterGaps = new ArrayList<>(laterGaps);
+        laterGaps.add(new DeliveryGap(lastDeliveryMs, latestAttemptMs));
+      }
+      firstDeliveryMs = Math.min(firstDeliveryMs, latestAttemptMs);
+      lastDeliveryMs = nowMs;
     }
   }
 
@@ -92,7 +113,7 @@ final class PlaybackScorer {
       if (fetch == null ? !viewer.holdsPiece(title.id(), nextPiece) : fetch.acceptedMs == NEVER) {
         return;
       }
-      scorePiece(nextPiece, fetch, turnMs, fetch == null ? turnMs : fetch.acceptedMs);
+      scorePiece(fetch, turnMs, fetch == null ? turnMs : fetch.acceptedMs);
       long stallMs = 0;
       if (fetch != null) {
         // A running fetch of an accepted piece replaces an evicted copy, and is still to be
@@ -131,15 +152,15 @@ final class PlaybackScorer {
       if (fetch.piece >= nextPiece && (isLate || (isEndOfRun && fetch.acceptedMs != NEVER))) {
         if (fetch.runningCount > 0) {
           // Its bytes are unknown until it ends.
-          fetch.firstDeliveryMs = Math.min(fetch.firstDeliveryMs, fetch.latestAttemptMs);
+          fetch.recordDelivery(nowMs);
         }
-        scorePiece(fetch.piece, fetch, fetchTurnMs, Math.min(fetch.acceptedMs, nowMs));
+        scorePiece(fetch, fetchTurnMs, Math.min(fetch.acceptedMs, nowMs));
       }
     }
   }
 
   /** {@code endMs} is when the piece arrived, or when the viewer stopped waiting for it. */
-  private void scorePiece(int piece, @Nullable Fetch fetch, long pieceTurnMs, long endMs) {
+  private void scorePiece(@Nullable Fetch fetch, long pieceTurnMs, long endMs) {
     long deadlineMs = getDeadlineMs(fetch, pieceTurnMs);
     int lateCount = endMs > deadlineMs ? 1 : 0;
     measurements.add(Metric.PIECES, deadlineMs, 1);
@@ -150,12 +171,23 @@ final class PlaybackScorer {
     }
     if (fetch != null) {
       measurements.add(Metric.DIRECT_PIECES, deadlineMs, fetch.isDirect ? 1 : 0);
-      long startMs = Math.max(deadlineMs, viewer.getConnectedSinceMs());
-      long starvedUntilMs = Math.min(fetch.firstDeliveryMs, endMs);
-      if (starvedUntilMs - StarvationChecker.STARVATION_MS >= startMs) {
+      if (lateCount > 0) {
+        recordStarvations(fetch, Math.max(deadlineMs, viewer.getConnectedSinceMs()), endMs);
+      }
+    }
+  }
+
+  /** Records the gaps before, between and after the deliveries, within the given period. */
+  private void recordStarvations(Fetch fetch, long periodStartMs, long periodEndMs) {
+    List<DeliveryGap> gaps = new ArrayList<>(fetch.laterGaps);
+    gaps.add(new DeliveryGap(periodStartMs, fetch.firstDeliveryMs));
+    gaps.add(new DeliveryGap(fetch.lastDeliveryMs, periodEndMs));
+    for (DeliveryGap gap : gaps) {
+      long startMs = Math.max(gap.startMs(), periodStartMs);
+      long endMs = Math.min(gap.endMs(), periodEndMs);
+      if (endMs - StarvationChecker.STARVATION_MS >= startMs) {
         measurements.starvations.add(
-            new StarvationChecker.Starvation(
-                viewer.id, title.id(), piece, startMs, starvedUntilMs));
+            new StarvationChecker.Starvation(viewer.id, title.id(), fetch.piece, startMs, endMs));
       }
     }
   }

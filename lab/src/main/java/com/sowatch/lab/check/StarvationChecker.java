@@ -9,7 +9,9 @@ final class StarvationChecker {
   /** No byte for this long after a piece's deadline means that the viewer is not getting it. */
   static final int STARVATION_MS = 10_000;
 
-  /** A viewer received no byte of a piece from its deadline, {@code startMs}, to {@code endMs}. */
+  /**
+   * After its deadline, a viewer received no byte of a piece from {@code startMs} to {@code endMs}.
+   */
   record Starvation(long viewerId, int titleId, int piece, long startMs, long endMs) {}
 
   /** The titles of a server, and the seconds throughout which it had a free slot, as bit sets. */

@@ -104,7 +104,7 @@ public final class ViewerRecorder extends ClientRecorder {
       fetch.completedTransfers = appendTransfer(fetch.completedTransfers, transfer);
     }
     if (receivedBytes > 0) {
-      fetch.firstDeliveryMs = Math.min(fetch.firstDeliveryMs, fetch.latestAttemptMs);
+      fetch.recordDelivery(nowMs);
       fetch.isDirect |= transfer.isDirect();
       if (isCorrupt) {
         measurements.add(Metric.CORRUPT_TRANSFERS, nowMs, 1);

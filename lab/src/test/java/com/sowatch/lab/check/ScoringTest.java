@@ -26,10 +26,13 @@ import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.Usage;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Scores hand-written histories of one viewer. Pieces last 4 s, and scoring covers 0 to 100 s. */
 class ScoringTest {
@@ -113,6 +116,37 @@ class ScoringTest {
     assertThat(measurements.getTotal(Metric.PLAYED_BYTES)).isEqualTo(PIECE_BYTES);
     assertThat(measurements.getTotal(Metric.LOCAL_SERVER_BYTES)).isEqualTo(2 * PIECE_BYTES);
     assertThat(measurements.getTotal(Metric.CROSS_ISP_SERVER_BYTES)).isEqualTo(400);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"14999, 0", "15000, 1"})
+  void gapAfterPartialDeliveryViolatesLiveSource(long resumedMs, int expectedCount) {
+    deliverPartOfFirstPiece(5_000);
+    fetchPiece(0, resumedMs, resumedMs + 1_000);
+    viewer.onStop(resumedMs + 1_000);
+
+    assertThat(run.finish().getViolationCount(Promise.LIVE_SOURCE)).isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"13999, 0", "14000, 1"})
+  void partialDeliveryThatNeverResumesViolatesLiveSource(long stopMs, int expectedCount) {
+    deliverPartOfFirstPiece(500);
+    viewer.onStop(stopMs);
+
+    assertThat(run.finish().getViolationCount(Promise.LIVE_SOURCE)).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void refetchOfEvictedPieceIsNoStarvation() {
+    viewer.addCachedPieces(TITLE.id(), 1, 9);
+    deliverPartOfFirstPiece(500);
+    fetchPiece(0, 500, 1_000);
+    fetchPiece(9, 1_000, 2_000);
+    viewer.onPieceEvicted(TITLE.id(), 9, 3_000);
+    fetchPiece(9, 30_000, 31_000);
+
+    assertThat(run.finish().getViolationCount(Promise.LIVE_SOURCE)).isZero();
   }
 
   @Test
@@ -233,6 +267,17 @@ class ScoringTest {
         new SourceList(mapVersion, TITLE.id(), 0, List.of(assignment)),
         null,
         null);
+  }
+
+  /** Playback starts at 0 ms, and a server with the title has a free slot throughout. */
+  private void deliverPartOfFirstPiece(long endMs) {
+    var titleIds = new BitSet();
+    titleIds.set(TITLE.id());
+    run.getPartition(0).addServer(2, 1, (_, _) -> {}, 0).setTitles(titleIds, 0);
+    viewer.onPlay(TITLE, 0, 0);
+    Transfer transfer = createTransfer(0);
+    viewer.onTransferStarted(transfer, 0);
+    viewer.onTransferEnded(transfer, 1, false, false, FailureKind.UNREACHABLE, endMs);
   }
 
   private void fetchPiece(int piece, long startMs, long endMs) {
