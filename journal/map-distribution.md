@@ -95,6 +95,33 @@ The other suspects:
 
 That test also exposed an older race. The publisher and the activation thread could both read a staged file while one of them renamed it, and a committed push then returned 503.
 
+## At 500,000 viewers
+
+The runs above had at most 80,000 viewers, on shared hosts. `tools/benchmark-map-updates` ran 500,000 on 6 trackers of a quiet 32-vCPU machine, each confined to 3 CPUs so that an update competes with serving.
+I expected the misses to return. They did not: the earlier code also stayed below 50 ms, so the 54 to 77 ms remain unexplained, and probably came from the hosts or the tunnels.
+
+The collector was the remaining suspect, so I compared an array for each column with [blocks that G1 does not copy](map-representation.md). Both builds were cb58216 plus the benchmark, and the second also had the change of 574e9cb.
+They ran alternately, three times each, with four updates of the largest ISP in each run.
+
+| For one update of the largest ISP | Columns | Blocks |
+|---|---|---|
+| Pauses of all 6 trackers together, ms | 162 to 243 | 55 to 132 |
+| Longest pause, ms | 25 to 35 | 13 to 23 |
+| Highest list p99 of a 5 s window, by run, ms | 31, 41, 32 | 32, 27, 26 |
+| Until every tracker has it, s | 2.3 to 2.5 | 2.2 to 2.5 |
+
+Windows without an update were at 24 to 32 ms, and no synced write took more than 12 ms. Each run began with an update of one metro's 240,000 costs, in code that was not yet compiled: 39, 26 and 27 ms against 31, 38 and 27.
+The gain in pauses is clear, and that in latency is within the spread.
+
+Blocks have a price: 1,000 scattered costs copy all 144 MB, where columns copied 22 MB. `MapBenchmark`, with three trackers on 3 CPUs of a busy VM whose page faults are slow; seconds for 1,000 costs:
+
+| Heap | Columns | Blocks |
+|---|---|---|
+| Growing | 0.89, 0.62, 0.53 | 1.39, 0.71, 0.90 and 1.28, 1.25, 0.86 |
+| Pre-touched, with huge pages | 0.58, 0.54, 0.37 | 0.87, 0.57, 0.37 |
+
+The second build had other changes too, among them a lower priority for the compiler. Blocks are kept: trackers with a full-size map need a pre-touched heap anyway, and a pause delays every list of its tracker.
+
 ## The lab's first push
 
 On loopback, the time before the warm-up was 5 s for building the maps, 6 s for formatting the full map, 6 s for formatting a patch, and 12 s for the upload and distribution, one after another.
