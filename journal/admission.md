@@ -1,5 +1,7 @@
 # Admission by measured saturation
 
+The first design is followed by [its replacement](#second-design), which is the current one.
+
 ## Problem
 The admission limit was a fixed rate. 24 cold trackers saturated below it, and one answered 80% of its exchanges with `NOT_LEADER` ([scale.md](scale.md)).
 
@@ -61,5 +63,97 @@ last 5 s, overstates a join's later load in a similar way, and has not been reru
 - Utilization alone was thought to be enough. A join is cheap when it is admitted, and its load arrives 4 s later.
 - `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` was tried against deoptimization on the first refusal. It about doubled the utilization at the same load.
 
-## Next
-Measure the time that a thread waits for a processor apart from its CPU time, and keep a larger reserve when it waits. Exercise the refusal paths at startup.
+## Second design
+The first design met the targets in two of six storms, and refused 7.3% of the list requests of `one-title`.
+
+### Causes
+Each thread's CPU and run-queue time were sampled every second from `/proc/PID/task/*/schedstat`, beside the collector's log and the detector's state.
+The settings are those of the table above, through `tools/benchmark-overload`:
+
+| Name | Viewers | Three trackers on |
+|---|---|---|
+| A | 10,000 | One vCPU, from the end of the warm-up |
+| B | 30,000, one shard | One vCPU for one and another for two, from the start |
+| C | 20,000 | One vCPU, from the start |
+| D | 50,000 | One vCPU each |
+| E | 100,000 | Two vCPUs each |
+
+1. **The compiler.** In A, it took 20 to 45% of the vCPU throughout, and Raft's fixed cost 45% before the storm. The serving threads waited 4 to 10 times as
+   long as they ran. A thread's throughput varied fourfold within one storm.
+2. **Members are permanent, and the measurement was momentary.** At a utilization of 30% in a quiet second, A admitted 18,000 viewers in 8 s, and collapsed at the next
+   burst of compilation.
+3. **Retransmissions kept a collapse going.** Once replies took over 250 ms, the offered load doubled, and went to followers on the same vCPU.
+4. **Viewers without a source ask every second**, four to ten times the usual rate. A's servers are full at about 25,000 viewers.
+5. **Pauses of the serial collector** lasted up to 2.8 s on a shared vCPU with an untouched heap. One of 1.3 s caused an election, and the new leader's code was interpreted.
+6. **`one-title`**: a high share of joins alone counted as a storm and lowered the limit to 55%, although its threads need 60 to 75% at 1M viewers.
+
+A refusal cannot be made much cheaper. It takes about 15 µs against 26 for an exchange. In a storm, half of the serving thread's time is the kernel's, and no Java method has over 5%.
+
+### Steps
+Single runs on a machine whose other vCPUs were all busy, where the first design failed A (64% refused, 4,478 sources expired) and passed B twice. They show direction, not gain.
+Rows with "touched" used `-XX:+AlwaysPreTouch`.
+
+| Step | Rest refused; sources expired |
+|---|---|
+| The first design, with all compiler threads at nice 10 | A: 62%; 6,119. A leader moved just before the storm |
+| Newest first, a limit of 75 to 85% and no storm mode | **Worse.** A: 48%; 6,759. B: 54%; 18,636. Both void. Followers answered 13,000 exchanges a second with hints |
+| Followers refuse joins when hints are costly; longer batches under load (touched) | A: 50%; 8,007, void. With FIFO order: 62%; 7,590, and it collapsed 10 s earlier |
+| A reserve that grows with shedding (touched) | A: 59%; 6,577. With compilers at nice 5: 69%; 1,536 |
+| A storm is admitted against the peak utilization, and stops on a shortage of sources (touched) | A: 84%; 158. **With compilers at nice 5: 99.94%; 0**, at less than half the utilization. B: void and collapsed, while a build ran on its vCPUs |
+| Only C2 at nice 5, set by the tracker | A: 89%; 34, with elections and two leader transfers. B: 83%; 416, void |
+| Nice 10, a storm limit of 60%, a peak that decays in 20 s (068058c) | B: 99.98%; 0. C: 89%; 99. A: 52%; 4,797, void: one shard never shed, and admitted 15,000 viewers without a source |
+| A shortage counts outside a storm too; a storm ends later than it starts (00c5de4) | [Below](#runs) |
+
+No run isolates the gain of newest-first order or of the longer batches. Newest-first has a cost: when members alone overload a thread, the oldest datagrams
+are discarded without a reply. The detector's test of that case now uses 120% of capacity, not 150%, because its model had priced a refusal at a fifth of an exchange.
+
+### One title
+1M viewers on a quiet 32-vCPU VM, one run each unless two figures are given.
+
+| Commit | Change | Scored | Refused | Generator lag at p99 |
+|---|---|---|---|---|
+| 068058c | A storm is recognized by shedding | 35 s | 0.17%; none in the crowd's first 10 s | 1 ms |
+| 00c5de4 | | 100 s | 5.5%. A brief shedding started a storm, whose limit was below the members' own load, and 25,000 retrying viewers kept it going | 77 ms |
+| 6913529 | A storm is a share of the work; a limit of 90%; even partitions | 180 s; 90 s | 1.1%; 2.2%, mostly in bursts as the last viewers joined | 164 ms; 293 ms |
+| 69aa430 | A trickle of joins is shed only on sustained load | 180 s | 0.011% | 133 ms |
+
+ead72aa sent a crowd's excess joins to other shards until the split, and f2e1715 removed it: the home shard had refused nothing without it.
+
+### Runs
+Rest refused, and expired sources if any. Each figure is one run. "Busy" is the machine of the steps above; the others ran side by side on separate vCPUs of a quiet VM.
+
+| Commit | A | B | C | D | E |
+|---|---|---|---|---|---|
+| 00c5de4 | 99.97%, 99.94% | 99.2% | 99.99% | 99.96%, 99.91% (void) | 99.93% (void) |
+| 00c5de4, busy | 99.96%, 99.96% | 100%, **97.0% and 5** (void) | | | |
+| 6913529 | 99.96%, 99.96% | **98.8%** | 99.90% | | |
+| 69aa430 | 99.95% | 99.3%, **98.0%** | **97.9% and 8** | | |
+| 69aa430, busy | 99.96% | | | | |
+
+Goodput stayed above 93% of its peak so far, except 88% in the void run of B. **The last two commits traded some margin in storms for `one-title`**, it seems: their higher
+limit admits more before a storm is recognized. The runs are too few to be sure.
+
+### Saturation
+One shard with 30,000 viewers and one vCPU for each tracker, with 10,000 slots a server. After the warm-up, 300,000 viewers join over 120 s. Two such runs ran side by side at 69aa430, one
+with `findRefusal` edited to return null. The figures are thousands of exchanges acknowledged a second, over 5 s.
+
+| Viewers, thousands | 124 | 149 | 173 | 185 | 209 | 257 | 316 |
+|---|---|---|---|---|---|---|---|
+| Default | 32.5 | 33.7 | 37.7 | 36.0 | 34.0 | 34.2 | 32.2 |
+| No shedding | 32.9 | 40.4 | 44.1 | 49.2 | 39.7 | 57.2 | 41.7 |
+
+Without shedding, retransmissions doubled the offered load after 49,200, later acknowledgements include duplicates, and sources expired. By default none did.
+
+### The second after `overload`
+The storm's admitted viewers all leave in its last millisecond, and half send a notice. That second had 1.99 times the mean at 00c5de4, and the next busiest 1.05 times, so retries play no part.
+d3d6009 spread the departures over 10 s, and 985d101 undid that, because it only made the workload easier. Joins now stop at 95% of a fixed limit, which admits
+about a fifth fewer of the storm's viewers and lowers goodput by 5%. The second then had 1.73 and 1.76 times the mean in two runs.
+
+### Wrong guesses
+- Newest-first order was expected to end collapses by itself. On a shared vCPU, the requests that it leaves unanswered go to followers, which take the leader's CPU.
+- The 2 s before a split were expected to use up the refusals of `one-title`. They had none.
+- Lowering the compiler's priority also removed an early warning. A thread now waits little until the CPU is exhausted, and C went from 40% to saturation within 5 s.
+
+### Next
+In a storm, also limit joins by the idle time of the tracker's CPUs. Postpone leader balancing during a storm: a new leader has cold code and does not know of the storm.
+Give a split title's home shard a smaller partition, because it also redirects every join.
