@@ -149,6 +149,10 @@ The storm's admitted viewers all leave in its last millisecond, and half send a 
 d3d6009 spread the departures over 10 s, and 985d101 undid that, because it only made the workload easier. Joins now stop at 95% of a fixed limit, which admits
 about a fifth fewer of the storm's viewers and lowers goodput by 5%. The second then had 1.73 and 1.76 times the mean in two runs.
 
+### Turnover
+The first run with admission by saturation refused 0.8% of its list requests; an earlier one, on eight vCPUs, had refused none. 4,000 joins a second met cold trackers on five shared vCPUs, and one shard
+shed for about a minute. The prediction also assumes that a joiner stays, which these do not. The leader's heap settled 80 MB higher after two changes of leader; the cause was not examined.
+
 ### Wrong guesses
 - Newest-first order was expected to end collapses by itself. On a shared vCPU, the requests that it leaves unanswered go to followers, which take the leader's CPU.
 - The 2 s before a split were expected to use up the refusals of `one-title`. They had none.
