@@ -122,6 +122,19 @@ Blocks have a price: 1,000 scattered costs copy all 144 MB, where columns copied
 
 The second build had other changes too, among them a lower priority for the compiler. Blocks are kept: trackers with a full-size map need a pre-touched heap anyway, and a pause delays every list of its tracker.
 
+A second comparison, three alternating runs each, had two updates of exactly 1,000 costs and three of the largest ISP in each run.
+The later commit has the [cheaper passes](map-representation.md#the-fixed-cost-of-a-small-update), and also changes to admission and ranking.
+
+| | 574e9cb | 6596880 |
+|---|---|---|
+| First small update, from the end of parsing until every tracker has it, s | 0.60, 0.58, 0.52 | 0.44, 0.52, 0.51 |
+| Second small update, s | 0.44, 0.38, 0.54 | 0.36, 0.37, 0.37 |
+| Highest list p99 around the small updates, ms | 28, 29, 29 | 31, 40, 43 |
+| Highest list p99 around the large updates, ms | 29, 29, 29 | 28, 32, 29 |
+
+The 40 and the 43 fell in the window of the second small update, which had no pause above 16 ms and no sync above 7 ms. Their cause is unknown.
+Three runs of the first comparison had 31 to 39 ms in the same window, with the metro's update. No run left that window without an update, so a cause outside the maps is not excluded.
+
 ## The lab's first push
 
 On loopback, the time before the warm-up was 5 s for building the maps, 6 s for formatting the full map, 6 s for formatting a patch, and 12 s for the upload and distribution, one after another.
