@@ -127,8 +127,8 @@ Rest refused, and expired sources if any. Each figure is one run. "Busy" is the 
 | 00c5de4 | 99.97%, 99.94% | 99.2% | 99.99% | 99.96%, 99.91% (void) | 99.93% (void) |
 | 00c5de4, busy | 99.96%, 99.96% | 100%, **97.0% and 5** (void) | | | |
 | 6913529 | 99.96%, 99.96% | **98.8%** | 99.90% | | |
-| 69aa430 | 99.95% | 99.3%, **98.0%** | **97.9% and 8** | | |
-| 69aa430, busy | 99.96% | | | | |
+| 69aa430 | 99.95% | 99.3%, **98.0%** | **97.9% and 8** | 99.3% | **97.9%** |
+| 69aa430, busy | 99.96% | | | **98.8% and 1** (half the viewers; void) | |
 
 Goodput stayed above 93% of its peak so far, except 88% in the void run of B. **The last two commits traded some margin in storms for `one-title`**, it seems: their higher
 limit admits more before a storm is recognized. The runs are too few to be sure.
