@@ -137,7 +137,8 @@ public final class ViewerRecorder extends ClientRecorder {
 
   public void onPieceEvicted(int titleId, int piece, long nowMs) {
     if (playback != null) {
-      playback.playPieces(nowMs);
+      // The piece that ends a stall can evict the next one, whose turn is that same instant.
+      playback.playPieces(nowMs - 1);
     }
     setCachedPieces(titleId, getCachedPieces(titleId).removeRange(piece, piece + 1));
   }

@@ -86,6 +86,17 @@ class ScoringTest {
   }
 
   @Test
+  void pieceEvictedAtItsTurnIsStillDue() {
+    viewer.addCachedPieces(TITLE.id(), 1, 2);
+    viewer.onPlay(TITLE, 0, 0);
+    fetchPiece(0, 0, 10_000);
+    viewer.onPieceEvicted(TITLE.id(), 1, 10_000);
+    viewer.onStop(15_000);
+
+    assertPieces(run.finish(), List.of(4, 14), List.of(4, 14));
+  }
+
+  @Test
   void neverAttemptedPieceIsLateAtEndOfRun() {
     viewer.onPlay(TITLE, 0, 90_000);
 
