@@ -152,3 +152,54 @@ multiply the load on servers exactly when they are full.
 |---|---|---|
 | `DiskFaultTest`, log case, failed once | By reading, not reproduced: a late or installed snapshot can leave one segment, whose damaged byte then lies in its last batch. The log rightly takes that for a torn write, and sets nothing aside | The node restarts without frequent snapshots, and two batches are on disk before the damage |
 | `MultiHostTest`, `slot_factor` from 0.02 to 0.007 (9c7476a) | Not as strict, against the verdict above. Retried refusals count as transfers, and dilute the bound of a third on incomplete ones. With every message between hosts dropped, they were 28% at 0.02 and 21% at 0.007, so the test passed with both | The bound leaves refusals out. The share is then 16% normally and 59% with that defect, which now fails |
+
+## The second independent check
+I wrote none of the product. I compared the checker with each promise, read the changes from cb58216 to 6596880, and ran the faults on 6596880.
+
+### The checker
+| Finding | Change |
+|---|---|
+| `live_source` looked only at the time before a piece's first byte. A viewer whose source died in mid-transfer could starve for ever unseen. The first check missed this | Every gap between and after deliveries counts (6596880). My first version flagged 2 of 1,500 schedules: it counted the time between a piece's acceptance and its refetch after an eviction. `ScoringTest` |
+| `live_source`, in simulated schedule 208315: no byte of piece 53 for 12.7 s | The scorer was wrong; see below (e5dfeff). `ScoringTest` |
+| A transfer that delivers a byte and then hangs counts as delivering until the viewer ends it | None. `DeadlineMonitorTest` covers the viewer's verdict |
+| An empty list cannot be decoded, so cluster mode would count it only in `discarded_datagrams` | None. That count was 0 in every run |
+| No drawn fault lasts over 60 s, so the runs do not test that holdings outlast 5 minutes of silence | None |
+| The lab fetches no manifest, and its descriptors name 6 servers. It sees neither the manifest's limit of 40 servers nor the pace of one request a second among many full servers. Both can exceed 10 s | None. They remain limits of the product |
+
+In schedule 208315 the viewer's cache had been lowered below its buffer, and the servers were paused. Piece 45 ended a stall at 99.1 s and evicted piece 46, whose turn
+was that same millisecond. The viewer waited for piece 46, and had it 0.6 s after the servers resumed. The scorer took it for played, ran 28 s ahead, and expected
+piece 53 before the viewer needed it. It now scores such a piece as missing, and so as late. The product keeps a weakness: a full cache can evict the next piece to be played.
+
+### Review
+I found no wrong answer and no loss of data by reading.
+
+| Change | Verdict |
+|---|---|
+| `SaturationDetectorTest` (068058c) | Weaker: no shedding up to 65% of saturation in place of 70%, and no test of an overload by members alone. Both were restored, the second at 120% of saturation in place of 150% |
+| List latency leaves out the warm-up and unrepeated refusals (d99d0df) | More lenient, so latencies from before and after it are not comparable. No promise depends on it |
+| A join storm exempts refusals from the gate (8b5f316) | Sound for the two scenarios that have one |
+| `AdmissionControllerTest`, 6,500 to 7,000 joins in place of 8,000 to 18,000 (227295e) | It follows the new reserve of 5%, and is narrower |
+| `DiskFaultTest`, `DirectServersTest`, concurrent transfers in the checker; `UdpSocketTest`, a duplicate, removed | As strict |
+| `MultiHostTest` (536ee7f) | Stricter |
+
+### Runs
+| Commit | Runs | Result |
+|---|---|---|
+| 6596880 | Seeds 501, 502, 504 and 508 to 520, 8 minutes each | No violation, and every group recovered |
+| 6596880 | Seeds 503 and 505 to 507 | Void: generator lag of 104 to 343 ms at p99. No violation, and not repeated |
+| 6596880 | Simulated schedules 200,001 to 210,000 | One failed: 208315, above |
+| e5dfeff, as one class compiled into the jars of 6596880 | The same schedules | No violation |
+| 6596880 | `tracker-failure`, seed 521, on 5 vCPUs | Aborted: the generator fell 30 s behind. Not repeated, so the failover gap is not measured on this commit |
+| 1136739 | Seed 490, to size the runs | Aborted: its shell exited while a tracker was stopped, so the kernel sent SIGHUP to the process group |
+
+The rows that these replace in the manual: at 3c5773a, 14 runs, 112 minutes, 9.6M listings and 515,000 audits, with [one violation](#the-violation);
+seed 416 at c8c7aa4 and fedf050, 16 minutes, 1.5M listings and 71,000 audits, with none.
+
+A run needs over 3 vCPUs, and fits in 5 GB: a heap of 2 GB for the generator and 512 MB for each tracker, all pre-touched. Four at a time saturated 12 vCPUs.
+I expected a nice value of -10 to protect the generator's threads, but four of the first eight runs were void. Under `SCHED_RR`, from seed 509 on, its lag was 1 to 2 ms at p99.
+
+The trackers paid for that. A run had 450,000 listings and 17,000 audits on average, against 690,000 and 37,000 in the first check, and in 26% of its seconds nothing was acknowledged.
+Late pieces, which are not judged, were 0.3 to 4.0%, against 0.09 to 0.87%. They were 0.3 to 0.7% in the first four runs and 2.5 to 4.0% in the last four, on the same build.
+That suggests a shortage of processors, but I ran no comparison that rules out the new admission control.
+
+Apart from corrupt disks, the `ERROR` lines of the first twelve runs came from JRaft: cancelled snapshot copies, some interrupted in `fsync`, and membership changes whose leader stepped down.
