@@ -85,6 +85,9 @@ It is not free: viewers fetch 0.3% more bytes, which a seek or a departure waste
 `steady` fell from 30.0% to 27.3% on the worst of the three held-out seeds, and its server share from 4.8% to 3.9%. The ratios were 0.501, 0.483 and 0.496. Nothing was tuned
 after those runs. Seeds differ by more than the changes of the last table together, and so does their bound.
 
+`peak` gave 0.485, 0.467 and 0.479. On the title sample, a server price of 1.2 gains 0.07 points, which is the size of the one miss. It was not adopted: it
+sends 15% more bytes from servers, and would have been chosen for a held-out seed.
+
 ## Not built
 A viewer up to 15 pieces behind a holder's eviction point, or behind a near viewer without slots, could prefetch its way into a better position. The
 estimate is 0.5 to 0.8 points, but it must then keep that lead, which the fill-and-drain buffer cannot.
