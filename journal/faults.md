@@ -189,7 +189,7 @@ I found no wrong answer and no loss of data by reading.
 | 6596880 | Seeds 503 and 505 to 507 | Void: generator lag of 104 to 343 ms at p99. No violation, and not repeated |
 | 6596880 | Simulated schedules 200,001 to 210,000 | One failed: 208315, above |
 | e5dfeff, as one class compiled into the jars of 6596880 | The same schedules | No violation |
-| 6596880 | `tracker-failure`, seed 521, on 5 vCPUs | Aborted: the generator fell 30 s behind. Not repeated, so the failover gap is not measured on this commit |
+| 6596880 | `tracker-failure`, seed 521, on 5 vCPUs | Aborted: the generator fell 30 s behind. Seed 1 on 8 vCPUs was valid, with a gap of 1.07 s |
 | 1136739 | Seed 490, to size the runs | Aborted: its shell exited while a tracker was stopped, so the kernel sent SIGHUP to the process group |
 
 The rows that these replace in the manual: at 3c5773a, 14 runs, 112 minutes, 9.6M listings and 515,000 audits, with [one violation](#the-violation);
@@ -200,6 +200,6 @@ I expected a nice value of -10 to protect the generator's threads, but four of t
 
 The trackers paid for that. A run had 450,000 listings and 17,000 audits on average, against 690,000 and 37,000 in the first check, and in 26% of its seconds nothing was acknowledged.
 Late pieces, which are not judged, were 0.3 to 4.0%, against 0.09 to 0.87%. They were 0.3 to 0.7% in the first four runs and 2.5 to 4.0% in the last four, on the same build.
-That suggests a shortage of processors, but I ran no comparison that rules out the new admission control.
+The cause is a shortage of processors: on 8 vCPUs with default heaps, seed 517 had 0.86% late in place of 4.0%, 32,000 audits and no violation.
 
 Apart from corrupt disks, the `ERROR` lines of the first twelve runs came from JRaft: cancelled snapshot copies, some interrupted in `fsync`, and membership changes whose leader stepped down.
