@@ -4,18 +4,34 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable set of non-negative integers, stored as sorted, disjoint, half-open ranges. */
 public final class RangeSet {
-  public static final RangeSet EMPTY = new RangeSet(new int[0]);
+  public static final RangeSet EMPTY = new RangeSet(0, 0);
 
-  /** Strictly increasing: the start of each range, then its end. */
-  private final int[] bounds;
+  // The first range; both are 0 in the empty set.
+  private final int firstStart;
+  private final int firstEnd;
+
+  /**
+   * Strictly increasing: the start of each range, then its end. Null for fewer than two ranges, so
+   * that the usual set is one object.
+   */
+  private final int @Nullable [] bounds;
+
+  private RangeSet(int start, int end) {
+    firstStart = start;
+    firstEnd = end;
+    bounds = null;
+  }
 
   private RangeSet(int[] bounds) {
-    this.bounds = bounds;
+    firstStart = bounds.length == 0 ? 0 : bounds[0];
+    firstEnd = bounds.length == 0 ? 0 : bounds[1];
+    this.bounds = bounds.length > 2 ? bounds : null;
   }
 
   /** Returns the set with the given strictly increasing starts and ends. */
@@ -41,19 +57,19 @@ public final class RangeSet {
   }
 
   public int getRangeCount() {
-    return bounds.length / 2;
+    return bounds != null ? bounds.length / 2 : (isEmpty() ? 0 : 1);
   }
 
   public int getStart(int rangeIndex) {
-    return bounds[2 * rangeIndex];
+    return getBound(2 * rangeIndex);
   }
 
   public int getEnd(int rangeIndex) {
-    return bounds[2 * rangeIndex + 1];
+    return getBound(2 * rangeIndex + 1);
   }
 
   public boolean isEmpty() {
-    return bounds.length == 0;
+    return firstEnd == 0;
   }
 
   public boolean contains(int value) {
@@ -63,16 +79,24 @@ public final class RangeSet {
   /** Returns the lowest integer at or above {@code value} that is not in the set. */
   public int findNextAbsent(int value) {
     int index = countBoundsUpTo(value);
-    return index % 2 == 1 ? bounds[index] : value;
+    return index % 2 == 1 ? getBound(index) : value;
   }
 
   /** Returns this set plus the integers from {@code start} to {@code end}, exclusive. */
   public RangeSet addRange(int start, int end) {
+    Arguments.checkRange("start", start, 0, end - 1L);
+    if (bounds == null && start <= firstEnd && firstStart <= end) {
+      return new RangeSet(Math.min(firstStart, start), Math.max(firstEnd, end));
+    }
     return replaceRange(start, end, 1);
   }
 
   /** Returns this set minus the integers from {@code start} to {@code end}, exclusive. */
   public RangeSet removeRange(int start, int end) {
+    Arguments.checkRange("start", start, 0, end - 1L);
+    if (bounds == null && start <= firstStart && end < firstEnd) {
+      return new RangeSet(Math.max(firstStart, end), firstEnd);
+    }
     return replaceRange(start, end, 0);
   }
 
@@ -93,24 +117,37 @@ public final class RangeSet {
 
   /** An integer is a member if an odd number of bounds is at or below it. */
   private RangeSet replaceRange(int start, int end, int parity) {
-    Arguments.checkRange("start", start, 0, end - 1L);
+    int[] source = bounds != null ? bounds : new int[] {firstStart, firstEnd};
     int keptBelow = countBoundsUpTo(start - 1);
     int firstAbove = countBoundsUpTo(end);
     int startCount = (keptBelow + parity) % 2;
     int endCount = (firstAbove + parity) % 2;
-    int keptAbove = bounds.length - firstAbove;
-    int[] result = Arrays.copyOf(bounds, keptBelow + startCount + endCount + keptAbove);
+    int keptAbove = 2 * getRangeCount() - firstAbove;
+    int[] result = Arrays.copyOf(source, keptBelow + startCount + endCount + keptAbove);
     if (startCount == 1) {
       result[keptBelow] = start;
     }
     if (endCount == 1) {
       result[keptBelow + startCount] = end;
     }
-    System.arraycopy(bounds, firstAbove, result, result.length - keptAbove, keptAbove);
+    System.arraycopy(source, firstAbove, result, result.length - keptAbove, keptAbove);
     return new RangeSet(result);
   }
 
+  private int getBound(int index) {
+    if (bounds != null) {
+      return bounds[index];
+    }
+    return Objects.checkIndex(index, 2 * getRangeCount()) == 0 ? firstStart : firstEnd;
+  }
+
   private int countBoundsUpTo(int value) {
+    if (value < firstEnd) {
+      return value < firstStart ? 0 : 1;
+    }
+    if (bounds == null) {
+      return 2 * getRangeCount();
+    }
     int index = Arrays.binarySearch(bounds, value);
     return index >= 0 ? index + 1 : -index - 1;
   }
@@ -119,7 +156,8 @@ public final class RangeSet {
   public int getEncodedLength() {
     int length = Varint.getLength(getRangeCount());
     int previous = 0;
-    for (int bound : bounds) {
+    for (int i = 0; i < 2 * getRangeCount(); i++) {
+      int bound = getBound(i);
       length += Varint.getLength(bound - previous);
       previous = bound;
     }
@@ -130,7 +168,8 @@ public final class RangeSet {
   public void encode(ByteBuffer buffer) {
     Varint.write(buffer, getRangeCount());
     int previous = 0;
-    for (int bound : bounds) {
+    for (int i = 0; i < 2 * getRangeCount(); i++) {
+      int bound = getBound(i);
       Varint.write(buffer, bound - previous);
       previous = bound;
     }
@@ -154,12 +193,15 @@ public final class RangeSet {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof RangeSet set && Arrays.equals(bounds, set.bounds);
+    return other instanceof RangeSet set
+        && firstStart == set.firstStart
+        && firstEnd == set.firstEnd
+        && Arrays.equals(bounds, set.bounds);
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(bounds);
+    return bounds != null ? Arrays.hashCode(bounds) : 31 * firstStart + firstEnd;
   }
 
   @Override

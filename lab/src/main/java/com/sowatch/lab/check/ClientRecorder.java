@@ -9,10 +9,8 @@ import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
-import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Timing;
 import com.sowatch.source.TrackerTransport;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +32,7 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
   int partitionSlot;
 
   private final TrackerTransport network;
-  private final List<ShardLink> links = new ArrayList<>(1);
+  private final RecordList<ShardLink> links = new RecordList<>(1, ShardLink::new);
   private int slotCount;
   private int uploadCount;
   private int auditRequestCount;
@@ -61,11 +59,9 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
     List<Holding> changes = List.of();
     if (exchange.sequence() > link.latestSequence) {
       if (exchange.offer() == null || nowMs - link.firstSentMs >= MAX_LIVE_INTERVAL_MS) {
-        link.freshEcho = Stamp.NONE;
+        link.setEchoFresh(false);
       }
-      link.latestSequence = exchange.sequence();
-      link.pendingExchange = exchange;
-      link.firstSentMs = nowMs;
+      link.onExchangeBegun(exchange, nowMs);
       if (exchange.offer() != null) {
         changes = link.listChanges(exchange.offer().update());
         link.onChangesSent(changes);
@@ -103,7 +99,7 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
       return reply;
     }
     if (reply.acknowledgement() != null && exchange.offer() != null) {
-      countExpiry(link, exchange.echo(), reply.acknowledgement(), nowMs);
+      countExpiry(link, reply.acknowledgement(), nowMs);
       onOfferAcknowledged(link, exchange.offer().update(), reply.acknowledgement(), nowMs);
     }
     if (nowMs - link.firstSentMs < REPLY_TIMEOUT_MS) {
@@ -130,7 +126,8 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
           new Observation.SlotsReported(nowMs, id, this instanceof ServerRecorder, newSlotCount));
     }
     slotCount = newSlotCount;
-    for (ShardLink link : links) {
+    for (int i = 0; i < links.size(); i++) {
+      ShardLink link = links.get(i);
       link.slotsChangedSequence = link.latestSequence;
     }
     onCapacityChanged(nowMs);
@@ -192,14 +189,11 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
     measurements.recordViolation(promise, nowMs, role + id + " " + description);
   }
 
-  private void countExpiry(
-      ShardLink link, Stamp echo, Acknowledgement acknowledgement, long nowMs) {
-    Stamp stamp = acknowledgement.stamp();
-    if (stamp.term() == link.freshEcho.term()
-        && stamp.timeMs() - link.freshEcho.timeMs() >= Timing.STAMP_VALIDITY_MS) {
+  private void countExpiry(ShardLink link, Acknowledgement acknowledgement, long nowMs) {
+    if (link.isFreshEchoExpired(acknowledgement.stamp())) {
       measurements.add(Metric.EXPIRED_LIVE_SOURCES, nowMs, 1);
     }
-    link.freshEcho = acknowledgement.isEchoFresh() ? echo : Stamp.NONE;
+    link.setEchoFresh(acknowledgement.isEchoFresh());
   }
 
   private void onOfferAcknowledged(
@@ -268,12 +262,15 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
   }
 
   private ShardLink getLink(int shardId) {
-    for (ShardLink link : links) {
-      if (link.shardId == shardId) {
-        return link;
+    for (int i = 0; i < links.size(); i++) {
+      if (links.get(i).shardId == shardId) {
+        return links.get(i);
       }
     }
-    links.add(new ShardLink(shardId, partition.getTrackerFaultCount()));
-    return links.getLast();
+    // No link is ever removed, so the record is new.
+    ShardLink link = links.appendRecord();
+    link.shardId = shardId;
+    link.auditedFaultCount = partition.getTrackerFaultCount();
+    return link;
   }
 }

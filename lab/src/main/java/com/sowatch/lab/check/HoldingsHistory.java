@@ -1,10 +1,8 @@
 package com.sowatch.lab.check;
 
 import com.sowatch.protocol.Holding;
-import com.sowatch.protocol.RangeSet;
-import com.sowatch.protocol.Timing;
-import java.util.Arrays;
 import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,74 +10,58 @@ import org.jspecify.annotations.Nullable;
  * that was acknowledged before the viewer asked, to the latest one that was sent.
  */
 final class HoldingsHistory {
-  private static final class Version {
-    final RangeSet items;
-    @Nullable Version previous;
+  private static final long NO_KEY = -1;
 
-    /** When a later value was acknowledged. */
-    long supersededMs = Long.MAX_VALUE;
+  /** Enough for a full cache, which changes both of its ends with every piece. */
+  private static final int FIRST_RANGE_CAPACITY = 6;
 
-    Version(RangeSet items, @Nullable Version previous) {
-      this.items = items;
-      this.previous = previous;
-    }
-  }
+  // The scope that was sent first. Most peers have no other.
+  private long firstKey = NO_KEY;
+  private final ScopeHistory firstScope = new ScopeHistory(FIRST_RANGE_CAPACITY);
 
-  /** Sorted. A map would cost several times the memory for the single scope of most peers. */
-  private long[] keys = {};
-
-  private Version[] latestVersions = {};
+  private @Nullable Long2ObjectHashMap<ScopeHistory> otherScopes;
 
   void onSent(int shardId, List<Holding> holdings) {
-    for (Holding holding : holdings) {
-      long key = getKey(shardId, holding.scope());
-      int index = Arrays.binarySearch(keys, key);
-      if (index < 0) {
-        insertVersion(-index - 1, key, new Version(holding.items(), null));
-      } else if (!latestVersions[index].items.equals(holding.items())) {
-        latestVersions[index] = new Version(holding.items(), latestVersions[index]);
-      }
+    for (int i = 0; i < holdings.size(); i++) {
+      long key = getKey(shardId, holdings.get(i).scope());
+      ScopeHistory history = findScope(key);
+      (history == null ? addScope(key) : history).onSent(holdings.get(i).items());
     }
   }
 
   void onAcknowledged(int shardId, List<Holding> holdings, long nowMs) {
-    for (Holding holding : holdings) {
-      for (Version version = findLatest(shardId, holding.scope());
-          version != null && version.previous != null;
-          version = version.previous) {
-        version.previous.supersededMs = Math.min(version.previous.supersededMs, nowMs);
-        if (version.previous.supersededMs < nowMs - 2L * Timing.REPLY_TIMEOUT_MS) {
-          version.previous = null;
-        }
+    for (int i = 0; i < holdings.size(); i++) {
+      ScopeHistory history = findScope(getKey(shardId, holdings.get(i).scope()));
+      if (history != null) {
+        history.onAcknowledged(nowMs);
       }
     }
   }
 
   /** Returns whether any value since {@code sinceMs} has the items {@code start} to {@code end}. */
   boolean mayContain(int shardId, int scope, int start, int end, long sinceMs) {
-    for (Version version = findLatest(shardId, scope);
-        version != null && version.supersededMs >= sinceMs;
-        version = version.previous) {
-      if (version.items.findNextAbsent(start) >= end) {
-        return true;
-      }
+    ScopeHistory history = findScope(getKey(shardId, scope));
+    return history != null && history.mayContain(start, end, sinceMs);
+  }
+
+  private @Nullable ScopeHistory findScope(long key) {
+    if (key == firstKey) {
+      return firstScope;
     }
-    return false;
+    return otherScopes == null ? null : otherScopes.get(key);
   }
 
-  private @Nullable Version findLatest(int shardId, int scope) {
-    int index = Arrays.binarySearch(keys, getKey(shardId, scope));
-    return index < 0 ? null : latestVersions[index];
-  }
-
-  private void insertVersion(int index, long key, Version version) {
-    int movedCount = keys.length - index;
-    keys = Arrays.copyOf(keys, keys.length + 1);
-    latestVersions = Arrays.copyOf(latestVersions, keys.length);
-    System.arraycopy(keys, index, keys, index + 1, movedCount);
-    System.arraycopy(latestVersions, index, latestVersions, index + 1, movedCount);
-    keys[index] = key;
-    latestVersions[index] = version;
+  private ScopeHistory addScope(long key) {
+    if (firstKey == NO_KEY) {
+      firstKey = key;
+      return firstScope;
+    }
+    if (otherScopes == null) {
+      otherScopes = new Long2ObjectHashMap<>();
+    }
+    var history = new ScopeHistory(0);
+    otherScopes.put(key, history);
+    return history;
   }
 
   private static long getKey(int shardId, int scope) {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the leases of one source that viewers may still use, against its reported slots. */
@@ -14,12 +15,25 @@ final class LeaseCounter {
   /** After a lower report, every earlier budget and lease has expired within this time. */
   private static final int TRANSITION_MS = Timing.BUDGET_RECLAIM_MS;
 
-  private LeaseGranted[] leases = new LeaseGranted[1];
+  // The fields of a lease in `leases`.
+  private static final int VIEWER_ID = 0;
+  private static final int SHARD_ID = 1;
+  private static final int FIRST_SENT_MS = 2;
+  private static final int GRANTED_MS = 3;
+  private static final int FIELD_COUNT = 4;
 
-  /** The ids of {@link #leases}, so that a search of a server's leases follows no pointer. */
-  private long[] leaseIds = new long[1];
+  private static final long[] NO_LEASES = {};
+
+  private long[] leases = NO_LEASES;
+
+  /** The ids of {@link #leases}, apart so that a search of a server's leases reads little. */
+  private long[] leaseIds = NO_LEASES;
 
   private int leaseCount;
+
+  /** Expired leases are removed at this count, or at {@link #slotCount} if that is lower. */
+  private int cleanupCount = 1;
+
   private int slotCount;
 
   /** The highest recent report, which remains the limit until {@link #transitionEndMs}. */
@@ -36,6 +50,7 @@ final class LeaseCounter {
       transitionEndMs = nowMs + TRANSITION_MS;
     }
     slotCount = newSlotCount;
+    ensureCapacity(slotCount);
     acknowledgedMs = Map.of();
   }
 
@@ -48,15 +63,21 @@ final class LeaseCounter {
   @Nullable String addLease(LeaseGranted grant, long nowMs) {
     removeLease(grant.viewerId(), grant.leaseId());
     int limit = getLimit(nowMs);
-    if (leaseCount == leases.length || leaseCount >= slotCount) {
+    if (leaseCount == cleanupCount || leaseCount >= slotCount) {
       // While the viewers' clocks stand still, a tracker rightly expires their leases.
       removeExpiredLeases(nowMs + grant.clockLagMs());
     }
-    if (leaseCount == leases.length) {
-      leases = Arrays.copyOf(leases, 2 * leaseCount);
-      leaseIds = Arrays.copyOf(leaseIds, 2 * leaseCount);
+    if (leaseCount == cleanupCount) {
+      cleanupCount *= 2;
     }
-    leases[leaseCount] = grant;
+    if (leaseCount == leaseIds.length) {
+      ensureCapacity(cleanupCount);
+    }
+    int offset = leaseCount * FIELD_COUNT;
+    leases[offset + VIEWER_ID] = grant.viewerId();
+    leases[offset + SHARD_ID] = grant.shardId();
+    leases[offset + FIRST_SENT_MS] = grant.firstSentMs();
+    leases[offset + GRANTED_MS] = grant.timeMs();
     leaseIds[leaseCount++] = grant.leaseId();
     if (leaseCount > limit) {
       return "has %d usable leases and %d slots: %s".formatted(leaseCount, limit, describeLeases());
@@ -64,8 +85,9 @@ final class LeaseCounter {
     Long sinceMs = leaseCount > slotCount ? acknowledgedMs.get(grant.shardId()) : null;
     if (sinceMs != null && grant.firstSentMs() > sinceMs) {
       long renewedCount =
-          Arrays.stream(leases, 0, leaseCount)
-              .filter(lease -> lease.shardId() == grant.shardId() && lease.firstSentMs() > sinceMs)
+          IntStream.range(0, leaseCount)
+              .filter(i -> getField(i, SHARD_ID) == grant.shardId())
+              .filter(i -> getField(i, FIRST_SENT_MS) > sinceMs)
               .count();
       if (renewedCount > slotCount) {
         return "had %d leases renewed by shard %d after it acknowledged %d slots: %s"
@@ -81,10 +103,21 @@ final class LeaseCounter {
 
   void removeLease(long viewerId, long leaseId) {
     for (int i = 0; i < leaseCount; i++) {
-      if (leaseIds[i] == leaseId && leases[i].viewerId() == viewerId) {
+      if (leaseIds[i] == leaseId && getField(i, VIEWER_ID) == viewerId) {
         removeAt(i);
         return;
       }
+    }
+  }
+
+  private long getField(int index, int field) {
+    return leases[index * FIELD_COUNT + field];
+  }
+
+  private void ensureCapacity(int capacity) {
+    if (capacity > leaseIds.length) {
+      leaseIds = Arrays.copyOf(leaseIds, capacity);
+      leases = Arrays.copyOf(leases, capacity * FIELD_COUNT);
     }
   }
 
@@ -94,7 +127,7 @@ final class LeaseCounter {
 
   private void removeExpiredLeases(long nowMs) {
     for (int i = leaseCount - 1; i >= 0; i--) {
-      if (nowMs >= leases[i].firstSentMs() + Timing.LEASE_MS) {
+      if (nowMs >= getField(i, FIRST_SENT_MS) + Timing.LEASE_MS) {
         removeAt(i);
       }
     }
@@ -102,17 +135,22 @@ final class LeaseCounter {
 
   private void removeAt(int index) {
     leaseCount--;
-    leases[index] = leases[leaseCount];
+    System.arraycopy(leases, leaseCount * FIELD_COUNT, leases, index * FIELD_COUNT, FIELD_COUNT);
     leaseIds[index] = leaseIds[leaseCount];
   }
 
   private String describeLeases() {
-    return Arrays.stream(leases, 0, leaseCount)
-        .sorted(Comparator.comparingLong(LeaseGranted::timeMs).reversed())
+    return IntStream.range(0, leaseCount)
+        .boxed()
+        .sorted(Comparator.comparingLong(i -> -getField(i, GRANTED_MS)))
         .limit(4)
-        .map(lease ->
+        .map(i ->
             "lease %d from shard %d to viewer %d at %d ms"
-                .formatted(lease.leaseId(), lease.shardId(), lease.viewerId(), lease.timeMs()))
+                .formatted(
+                    leaseIds[i],
+                    getField(i, SHARD_ID),
+                    getField(i, VIEWER_ID),
+                    getField(i, GRANTED_MS)))
         .collect(Collectors.joining(", "));
   }
 }

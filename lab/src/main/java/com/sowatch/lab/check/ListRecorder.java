@@ -14,7 +14,6 @@ import com.sowatch.protocol.SourceList;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Usage;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,16 +26,30 @@ final class ListRecorder {
   /** Longer than the interval between a viewer's heartbeats. */
   private static final int RETRY_TOLERANCE_MS = 6_000;
 
-  private record Lease(Observation.LeaseGranted grant, long mapVersion, boolean isOutdated) {
-    boolean isExpired(long nowMs) {
-      return nowMs >= grant.firstSentMs() + Timing.LEASE_MS;
+  private static final class Lease {
+    long id;
+    long sourceId;
+    int shardId;
+    long grantedMs;
+    long expiryMs;
+    long mapVersion;
+    boolean isOutdated;
+
+    void reset(Observation.LeaseGranted grant, long listMapVersion, boolean isListOutdated) {
+      id = grant.leaseId();
+      sourceId = grant.sourceId();
+      shardId = grant.shardId();
+      grantedMs = grant.timeMs();
+      expiryMs = grant.firstSentMs() + Timing.LEASE_MS;
+      mapVersion = listMapVersion;
+      isOutdated = isListOutdated;
     }
   }
 
   private final ViewerRecorder viewer;
   private final PartitionRecorder partition;
   private final Measurements measurements;
-  private final List<Lease> leases = new ArrayList<>(2);
+  private final RecordList<Lease> leases = new RecordList<>(2, Lease::new);
   private long mapVersion;
   private long mapVersionServedMs;
 
@@ -74,14 +87,13 @@ final class ListRecorder {
       retryDeadlineMs = Math.max(retryDeadlineMs, nowMs + RETRY_TOLERANCE_MS);
     }
     for (int i = leases.size() - 1; i >= 0; i--) {
-      Observation.LeaseGranted grant = leases.get(i).grant();
-      if (grant.shardId() == exchange.shardId() && !isHeld(grant.leaseId(), exchange.usage())) {
-        leases.remove(i);
+      Lease lease = leases.get(i);
+      if (lease.shardId == exchange.shardId() && !isHeld(lease.id, exchange.usage())) {
+        leases.removeRecord(lease);
         long releasedMs =
-            Math.max(grant.timeMs(), nowMs - partition.settings.getClockToleranceMs());
+            Math.max(lease.grantedMs, nowMs - partition.settings.getClockToleranceMs());
         partition.recordObservation(
-            new Observation.LeaseReleased(
-                releasedMs, grant.sourceId(), viewer.id, grant.leaseId()));
+            new Observation.LeaseReleased(releasedMs, lease.sourceId, viewer.id, lease.id));
       }
     }
   }
@@ -137,7 +149,7 @@ final class ListRecorder {
   /** Checks that the viewer may use {@code ticket}, at the start or the end of a transfer. */
   void checkTicket(Ticket ticket, long sourceId, boolean isStart, long nowMs) {
     Lease lease = findLease(ticket.leaseId());
-    if (lease == null || lease.grant().sourceId() != sourceId || lease.isExpired(nowMs)) {
+    if (lease == null || lease.sourceId != sourceId || nowMs >= lease.expiryMs) {
       // A transfer that is cancelled at the expiry ends a moment after it.
       if (isStart || lease == null) {
         viewer.recordViolation(
@@ -146,25 +158,27 @@ final class ListRecorder {
             "uses lease %d of source %d, which it does not hold"
                 .formatted(ticket.leaseId(), sourceId));
       }
-    } else if (isStart && lease.isOutdated()) {
+    } else if (isStart && lease.isOutdated) {
       viewer.recordViolation(
           Promise.MAP_VERSION,
           nowMs,
           "uses a list of map version %d that arrived after one of version %d"
-              .formatted(lease.mapVersion(), mapVersion));
+              .formatted(lease.mapVersion, mapVersion));
     }
   }
 
   private void recordAcknowledgement(
       Exchange exchange, long firstSentMs, Acknowledgement acknowledgement, long nowMs) {
     Demand demand = exchange.demand();
-    for (RangeExtension extension : acknowledgement.extensions()) {
+    List<RangeExtension> extensions = acknowledgement.extensions();
+    for (int i = 0; i < extensions.size(); i++) {
+      RangeExtension extension = extensions.get(i);
       Lease lease = findLease(extension.leaseId());
       if (lease != null && demand != null) {
         partition.recordObservation(
             new Observation.SourceListed(
                 nowMs,
-                lease.grant().sourceId(),
+                lease.sourceId,
                 exchange.shardId(),
                 viewer.id,
                 firstSentMs,
@@ -173,7 +187,9 @@ final class ListRecorder {
                 extension.endPiece()));
       }
     }
-    for (SourceFailure failure : exchange.usage().failures()) {
+    List<SourceFailure> failures = exchange.usage().failures();
+    for (int i = 0; i < failures.size(); i++) {
+      SourceFailure failure = failures.get(i);
       if (failure.kind() == FailureKind.CORRUPT) {
         partition.recordObservation(
             new Observation.CorruptionReported(
@@ -235,8 +251,10 @@ final class ListRecorder {
       Lease previous = findLease(leaseId);
       // Dropping an outdated renewal leaves the viewer with the lease of its earlier list.
       if (previous == null || !isOutdated) {
-        leases.remove(previous);
-        leases.add(new Lease(grant, list.mapVersion(), isOutdated));
+        if (previous != null) {
+          leases.removeRecord(previous);
+        }
+        leases.appendRecord().reset(grant, list.mapVersion(), isOutdated);
         partition.recordObservation(grant);
       }
       partition.recordObservation(
@@ -259,7 +277,7 @@ final class ListRecorder {
       return;
     }
     measurements.add(Metric.LIST_REQUESTS, nowMs, 1);
-    if (reason == RefusalReason.DEFERRED && leases.stream().anyMatch(l -> !l.isExpired(nowMs))) {
+    if (reason == RefusalReason.DEFERRED && hasUsableLease(nowMs)) {
       measurements.add(Metric.DEFERRED_LIST_REQUESTS, nowMs, 1);
       requestedMs = NEVER;
     } else {
@@ -275,18 +293,28 @@ final class ListRecorder {
     }
   }
 
+  private boolean hasUsableLease(long nowMs) {
+    for (int i = 0; i < leases.size(); i++) {
+      if (nowMs < leases.get(i).expiryMs) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private @Nullable Lease findLease(long leaseId) {
-    for (Lease lease : leases) {
-      if (lease.grant().leaseId() == leaseId) {
-        return lease;
+    for (int i = 0; i < leases.size(); i++) {
+      if (leases.get(i).id == leaseId) {
+        return leases.get(i);
       }
     }
     return null;
   }
 
   private static boolean isHeld(long leaseId, Usage usage) {
-    for (HeldLease held : usage.leases()) {
-      if (held.leaseId() == leaseId) {
+    List<HeldLease> held = usage.leases();
+    for (int i = 0; i < held.size(); i++) {
+      if (held.get(i).leaseId() == leaseId) {
         return true;
       }
     }

@@ -22,20 +22,20 @@ final class PlaybackScorer {
 
   /** A piece that has been attempted, and not yet played. */
   static final class Fetch {
-    final int piece;
-    final long firstAttemptMs;
+    int piece;
+    long firstAttemptMs;
     long latestAttemptMs;
 
     /** When the first transfer that delivered any byte started. */
-    private long firstDeliveryMs = NEVER;
+    private long firstDeliveryMs;
 
     /** When the latest transfer that delivered any byte ended. */
-    private long lastDeliveryMs = NEVER;
+    private long lastDeliveryMs;
 
     /** The gaps after the first delivery that are long enough to be a starvation. */
     private List<DeliveryGap> laterGaps = List.of();
 
-    long acceptedMs = NEVER;
+    long acceptedMs;
     boolean isDirect;
 
     /** A search for a server runs several transfers at once. */
@@ -47,9 +47,19 @@ final class PlaybackScorer {
     /** The latest peer that sent the whole piece, corrupt. */
     @Nullable Long corruptPeerId;
 
-    Fetch(int piece, long firstAttemptMs) {
-      this.piece = piece;
-      this.firstAttemptMs = firstAttemptMs;
+    private void reset(int newPiece, long nowMs) {
+      piece = newPiece;
+      firstAttemptMs = nowMs;
+      latestAttemptMs = 0;
+      firstDeliveryMs = NEVER;
+      lastDeliveryMs = NEVER;
+      laterGaps = List.of();
+      acceptedMs = NEVER;
+      isDirect = false;
+      runningCount = 0;
+      completedTransfers = List.of();
+      corruptTransfers = List.of();
+      corruptPeerId = null;
     }
 
     /** Counts the time from the latest attempt to {@code nowMs} as a delivery of bytes. */
@@ -69,7 +79,7 @@ final class PlaybackScorer {
   private final Measurements measurements;
   private final Title title;
   private final int pieceCount;
-  private final List<Fetch> fetches = new ArrayList<>(3);
+  private final RecordList<Fetch> fetches = new RecordList<>(3, Fetch::new);
 
   /** The highest piece that has been attempted. */
   private int highestPiece = -1;
@@ -97,8 +107,8 @@ final class PlaybackScorer {
     playPieces(nowMs);
     Fetch fetch = findFetch(piece);
     if (fetch == null) {
-      fetch = new Fetch(piece, nowMs);
-      fetches.add(fetch);
+      fetch = fetches.appendRecord();
+      fetch.reset(piece, nowMs);
       highestPiece = Math.max(highestPiece, piece);
     }
     fetch.latestAttemptMs = nowMs;
@@ -119,7 +129,7 @@ final class PlaybackScorer {
         // A running fetch of an accepted piece replaces an evicted copy, and is still to be
         // checked.
         if (fetch.runningCount == 0) {
-          fetches.remove(fetch);
+          fetches.removeRecord(fetch);
         }
         stallMs = Math.max(0, fetch.acceptedMs - turnMs - Timing.PIECE_DEADLINE_MS);
         measurements.add(Metric.STALL_MS, fetch.acceptedMs, stallMs);
@@ -138,12 +148,13 @@ final class PlaybackScorer {
   void finish(long nowMs, boolean isEndOfRun) {
     playPieces(nowMs);
     if (nextPiece < pieceCount && findFetch(nextPiece) == null && turnMs <= nowMs) {
-      fetches.add(new Fetch(nextPiece, NEVER));
+      fetches.appendRecord().reset(nextPiece, NEVER);
     }
     long stallMs =
         nextPiece < pieceCount ? Math.max(0, nowMs - turnMs - Timing.PIECE_DEADLINE_MS) : 0;
     measurements.add(Metric.STALL_MS, nowMs - 1, stallMs);
-    for (Fetch fetch : fetches) {
+    for (int i = 0; i < fetches.size(); i++) {
+      Fetch fetch = fetches.get(i);
       long fetchTurnMs =
           fetch.piece == nextPiece
               ? turnMs
@@ -199,11 +210,11 @@ final class PlaybackScorer {
 
   /** Reads few fetches of a long buffer: the piece is usually the oldest, the newest or absent. */
   private @Nullable Fetch findFetch(int piece) {
-    if (piece > highestPiece || fetches.isEmpty()) {
+    if (piece > highestPiece || fetches.size() == 0) {
       return null;
     }
-    if (fetches.getFirst().piece == piece) {
-      return fetches.getFirst();
+    if (fetches.get(0).piece == piece) {
+      return fetches.get(0);
     }
     for (int i = fetches.size() - 1; i > 0; i--) {
       if (fetches.get(i).piece == piece) {

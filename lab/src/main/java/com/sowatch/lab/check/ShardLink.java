@@ -5,6 +5,7 @@ import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.HoldingsUpdate;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Stamp;
+import com.sowatch.protocol.Timing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,7 +16,7 @@ final class ShardLink {
   /** Holdings outlast silence by at least this long. */
   private static final int RETENTION_MS = 300_000;
 
-  final int shardId;
+  int shardId;
 
   /** The latest exchange, until a leader has answered it. */
   @Nullable Exchange pendingExchange;
@@ -26,24 +27,46 @@ final class ShardLink {
   /** Exchanges above this number carry a change of slots that has not been acknowledged. */
   long slotsChangedSequence = Long.MAX_VALUE;
 
-  /** The source's latest echo that was acknowledged as fresh, unless it has been silent since. */
-  Stamp freshEcho = Stamp.NONE;
-
   int auditedFaultCount;
   @Nullable Audit audit;
+
+  // The echo of the latest exchange.
+  private long echoTerm;
+  private long echoTimeMs;
+
+  // The source's latest echo that was acknowledged as fresh, unless it has been silent since.
+  private long freshEchoTerm;
+  private long freshEchoTimeMs;
 
   private long acknowledgedSequence;
   private long acknowledgedSentMs;
 
-  /** The non-empty scopes that the shard must have, unless it has applied a later value. */
-  private List<Holding> acknowledged = List.of();
+  // See listAcknowledged. A viewer changes one scope again and again, which allocates nothing.
+  private int recentScope = -1;
+  private RangeSet recentItems = RangeSet.EMPTY;
+  private List<Holding> otherAcknowledged = List.of();
 
-  /** The later values. */
+  /** The values that were sent after the acknowledged ones. */
   private List<Holding> unacknowledged = List.of();
 
-  ShardLink(int shardId, int auditedFaultCount) {
-    this.shardId = shardId;
-    this.auditedFaultCount = auditedFaultCount;
+  void onExchangeBegun(Exchange exchange, long nowMs) {
+    latestSequence = exchange.sequence();
+    pendingExchange = exchange;
+    firstSentMs = nowMs;
+    echoTerm = exchange.echo().term();
+    echoTimeMs = exchange.echo().timeMs();
+  }
+
+  /** Makes the latest exchange's echo the fresh one, or forgets the fresh one. */
+  void setEchoFresh(boolean isFresh) {
+    freshEchoTerm = isFresh ? echoTerm : Stamp.NONE.term();
+    freshEchoTimeMs = isFresh ? echoTimeMs : Stamp.NONE.timeMs();
+  }
+
+  /** Returns whether the fresh echo had expired when its leader issued {@code stamp}. */
+  boolean isFreshEchoExpired(Stamp stamp) {
+    return stamp.term() == freshEchoTerm
+        && stamp.timeMs() - freshEchoTimeMs >= Timing.STAMP_VALIDITY_MS;
   }
 
   boolean hasAcknowledgedHoldings() {
@@ -52,17 +75,21 @@ final class ShardLink {
 
   /** Returns a copy of the holdings state, which later exchanges do not change. */
   ShardLink copyHoldings() {
-    var copy = new ShardLink(shardId, auditedFaultCount);
+    var copy = new ShardLink();
     copy.acknowledgedSequence = acknowledgedSequence;
     copy.acknowledgedSentMs = acknowledgedSentMs;
-    copy.acknowledged = acknowledged;
+    copy.setAcknowledged(listAcknowledged());
     copy.unacknowledged = unacknowledged;
     return copy;
   }
 
   /** Returns the scopes that {@code update} changes, those that it clears by omission included. */
   List<Holding> listChanges(HoldingsUpdate update) {
-    if (update.baseSequence() > 0 || (acknowledged.isEmpty() && unacknowledged.isEmpty())) {
+    if (update.baseSequence() > 0) {
+      return update.holdings();
+    }
+    List<Holding> acknowledged = listAcknowledged();
+    if (acknowledged.isEmpty() && unacknowledged.isEmpty()) {
       return update.holdings();
     }
     Stream<Holding> cleared =
@@ -82,19 +109,17 @@ final class ShardLink {
   void onUpdateAcknowledged(HoldingsUpdate update, List<Holding> changes) {
     acknowledgedSequence = update.sequence();
     acknowledgedSentMs = firstSentMs;
-    if (!changes.isEmpty()) {
-      List<Holding> next = new ArrayList<>(acknowledged.size());
-      for (Holding holding : acknowledged) {
-        if (!containsScope(changes, holding.scope())) {
-          next.add(holding);
-        }
-      }
+    if (changes.size() == 1 && changes.getFirst().scope() == recentScope) {
+      recentItems = changes.getFirst().items();
+    } else if (!changes.isEmpty()) {
+      List<Holding> next = listAcknowledged();
+      next.removeIf(holding -> containsScope(changes, holding.scope()));
       for (Holding holding : changes) {
         if (!holding.items().isEmpty()) {
           next.add(holding);
         }
       }
-      acknowledged = next;
+      setAcknowledged(next);
     }
     unacknowledged =
         update.isComplete()
@@ -118,6 +143,7 @@ final class ShardLink {
     if (stored.isEmpty() && mayBeExpired(nowMs)) {
       return null;
     }
+    List<Holding> acknowledged = listAcknowledged();
     Stream<Holding> absent =
         acknowledged.stream()
             .filter(holding -> !containsScope(stored, holding.scope()))
@@ -135,8 +161,8 @@ final class ShardLink {
 
   /** Forgets the acknowledgements, so that one loss counts once. */
   void resetHoldings() {
-    unacknowledged = Stream.concat(acknowledged.stream(), unacknowledged.stream()).toList();
-    acknowledged = List.of();
+    unacknowledged = Stream.concat(listAcknowledged().stream(), unacknowledged.stream()).toList();
+    setAcknowledged(List.of());
     acknowledgedSequence = 0;
   }
 
@@ -144,10 +170,25 @@ final class ShardLink {
     return acknowledgedSequence;
   }
 
+  /** Returns the non-empty scopes that the shard must have, unless it has applied a later value. */
+  private List<Holding> listAcknowledged() {
+    List<Holding> holdings = new ArrayList<>(otherAcknowledged);
+    if (!recentItems.isEmpty()) {
+      holdings.add(new Holding(recentScope, recentItems));
+    }
+    return holdings;
+  }
+
+  private void setAcknowledged(List<Holding> holdings) {
+    recentScope = holdings.isEmpty() ? -1 : holdings.getLast().scope();
+    recentItems = holdings.isEmpty() ? RangeSet.EMPTY : holdings.getLast().items();
+    otherAcknowledged = List.copyOf(holdings.subList(0, Math.max(0, holdings.size() - 1)));
+  }
+
   /** A shard may drop the record of a source that has been silent for long, or holds nothing. */
   private boolean mayBeExpired(long nowMs) {
     return nowMs - acknowledgedSentMs >= RETENTION_MS
-        || acknowledged.stream()
+        || listAcknowledged().stream()
             .allMatch(
                 holding -> unacknowledged.contains(new Holding(holding.scope(), RangeSet.EMPTY)));
   }

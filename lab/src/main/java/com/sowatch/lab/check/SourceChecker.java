@@ -33,17 +33,13 @@ final class SourceChecker {
   private final long[] sourceIds = new long[BATCH_SIZE];
   private final Prefetcher prefetcher = new Prefetcher();
   private final Prefetcher.Node messages =
-      prefetcher.defineGraph(Observation.MessageSent.class, "holdings.*.items.bounds");
+      prefetcher.defineGraph(Observation.MessageSent.class, "holdings.*.items");
   private final Prefetcher.Node acknowledgements =
       prefetcher.defineGraph(Observation.HoldingsAcknowledged.class, "holdings.*");
   private final Prefetcher.Node leasedSources =
-      prefetcher.defineGraph(SourceRecord.class, "leases.leaseIds leases.leases.*");
+      prefetcher.defineGraph(SourceRecord.class, "leases.leaseIds leases.leases");
   private final Prefetcher.Node holdingSources =
-      prefetcher.defineGraph(
-          SourceRecord.class,
-          """
-          holdings.keys holdings.latestVersions.*.items.bounds holdings.latestVersions.*.previous.previous
-          """);
+      prefetcher.defineGraph(SourceRecord.class, "holdings.firstScope.ranges");
 
   SourceChecker(Measurements measurements) {
     this.measurements = measurements;

@@ -9,7 +9,6 @@ import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Title;
 import com.sowatch.source.TrackerTransport;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +19,7 @@ public final class ViewerRecorder extends ClientRecorder {
 
   private final ListRecorder lists = new ListRecorder(this);
 
-  /** The pieces that passed verification and are still cached, by title. */
-  private final List<Holding> cache = new ArrayList<>(1);
+  private final VerifiedPieces cache = new VerifiedPieces();
 
   private @Nullable PlaybackScorer playback;
   private long connectedSinceMs;
@@ -33,7 +31,7 @@ public final class ViewerRecorder extends ClientRecorder {
 
   /** Adds verified pieces from {@code start} to {@code end}, exclusive, such as a warm cache. */
   public void addCachedPieces(int titleId, int start, int end) {
-    setCachedPieces(titleId, getCachedPieces(titleId).addRange(start, end));
+    cache.addRange(titleId, start, end);
   }
 
   /** The viewer joins a title or seeks: the turn of {@code piece} is now. */
@@ -140,7 +138,7 @@ public final class ViewerRecorder extends ClientRecorder {
       // The piece that ends a stall can evict the next one, whose turn is that same instant.
       playback.playPieces(nowMs - 1);
     }
-    setCachedPieces(titleId, getCachedPieces(titleId).removeRange(piece, piece + 1));
+    cache.removePiece(titleId, piece);
   }
 
   /** A baseline policy, which sends no {@link Exchange}, received a list. */
@@ -163,7 +161,7 @@ public final class ViewerRecorder extends ClientRecorder {
 
   @Override
   boolean holdsPiece(int titleId, int piece) {
-    return getCachedPieces(titleId).contains(piece);
+    return cache.findNextAbsent(titleId, piece) > piece;
   }
 
   @Override
@@ -178,15 +176,18 @@ public final class ViewerRecorder extends ClientRecorder {
     if (exchange.offer() == null) {
       return;
     }
-    for (Holding holding : exchange.offer().update().holdings()) {
-      RangeSet cached = getCachedPieces(holding.scope());
+    List<Holding> holdings = exchange.offer().update().holdings();
+    for (int i = 0; i < holdings.size(); i++) {
+      Holding holding = holdings.get(i);
       RangeSet reported = holding.items();
       for (int range = 0; range < reported.getRangeCount(); range++) {
-        if (cached.findNextAbsent(reported.getStart(range)) < reported.getEnd(range)) {
+        if (cache.findNextAbsent(holding.scope(), reported.getStart(range))
+            < reported.getEnd(range)) {
           recordViolation(
               Promise.HASH,
               nowMs,
-              "reports %s, but has verified only %s".formatted(holding, cached));
+              "reports %s, but has verified only %s"
+                  .formatted(holding, cache.toRangeSet(holding.scope())));
           break;
         }
       }
@@ -226,21 +227,5 @@ public final class ViewerRecorder extends ClientRecorder {
                 transfer.getPiece(),
                 transfer.getTitle().id(),
                 transfer.getSource().getSourceId()));
-  }
-
-  private RangeSet getCachedPieces(int titleId) {
-    for (Holding holding : cache) {
-      if (holding.scope() == titleId) {
-        return holding.items();
-      }
-    }
-    return RangeSet.EMPTY;
-  }
-
-  private void setCachedPieces(int titleId, RangeSet pieces) {
-    cache.removeIf(holding -> holding.scope() == titleId);
-    if (!pieces.isEmpty()) {
-      cache.add(new Holding(titleId, pieces));
-    }
   }
 }
