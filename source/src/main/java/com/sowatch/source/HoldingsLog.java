@@ -3,12 +3,22 @@ package com.sowatch.source;
 import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.HoldingsUpdate;
 import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.RangeSet;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The holdings that a source registers with one shard, in the order of their last change. */
 final class HoldingsLog {
-  private record Change(Holding holding, long sequence) {}
+  /** A scope's latest value. It is overwritten, because a viewer changes it with every piece. */
+  private static final class Change {
+    final int scope;
+    RangeSet items = RangeSet.EMPTY;
+    long sequence;
+
+    Change(int scope) {
+      this.scope = scope;
+    }
+  }
 
   private final List<Change> changes = new ArrayList<>(1);
   private final SequenceCounter counter;
@@ -26,26 +36,28 @@ final class HoldingsLog {
 
   void putHolding(Holding holding) {
     int index = findIndex(holding.scope());
-    if (index < 0 ? holding.items().isEmpty() : changes.get(index).holding().equals(holding)) {
+    if (holding.items().equals(index < 0 ? RangeSet.EMPTY : changes.get(index).items)) {
       return;
     }
-    if (index >= 0) {
-      changes.remove(index);
+    if (index < 0) {
+      changes.add(new Change(holding.scope()));
+    } else if (index < changes.size() - 1) {
+      changes.add(changes.remove(index));
     }
     latestSequence = counter.takeNext();
-    changes.add(new Change(holding, latestSequence));
+    changes.getLast().items = holding.items();
+    changes.getLast().sequence = latestSequence;
   }
 
   boolean containsScope(int scope) {
     int index = findIndex(scope);
-    return index >= 0 && !changes.get(index).holding().items().isEmpty();
+    return index >= 0 && !changes.get(index).items.isEmpty();
   }
 
   List<Integer> getScopes() {
     return changes.stream()
-        .map(Change::holding)
-        .filter(holding -> !holding.items().isEmpty())
-        .map(Holding::scope)
+        .filter(change -> !change.items.isEmpty())
+        .map(change -> change.scope)
         .toList();
   }
 
@@ -57,18 +69,19 @@ final class HoldingsLog {
   /** Returns the oldest unacknowledged changes that fit in one exchange. */
   HoldingsUpdate buildUpdate() {
     int firstIndex = changes.size();
-    while (firstIndex > 0 && changes.get(firstIndex - 1).sequence() > acknowledgedSequence) {
+    while (firstIndex > 0 && changes.get(firstIndex - 1).sequence > acknowledgedSequence) {
       firstIndex--;
     }
     List<Holding> holdings = new ArrayList<>(1);
     int byteCount = 0;
     for (int i = firstIndex; i < changes.size(); i++) {
-      byteCount += changes.get(i).holding().getEncodedLength();
+      var holding = new Holding(changes.get(i).scope, changes.get(i).items);
+      byteCount += holding.getEncodedLength();
       if (byteCount > Limits.MAX_HOLDINGS_BYTES) {
         return new HoldingsUpdate(
-            acknowledgedSequence, changes.get(i - 1).sequence(), false, holdings);
+            acknowledgedSequence, changes.get(i - 1).sequence, false, holdings);
       }
-      holdings.add(changes.get(i).holding());
+      holdings.add(holding);
     }
     return new HoldingsUpdate(acknowledgedSequence, latestSequence, true, holdings);
   }
@@ -79,8 +92,7 @@ final class HoldingsLog {
       restartRegistration();
     } else if (storedSequence >= firstSequence) {
       acknowledgedSequence = storedSequence;
-      changes.removeIf(
-          change -> change.sequence() <= storedSequence && change.holding().items().isEmpty());
+      changes.removeIf(change -> change.sequence <= storedSequence && change.items.isEmpty());
     }
   }
 
@@ -88,13 +100,13 @@ final class HoldingsLog {
   private void restartRegistration() {
     acknowledgedSequence = 0;
     firstSequence = counter.takeNext();
-    changes.replaceAll(change -> new Change(change.holding(), counter.takeNext()));
+    changes.forEach(change -> change.sequence = counter.takeNext());
     latestSequence = counter.takeNext();
   }
 
   private int findIndex(int scope) {
     int index = changes.size() - 1;
-    while (index >= 0 && changes.get(index).holding().scope() != scope) {
+    while (index >= 0 && changes.get(index).scope != scope) {
       index--;
     }
     return index;

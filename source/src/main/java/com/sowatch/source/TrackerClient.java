@@ -276,7 +276,7 @@ public final class TrackerClient {
               incarnation,
               counter.takeNext(),
               request.purpose(),
-              link.stamp,
+              link.getStamp(),
               link.route.routingVersion(),
               isSource ? buildOffer(link, nowMs) : null,
               request.demand(),

@@ -37,7 +37,6 @@ public final class TrackerLink {
   final HoldingsLog holdings;
   final SlotAllocator.Share share;
   Route route;
-  Stamp stamp = Stamp.NONE;
   boolean isEchoFresh;
   boolean isClosing;
   @Nullable Exchange pendingExchange;
@@ -52,6 +51,11 @@ public final class TrackerLink {
 
   /** No exchange is sent before this time, because the tracker refused a heartbeat. */
   long notBeforeMs = Long.MIN_VALUE;
+
+  // The latest stamp. As an object, it would be a cache miss at each exchange.
+  private long stampTerm;
+  private long stampTimeMs;
+  private long stampCookie;
 
   private Endpoint target;
 
@@ -105,7 +109,7 @@ public final class TrackerLink {
 
   /** Returns whether the shard has ever given this link a stamp. */
   public boolean hasStamp() {
-    return stamp.term() != 0;
+    return stampTerm != 0;
   }
 
   /** Returns whether no leader has answered for longer than a failover takes. */
@@ -239,8 +243,14 @@ public final class TrackerLink {
     dueMs = firstSentMs + intervalMs;
   }
 
-  void setStamp(Stamp newStamp, long nowMs) {
-    stamp = newStamp;
+  Stamp getStamp() {
+    return new Stamp(stampTerm, stampTimeMs, stampCookie);
+  }
+
+  void setStamp(Stamp stamp, long nowMs) {
+    stampTerm = stamp.term();
+    stampTimeMs = stamp.timeMs();
+    stampCookie = stamp.cookie();
     share.onStamp(nowMs);
     share.isResponsive = true;
   }

@@ -6,7 +6,6 @@ import com.sowatch.protocol.Ticket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a source's concurrent uploads within its slots. A request without a ticket gets only an
@@ -26,10 +25,15 @@ public final class UploadGate {
     INVALID_TICKET
   }
 
-  private record Slot(Upload upload, @Nullable Ticket ticket) {}
+  /** A direct upload has no lease, and counts as expired. */
+  private record Slot(Upload upload, long leaseId, long expiryMs) {
+    boolean isDirect() {
+      return expiryMs == Long.MIN_VALUE;
+    }
+  }
 
   private final long incarnation;
-  private final List<Slot> slots = new ArrayList<>(0);
+  private final List<Slot> slots = new ArrayList<>(2);
   private int slotCount;
 
   public UploadGate(long incarnation, int slotCount) {
@@ -47,12 +51,11 @@ public final class UploadGate {
         || nowMs >= ticket.expiryMs()) {
       return Verdict.INVALID_TICKET;
     }
-    abortNewest(slot -> slot.ticket() != null && slot.ticket().leaseId() == ticket.leaseId());
-    if (slots.size() >= slotCount
-        && !abortNewest(slot -> slot.ticket() == null || nowMs >= slot.ticket().expiryMs())) {
+    abortNewest(slot -> !slot.isDirect() && slot.leaseId() == ticket.leaseId());
+    if (slots.size() >= slotCount && !abortNewest(slot -> nowMs >= slot.expiryMs())) {
       return Verdict.BUSY;
     }
-    slots.add(new Slot(upload, ticket));
+    slots.add(new Slot(upload, ticket.leaseId(), ticket.expiryMs()));
     return Verdict.ADMITTED;
   }
 
@@ -61,7 +64,7 @@ public final class UploadGate {
     if (slots.size() >= slotCount) {
       return Verdict.BUSY;
     }
-    slots.add(new Slot(upload, null));
+    slots.add(new Slot(upload, 0, Long.MIN_VALUE));
     return Verdict.ADMITTED;
   }
 
@@ -81,7 +84,7 @@ public final class UploadGate {
     Arguments.checkRange("slotCount", newSlotCount, 0, Limits.MAX_SLOT_COUNT);
     slotCount = newSlotCount;
     while (slots.size() > slotCount) {
-      if (!abortNewest(slot -> slot.ticket() == null)) {
+      if (!abortNewest(Slot::isDirect)) {
         abortNewest(_ -> true);
       }
     }
@@ -93,10 +96,7 @@ public final class UploadGate {
 
   /** Returns the share of the slots that direct uploads occupy, which no shard knows about. */
   public int getDirectLoadPercent() {
-    return (int)
-        (100
-            * slots.stream().filter(slot -> slot.ticket() == null).count()
-            / Math.max(1, slotCount));
+    return (int) (100 * slots.stream().filter(Slot::isDirect).count() / Math.max(1, slotCount));
   }
 
   /** The newest upload has the least progress to lose. */

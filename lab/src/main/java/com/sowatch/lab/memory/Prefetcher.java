@@ -8,6 +8,7 @@ import java.lang.reflect.ParameterizedType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,9 @@ public final class Prefetcher {
   /** Of a longer list, the first element and the last ones are loaded. */
   private static final int MAX_ELEMENT_COUNT = 3;
 
+  private static final long ELEMENTS_OFFSET =
+      UnsafeApi.objectFieldOffset(ArrayList.class, "elementData");
+
   /** The objects that one path of fields leads to, from the roots of the current batch. */
   public static final class Node {
     private final Class<?> type;
@@ -31,6 +35,10 @@ public final class Prefetcher {
     private final @Nullable Field field;
 
     private final long fieldOffset;
+
+    /** The offset of the last field, which is often in another cache line than the first. */
+    private final long endOffset;
+
     private Node[] children = {};
     private Object[] objects = {};
     private int count;
@@ -40,6 +48,8 @@ public final class Prefetcher {
       this.depth = depth;
       this.field = field;
       fieldOffset = field == null ? 0 : UnsafeApi.objectFieldOffset(field);
+      // Only a field's declared type guarantees the size of an object that has not been read.
+      endOffset = field != null && field.getType() == type ? findEndOffset(type) : 0;
     }
 
     /** Adds {@code object} to the batch, without reading it. */
@@ -50,6 +60,47 @@ public final class Prefetcher {
         }
         objects[count++] = object;
       }
+    }
+
+    /**
+     * Overwrites {@code footprint} with the objects of {@code root}'s graph, as many as fit, and
+     * pads it with nulls.
+     */
+    public void recordFootprint(Object root, @Nullable Object[] footprint) {
+      for (int i = appendGraph(root, footprint, 0); i < footprint.length; i++) {
+        appendObject(null, footprint, i);
+      }
+    }
+
+    private int appendGraph(@Nullable Object object, @Nullable Object[] footprint, int index) {
+      if (object == null) {
+        return index;
+      }
+      int nextIndex = appendObject(object, footprint, index);
+      if (object instanceof ArrayList<?> list && type == List.class) {
+        nextIndex =
+            appendObject(UnsafeApi.getReference(list, ELEMENTS_OFFSET), footprint, nextIndex);
+        for (int i = 0; i < Math.min(list.size(), MAX_ELEMENT_COUNT) && children.length > 0; i++) {
+          nextIndex = children[0].appendGraph(list.get(i), footprint, nextIndex);
+        }
+      } else if (object.getClass() == type && !type.isArray()) {
+        for (Node child : children) {
+          nextIndex =
+              child.appendGraph(
+                  UnsafeApi.getReference(object, child.fieldOffset), footprint, nextIndex);
+        }
+      }
+      return nextIndex;
+    }
+
+    /** Skips a store that changes nothing, because it would make the collector scan the array. */
+    @SuppressWarnings("ReferenceEquality")
+    private static int appendObject(
+        @Nullable Object object, @Nullable Object[] footprint, int index) {
+      if (index < footprint.length && footprint[index] != object) {
+        footprint[index] = object;
+      }
+      return index + 1;
     }
 
     private void addChildren() {
@@ -85,6 +136,17 @@ public final class Prefetcher {
   @SuppressWarnings("UnusedVariable")
   private int checksum;
 
+  private final Map<Class<?>, Class<?>> implementations;
+
+  public Prefetcher() {
+    this(Map.of());
+  }
+
+  /** Paths through a key of {@code implementations} continue only in instances of its value. */
+  public Prefetcher(Map<Class<?>, Class<?>> implementations) {
+    this.implementations = implementations;
+  }
+
   /**
    * Returns the node to which the roots of such graphs are added.
    *
@@ -107,7 +169,7 @@ public final class Prefetcher {
   public void loadGraphs() {
     for (List<Node> nodes : nodesByDepth) {
       for (Node node : nodes) {
-        loadObjects(node.objects, 0, node.count);
+        loadNode(node);
       }
       for (Node node : nodes) {
         node.addChildren();
@@ -124,6 +186,35 @@ public final class Prefetcher {
     checksum += sum;
   }
 
+  /** Loads the objects that {@link Node#recordFootprint} has listed. */
+  public void loadFootprint(@Nullable Object[] footprint) {
+    int sum = 0;
+    for (Object object : footprint) {
+      if (object == null) {
+        break;
+      }
+      sum += UnsafeApi.getByte(object, 0);
+    }
+    checksum += sum;
+  }
+
+  private void loadNode(Node node) {
+    int sum = 0;
+    for (int i = 0; i < node.count; i++) {
+      Object object = node.objects[i];
+      sum += UnsafeApi.getByte(object, 0) + UnsafeApi.getByte(object, node.endOffset);
+    }
+    checksum += sum;
+  }
+
+  private static long findEndOffset(Class<?> type) {
+    return Arrays.stream(type.getDeclaredFields())
+        .filter(field -> !Modifier.isStatic(field.getModifiers()))
+        .mapToLong(UnsafeApi::objectFieldOffset)
+        .max()
+        .orElse(0);
+  }
+
   private Node defineChild(Node parent, String name) {
     Field field = name.equals("*") ? null : findField(parent.type, name);
     for (Node child : parent.children) {
@@ -131,8 +222,8 @@ public final class Prefetcher {
         return child;
       }
     }
-    Node child =
-        addNode(field == null ? findElementType(parent) : field.getType(), parent.depth + 1, field);
+    Class<?> type = field == null ? findElementType(parent) : field.getType();
+    Node child = addNode(implementations.getOrDefault(type, type), parent.depth + 1, field);
     parent.children = Arrays.copyOf(parent.children, parent.children.length + 1);
     parent.children[parent.children.length - 1] = child;
     return child;

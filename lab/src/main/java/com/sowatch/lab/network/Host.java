@@ -83,7 +83,7 @@ abstract sealed class Host extends Alarm implements TrackerTransport
     if (outcome.isRunningAtSource()) {
       uplink.admitRequest(request, outcome, nowMs);
     } else {
-      group.sendProgress(request, outcome, 0, 0, nowMs);
+      group.rejectRequest(request, outcome, nowMs);
     }
   }
 

@@ -238,8 +238,15 @@ public final class HostGroup {
     runtime.sendTransferMessage(PeerIds.findHostGroup(message.recipientId(), groupCount), message);
   }
 
+  void rejectRequest(TransferMessage.Request request, Outcome outcome, long nowMs) {
+    sendProgress(
+        request.recipientId(), request.viewerId(), request.transferId(), outcome, 0, 0, nowMs);
+  }
+
   void sendProgress(
-      TransferMessage.Request request,
+      long sourceId,
+      long viewerId,
+      int transferId,
       Outcome outcome,
       double byteCount,
       double bytesPerMs,
@@ -247,17 +254,10 @@ public final class HostGroup {
     Geography geography = world.geography();
     int roundTripMs =
         geography.getRoundTripMs(
-            geography.getProximity(
-                PeerIds.getLocation(request.recipientId()),
-                PeerIds.getLocation(request.viewerId())));
+            geography.getProximity(PeerIds.getLocation(sourceId), PeerIds.getLocation(viewerId)));
     sendTransferMessage(
         new TransferMessage.Progress(
-            request.viewerId(),
-            nowMs + roundTripMs / 2,
-            request.transferId(),
-            outcome,
-            byteCount,
-            bytesPerMs));
+            viewerId, nowMs + roundTripMs / 2, transferId, outcome, byteCount, bytesPerMs));
   }
 
   private void applyTransferMessage(TransferMessage message, long nowMs) {
@@ -266,7 +266,7 @@ public final class HostGroup {
       wheel.schedule(host.pauseEndMs, timeMs -> applyTransferMessage(message, timeMs));
     } else if (message instanceof TransferMessage.Request request) {
       if (host == null) {
-        sendProgress(request, Outcome.DEPARTED, 0, 0, nowMs);
+        rejectRequest(request, Outcome.DEPARTED, nowMs);
       } else {
         host.onRequest(request, nowMs);
       }

@@ -1,59 +1,103 @@
 package com.sowatch.lab.network;
 
-import com.sowatch.client.logic.Transfer;
 import com.sowatch.lab.memory.Prefetcher;
 import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.protocol.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Prefetches the state that a group's next tasks will use. A host has dozens of objects, and none
- * is still cached at its next event. Deeper paths load more than a task uses, and were slower.
+ * is still cached at its next event. Those that outlive a piece are listed in its footprint, which
+ * is loaded without following references. A missing or needless path costs only time.
  */
 final class HostPrefetcher {
+  static final int FOOTPRINT_LENGTH = 77;
+
   /** A simulation's groups share threads, and the prefetcher's own state must stay cached. */
   private static final ThreadLocal<HostPrefetcher> INSTANCES =
       ThreadLocal.withInitial(HostPrefetcher::new);
 
-  private final Prefetcher prefetcher = new Prefetcher();
+  private static final Map<Class<?>, Class<?>> IMPLEMENTATIONS =
+      Map.of(ViewerLogic.class, AgentLogic.class);
+
+  private static final Prefetcher.Node FOOTPRINT =
+      new Prefetcher(IMPLEMENTATIONS)
+          .defineGraph(
+              ViewerHost.class,
+              """
+              identity.address clock downlink.downloads probe profile
+              inventory.reportedRuns.* inventory.expiringKeys inventory.listener
+              logic.agent.fetcher.monitor.latency logic.agent.fetcher.queue.bufferPolicy
+              logic.agent.fetcher.queue.jobs logic.agent.fetcher.queue.playback
+              logic.agent.requester.membership logic.agent.client.allocator.shares
+              logic.agent.client.links.*.holdings.changes.* logic.agent.client.links.*.share
+              logic.agent.leaseBook.leases.*.assignment.ticket
+              recorder.links.* recorder.cache recorder.playback.fetches recorder.lists.leases.*.grant
+              """);
+
+  private final Prefetcher prefetcher = new Prefetcher(IMPLEMENTATIONS);
+  private final List<Object> viewers = new ArrayList<>();
+  private final Prefetcher footprintLoader = new Prefetcher();
+  private final Prefetcher.Node footprints =
+      footprintLoader.defineGraph(ViewerHost.class, "footprint");
   private final Prefetcher.Node polledViewers =
       prefetcher.defineGraph(
           ViewerHost.class,
-          "logic inventory.recentPieces downlink.downloads recorder.lists recorder.playback");
+          "inventory.recentPieces downlink.downloads.*.transfer logic.agent.fetcher.queue.jobs.*");
   private final Prefetcher.Node answeredViewers =
       prefetcher.defineGraph(
-          ViewerHost.class, "logic inventory.recentPieces recorder.lists recorder.links");
+          ViewerHost.class,
+          "inventory.recentPieces recorder.links.*.pendingExchange.offer.update.holdings");
   private final Prefetcher.Node downloadingViewers =
       prefetcher.defineGraph(ViewerHost.class, "downlink.downloads.*.transfer");
   private final Prefetcher.Node uploadingViewers =
       prefetcher.defineGraph(
           ViewerHost.class,
-          "profile identity.address inventory.recentPieces recorder.cache uplink.uploads"
-              + " uplink.gate");
+          "profile identity.address inventory.recentPieces recorder.cache uplink.uploads.*"
+              + " uplink.gate.slots.*");
   private final Prefetcher.Node uploadingServers =
       prefetcher.defineGraph(
           ServerHost.class, "recorder identity.address titleIds uplink.uploads uplink.gate");
-  private final Prefetcher.Node transfers =
-      prefetcher.defineGraph(Transfer.class, "source ticket title");
   private final Prefetcher.Node replies =
       prefetcher.defineGraph(Reply.class, "acknowledgement.stamp");
   private final Prefetcher.Node requests =
       prefetcher.defineGraph(TransferMessage.Request.class, "ticket");
 
+  /** Call after the viewer's shards or leases may have changed. */
+  static void updateFootprint(ViewerHost viewer) {
+    FOOTPRINT.recordFootprint(viewer, viewer.footprint);
+  }
+
   /** See {@link TimerWheel.Lookahead}. */
   static void prefetchTasks(Object[] tasks, long[] timesMs, int count) {
-    HostPrefetcher instance = INSTANCES.get();
-    instance.prefetcher.loadObjects(tasks, 0, count);
+    INSTANCES.get().loadState(tasks, timesMs, count);
+  }
+
+  private void loadState(Object[] tasks, long[] timesMs, int count) {
+    prefetcher.loadObjects(tasks, 0, count);
     for (int i = 0; i < count; i++) {
-      instance.addRoots(tasks[i], timesMs[i]);
+      addRoots(tasks[i], timesMs[i]);
     }
-    instance.prefetcher.loadGraphs();
+    footprintLoader.loadGraphs();
+    for (Object host : viewers) {
+      if (host instanceof ViewerHost viewer) {
+        footprintLoader.loadFootprint(viewer.footprint);
+      }
+    }
+    viewers.clear();
+    prefetcher.loadGraphs();
   }
 
   /** Decides from the task alone: reading any other object here would wait for its miss. */
   private void addRoots(Object task, long timeMs) {
     if (task instanceof HostGroup.ReplyDelivery delivery) {
       replies.addObject(delivery.reply());
-      answeredViewers.addObject(delivery.group().hosts.findBySerial(delivery.peerId()));
+      if (!PeerIds.isServer(delivery.peerId())) {
+        addViewer(answeredViewers, delivery.group().hosts.findBySerial(delivery.peerId()));
+      }
     } else if (task instanceof HostGroup.MessageDelivery delivery) {
       Prefetcher.Node sources =
           PeerIds.isServer(delivery.peerId()) ? uploadingServers : uploadingViewers;
@@ -61,10 +105,17 @@ final class HostPrefetcher {
       (delivery.isProgress() ? downloadingViewers : sources)
           .addObject(delivery.group().hosts.findBySerial(delivery.peerId()));
     } else if (task instanceof ViewerHost viewer && viewer.isSetTo(timeMs)) {
-      polledViewers.addObject(viewer);
+      addViewer(polledViewers, viewer);
     } else if (task instanceof Download download && download.isSetTo(timeMs)) {
-      polledViewers.addObject(download.viewer);
-      transfers.addObject(download.transfer);
+      addViewer(polledViewers, download.viewer);
+    }
+  }
+
+  private void addViewer(Prefetcher.Node graph, @Nullable Object viewer) {
+    if (viewer != null) {
+      graph.addObject(viewer);
+      footprints.addObject(viewer);
+      viewers.add(viewer);
     }
   }
 }

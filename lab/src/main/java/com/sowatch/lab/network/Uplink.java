@@ -12,7 +12,9 @@ import java.util.List;
  */
 final class Uplink extends Alarm {
   private final class Upload implements UploadGate.Upload {
-    final TransferMessage.Request request;
+    final long viewerId;
+    final int transferId;
+    final int byteCount;
     final Outcome outcome;
     double maxBytesPerMs;
     double bytesPerMs;
@@ -21,7 +23,9 @@ final class Uplink extends Alarm {
     long endMs = NEVER;
 
     Upload(TransferMessage.Request request, Outcome outcome) {
-      this.request = request;
+      viewerId = request.viewerId();
+      transferId = request.transferId();
+      byteCount = request.byteCount();
       this.outcome = outcome;
       maxBytesPerMs = request.maxBytesPerMs();
     }
@@ -34,7 +38,7 @@ final class Uplink extends Alarm {
 
   private final Host host;
   private final UploadGate gate;
-  private final List<Upload> uploads = new ArrayList<>(0);
+  private final List<Upload> uploads = new ArrayList<>(2);
   private double level = Double.POSITIVE_INFINITY;
 
   Uplink(Host host, long incarnation, int slotCount) {
@@ -63,7 +67,7 @@ final class Uplink extends Alarm {
       host.getRecorder().onUploadStarted(request.titleId(), request.piece(), nowMs);
     } else {
       Outcome refusal = verdict == UploadGate.Verdict.BUSY ? Outcome.BUSY : Outcome.INVALID_TICKET;
-      host.group.sendProgress(request, refusal, 0, 0, nowMs);
+      host.group.rejectRequest(request, refusal, nowMs);
     }
     allocateRates(nowMs);
   }
@@ -71,8 +75,7 @@ final class Uplink extends Alarm {
   void applyLimit(TransferMessage.Limit limit, long nowMs) {
     removeFinishedUploads(nowMs);
     for (Upload upload : uploads) {
-      if (upload.request.viewerId() == limit.viewerId()
-          && upload.request.transferId() == limit.transferId()) {
+      if (upload.viewerId == limit.viewerId() && upload.transferId == limit.transferId()) {
         upload.maxBytesPerMs = limit.maxBytesPerMs();
         if (limit.maxBytesPerMs() == 0) {
           removeUpload(upload, nowMs);
@@ -157,8 +160,14 @@ final class Uplink extends Alarm {
     upload.sentBytes += upload.bytesPerMs * (nowMs - upload.updatedMs);
     upload.updatedMs = nowMs;
     upload.bytesPerMs = bytesPerMs;
-    upload.endMs =
-        FairShare.computeEndMs(nowMs, upload.request.byteCount() - upload.sentBytes, bytesPerMs);
-    host.group.sendProgress(upload.request, outcome, upload.sentBytes, bytesPerMs, nowMs);
+    upload.endMs = FairShare.computeEndMs(nowMs, upload.byteCount - upload.sentBytes, bytesPerMs);
+    host.group.sendProgress(
+        host.peerId,
+        upload.viewerId,
+        upload.transferId,
+        outcome,
+        upload.sentBytes,
+        bytesPerMs,
+        nowMs);
   }
 }

@@ -30,6 +30,9 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   /** A new HTTPS connection to the account service, and a request. */
   private static final int DESCRIPTOR_DELAY_MS = 250;
 
+  /** See {@link HostPrefetcher}. */
+  final @Nullable Object[] footprint = new Object[HostPrefetcher.FOOTPRINT_LENGTH];
+
   final ViewerLogic logic;
   final PieceInventory inventory;
   final ViewerProbe probe;
@@ -104,6 +107,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     recorder.onPlay(step.title(), piece, nowMs);
     probe.onPlay(titleId, piece);
     poll(nowMs);
+    HostPrefetcher.updateFootprint(this);
   }
 
   void leave(boolean withNotice, long nowMs) {
@@ -258,6 +262,9 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     } else {
       logic.onReply(reply, getLocalTime(nowMs));
       poll(nowMs);
+      if (reply.list() != null) {
+        HostPrefetcher.updateFootprint(this);
+      }
     }
   }
 

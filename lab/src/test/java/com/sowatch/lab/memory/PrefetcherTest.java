@@ -1,9 +1,11 @@
 package com.sowatch.lab.memory;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +30,24 @@ class PrefetcherTest {
     roots.addObject(null);
 
     assertThatCode(prefetcher::loadGraphs).doesNotThrowAnyException();
+  }
+
+  @Test
+  void footprintListsTheGraphAndIsPaddedOrTruncated() {
+    Prefetcher.Node roots = prefetcher.defineGraph(Root.class, "leaf.values list.*");
+    var leaf = new Leaf(new int[0], -1);
+    var root = new Root(new ArrayList<>(List.of(leaf)), null, leaf);
+    Object[] footprint = new Object[7];
+    Arrays.fill(footprint, "stale");
+    Object[] shortFootprint = new Object[2];
+
+    roots.recordFootprint(root, footprint);
+    roots.recordFootprint(root, shortFootprint);
+
+    Object[] listElements = {leaf};
+    assertThat(footprint)
+        .containsExactly(root, leaf, leaf.values(), root.list(), listElements, leaf, null);
+    assertThat(shortFootprint).containsExactly(root, leaf);
   }
 
   @ParameterizedTest
