@@ -83,7 +83,11 @@ public final class Prefetcher {
         for (int i = 0; i < Math.min(list.size(), MAX_ELEMENT_COUNT) && children.length > 0; i++) {
           nextIndex = children[0].appendGraph(list.get(i), footprint, nextIndex);
         }
-      } else if (object.getClass() == type && !type.isArray()) {
+      } else if (object instanceof Object[] array) {
+        for (int i = 0; i < Math.min(array.length, MAX_ELEMENT_COUNT) && children.length > 0; i++) {
+          nextIndex = children[0].appendGraph(array[i], footprint, nextIndex);
+        }
+      } else if (object.getClass() == type) {
         for (Node child : children) {
           nextIndex =
               child.appendGraph(

@@ -35,7 +35,8 @@ final class HostPrefetcher {
               logic.agent.requester.membership logic.agent.client.allocator.shares
               logic.agent.client.links.*.holdings.changes.* logic.agent.client.links.*.share
               logic.agent.leaseBook.leases.*.assignment.ticket
-              recorder.links.* recorder.cache recorder.playback.fetches recorder.lists.leases.*.grant
+              recorder.links.records.* recorder.cache.ranges recorder.playback.fetches.records.*
+              recorder.lists.leases.records.*
               """);
 
   private final Prefetcher prefetcher = new Prefetcher(IMPLEMENTATIONS);
@@ -50,13 +51,13 @@ final class HostPrefetcher {
   private final Prefetcher.Node answeredViewers =
       prefetcher.defineGraph(
           ViewerHost.class,
-          "inventory.recentPieces recorder.links.*.pendingExchange.offer.update.holdings");
+          "inventory.recentPieces logic.agent.requester.membership.primary.pendingExchange.offer.update");
   private final Prefetcher.Node downloadingViewers =
       prefetcher.defineGraph(ViewerHost.class, "downlink.downloads.*.transfer");
   private final Prefetcher.Node uploadingViewers =
       prefetcher.defineGraph(
           ViewerHost.class,
-          "profile identity.address inventory.recentPieces recorder.cache uplink.uploads.*"
+          "profile identity.address inventory.recentPieces recorder.cache.ranges uplink.uploads.*"
               + " uplink.gate.slots.*");
   private final Prefetcher.Node uploadingServers =
       prefetcher.defineGraph(
