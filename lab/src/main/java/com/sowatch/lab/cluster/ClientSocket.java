@@ -12,6 +12,7 @@ import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.auth.SessionKeyDeriver;
 import com.sowatch.protocol.auth.Token;
+import com.sowatch.protocol.wire.AesGcm;
 import com.sowatch.protocol.wire.ClientCodec;
 import com.sowatch.source.net.UdpSocket;
 import io.netty.channel.ManualIoEventLoop;
@@ -21,9 +22,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -41,15 +40,21 @@ final class ClientSocket implements AutoCloseable {
   /** Longer than the wait for the latest start time plus the longest scenario. */
   static final Duration TOKEN_VALIDITY = Duration.ofDays(4);
 
+  /**
+   * Nettle halves what the generator allocates (journal/cluster-generator.md). It is off by default
+   * because it needs a system library; turn it on when the generator limits the size of a run.
+   */
+  private static final boolean USES_NETTLE = Boolean.getBoolean("sowatch.lab.nettle");
+
   private final ManualIoEventLoop loop =
       new ManualIoEventLoop(Thread.currentThread(), UdpSocket.createIoHandlerFactory());
   private final UdpSocket socket;
-  private final ClientCodec codec = new ClientCodec();
+  private final ClientCodec codec =
+      new ClientCodec(USES_NETTLE ? new NettleAesGcm() : AesGcm.createDefault());
   private final SessionKeyDeriver deriver;
   private final int keyId;
   private final long expiryEpochSecond;
   private final Geography geography;
-  private final Map<Endpoint, InetSocketAddress> trackerAddresses = new HashMap<>();
 
   /** By peer id, the addresses that a host has used apart from its first. */
   private final Long2ObjectHashMap<Set<Endpoint>> otherAddresses = new Long2ObjectHashMap<>();
@@ -69,22 +74,29 @@ final class ClientSocket implements AutoCloseable {
     socket.startReceiving(this::receiveDatagram);
   }
 
-  /** Queues an exchange until {@link #poll}. */
-  void writeExchange(HostIdentity sender, Endpoint tracker, Exchange exchange) {
+  /** Returns the datagram, in a buffer that the next call overwrites. */
+  ByteBuffer sealExchange(HostIdentity sender, Exchange exchange) {
     if (!sender.address().hasSameAddress(geography.getEndpoint(sender.peerId()))) {
       otherAddresses.computeIfAbsent(sender.peerId(), _ -> new HashSet<>()).add(sender.address());
     }
     try {
       Token token = createToken(sender.peerId(), sender.address());
-      ByteBuffer datagram =
-          codec.sealExchange(new Credential(token, deriver.deriveKey(token)), exchange);
-      if (!socket.write(
-          datagram, trackerAddresses.computeIfAbsent(tracker, Endpoint::toSocketAddress))) {
-        discardedCount++;
-      }
+      return codec.sealExchange(
+          new Credential(token, deriver.deriveKey(token)),
+          exchange,
+          DepartureQueue.LENGTH_MULTIPLE);
     } catch (RejectedException e) {
       throw new IllegalStateException("the key ring lacks its active key " + keyId, e);
     }
+  }
+
+  /** Queues concatenated datagrams until {@link #poll}, and returns their number. */
+  int writeBatch(ByteBuffer datagrams, int datagramBytes, InetSocketAddress tracker) {
+    int count = datagrams.remaining() / datagramBytes;
+    if (!socket.writeBatch(datagrams, datagramBytes, tracker)) {
+      discardedCount += count;
+    }
+    return count;
   }
 
   /** Sends the queued exchanges and handles the replies that have arrived, without blocking. */

@@ -5,12 +5,10 @@ import com.google.common.collect.Interners;
 import com.sowatch.lab.check.Measurements;
 import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.check.PartitionRecorder;
-import com.sowatch.lab.memory.Prefetcher;
 import com.sowatch.lab.network.DatagramModel;
 import com.sowatch.lab.network.HostGroup;
 import com.sowatch.lab.network.HostIdentity;
 import com.sowatch.lab.network.HostRuntime;
-import com.sowatch.lab.network.TimerWheel;
 import com.sowatch.lab.network.TransferMessage;
 import com.sowatch.lab.network.ViewerLogic;
 import com.sowatch.lab.workload.World;
@@ -23,10 +21,11 @@ import com.sowatch.protocol.auth.KeyRing;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongConsumer;
+import java.util.function.IntConsumer;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -54,25 +53,6 @@ final class Generator implements HostRuntime, AutoCloseable {
   /** A shorter lag cannot make a retransmission timeout expire before a received reply. */
   private static final int MIN_SUSPENSION_MS = 10;
 
-  /** An exchange in the modelled network. */
-  private final class Departure implements TimerWheel.Task {
-    private final HostIdentity sender;
-    private final Endpoint tracker;
-    private final Exchange exchange;
-
-    Departure(HostIdentity sender, Endpoint tracker, Exchange exchange) {
-      this.sender = sender;
-      this.tracker = tracker;
-      this.exchange = exchange;
-    }
-
-    @Override
-    public void run(long nowMs) {
-      recorder.getMeasurements().add(Metric.SENT_EXCHANGES, nowMs, 1);
-      socket.writeExchange(sender, tracker, exchange);
-    }
-  }
-
   private record Arrival(long peerId, Reply reply) {}
 
   private final long endMs;
@@ -80,13 +60,7 @@ final class Generator implements HostRuntime, AutoCloseable {
   private final PartitionRecorder recorder;
   private final TransferRouter.Port port;
   private final DatagramModel datagrams;
-  private final Prefetcher prefetcher = new Prefetcher();
-  private final Prefetcher.Node departureGraph =
-      prefetcher.defineGraph(
-          Departure.class,
-          "sender.address tracker exchange.echo exchange.demand exchange.usage.leases.*"
-              + " exchange.offer.update.holdings.*.items.bounds");
-  private final TimerWheel departures = new TimerWheel(this::prefetchDepartures);
+  private final DepartureQueue departures;
   private final ClientSocket socket;
   private final HostGroup group;
   private final List<Arrival> arrivals = new ArrayList<>();
@@ -109,6 +83,7 @@ final class Generator implements HostRuntime, AutoCloseable {
     datagrams =
         new DatagramModel(
             world.scenario(), world.seeds().createRandom("datagrams", port.getGroupIndex()));
+    departures = new DepartureQueue(port.getGroupIndex(), this::sendBatch);
     group =
         new HostGroup(
             world,
@@ -151,7 +126,7 @@ final class Generator implements HostRuntime, AutoCloseable {
       port.receiveMessages(group::deliverTransferMessage);
       group.runUntil(Math.min(endMs, Math.min(nowMs, doneMs + MAX_STEP_MS)));
       time.setProgress(thread, group.getNowMs());
-      departures.runUntil(time.getNowMs(clock) + 1);
+      departures.sendUntil(time.getNowMs(clock) + 1);
       socket.poll();
       deliverReplies(time.getNowMs(clock));
       for (long timeMs = doneMs; timeMs < group.getNowMs(); timeMs++) {
@@ -173,7 +148,10 @@ final class Generator implements HostRuntime, AutoCloseable {
   public void sendExchange(HostIdentity sender, Endpoint tracker, Exchange exchange, long nowMs) {
     if (!state.unreachableTrackers.contains(tracker)) {
       forEachCopy(
-          nowMs, timeMs -> departures.schedule(timeMs, new Departure(sender, tracker, exchange)));
+          nowMs,
+          delayMs ->
+              departures.addDatagram(
+                  socket.sealExchange(sender, exchange), tracker, nowMs, delayMs));
     }
   }
 
@@ -187,11 +165,10 @@ final class Generator implements HostRuntime, AutoCloseable {
     socket.close();
   }
 
-  private void prefetchDepartures(Object[] tasks, long[] timesMs, int count) {
-    for (int i = 0; i < count; i++) {
-      departureGraph.addObject(tasks[i]);
-    }
-    prefetcher.loadGraphs();
+  private void sendBatch(
+      ByteBuffer batch, int datagramBytes, InetSocketAddress tracker, long nowMs) {
+    int count = socket.writeBatch(batch, datagramBytes, tracker);
+    recorder.getMeasurements().add(Metric.SENT_EXCHANGES, nowMs, count);
   }
 
   private void countReply(Reply reply, long nowMs) {
@@ -234,8 +211,9 @@ final class Generator implements HostRuntime, AutoCloseable {
       countReply(arrival.reply(), nowMs);
       forEachCopy(
           nowMs,
-          timeMs -> {
-            if (timeMs - nowMs > HostGroup.OVERDUE_DELAY_MS) {
+          delayMs -> {
+            long timeMs = nowMs + delayMs;
+            if (delayMs > HostGroup.OVERDUE_DELAY_MS) {
               group.deliverOverdueReply(arrival.peerId(), arrival.reply(), nowMs, timeMs);
             } else {
               group.deliverReply(arrival.peerId(), arrival.reply(), timeMs);
@@ -249,15 +227,15 @@ final class Generator implements HostRuntime, AutoCloseable {
     arrivals.clear();
   }
 
-  /** Passes the time at which each copy of a datagram leaves the modelled network. */
-  private void forEachCopy(long nowMs, LongConsumer action) {
+  /** Passes the delay of each copy of a datagram that the modelled network delivers. */
+  private void forEachCopy(long nowMs, IntConsumer action) {
     int delayMs = datagrams.sampleDelayMs(nowMs);
     if (delayMs != DatagramModel.LOST) {
-      action.accept(nowMs + delayMs);
+      action.accept(delayMs);
     }
     int duplicateDelayMs = datagrams.sampleDuplicateDelayMs(nowMs);
     if (duplicateDelayMs != DatagramModel.LOST) {
-      action.accept(nowMs + duplicateDelayMs);
+      action.accept(duplicateDelayMs);
     }
   }
 

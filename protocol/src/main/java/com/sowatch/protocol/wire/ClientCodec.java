@@ -22,16 +22,28 @@ public final class ClientCodec {
     this(NonceSequence.startAtRandom());
   }
 
+  public ClientCodec(AesGcm aesGcm) {
+    cipher = new DatagramCipher(aesGcm, NonceSequence.startAtRandom());
+  }
+
   ClientCodec(NonceSequence nonces) {
     cipher = new DatagramCipher(nonces);
   }
 
   /** Returns the datagram, in a buffer that the next call overwrites. */
   public ByteBuffer sealExchange(Credential credential, Exchange exchange) {
+    return sealExchange(credential, exchange, 1);
+  }
+
+  /** Also pads the datagram to a multiple of {@code lengthMultiple}, or to the maximum length. */
+  public ByteBuffer sealExchange(Credential credential, Exchange exchange, int lengthMultiple) {
     credential.token().encode(cipher.startHeader(Datagrams.TO_TRACKER));
     int length = exchangeFormat.encodeExchange(exchange, cipher.startPlaintext());
+    int minLength =
+        Math.max(cipher.getUnpaddedLength(length), Datagrams.getMinRequestLength(exchange));
+    int paddedLength = Math.ceilDiv(minLength, lengthMultiple) * lengthMultiple;
     return cipher.sealDatagram(
-        credential.sessionKey(), length, Datagrams.getMinRequestLength(exchange));
+        credential.sessionKey(), length, Math.min(paddedLength, Datagrams.MAX_BYTES));
   }
 
   /** Returns the peer id that selects the key for {@link #openReply}, which authenticates it. */

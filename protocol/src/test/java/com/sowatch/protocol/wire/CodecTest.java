@@ -57,6 +57,20 @@ class CodecTest {
     assertThat(opened.getCredential()).isEqualTo(credential);
   }
 
+  @Property(seed = "7")
+  void paddedExchangeHasTheNextMultipleOrTheMaximumLength(
+      @ForAll long seed, @ForAll boolean isLargest) throws Exception {
+    Exchange original = new MessageGenerator(seed, isLargest).generateExchange();
+    int length = client.sealExchange(ATTESTED_VIEWER, original).remaining();
+
+    ByteBuffer datagram = client.sealExchange(ATTESTED_VIEWER, original, 512);
+
+    assertThat(datagram.remaining())
+        .isIn(512, 1_024, Datagrams.MAX_BYTES)
+        .isBetween(length, length + 511);
+    assertThat(tracker.openExchange(datagram, NOW_SECOND).getExchange()).isEqualTo(original);
+  }
+
   @Property(seed = "2")
   void replySurvivesRoundTrip(@ForAll long seed, @ForAll boolean isAudit) throws Exception {
     Reply original = new MessageGenerator(seed, false).generateReply(isAudit, Limits.MAX_LIST_SIZE);

@@ -20,6 +20,7 @@ import io.netty.channel.socket.DatagramChannelConfig;
 import io.netty.channel.socket.DatagramPacket;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
+import io.netty.channel.unix.SegmentedDatagramPacket;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -121,12 +122,33 @@ public final class UdpSocket implements AutoCloseable {
   }
 
   /** Queues a copy of {@code datagram} until {@link #flush}; returns false if the queue is full. */
-  @SuppressWarnings("FutureReturnValueIgnored") // A failure reaches exceptionCaught.
   public boolean write(ByteBuffer datagram, InetSocketAddress recipient) {
+    return writeBatch(datagram, datagram.remaining(), recipient);
+  }
+
+  /**
+   * Like {@link #write}, for up to 64 concatenated datagrams of {@code datagramBytes} each. Where
+   * the kernel can split them (UDP segmentation offload), they pass its network stack only once.
+   * The recipient gets separate datagrams.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure reaches exceptionCaught.
+  public boolean writeBatch(ByteBuffer datagrams, int datagramBytes, InetSocketAddress recipient) {
     if (!channel.isWritable()) {
       return false;
     }
-    ByteBuf content = channel.alloc().directBuffer(datagram.remaining()).writeBytes(datagram);
+    ByteBuf content = channel.alloc().directBuffer(datagrams.remaining()).writeBytes(datagrams);
+    if (content.readableBytes() > datagramBytes
+        && channel instanceof EpollDatagramChannel
+        && EpollDatagramChannel.isSegmentedDatagramPacketSupported()) {
+      channel.write(
+          new SegmentedDatagramPacket(content, datagramBytes, recipient), channel.voidPromise());
+      return true;
+    }
+    while (content.readableBytes() > datagramBytes) {
+      channel.write(
+          new DatagramPacket(content.readRetainedSlice(datagramBytes), recipient),
+          channel.voidPromise());
+    }
     channel.write(new DatagramPacket(content, recipient), channel.voidPromise());
     return true;
   }
