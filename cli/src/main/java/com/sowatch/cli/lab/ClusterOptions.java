@@ -7,6 +7,7 @@ import com.sowatch.lab.cluster.HostResult;
 import com.sowatch.lab.cluster.HostSettings;
 import com.sowatch.lab.cluster.LocalFleet;
 import com.sowatch.lab.cluster.TrackerFleet;
+import com.sowatch.lab.launcher.CpuSet;
 import com.sowatch.lab.launcher.Directories;
 import com.sowatch.lab.report.RunDescription;
 import com.sowatch.lab.scenario.Scenario;
@@ -50,6 +51,15 @@ final class ClusterOptions {
   List<String> trackerJvmOptions = List.of();
 
   @Option(
+      names = "--tracker-cpus",
+      split = ":",
+      paramLabel = "LIST",
+      description =
+          "CPU lists, such as 4-7, assigned in turn to the trackers that the lab starts."
+              + " The generator gets the other CPUs.")
+  List<String> trackerCpuLists = List.of();
+
+  @Option(
       names = "--threads",
       paramLabel = "N",
       description = "Generator threads. Default: one for 25,000 viewers, at most 20.")
@@ -77,6 +87,7 @@ final class ClusterOptions {
   private boolean isSet() {
     return !trackerUrls.isEmpty()
         || !trackerJvmOptions.isEmpty()
+        || !trackerCpuLists.isEmpty()
         || Stream.of(keyFile, trustFile, threadCount, directory, auditShare)
             .anyMatch(Objects::nonNull);
   }
@@ -90,6 +101,9 @@ final class ClusterOptions {
       throws IOException, InterruptedException {
     if (trackerUrls.isEmpty() != (keyFile == null)) {
       throw new IllegalArgumentException("--trackers and --key-file must be given together");
+    }
+    if (!trackerUrls.isEmpty() && !trackerCpuLists.isEmpty()) {
+      throw new IllegalArgumentException("--tracker-cpus does not apply to running --trackers");
     }
     var host =
         new HostSettings(
@@ -123,7 +137,11 @@ final class ClusterOptions {
     }
     progress.printStep(
         "starting " + world.scenario().trackers().count() + " trackers in " + workDirectory);
-    return LocalFleet.startFleet(world, workDirectory, trackerJvmOptions);
+    return LocalFleet.startFleet(
+        world,
+        workDirectory,
+        trackerJvmOptions,
+        trackerCpuLists.stream().map(CpuSet::parse).toList());
   }
 
   private synchronized void deleteTemporaryFiles(Path workDirectory, ProgressPrinter progress) {

@@ -109,7 +109,10 @@ final class CoreProcess {
     Path directory = files.getMemoryDirectory();
     LocalCluster cluster =
         LocalFleet.startFleet(
-                world, directory.resolve("trackers"), LocalCluster.Settings.SMALL_JVM_OPTIONS)
+                world,
+                directory.resolve("trackers"),
+                LocalCluster.Settings.SMALL_JVM_OPTIONS,
+                List.of())
             .cluster();
     cluster.getTrackers().forEach(tracker -> processes.add(tracker.getProcess()));
     MapPusher.prepareTrackers(cluster.getAdminClient(), world, directory);

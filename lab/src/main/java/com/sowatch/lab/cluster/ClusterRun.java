@@ -99,7 +99,7 @@ public final class ClusterRun {
     measurements.renameSeries(
         Measurements.TRACKER_PREFIX,
         address -> monitor.findTrackerName(Json.MAPPER.convertValue(address, Endpoint.class)));
-    if (fleet instanceof LocalFleet(LocalCluster cluster)) {
+    if (fleet instanceof LocalFleet(LocalCluster cluster, _)) {
       for (LocalTracker tracker : cluster.getTrackers()) {
         if (tracker.isStarted()) {
           tracker.getProcess().checkAlive();
@@ -155,6 +155,9 @@ public final class ClusterRun {
       }
       while (!unprepared.await(100, TimeUnit.MILLISECONDS)) {
         jobs.checkJobs();
+      }
+      if (fleet instanceof LocalFleet localFleet) {
+        localFleet.separateCpus();
       }
       RunClock clock = sharedClock == null ? RunClock.startAt(Instant.now()) : sharedClock;
       if (mesh != null) {

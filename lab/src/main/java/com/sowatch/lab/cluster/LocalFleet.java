@@ -1,7 +1,9 @@
 package com.sowatch.lab.cluster;
 
 import com.google.common.base.Splitter;
+import com.sowatch.lab.launcher.CpuSet;
 import com.sowatch.lab.launcher.LocalCluster;
+import com.sowatch.lab.launcher.LocalTracker;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.Trackers;
 import com.sowatch.lab.workload.World;
@@ -14,8 +16,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Tracker processes that the run starts on this machine. */
-public record LocalFleet(LocalCluster cluster) implements TrackerFleet {
+/**
+ * Tracker processes that the run starts on this machine.
+ *
+ * @param cpuSets assigned to the trackers in turn; empty if they share all CPUs with this process
+ */
+public record LocalFleet(LocalCluster cluster, List<CpuSet> cpuSets) implements TrackerFleet {
   /** The nominal steady load, from which an admission limit is computed before anything runs. */
   private static final double VIEWER_EXCHANGES_PER_SECOND = 0.26;
 
@@ -43,7 +49,8 @@ public record LocalFleet(LocalCluster cluster) implements TrackerFleet {
    *
    * @param jvmOptions of each tracker; they override the heap size that the scenario implies
    */
-  public static LocalFleet startFleet(World world, Path directory, List<String> jvmOptions)
+  public static LocalFleet startFleet(
+      World world, Path directory, List<String> jvmOptions, List<CpuSet> cpuSets)
       throws IOException, InterruptedException {
     Scenario scenario = world.scenario();
     TrackerTimeline.checkEvents(scenario);
@@ -56,9 +63,13 @@ public record LocalFleet(LocalCluster cluster) implements TrackerFleet {
         Splitter.on(' ')
             .omitEmptyStrings()
             .splitToList(System.getProperty(TRACKER_OPTIONS_PROPERTY, "")));
-    options.add(
-        "-XX:ActiveProcessorCount="
-            + Math.min(TRACKER_CORE_COUNT, Runtime.getRuntime().availableProcessors()));
+    int cpuCount = Runtime.getRuntime().availableProcessors();
+    if (!cpuSets.isEmpty()) {
+      // Rejects wrong lists before the slow start.
+      findGeneratorCpus(cpuSets);
+      cpuCount = cpuSets.getFirst().cpus().size();
+    }
+    options.add("-XX:ActiveProcessorCount=" + Math.min(TRACKER_CORE_COUNT, cpuCount));
     if (peakViewerCount >= PRETOUCH_VIEWER_COUNT) {
       options.add("-XX:+AlwaysPreTouch");
     }
@@ -76,7 +87,23 @@ public record LocalFleet(LocalCluster cluster) implements TrackerFleet {
     return new LocalFleet(
         LocalCluster.start(
             new LocalCluster.Settings(
-                directory, trackers.count(), trackers.shards(), options, admissionLimit)));
+                directory, trackers.count(), trackers.shards(), options, admissionLimit)),
+        cpuSets);
+  }
+
+  /** Confines the trackers to their CPUs, and this process to the others. */
+  void separateCpus() throws IOException {
+    if (!cpuSets.isEmpty()) {
+      List<LocalTracker> trackers = cluster.getTrackers();
+      for (int i = 0; i < trackers.size(); i++) {
+        trackers.get(i).confineToCpus(cpuSets.get(i % cpuSets.size()));
+      }
+      findGeneratorCpus(cpuSets).confineProcess(ProcessHandle.current().pid());
+    }
+  }
+
+  private static CpuSet findGeneratorCpus(List<CpuSet> cpuSets) throws IOException {
+    return CpuSet.readAffinity(ProcessHandle.current().pid()).subtractSubsets(cpuSets);
   }
 
   @Override

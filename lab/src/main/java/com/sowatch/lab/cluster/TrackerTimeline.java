@@ -47,13 +47,13 @@ final class TrackerTimeline {
     this.state = state;
     this.monitor = monitor;
     for (TrackerEvent event : listEvents(scenario)) {
-      if (fleet instanceof LocalFleet(LocalCluster cluster)) {
+      if (fleet instanceof LocalFleet(LocalCluster cluster, _)) {
         addFault(scenario.getStartMs(event), nowMs -> applyEvent(event, cluster, nowMs));
       } else {
         addFault(scenario.getStartMs(event) + EXTERNAL_DELAY_MS, _ -> {});
       }
     }
-    if (fleet instanceof LocalFleet(LocalCluster cluster)
+    if (fleet instanceof LocalFleet(LocalCluster cluster, _)
         && listEvents(scenario).stream()
             .anyMatch(event ->
                 event instanceof TrackerEvent.RestartTracker restart
@@ -84,7 +84,7 @@ final class TrackerTimeline {
       clock.sleepUntil(step.timeMs());
       step.action().run(clock.getNowMs());
     }
-    if (fleet instanceof LocalFleet(LocalCluster cluster)
+    if (fleet instanceof LocalFleet(LocalCluster cluster, _)
         && stepCount > 0
         && !isFaultUnfinished
         && fullTrackers.isEmpty()

@@ -18,6 +18,7 @@ public final class LocalTracker {
   private final TrackerConfig config;
   private final Path configFile;
   private final List<String> jvmOptions;
+  private List<String> wrapperCommand = List.of();
   private @Nullable ChildProcess process;
   private Duration earlierCpuTime = Duration.ZERO;
 
@@ -50,10 +51,17 @@ public final class LocalTracker {
 
     process =
         ChildProcess.start(
+            wrapperCommand,
             TrackerProcess.class.getName(),
             jvmOptions,
             List.of(configFile.toString()),
             getLogFile());
+  }
+
+  /** Confines the running process, and those of later starts. */
+  public synchronized void confineToCpus(CpuSet cpuSet) throws IOException {
+    cpuSet.confineProcess(getProcess().getProcessId());
+    wrapperCommand = cpuSet.createWrapperCommand();
   }
 
   /** Returns whether the tracker was started, and not killed or stopped through this object. */
