@@ -90,7 +90,7 @@ final class HoldingsLog {
     if (storedSequence < acknowledgedSequence) {
       // The shard has expired the record after a long silence.
       restartRegistration();
-    } else if (storedSequence >= firstSequence) {
+    } else if (storedSequence > acknowledgedSequence && storedSequence >= firstSequence) {
       acknowledgedSequence = storedSequence;
       changes.removeIf(change -> change.sequence <= storedSequence && change.items.isEmpty());
     }

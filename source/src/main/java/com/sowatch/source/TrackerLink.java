@@ -34,6 +34,7 @@ public final class TrackerLink {
 
   private static final long NEVER = Long.MAX_VALUE;
 
+  private final int shardId;
   final HoldingsLog holdings;
   final SlotAllocator.Share share;
   Route route;
@@ -72,6 +73,7 @@ public final class TrackerLink {
   private boolean isOutageExpected;
 
   TrackerLink(Route route, HoldingsLog holdings, SlotAllocator.Share share, long nowMs) {
+    shardId = route.shardId();
     this.route = route;
     this.holdings = holdings;
     this.share = share;
@@ -80,7 +82,7 @@ public final class TrackerLink {
   }
 
   public int getShardId() {
-    return route.shardId();
+    return shardId;
   }
 
   /** Registers {@code items} as all that the source holds in {@code scope}. */

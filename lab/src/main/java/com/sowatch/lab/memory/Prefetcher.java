@@ -48,8 +48,7 @@ public final class Prefetcher {
       this.depth = depth;
       this.field = field;
       fieldOffset = field == null ? 0 : UnsafeApi.objectFieldOffset(field);
-      // Only a field's declared type guarantees the size of an object that has not been read.
-      endOffset = field != null && field.getType() == type ? findEndOffset(type) : 0;
+      endOffset = findEndOffset(type);
     }
 
     /** Adds {@code object} to the batch, without reading it. */
@@ -206,7 +205,12 @@ public final class Prefetcher {
     int sum = 0;
     for (int i = 0; i < node.count; i++) {
       Object object = node.objects[i];
-      sum += UnsafeApi.getByte(object, 0) + UnsafeApi.getByte(object, node.endOffset);
+      // The processor predicts this branch, so the loads do not wait for the object's header.
+      if (object.getClass() == node.type) {
+        sum +=
+            UnsafeApi.getByte(object, node.endOffset / 2)
+                + UnsafeApi.getByte(object, node.endOffset);
+      }
     }
     checksum += sum;
   }

@@ -1,8 +1,6 @@
 package com.sowatch.lab.network;
 
 import com.sowatch.lab.memory.Prefetcher;
-import com.sowatch.lab.workload.PeerIds;
-import com.sowatch.protocol.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,11 +18,8 @@ final class HostPrefetcher {
   private static final ThreadLocal<HostPrefetcher> INSTANCES =
       ThreadLocal.withInitial(HostPrefetcher::new);
 
-  private static final Map<Class<?>, Class<?>> IMPLEMENTATIONS =
-      Map.of(ViewerLogic.class, AgentLogic.class);
-
-  private static final Prefetcher.Node FOOTPRINT =
-      new Prefetcher(IMPLEMENTATIONS)
+  private static final Prefetcher.Node VIEWER_GRAPH =
+      new Prefetcher(Map.of(ViewerLogic.class, AgentLogic.class))
           .defineGraph(
               ViewerHost.class,
               """
@@ -39,37 +34,18 @@ final class HostPrefetcher {
               recorder.lists.leases.records.*
               """);
 
-  private final Prefetcher prefetcher = new Prefetcher(IMPLEMENTATIONS);
+  private final Prefetcher prefetcher = new Prefetcher();
   private final List<Object> viewers = new ArrayList<>();
-  private final Prefetcher footprintLoader = new Prefetcher();
-  private final Prefetcher.Node footprints =
-      footprintLoader.defineGraph(ViewerHost.class, "footprint");
-  private final Prefetcher.Node polledViewers =
-      prefetcher.defineGraph(
-          ViewerHost.class,
-          "inventory.recentPieces downlink.downloads.*.transfer logic.agent.fetcher.queue.jobs.*");
-  private final Prefetcher.Node answeredViewers =
-      prefetcher.defineGraph(
-          ViewerHost.class,
-          "inventory.recentPieces logic.agent.requester.membership.primary.pendingExchange.offer.update");
+  private final Prefetcher.Node footprints = prefetcher.defineGraph(ViewerHost.class, "footprint");
   private final Prefetcher.Node downloadingViewers =
       prefetcher.defineGraph(ViewerHost.class, "downlink.downloads.*.transfer");
-  private final Prefetcher.Node uploadingViewers =
-      prefetcher.defineGraph(
-          ViewerHost.class,
-          "profile identity.address inventory.recentPieces recorder.cache.ranges uplink.uploads.*"
-              + " uplink.gate.slots.*");
-  private final Prefetcher.Node uploadingServers =
-      prefetcher.defineGraph(
-          ServerHost.class, "recorder identity.address titleIds uplink.uploads uplink.gate");
-  private final Prefetcher.Node replies =
-      prefetcher.defineGraph(Reply.class, "acknowledgement.stamp");
+  private final Prefetcher.Node downloads = prefetcher.defineGraph(Download.class, "transfer");
   private final Prefetcher.Node requests =
       prefetcher.defineGraph(TransferMessage.Request.class, "ticket");
 
   /** Call after the viewer's shards or leases may have changed. */
   static void updateFootprint(ViewerHost viewer) {
-    FOOTPRINT.recordFootprint(viewer, viewer.footprint);
+    VIEWER_GRAPH.recordFootprint(viewer, viewer.footprint);
   }
 
   /** See {@link TimerWheel.Lookahead}. */
@@ -82,41 +58,35 @@ final class HostPrefetcher {
     for (int i = 0; i < count; i++) {
       addRoots(tasks[i], timesMs[i]);
     }
-    footprintLoader.loadGraphs();
+    prefetcher.loadGraphs();
     for (Object host : viewers) {
       if (host instanceof ViewerHost viewer) {
-        footprintLoader.loadFootprint(viewer.footprint);
+        prefetcher.loadFootprint(viewer.footprint);
       }
     }
     viewers.clear();
-    prefetcher.loadGraphs();
   }
 
   /** Decides from the task alone: reading any other object here would wait for its miss. */
   private void addRoots(Object task, long timeMs) {
     if (task instanceof HostGroup.ReplyDelivery delivery) {
-      replies.addObject(delivery.reply());
-      if (!PeerIds.isServer(delivery.peerId())) {
-        addViewer(answeredViewers, delivery.group().hosts.findBySerial(delivery.peerId()));
-      }
+      addViewer(delivery.group().hosts.findBySerial(delivery.peerId()));
     } else if (task instanceof HostGroup.MessageDelivery delivery) {
-      Prefetcher.Node sources =
-          PeerIds.isServer(delivery.peerId()) ? uploadingServers : uploadingViewers;
-      requests.addObject(delivery.message());
-      (delivery.isProgress() ? downloadingViewers : sources)
-          .addObject(delivery.group().hosts.findBySerial(delivery.peerId()));
+      if (delivery.isProgress()) {
+        downloadingViewers.addObject(delivery.group().hosts.findBySerial(delivery.peerId()));
+      } else {
+        requests.addObject(delivery.message());
+      }
     } else if (task instanceof ViewerHost viewer && viewer.isSetTo(timeMs)) {
-      addViewer(polledViewers, viewer);
+      addViewer(viewer);
     } else if (task instanceof Download download && download.isSetTo(timeMs)) {
-      addViewer(polledViewers, download.viewer);
+      addViewer(download.viewer);
+      downloads.addObject(download);
     }
   }
 
-  private void addViewer(Prefetcher.Node graph, @Nullable Object viewer) {
-    if (viewer != null) {
-      graph.addObject(viewer);
-      footprints.addObject(viewer);
-      viewers.add(viewer);
-    }
+  private void addViewer(@Nullable Object viewer) {
+    footprints.addObject(viewer);
+    viewers.add(viewer);
   }
 }
