@@ -101,6 +101,11 @@ final class LoadMeter {
     shortageCount++;
   }
 
+  /** Returns the time up to which the load is recorded. */
+  long getRecordedMs() {
+    return recordedMs;
+  }
+
   double getUtilization() {
     return utilization;
   }

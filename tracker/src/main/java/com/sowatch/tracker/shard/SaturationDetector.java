@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An admitted viewer stays for many minutes, while compilation and other processes can change
  * the thread's capacity severalfold within a second. A crowd that fits is admitted up to nearly
- * full utilization. One that has to be shed is a storm, and would fill any limit, so it gets a
- * lower one. Members are shed only on a lasting backlog. See journal/admission.md.
+ * full utilization. One that has to be shed is a storm, and would fill any limit, so capacity is
+ * reserved. While the thread keeps up, the reserve is released to viewers that retry, or their
+ * retries would sustain the storm although they fit. Members are shed only on a lasting backlog.
+ * See journal/admission.md.
  */
 final class SaturationDetector {
   private static final double UTILIZATION_LIMIT = 0.9;
@@ -25,6 +27,11 @@ final class SaturationDetector {
   private static final double STORM_START_SHARE = 0.15;
 
   private static final double STORM_END_SHARE = 0.07;
+
+  /** A full reserve is released in this time, and restored in that time of saturating backlog. */
+  private static final double RESERVE_RELEASE_MS = 20_000;
+
+  private static final double RESERVE_RESTORE_MS = 2_000;
 
   /** Twice the usual rate, so that the number of members approaches its limit from below. */
   private static final double NEW_MEMBER_EXCHANGES_PER_SECOND = 0.5;
@@ -72,16 +79,30 @@ final class SaturationDetector {
   private final RandomGenerator random;
   private boolean isStorm;
 
+  /** From 0, for the normal limits, to 1, for those of a storm. */
+  private double retryReserve;
+
+  private long updatedMs;
+
   SaturationDetector(LoadMeter meter, RandomGenerator random) {
     this.meter = meter;
     this.random = random;
   }
 
-  /** Returns the refusal of an exchange that must be shed, else null. */
+  /** Treats the exchange as a retry. */
   @Nullable Refusal findRefusal(Purpose purpose) {
+    return findRefusal(purpose, true);
+  }
+
+  /**
+   * Returns the refusal of an exchange that must be shed, else null.
+   *
+   * @param isRetry whether the client may have been refused before
+   */
+  @Nullable Refusal findRefusal(Purpose purpose, boolean isRetry) {
     boolean isShed =
         switch (purpose) {
-          case JOIN, AUDIT -> shouldShedJoin();
+          case JOIN, AUDIT -> shouldShedJoin(isRetry);
           case REFRESH -> shouldShedMember(REFRESH_BACKLOG_MS);
           case REPAIR -> shouldShedMember(REPAIR_BACKLOG_MS);
           case HEARTBEAT -> shouldShedMember(HEARTBEAT_BACKLOG_MS);
@@ -98,33 +119,53 @@ final class SaturationDetector {
 
   /** Returns the multiple of the configured batch interval to use. */
   int getBatchFactor() {
-    return detectStorm() ? STORM_BATCH_FACTOR : 1;
+    updateStorm();
+    return isStorm ? STORM_BATCH_FACTOR : 1;
   }
 
-  private boolean detectStorm() {
-    double threshold = isStorm ? STORM_END_SHARE : STORM_START_SHARE;
-    isStorm = meter.getPeakSheddingShare() > threshold;
-    return isStorm;
+  private void updateStorm() {
+    boolean wasStorm = isStorm;
+    isStorm = meter.getPeakSheddingShare() > (wasStorm ? STORM_END_SHARE : STORM_START_SHARE);
+    long elapsedMs = meter.getRecordedMs() - updatedMs;
+    updatedMs += elapsedMs;
+    if (!isStorm || !wasStorm) {
+      retryReserve = isStorm ? 1 : 0;
+    } else if (meter.getBacklogMs() >= SATURATING_BACKLOG_MS) {
+      retryReserve = Math.min(1, retryReserve + elapsedMs / RESERVE_RESTORE_MS);
+    } else {
+      retryReserve = Math.max(0, retryReserve - elapsedMs / RESERVE_RELEASE_MS);
+    }
   }
 
-  private boolean shouldShedJoin() {
-    double margin = random.nextDouble(UTILIZATION_RANGE);
+  private boolean shouldShedJoin(boolean isRetry) {
+    updateStorm();
+    double reserve = isStorm && !isRetry ? 1 : retryReserve;
+    if (reserve * meter.getShortageShare() > MAX_STORM_SHORTAGE_SHARE) {
+      return true;
+    }
+    double limit =
+        interpolateValue(UTILIZATION_LIMIT, STORM_UTILIZATION_LIMIT, reserve)
+            - random.nextDouble(UTILIZATION_RANGE);
+    double exchangesPerSecond =
+        interpolateValue(
+            NEW_MEMBER_EXCHANGES_PER_SECOND, STORM_MEMBER_EXCHANGES_PER_SECOND, reserve);
+    double factor =
+        meter.predictGrowthFactor(exchangesPerSecond) + SHORTAGE_WEIGHT * meter.getShortageShare();
+    if (reserve == 0
+        && meter.getJoinShare() < MIN_BURST_JOIN_SHARE
+        && meter.getBacklogMs() < JOIN_BACKLOG_MS) {
+      return meter.getSustainedUtilization() * factor > limit;
+    }
+    double utilization =
+        interpolateValue(meter.getUtilization(), meter.getPeakUtilization(), reserve);
     double backlogUtilization =
         Math.max(0, meter.getBacklogMs() - NORMAL_BACKLOG_MS)
             / (SATURATING_BACKLOG_MS - NORMAL_BACKLOG_MS);
-    if (detectStorm()) {
-      double factor = meter.predictGrowthFactor(STORM_MEMBER_EXCHANGES_PER_SECOND);
-      return meter.getShortageShare() > MAX_STORM_SHORTAGE_SHARE
-          || meter.getPeakUtilization() * factor + backlogUtilization
-              > STORM_UTILIZATION_LIMIT - margin;
-    }
-    double factor =
-        meter.predictGrowthFactor(NEW_MEMBER_EXCHANGES_PER_SECOND)
-            + SHORTAGE_WEIGHT * meter.getShortageShare();
-    if (meter.getJoinShare() < MIN_BURST_JOIN_SHARE && meter.getBacklogMs() < JOIN_BACKLOG_MS) {
-      return meter.getSustainedUtilization() * factor > UTILIZATION_LIMIT - margin;
-    }
-    return meter.getUtilization() * factor + backlogUtilization > UTILIZATION_LIMIT - margin;
+    return utilization * factor + backlogUtilization > limit;
+  }
+
+  private static double interpolateValue(double normalValue, double stormValue, double reserve) {
+    return normalValue + reserve * (stormValue - normalValue);
   }
 
   private boolean shouldShedMember(int minBacklogMs) {

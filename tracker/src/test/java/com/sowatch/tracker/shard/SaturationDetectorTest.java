@@ -3,7 +3,10 @@ package com.sowatch.tracker.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.Refusal;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
@@ -24,6 +27,8 @@ class SaturationDetectorTest {
   private final Queue<Purpose> queue = new ArrayDeque<>();
   private final int[] memberCountsByPhase = new int[HEARTBEAT_INTERVAL_MS];
   private final int[] refusedCounts = new int[Purpose.values().length];
+  private final Map<Long, Integer> retryCountsByTimeMs = new HashMap<>();
+  private boolean isJoinRetried;
   private int exchangeMicros = 100;
   private boolean isPaused;
   private long maxBacklogMs;
@@ -48,6 +53,19 @@ class SaturationDetectorTest {
   }
 
   @Test
+  void refusedViewersThatFitAreAdmittedOnTheirRetries() {
+    isJoinRetried = true;
+    // 30,000 members need 75% of the capacity.
+    runThread(5_000, 0, 6);
+    assertThat(detector.getBatchFactor()).isGreaterThan(1);
+
+    runThread(60_000, 0, 0);
+
+    assertThat(IntStream.of(memberCountsByPhase).sum()).isEqualTo(30_000);
+    assertThat(detector.getBatchFactor()).isOne();
+  }
+
+  @Test
   void stormIsAdmittedUpToHalfOfSaturationAndDelaysNoHeartbeat() {
     runThread(100_000, 1, 4);
     busyMs.reset();
@@ -57,6 +75,16 @@ class SaturationDetectorTest {
     assertThat(refusedCounts[Purpose.HEARTBEAT.ordinal()]).isZero();
     assertThat(maxBacklogMs).isLessThan(100);
     assertThat(detector.getBatchFactor()).isGreaterThan(1);
+  }
+
+  @Test
+  void refusedViewersThatDoNotFitShedNoHeartbeat() {
+    isJoinRetried = true;
+    runThread(10_000, 0, 5);
+    runThread(100_000, 0, 0);
+
+    assertThat(IntStream.of(memberCountsByPhase).sum()).isBetween(15_000, 40_000);
+    assertThat(refusedCounts[Purpose.HEARTBEAT.ordinal()]).isZero();
   }
 
   @Test
@@ -78,7 +106,7 @@ class SaturationDetectorTest {
 
     assertThat(meter.getUtilization()).isGreaterThan(0.65);
     assertThat(detector.getBatchFactor()).isOne();
-    assertThat(IntStream.range(0, 100).mapToObj(_ -> detector.findRefusal(Purpose.JOIN)))
+    assertThat(IntStream.range(0, 100).mapToObj(_ -> detector.findRefusal(Purpose.JOIN, false)))
         .containsNull();
   }
 
@@ -113,15 +141,15 @@ class SaturationDetectorTest {
   @Test
   void lastingBacklogShedsJoinsThenRefreshesThenRepairsThenHeartbeats() {
     runThread(1_100, 12, 0);
-    assertThat(detector.findRefusal(Purpose.JOIN)).isNotNull();
-    assertThat(detector.findRefusal(Purpose.REFRESH)).isNull();
+    assertThat(detector.findRefusal(Purpose.JOIN, false)).isNotNull();
+    assertThat(detector.findRefusal(Purpose.REFRESH, false)).isNull();
 
     runThread(500, 12, 0);
-    assertThat(detector.findRefusal(Purpose.REFRESH)).isNotNull();
-    assertThat(detector.findRefusal(Purpose.REPAIR)).isNull();
+    assertThat(detector.findRefusal(Purpose.REFRESH, false)).isNotNull();
+    assertThat(detector.findRefusal(Purpose.REPAIR, false)).isNull();
 
     runThread(250, 12, 0);
-    assertThat(detector.findRefusal(Purpose.REPAIR)).isNotNull();
+    assertThat(detector.findRefusal(Purpose.REPAIR, false)).isNotNull();
     assertThat(refusedCounts).containsOnly(0);
 
     runThread(1_000, 12, 0);
@@ -143,22 +171,22 @@ class SaturationDetectorTest {
 
     assertThat(meter.getBacklogMs()).isGreaterThan(9_000);
     assertThat(refusedCounts[Purpose.HEARTBEAT.ordinal()]).isZero();
-    assertThat(detector.findRefusal(Purpose.JOIN).retryAfterMs()).isBetween(10_000, 30_000);
+    assertThat(detector.findRefusal(Purpose.JOIN, false).retryAfterMs()).isBetween(10_000, 30_000);
   }
 
   @Test
   void smallShortageOfSourcesShedsJoinsOnlyInStorm() {
     runThread(2_000, 2, 0);
     IntStream.range(0, 50).forEach(_ -> meter.recordShortage());
-    assertThat(detector.findRefusal(Purpose.JOIN)).isNull();
+    assertThat(detector.findRefusal(Purpose.JOIN, false)).isNull();
 
     runThread(2_000, 0, 8);
     runThread(6_000, 1, 0);
-    assertThat(detector.findRefusal(Purpose.JOIN)).isNull();
+    assertThat(detector.findRefusal(Purpose.JOIN, false)).isNull();
     IntStream.range(0, 50).forEach(_ -> meter.recordShortage());
 
-    assertThat(detector.findRefusal(Purpose.JOIN)).isNotNull();
-    assertThat(detector.findRefusal(Purpose.REPAIR)).isNull();
+    assertThat(detector.findRefusal(Purpose.JOIN, false)).isNotNull();
+    assertThat(detector.findRefusal(Purpose.REPAIR, false)).isNull();
   }
 
   @Test
@@ -167,7 +195,7 @@ class SaturationDetectorTest {
 
     IntStream.range(0, 500).forEach(_ -> meter.recordShortage());
 
-    assertThat(detector.findRefusal(Purpose.JOIN)).isNotNull();
+    assertThat(detector.findRefusal(Purpose.JOIN, false)).isNotNull();
   }
 
   @Test
@@ -205,16 +233,21 @@ class SaturationDetectorTest {
   private void receiveDatagrams(int heartbeatCount, int joinCount) {
     nowMs++;
     int totalHeartbeatCount = heartbeatCount + memberCountsByPhase[getPhase(nowMs)];
-    for (int i = 0; i < totalHeartbeatCount + joinCount; i++) {
+    int totalJoinCount = joinCount + retryCountsByTimeMs.getOrDefault(nowMs, 0);
+    for (int i = 0; i < totalHeartbeatCount + totalJoinCount; i++) {
       queue.add(i < totalHeartbeatCount ? Purpose.HEARTBEAT : Purpose.JOIN);
     }
   }
 
   /** Returns the cost in microseconds. */
   private int handleExchange(Purpose purpose) {
-    if (detector.findRefusal(purpose) != null) {
+    Refusal refusal = detector.findRefusal(purpose, isJoinRetried);
+    if (refusal != null) {
       meter.recordRefusal();
       refusedCounts[purpose.ordinal()]++;
+      if (isJoinRetried && purpose == Purpose.JOIN) {
+        retryCountsByTimeMs.merge(nowMs + refusal.retryAfterMs(), 1, Integer::sum);
+      }
       return exchangeMicros / 2;
     }
     meter.recordAdmission(purpose);
