@@ -33,10 +33,12 @@ final class JobQueue {
   void restart(@Nullable Playback newPlayback) {
     jobs.clear();
     playback = newPlayback;
+    inventory.unpinPieces();
   }
 
+  /** Call before the job's piece is added to the inventory. */
   void completeJob(PieceJob job, long nowMs) {
-    applyStall(Objects.requireNonNull(playback), nowMs);
+    advancePlayback(Objects.requireNonNull(playback), nowMs);
     jobs.remove(job);
   }
 
@@ -84,15 +86,15 @@ final class JobQueue {
 
   /** Returns when the next job is to be created, unless a piece completes first. */
   long createJobs(Playback current, int slotCount, boolean isSourceContended, long nowMs) {
-    applyStall(current, nowMs);
-    rewindToEvictedPiece(current, nowMs);
+    rewindToEvictedPiece(current, advancePlayback(current, nowMs), nowMs);
     for (current.skipHeldPieces(inventory);
         current.nextPiece < current.endPiece && jobs.size() <= 2 * slotCount;
         current.skipHeldPieces(inventory)) {
       long turnMs = current.getTurnMs(current.nextPiece);
       long maxBufferMs = (long) inventory.getCapacity() * current.title.pieceDurationMs() / 2;
+      // A prefetched piece that is not pinned could be evicted before its turn.
       long startMs =
-          jobs.size() < slotCount
+          jobs.size() < slotCount && inventory.isPinned(current.title.id(), current.nextPiece)
               ? bufferPolicy.findStartMs(turnMs, isSourceContended, maxBufferMs, nowMs)
               : turnMs;
       if (nowMs < startMs) {
@@ -106,17 +108,16 @@ final class JobQueue {
     return Long.MAX_VALUE;
   }
 
-  /** A piece that was skipped because it was held can be evicted before it is played. */
-  private void rewindToEvictedPiece(Playback current, long nowMs) {
-    int titleId = current.title.id();
-    int unplayedPiece = current.findNextTurn(nowMs - Timing.PIECE_DEADLINE_MS);
-    PieceJob awaited = findAwaitedJob();
-    if (awaited != null) {
-      unplayedPiece = Math.min(unplayedPiece, awaited.piece);
-    }
+  /**
+   * A piece that was skipped because it was held can be lost before it is played: it is damaged, or
+   * the cache has shrunk.
+   */
+  private void rewindToEvictedPiece(Playback current, int unplayedPiece, long nowMs) {
     if (unplayedPiece >= current.skippedEndPiece) {
       return;
     }
+    int titleId = current.title.id();
+    PieceJob awaited = findAwaitedJob();
     for (int piece = inventory.findNextAbsent(titleId, unplayedPiece);
         piece < current.skippedEndPiece;
         piece = inventory.findNextAbsent(titleId, piece + 1)) {
@@ -140,11 +141,23 @@ final class JobQueue {
     return job;
   }
 
-  private void applyStall(Playback current, long nowMs) {
+  /**
+   * Applies any stall, and pins the pieces that are still to be played. Returns the first piece
+   * that is awaited, or whose deadline has not passed.
+   */
+  private int advancePlayback(Playback current, long nowMs) {
     PieceJob awaited = findAwaitedJob();
     if (awaited != null) {
       current.applyStall(awaited.piece, nowMs);
     }
+    int unplayedPiece =
+        Math.min(
+            current.findNextTurn(nowMs - Timing.PIECE_DEADLINE_MS),
+            awaited == null ? Integer.MAX_VALUE : awaited.piece);
+    // The clock runs on while a reader is paused.
+    inventory.pinPieces(
+        current.title.id(), current.readerPiece >= 0 ? current.readerPiece : unplayedPiece);
+    return unplayedPiece;
   }
 
   private @Nullable PieceJob findAwaitedJob() {

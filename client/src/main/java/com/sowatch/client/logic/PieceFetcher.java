@@ -99,6 +99,7 @@ public final class PieceFetcher {
       }
     }
     current.setTurn(piece, nowMs);
+    current.readerPiece = piece;
     current.endPiece = Math.min(endPiece, current.title.getPieceCount());
   }
 

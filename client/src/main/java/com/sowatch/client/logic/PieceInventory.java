@@ -11,9 +11,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The index of a viewer's cache, which evicts the oldest piece first. A piece stops being reported
- * a few pieces before it is evicted, so that the eviction reaches the tracker before a viewer that
- * was sent here asks for it.
+ * The index of a viewer's cache, which evicts the oldest piece that is not pinned for playback. A
+ * piece stops being reported a few pieces before it is evicted, so that the eviction reaches the
+ * tracker before a viewer that was sent here asks for it.
  */
 public final class PieceInventory {
   /** Observes changes. */
@@ -44,7 +44,7 @@ public final class PieceInventory {
 
   private final List<Run> reportedRuns = new ArrayList<>(2);
 
-  /** The keys of the pieces that are held but no longer reported, oldest first. */
+  /** The keys of the pieces that are held but no longer reported, oldest first. None is pinned. */
   private final long[] expiringKeys = new long[NOTICE_PIECE_COUNT + 1];
 
   private int expiringCount;
@@ -52,6 +52,8 @@ public final class PieceInventory {
   private @Nullable Listener listener;
   private int capacity;
   private int reportedCount;
+  private int pinnedTitleId = -1;
+  private int pinnedStartPiece;
 
   // The reported pieces of the title that changed last, which almost every lookup is for.
   private int recentTitleId = -1;
@@ -76,7 +78,32 @@ public final class PieceInventory {
   public void setCapacity(int newCapacity) {
     Arguments.checkRange("capacity", newCapacity, 1, Integer.MAX_VALUE);
     capacity = newCapacity;
+    restorePinnedPieces();
     evictExcess();
+  }
+
+  /**
+   * Exempts the pieces from {@code startPiece} on from eviction, as many as the cache can report,
+   * in place of those of the previous call.
+   */
+  void pinPieces(int titleId, int startPiece) {
+    if (titleId != pinnedTitleId || startPiece != pinnedStartPiece) {
+      pinnedTitleId = titleId;
+      pinnedStartPiece = startPiece;
+      restorePinnedPieces();
+      evictExcess();
+    }
+  }
+
+  void unpinPieces() {
+    pinnedTitleId = -1;
+  }
+
+  /** Returns whether the piece is exempt from eviction, or will be once it is added. */
+  boolean isPinned(int titleId, int piece) {
+    return titleId == pinnedTitleId
+        && piece >= pinnedStartPiece
+        && piece - pinnedStartPiece < getMaxReportedCount();
   }
 
   public boolean containsPiece(int titleId, int piece) {
@@ -118,6 +145,11 @@ public final class PieceInventory {
     Arguments.checkRange("titleId", titleId, 0, Limits.MAX_TITLE_ID);
     Arguments.checkRange("start", start, 0, Limits.MAX_PIECE_COUNT - 1);
     Arguments.checkRange("end", end, start + 1L, Limits.MAX_PIECE_COUNT);
+    reportPieces(titleId, start, end);
+    evictExcess();
+  }
+
+  private void reportPieces(int titleId, int start, int end) {
     removeExpiringKeys(createKey(titleId, start), createKey(titleId, end));
     RangeSet pieces = getReportedPieces(titleId);
     for (int piece = start; piece < end; piece++) {
@@ -132,7 +164,6 @@ public final class PieceInventory {
       }
     }
     setReportedPieces(titleId, pieces.addRange(start, end));
-    evictExcess();
   }
 
   /** Forgets a piece whose stored bytes are missing or damaged. */
@@ -155,15 +186,40 @@ public final class PieceInventory {
     }
   }
 
+  private int getMaxReportedCount() {
+    return capacity - Math.min(NOTICE_PIECE_COUNT, capacity / 4);
+  }
+
+  /** Reports the expiring pieces that have become pinned. Then call {@link #evictExcess}. */
+  private void restorePinnedPieces() {
+    for (int i = expiringCount - 1; i >= 0; i--) {
+      int titleId = getTitleId(expiringKeys[i]);
+      int piece = (int) expiringKeys[i];
+      if (isPinned(titleId, piece)) {
+        reportPieces(titleId, piece, piece + 1);
+      }
+    }
+  }
+
   private void evictExcess() {
-    while (reportedCount > capacity - Math.min(NOTICE_PIECE_COUNT, capacity / 4)) {
-      Run oldest = reportedRuns.getFirst();
-      int piece = oldest.start;
-      removePiece(oldest.titleId, piece);
-      expiringKeys[expiringCount++] = createKey(oldest.titleId, piece);
+    while (reportedCount > getMaxReportedCount()) {
+      long key = findOldestUnpinnedKey();
+      removePiece(getTitleId(key), (int) key);
+      expiringKeys[expiringCount++] = key;
       evictExpiringPieces();
     }
     evictExpiringPieces();
+  }
+
+  private long findOldestUnpinnedKey() {
+    for (Run run : reportedRuns) {
+      int piece =
+          isPinned(run.titleId, run.start) ? pinnedStartPiece + getMaxReportedCount() : run.start;
+      if (piece < run.end) {
+        return createKey(run.titleId, piece);
+      }
+    }
+    throw new IllegalStateException("all " + reportedCount + " reported pieces are pinned");
   }
 
   private void evictExpiringPieces() {
@@ -171,7 +227,7 @@ public final class PieceInventory {
       long key = expiringKeys[0];
       removeExpiringKeys(key, key + 1);
       if (listener != null) {
-        listener.onPieceEvicted((int) (key >> Integer.SIZE), (int) key);
+        listener.onPieceEvicted(getTitleId(key), (int) key);
       }
     }
   }
@@ -188,6 +244,10 @@ public final class PieceInventory {
 
   private static long createKey(int titleId, int piece) {
     return ((long) titleId << Integer.SIZE) + piece;
+  }
+
+  private static int getTitleId(long key) {
+    return (int) (key >> Integer.SIZE);
   }
 
   private void setReportedPieces(int titleId, RangeSet pieces) {

@@ -19,6 +19,9 @@ final class Playback {
   /** No piece from this one on has been skipped because it was held. */
   int skippedEndPiece;
 
+  /** The piece that a player with its own pace is reading, or -1 if turns follow the clock. */
+  int readerPiece = -1;
+
   private int anchorPiece;
   private long anchorTurnMs;
 

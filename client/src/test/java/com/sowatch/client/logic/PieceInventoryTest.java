@@ -1,5 +1,6 @@
 package com.sowatch.client.logic;
 
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -61,12 +62,13 @@ class PieceInventoryTest {
     List<Piece> expiring = new ArrayList<>();
     List<Piece> allPieces =
         IntStream.range(0, 60).mapToObj(i -> new Piece(i / 20, i % 20)).toList();
+    Piece pinnedStart = new Piece(-1, 0);
     for (int step = 0; step < 60; step++) {
       RecordingListener listener = new RecordingListener();
       inventory.setListener(listener);
       List<RangeSet> before = IntStream.range(0, 3).mapToObj(inventory::getReportedPieces).toList();
       Piece piece = allPieces.get(random.nextInt(allPieces.size()));
-      switch (random.nextInt(6)) {
+      switch (random.nextInt(7)) {
         case 0 -> {
           capacity = random.nextInt(1, 30);
           inventory.setCapacity(capacity);
@@ -76,12 +78,15 @@ class PieceInventoryTest {
           reported.remove(piece);
           expiring.remove(piece);
         }
+        case 2 -> {
+          pinnedStart = piece;
+          inventory.pinPieces(piece.titleId(), piece.index());
+        }
         default -> {
           int end = random.nextInt(piece.index(), 20) + 1;
           inventory.addPieces(piece.titleId(), piece.index(), end);
           List<Piece> added =
-              IntStream.range(piece.index(), end)
-                  .mapToObj(index -> new Piece(piece.titleId(), index))
+              listPieces(piece, end - piece.index()).stream()
                   .filter(other -> !reported.contains(other))
                   .toList();
           expiring.removeAll(added);
@@ -89,8 +94,13 @@ class PieceInventoryTest {
         }
       }
       List<Piece> evicted = new ArrayList<>();
-      while (reported.size() > capacity - Math.min(3, capacity / 4)) {
-        expiring.add(reported.removeFirst());
+      int maxReportedCount = capacity - Math.min(3, capacity / 4);
+      List<Piece> pinned = listPieces(pinnedStart, maxReportedCount);
+      reported.addAll(expiring.reversed().stream().filter(pinned::contains).toList());
+      expiring.removeAll(pinned);
+      while (reported.size() > maxReportedCount) {
+        expiring.add(reported.stream().filter(not(pinned::contains)).findFirst().orElseThrow());
+        reported.remove(expiring.getLast());
       }
       while (reported.size() + expiring.size() > capacity) {
         evicted.add(expiring.removeFirst());
@@ -110,5 +120,11 @@ class PieceInventoryTest {
               listener.changedTitleIds.contains(titleId)
                   || before.get(titleId).equals(inventory.getReportedPieces(titleId)));
     }
+  }
+
+  private static List<Piece> listPieces(Piece first, int count) {
+    return IntStream.range(first.index(), first.index() + count)
+        .mapToObj(index -> new Piece(first.titleId(), index))
+        .toList();
   }
 }

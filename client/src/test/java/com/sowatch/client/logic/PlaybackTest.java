@@ -89,6 +89,46 @@ class PlaybackTest extends ClusterFixture {
   }
 
   @Test
+  void fullCacheKeepsThePiecesAheadOfASeek() {
+    viewer.inventory.setCapacity(20);
+    viewer.inventory.addPieces(TITLE.id(), 1, 11);
+    viewer.inventory.addPieces(TITLE.id(), 100, 110);
+    viewer.play(TITLE, 0);
+
+    assertThat(viewer.fetchPieces(3)).extracting(Transfer::getPiece).containsExactly(0, 11, 12);
+    assertThat(viewer.evictedPieces).containsExactly(100, 101, 102);
+  }
+
+  @Test
+  void pausedReaderKeepsItsPieceWhileOthersArePrefetched() {
+    viewer.inventory.setCapacity(20);
+    viewer.inventory.addPieces(TITLE.id(), 0, 1);
+    viewer.inventory.addPieces(TITLE.id(), 100, 119);
+    viewer.play(TITLE, 0);
+    viewer.followReader(0, 11);
+
+    viewer.fetchPieces(10);
+
+    assertThat(viewer.inventory.findNextAbsent(TITLE.id(), 0)).isEqualTo(11);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void smallCacheEvictsNoPieceBeforeItsTurn(int capacity) {
+    viewer.inventory.setCapacity(capacity);
+    server.uploadBytesPerMs *= 10;
+    viewer.play(TITLE, 0);
+
+    for (int piece = 0; piece < 10; piece++) {
+      cluster.runFor(TITLE.pieceDurationMs());
+      assertThat(viewer.evictedPieces).doesNotContain(piece, piece + 1);
+    }
+
+    assertThat(viewer.acceptedTransfers).hasSizeBetween(10, 12);
+    assertThat(viewer.latePieceCount).isZero();
+  }
+
+  @Test
   void fetchesSkippedPieceThatIsEvictedBeforeItsTurn() {
     viewer.inventory.addPieces(TITLE.id(), 0, 10);
     viewer.play(TITLE, 0);

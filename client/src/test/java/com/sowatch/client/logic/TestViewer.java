@@ -83,6 +83,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment {
   final PieceInventory inventory = new PieceInventory(1_000_000);
   final List<Transfer> startedTransfers = new ArrayList<>();
   final List<Transfer> acceptedTransfers = new ArrayList<>();
+  final List<Integer> evictedPieces = new ArrayList<>();
   ViewerAgent agent;
   int firstByteDelayMs;
   int latePieceCount;
@@ -182,6 +183,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment {
   @Override
   public void onPieceEvicted(int titleId, int piece) {
     assertThat(inventory.containsPiece(titleId, piece)).isFalse();
+    evictedPieces.add(piece);
   }
 
   @Override
