@@ -31,7 +31,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
@@ -115,12 +114,13 @@ final class ViewerSession
     if (cached != null && descriptor.matchesManifest(cached)) {
       return cached;
     }
+    var fetcher = new ManifestFetcher(eventLoop, downloader, descriptor);
     CompletableFuture<Manifest> stored =
-        new ManifestFetcher(eventLoop, downloader, descriptor)
+        fetcher
             .fetchManifest()
             .thenComposeAsync(
                 manifest -> cacheWriter.replaceManifest(titleId, manifest), eventLoop);
-    return Futures.awaitResult(stored, Duration.ofMinutes(1));
+    return Futures.awaitResult(stored, fetcher.getMaxDuration().plusMinutes(1));
   }
 
   /** Joins the swarm of {@code title}. The previous title must have been closed. */

@@ -35,6 +35,7 @@ import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -136,6 +137,22 @@ class ViewerTest implements AccountClient, ViewerListener {
 
     startServer(Behavior.HONEST);
     assertThat(readTitle(viewer)).isEqualTo(content);
+  }
+
+  @Test
+  void opensTitleWhoseFirstServersAreSilent() throws IOException {
+    var silent = resources.push(new ServerSocket(0, 64, InetAddress.getLoopbackAddress()));
+    while (servers.size() < 45) {
+      servers.add(
+          new ServerAddress(
+              servers.size(),
+              Endpoint.fromAddress(silent.getInetAddress(), silent.getLocalPort())));
+    }
+    startServer(Behavior.HONEST);
+
+    OpenTitle title = startViewer().openTitle("title");
+
+    assertThat(title.getManifest().getDigest()).isEqualTo(manifest.getDigest());
   }
 
   @Test

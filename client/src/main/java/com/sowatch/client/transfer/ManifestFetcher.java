@@ -7,6 +7,7 @@ import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.source.http.PieceProtocol;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,12 +16,15 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets a manifest from the descriptor's servers. It asks one more server at every failure and every
- * half second, so a dead server delays the start of a title only by that much.
+ * Gets a manifest from the descriptor's servers. It asks one more server at every failure, and at a
+ * rising rate while all are silent. It fails only once every server has failed or timed out.
  */
 public final class ManifestFetcher {
-  private static final int NEXT_SERVER_DELAY_MS = 500;
-  private static final int TIMEOUT_SECONDS = 20;
+  private static final int MAX_SPACING_MS = 500;
+  private static final int MIN_SPACING_MS = 50;
+
+  /** Counts from the request to the last server. */
+  private static final int TIMEOUT_MS = 20_000;
 
   private final EventLoop eventLoop;
   private final Downloader downloader;
@@ -28,6 +32,7 @@ public final class ManifestFetcher {
   private final List<Download> downloads = new ArrayList<>();
   private final List<String> failures = new ArrayList<>();
   private final CompletableFuture<Manifest> result = new CompletableFuture<>();
+  private @Nullable Future<?> timer;
 
   public ManifestFetcher(EventLoop eventLoop, Downloader downloader, TitleDescriptor descriptor) {
     this.eventLoop = eventLoop;
@@ -38,11 +43,16 @@ public final class ManifestFetcher {
   /** Callable on any thread. The manifest has been checked against the descriptor. */
   public CompletableFuture<Manifest> fetchManifest() {
     eventLoop.execute(this::askNextServer);
-    Future<?> timeout = eventLoop.schedule(this::fail, TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    return result.whenComplete((_, _) -> {
-      timeout.cancel(false);
-      eventLoop.execute(() -> downloads.forEach(Download::cancel));
-    });
+    return result.whenComplete((_, _) ->
+        eventLoop.execute(() -> {
+          cancelTimer();
+          downloads.forEach(Download::cancel);
+        }));
+  }
+
+  /** Returns the longest time that {@link #fetchManifest} takes. */
+  public Duration getMaxDuration() {
+    return Duration.ofMillis((long) MAX_SPACING_MS * descriptor.servers().size() + TIMEOUT_MS);
   }
 
   private void askNextServer() {
@@ -63,8 +73,25 @@ public final class ManifestFetcher {
             Manifest.getEncodedLength(title.byteCount(), title.pieceBytes()),
             failure -> onDownloadEnded(downloads.get(index), failure));
     downloads.add(download);
+    cancelTimer();
+    timer =
+        downloads.size() == descriptor.servers().size()
+            ? eventLoop.schedule(this::fail, TIMEOUT_MS, TimeUnit.MILLISECONDS)
+            : eventLoop.schedule(this::askNextServer, computeSpacingMs(), TimeUnit.MILLISECONDS);
     downloader.startDownload(download);
-    var _ = eventLoop.schedule(this::askNextServer, NEXT_SERVER_DELAY_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /** More requests would only share the downlink with a download that has begun. */
+  private int computeSpacingMs() {
+    return downloads.stream().anyMatch(other -> !other.isEnded() && other.getReceivedBytes() > 0)
+        ? MAX_SPACING_MS
+        : Math.max(MIN_SPACING_MS, MAX_SPACING_MS / downloads.size());
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel(false);
+    }
   }
 
   private void onDownloadEnded(Download download, @Nullable FailureKind failure) {
