@@ -120,9 +120,15 @@ final class DeadlineMonitor {
             / Math.max(roundTripMs, nowMs - job.lastCheckMs);
     double remainingMs = remainingBytes == 0 ? 0 : remainingBytes / bytesPerMs;
     double alternativeBytesPerMs = slowSourceCount >= 2 ? slowBytesPerMs / 2 : slotBytesPerMs;
+    long timeLeftMs = job.getDeadlineMs() - nowMs;
+    boolean isSwitchFaster = remainingMs > getSwitchMs() + remainingBytes / alternativeBytesPerMs;
+    // On a long path no switch gains at the slot rate, but most sources are faster than that.
+    boolean isSwitchOnlyChance =
+        remainingMs > timeLeftMs
+            && bytesPerMs < alternativeBytesPerMs
+            && getSwitchMs() + FINISH_MARGIN_MS < timeLeftMs;
     boolean isTooSlow =
-        nowMs + remainingMs > job.getDeadlineMs() - FINISH_MARGIN_MS
-            && remainingMs > getSwitchMs() + remainingBytes / alternativeBytesPerMs;
+        remainingMs > timeLeftMs - FINISH_MARGIN_MS && (isSwitchFaster || isSwitchOnlyChance);
     boolean isInSlowStart =
         nowMs - job.silentUntilMs
                 < Math.max(MIN_SLOW_START_MS, SLOW_START_ROUND_TRIP_COUNT * roundTripMs)

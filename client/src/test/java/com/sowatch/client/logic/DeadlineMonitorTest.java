@@ -49,6 +49,15 @@ class DeadlineMonitorTest {
   }
 
   @Test
+  void replacesDistantSourceThatIsBelowTheSlotRateAndWillBeLate() {
+    monitor.latency.recordTrackerRoundTrip(460);
+
+    assertThat(findVerdict(timeMs -> 625 * Math.max(0, timeMs - 920)))
+        .isEqualTo(new Verdict(FailureKind.SLOW, 1_870));
+    assertThat(findVerdict(timeMs -> 700 * Math.max(0, timeMs - 920))).isNull();
+  }
+
+  @Test
   void pausedSourceDelaysLaterVerdictsOnlyALittle() {
     monitor.latency.recordFirstByteDelay(2_800, true);
 
