@@ -155,7 +155,7 @@ public final class HttpService implements AutoCloseable {
   private void runServerTask(Runnable task) {
     IdleWatchdog.setDeadline(clientTimeout);
     try {
-      task.run();
+      ForwardOnlyResolverProvider.runWithoutReverseLookups(task);
     } finally {
       IdleWatchdog.clearDeadline();
     }

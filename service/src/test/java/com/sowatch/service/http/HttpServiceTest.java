@@ -151,6 +151,11 @@ class HttpServiceTest {
     assertThat(InetAddress.getByName("localhost").isLoopbackAddress()).isTrue();
   }
 
+  @Test
+  void reverseLookupWorksOutsideTheService() throws IOException {
+    assertThat(InetAddress.getByName("127.0.0.1").getHostName()).isNotEqualTo("127.0.0.1");
+  }
+
   private TlsFiles generateTls(String name, String host) throws IOException {
     var tls = new TlsFiles(directory.resolve(name + ".pem"), directory.resolve(name + ".key"));
     tls.generateSelfSigned(List.of(host), Duration.ofDays(1));
