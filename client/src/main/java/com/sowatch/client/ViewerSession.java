@@ -313,6 +313,11 @@ final class ViewerSession
   }
 
   @Override
+  public boolean isRetryInvited(Transfer transfer) {
+    return PieceTransfers.getDownload(transfer).isRetryInvited();
+  }
+
+  @Override
   public boolean isSegmentCorrupt(Transfer segment, int endOffset, Transfer verified) {
     byte[] actual = PieceTransfers.getDownload(segment).getBytes();
     byte[] expected = PieceTransfers.getDownload(verified).getBytes();

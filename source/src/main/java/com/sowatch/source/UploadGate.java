@@ -21,7 +21,10 @@ public final class UploadGate {
   /** The answer to a request. */
   public enum Verdict {
     ADMITTED,
+    /** No slot is free. The viewer may ask again soon. */
     BUSY,
+    /** No slot is free, and so many viewers are asking that this one must back off. */
+    OVERLOADED,
     INVALID_TICKET
   }
 
@@ -32,9 +35,16 @@ public final class UploadGate {
     }
   }
 
+  /** Each such answer invites one early retry, so this bounds the load that they add. */
+  private static final int MAX_BUSY_ANSWERS_PER_SECOND = 100;
+
   private final long incarnation;
   private final List<Slot> slots = new ArrayList<>(2);
   private int slotCount;
+
+  // The direct requests that were refused in the current second.
+  private int refusalSecond;
+  private int refusalCount;
 
   public UploadGate(long incarnation, int slotCount) {
     this.incarnation = incarnation;
@@ -60,12 +70,19 @@ public final class UploadGate {
   }
 
   /** Admits a request on a server's direct path. */
-  public Verdict admitDirect(Upload upload) {
+  public Verdict admitDirect(Upload upload, long nowMs) {
     if (slots.size() >= slotCount) {
-      return Verdict.BUSY;
+      return refuseDirect(nowMs);
     }
     slots.add(new Slot(upload, 0, Long.MIN_VALUE));
     return Verdict.ADMITTED;
+  }
+
+  private Verdict refuseDirect(long nowMs) {
+    int second = (int) Math.floorDiv(nowMs, 1_000);
+    refusalCount = second == refusalSecond ? refusalCount + 1 : 1;
+    refusalSecond = second;
+    return refusalCount <= MAX_BUSY_ANSWERS_PER_SECOND ? Verdict.BUSY : Verdict.OVERLOADED;
   }
 
   /** Frees the slot of {@code upload}, if it still has one. */

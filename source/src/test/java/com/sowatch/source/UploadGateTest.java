@@ -34,17 +34,26 @@ class UploadGateTest {
     admitLease(first, 1);
     admitLease(second, 2);
     assertThat(admitLease(third, 3)).isEqualTo(UploadGate.Verdict.BUSY);
-    assertThat(gate.admitDirect(third)).isEqualTo(UploadGate.Verdict.BUSY);
+    assertThat(gate.admitDirect(third, 0)).isEqualTo(UploadGate.Verdict.BUSY);
 
     gate.releaseSlot(first);
 
-    assertThat(gate.admitDirect(third)).isEqualTo(UploadGate.Verdict.ADMITTED);
+    assertThat(gate.admitDirect(third, 0)).isEqualTo(UploadGate.Verdict.ADMITTED);
+  }
+
+  @Test
+  void invitesAtMostAHundredDirectRetriesASecond() {
+    gate.setSlotCount(0);
+    for (int nowMs = 0; nowMs < 2_000; nowMs++) {
+      assertThat(gate.admitDirect(first, nowMs))
+          .isEqualTo(nowMs % 1_000 < 100 ? UploadGate.Verdict.BUSY : UploadGate.Verdict.OVERLOADED);
+    }
   }
 
   @Test
   void ticketPreemptsNewestDirectUpload() {
-    gate.admitDirect(first);
-    gate.admitDirect(second);
+    gate.admitDirect(first, 0);
+    gate.admitDirect(second, 0);
 
     assertThat(admitLease(third, 1)).isEqualTo(UploadGate.Verdict.ADMITTED);
 
@@ -89,7 +98,7 @@ class UploadGateTest {
 
   @Test
   void loweredSlotsAbortDirectUploadsFirst() {
-    gate.admitDirect(first);
+    gate.admitDirect(first, 0);
     admitLease(second, 1);
 
     gate.setSlotCount(1);
@@ -116,7 +125,7 @@ class UploadGateTest {
         Ticket ticket = createTicket(random.nextInt(6), nowMs + random.nextLong(20));
         UploadGate.Verdict verdict =
             action < 6
-                ? randomGate.admitDirect(upload)
+                ? randomGate.admitDirect(upload, nowMs)
                 : randomGate.admitTicketed(upload, ticket, TITLE_ID, nowMs);
         if (verdict == UploadGate.Verdict.ADMITTED) {
           running.add(upload);

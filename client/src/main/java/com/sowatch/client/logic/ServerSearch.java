@@ -28,7 +28,7 @@ final class ServerSearch {
   private static final int BACKOFF_STEP_MS = 25;
   private static final int MAX_BACKOFF_MS = 1_000;
 
-  private record FailedRequest(long startedMs, boolean wasRefused) {}
+  private record FailedRequest(long startedMs, boolean needsSharedBackoff) {}
 
   private final Title title;
   private final PieceJob job;
@@ -38,6 +38,9 @@ final class ServerSearch {
   private final Map<Endpoint, FailedRequest> failedRequests = new HashMap<>();
   private int requestCount;
   private long lastRequestMs;
+
+  /** The latest request to a server that was subject to the shared backoff. */
+  private long lastBackoffRequestMs;
 
   /** Begins after the failure of {@code direct}. The first request follows at the next poll. */
   ServerSearch(
@@ -51,6 +54,7 @@ final class ServerSearch {
     this.environment = environment;
     title = direct.getTitle();
     lastRequestMs = direct.startedMs;
+    lastBackoffRequestMs = direct.startedMs;
     recordFailure(direct, failure);
   }
 
@@ -89,8 +93,9 @@ final class ServerSearch {
     if (requestCount > 0 && servers.tryRequestDescriptor(nowMs)) {
       environment.requestDescriptor();
     }
-    ServerAddress server = selectServer();
-    long startMs = server == null ? Long.MAX_VALUE : computeStartMs(server);
+    ServerAddress server = selectServer(nowMs);
+    long startMs =
+        server == null ? Long.MAX_VALUE : computeStartMs(failedRequests.get(server.endpoint()));
     if (server == null || nowMs < startMs) {
       return Math.min(startMs, nowMs + CHECK_SPACING_MS);
     }
@@ -99,26 +104,38 @@ final class ServerSearch {
     openRequests.add(request);
     requestCount++;
     lastRequestMs = nowMs;
+    FailedRequest failed = failedRequests.get(server.endpoint());
+    if (failed != null && failed.needsSharedBackoff()) {
+      lastBackoffRequestMs = nowMs;
+    }
     environment.startTransfer(request);
     return nowMs + MIN_SPACING_MS;
   }
 
-  /** Returns the least recently asked server that has no open request, or null. */
-  private @Nullable ServerAddress selectServer() {
+  /**
+   * Returns the server without an open request that can be asked first, and among equals the least
+   * recently asked; or null.
+   */
+  private @Nullable ServerAddress selectServer(long nowMs) {
     ServerAddress best = null;
-    long bestStartedMs = Long.MAX_VALUE;
+    long bestStartMs = Long.MAX_VALUE;
+    long bestPreviousMs = Long.MAX_VALUE;
     for (ServerAddress server : servers.listServers()) {
       FailedRequest failed = failedRequests.get(server.endpoint());
-      long startedMs = failed == null ? Long.MIN_VALUE : failed.startedMs();
-      if (startedMs < bestStartedMs && !hasOpenRequest(server.endpoint())) {
+      long startMs = Math.max(nowMs, computeStartMs(failed));
+      long previousMs = failed == null ? Long.MIN_VALUE : failed.startedMs();
+      if ((startMs < bestStartMs || (startMs == bestStartMs && previousMs < bestPreviousMs))
+          && !hasOpenRequest(server.endpoint())) {
         best = server;
-        bestStartedMs = startedMs;
+        bestStartMs = startMs;
+        bestPreviousMs = previousMs;
       }
     }
     return best;
   }
 
-  private long computeStartMs(ServerAddress server) {
+  /** Returns when a server may be asked whose latest request was {@code failed}, if any. */
+  private long computeStartMs(@Nullable FailedRequest failed) {
     // Each request that may still win can waste bytes, so the spacing shrinks gradually.
     int spacingMs =
         openRequests.isEmpty() && job.transfer == null
@@ -126,14 +143,13 @@ final class ServerSearch {
             : Math.clamp(
                 2 * CHECK_SPACING_MS / (requestCount + 1), MIN_SPACING_MS, CHECK_SPACING_MS);
     long startMs = lastRequestMs + spacingMs;
-    FailedRequest failed = failedRequests.get(server.endpoint());
     if (failed == null) {
       return startMs;
     }
-    // Servers that refuse are overloaded, so they share one backoff. Any other has its own.
     int backoffMs = Math.min(BACKOFF_STEP_MS * (requestCount + 1), MAX_BACKOFF_MS);
     return Math.max(
-        startMs, (failed.wasRefused() ? lastRequestMs : failed.startedMs()) + backoffMs);
+        startMs,
+        (failed.needsSharedBackoff() ? lastBackoffRequestMs : failed.startedMs()) + backoffMs);
   }
 
   private boolean hasOpenRequest(Endpoint endpoint) {
@@ -142,8 +158,11 @@ final class ServerSearch {
   }
 
   private void recordFailure(Transfer request, @Nullable FailureKind failure) {
+    // A server limits the retries that it invites, so that no number of viewers can flood it.
+    boolean needsSharedBackoff =
+        failure == FailureKind.REFUSED && !environment.isRetryInvited(request);
     failedRequests.put(
         request.getSource().getEndpoint(),
-        new FailedRequest(request.startedMs, failure == FailureKind.REFUSED));
+        new FailedRequest(request.startedMs, needsSharedBackoff));
   }
 }

@@ -15,6 +15,11 @@ public interface TransferEnvironment {
   int getReceivedBytes(Transfer transfer);
 
   /**
+   * Returns whether the source refused {@code transfer} as busy, and not as overloaded or invalid.
+   */
+  boolean isRetryInvited(Transfer transfer);
+
+  /**
    * Returns whether the bytes that {@code segment} supplied, from its offset to {@code endOffset},
    * differ from those of the verified piece that {@code verified} completed.
    */

@@ -2,6 +2,7 @@ package com.sowatch.client.transfer;
 
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
+import com.sowatch.source.http.PieceProtocol;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.util.function.Consumer;
@@ -19,6 +20,9 @@ public final class Download {
   private int receivedBytes;
   private boolean isEnded;
   @Nullable Channel channel;
+
+  /** The response's HTTP status, or 0. */
+  int status;
 
   /**
    * Describes a download; {@link Downloader#startDownload} starts it.
@@ -50,6 +54,10 @@ public final class Download {
    */
   public byte[] getBytes() {
     return bytes;
+  }
+
+  public boolean isRetryInvited() {
+    return status == PieceProtocol.BUSY_STATUS;
   }
 
   public void cancel() {

@@ -163,7 +163,8 @@ public final class Downloader {
     private boolean acceptMessage(Download current, HttpObject message) {
       if (message instanceof HttpResponse response) {
         isKeepAlive = HttpUtil.isKeepAlive(response);
-        return response.status().code() == (current.offset > 0 ? 206 : 200)
+        current.status = response.status().code();
+        return current.status == (current.offset > 0 ? 206 : 200)
             && HttpUtil.getContentLength(response, -1L) == current.getRemainingBytes();
       }
       ByteBuf content = ((HttpContent) message).content();

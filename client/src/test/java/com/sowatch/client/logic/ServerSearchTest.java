@@ -80,10 +80,23 @@ class ServerSearchTest extends ClusterFixture {
     assertThat(viewer.startedTransfers).hasSizeLessThanOrEqualTo(4);
   }
 
-  @Test
-  void fullServersAreAskedOnceASecondInAll() {
+  @ParameterizedTest
+  @ValueSource(ints = {30_000, 31_000, 32_000, 33_000})
+  void findsSlotThatBecomesFreeAmongFullServers(int fullMs) {
     addOtherServers(64).forEach(other -> other.gate.setSlotCount(0));
     server.gate.setSlotCount(0);
+    cluster.runFor(fullMs);
+
+    server.gate.setSlotCount(1);
+
+    // One request to each server, and the transfer at the slot rate.
+    assertPieceArrivesWithin(65 * 50 + 2_200);
+  }
+
+  @Test
+  void overloadedServersAreAskedOnceASecondInAll() {
+    addOtherServers(64).forEach(other -> other.isOverloaded = true);
+    server.isOverloaded = true;
     cluster.runFor(30_000);
     viewer.startedTransfers.clear();
 
@@ -92,6 +105,32 @@ class ServerSearchTest extends ClusterFixture {
     assertThat(viewer.startedTransfers)
         .filteredOn(transfer -> transfer.getPiece() == 0)
         .hasSizeBetween(29, 31);
+  }
+
+  @Test
+  void overloadedServersDoNotHideOneThatWasFull() {
+    addOtherServers(64).forEach(other -> other.isOverloaded = true);
+    server.gate.setSlotCount(0);
+    cluster.runFor(30_000);
+
+    server.gate.setSlotCount(1);
+
+    assertPieceArrivesWithin(1_100 + 2_200);
+  }
+
+  @Test
+  void crowdAddsAtMostTheInvitedRetriesToEachFullServer() {
+    addOtherServers(9).forEach(other -> other.gate.setSlotCount(0));
+    server.gate.setSlotCount(0);
+    List<TestViewer> crowd = Stream.generate(() -> cluster.addViewer(0)).limit(300).toList();
+    crowd.forEach(other -> other.play(TITLE, TITLE.getPieceCount() - 1));
+    cluster.runFor(30_000);
+    crowd.forEach(other -> other.startedTransfers.clear());
+
+    cluster.runFor(10_000);
+
+    int requestCount = crowd.stream().mapToInt(other -> other.startedTransfers.size()).sum();
+    assertThat(requestCount / 10).isBetween(300, 300 + 10 * 100);
   }
 
   @Test

@@ -24,6 +24,9 @@ abstract class TestNode implements Sender, TrackerTransport {
   boolean isCorrupt;
   boolean isCrashed;
 
+  /** Whether it answers every request with {@code OVERLOADED}. */
+  boolean isOverloaded;
+
   private final long peerId;
   private long nextPollMs = Long.MAX_VALUE;
 

@@ -29,6 +29,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment {
     boolean isCorrupt;
     boolean isCancelled;
     boolean isRefused;
+    UploadGate.@Nullable Verdict verdict;
 
     Download(Transfer transfer) {
       this.transfer = transfer;
@@ -43,12 +44,15 @@ final class TestViewer extends TestNode implements ViewerEnvironment {
     void requestPiece() {
       int titleId = transfer.getTitle().id();
       Ticket ticket = transfer.getTicket();
-      isRefused =
-          !source.containsPiece(titleId, transfer.getPiece())
-              || UploadGate.Verdict.ADMITTED
-                  != (ticket == null
-                      ? source.gate.admitDirect(this)
-                      : source.gate.admitTicketed(this, ticket, titleId, cluster.nowMs));
+      if (source.isOverloaded) {
+        verdict = UploadGate.Verdict.OVERLOADED;
+      } else if (source.containsPiece(titleId, transfer.getPiece())) {
+        verdict =
+            ticket == null
+                ? source.gate.admitDirect(this, cluster.nowMs)
+                : source.gate.admitTicketed(this, ticket, titleId, cluster.nowMs);
+      }
+      isRefused = verdict != UploadGate.Verdict.ADMITTED;
       cluster.scheduleEvent(cluster.nowMs + STEP_MS, this::receiveBytes);
     }
 
@@ -155,6 +159,11 @@ final class TestViewer extends TestNode implements ViewerEnvironment {
   @Override
   public int getReceivedBytes(Transfer transfer) {
     return getDownload(transfer).receivedBytes;
+  }
+
+  @Override
+  public boolean isRetryInvited(Transfer transfer) {
+    return getDownload(transfer).verdict == UploadGate.Verdict.BUSY;
   }
 
   @Override

@@ -17,6 +17,7 @@ public enum Outcome {
   /** The source preempted the upload, or left with notice. */
   RESET(FailureKind.UNREACHABLE),
   BUSY(FailureKind.REFUSED),
+  OVERLOADED(FailureKind.REFUSED),
   INVALID_TICKET(FailureKind.REFUSED),
   NOT_HELD(FailureKind.REFUSED);
 

@@ -60,13 +60,18 @@ final class Uplink extends Alarm {
     Ticket ticket = request.ticket();
     UploadGate.Verdict verdict =
         ticket == null
-            ? gate.admitDirect(upload)
+            ? gate.admitDirect(upload, host.getLocalTime(nowMs))
             : gate.admitTicketed(upload, ticket, request.titleId(), host.getLocalTime(nowMs));
     if (verdict == UploadGate.Verdict.ADMITTED) {
       uploads.add(upload);
       host.getRecorder().onUploadStarted(request.titleId(), request.piece(), nowMs);
     } else {
-      Outcome refusal = verdict == UploadGate.Verdict.BUSY ? Outcome.BUSY : Outcome.INVALID_TICKET;
+      Outcome refusal =
+          switch (verdict) {
+            case BUSY -> Outcome.BUSY;
+            case OVERLOADED -> Outcome.OVERLOADED;
+            default -> Outcome.INVALID_TICKET;
+          };
       host.group.rejectRequest(request, refusal, nowMs);
     }
     allocateRates(nowMs);

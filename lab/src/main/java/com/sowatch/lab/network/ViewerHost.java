@@ -309,6 +309,11 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   }
 
   @Override
+  public boolean isRetryInvited(Transfer transfer) {
+    return Download.findDownload(transfer).outcome == Outcome.BUSY;
+  }
+
+  @Override
   public boolean isSegmentCorrupt(Transfer segment, int endOffset, Transfer verified) {
     return Download.findDownload(segment).isCorrupt;
   }

@@ -7,6 +7,9 @@ public final class PieceProtocol {
   /** A source closes a connection that has been without a request for this long. */
   public static final int IDLE_TIMEOUT_MS = 20_000;
 
+  /** No slot is free. After any other error status, a viewer backs off. */
+  public static final int BUSY_STATUS = 503;
+
   public static final String TICKET_PREFIX = "Sowatch-Ticket ";
   public static final String PASS_PREFIX = "Sowatch-Pass ";
 

@@ -102,19 +102,21 @@ public final class UploadAdmission {
             >= MAX_DIRECT_UPLOADS_PER_VIEWER) {
       busyCount++;
       throw new RefusedException(
-          503, "this viewer already has " + MAX_DIRECT_UPLOADS_PER_VIEWER + " direct uploads");
+          429, "this viewer already has " + MAX_DIRECT_UPLOADS_PER_VIEWER + " direct uploads");
     }
     long nowMs = MonotonicClock.readMs();
     UploadGate.Verdict verdict =
         ticket == null
-            ? gate.admitDirect(upload)
+            ? gate.admitDirect(upload, nowMs)
             : gate.admitTicketed(upload, ticket, titleId, nowMs);
     if (verdict == UploadGate.Verdict.INVALID_TICKET) {
       throw refuseUnauthorized("ticket has expired, or is for another title or incarnation");
     }
-    if (verdict == UploadGate.Verdict.BUSY) {
+    if (verdict != UploadGate.Verdict.ADMITTED) {
       busyCount++;
-      throw new RefusedException(503, "no slot is free");
+      throw verdict == UploadGate.Verdict.BUSY
+          ? new RefusedException(PieceProtocol.BUSY_STATUS, "no slot is free")
+          : new RefusedException(429, "no slot is free, and many viewers are waiting");
     }
     peakActiveCount = Math.max(peakActiveCount, gate.getUploadCount());
     if (ticket == null) {

@@ -171,7 +171,7 @@ class PieceServerTest {
       startUnreadUpload(createPass());
     }
 
-    assertThat(fetchPiece(createPass()).statusCode()).isEqualTo(503);
+    assertThat(fetchPiece(createPass()).statusCode()).isEqualTo(429);
     assertThat(fetchPiece(createTicket(1, 30_000)).statusCode()).isEqualTo(200);
     String otherPass = keyRing.deriveAccessKeys().issuePass(3, TITLE_ID, expiry);
     assertThat(fetchPiece(PieceProtocol.PASS_PREFIX + otherPass).statusCode()).isEqualTo(200);
