@@ -40,17 +40,10 @@ final class ClientSocket implements AutoCloseable {
   /** Longer than the wait for the latest start time plus the longest scenario. */
   static final Duration TOKEN_VALIDITY = Duration.ofDays(4);
 
-  /**
-   * Nettle halves what the generator allocates (journal/cluster-generator.md). It is off by default
-   * because it needs a system library; turn it on when the generator limits the size of a run.
-   */
-  private static final boolean USES_NETTLE = Boolean.getBoolean("sowatch.lab.nettle");
-
   private final ManualIoEventLoop loop =
       new ManualIoEventLoop(Thread.currentThread(), UdpSocket.createIoHandlerFactory());
   private final UdpSocket socket;
-  private final ClientCodec codec =
-      new ClientCodec(USES_NETTLE ? new NettleAesGcm() : AesGcm.createDefault());
+  private final ClientCodec codec = new ClientCodec(AesGcm.createFastest());
   private final SessionKeyDeriver deriver;
   private final int keyId;
   private final long expiryEpochSecond;

@@ -15,6 +15,15 @@ public interface AesGcm {
     return new JdkAesGcm();
   }
 
+  /**
+   * Returns Nettle's implementation if the system has version 3.8 or later, and else the JDK's.
+   * {@code -Dsowatch.nettle=false} selects the JDK's. The JVM needs {@code --enable-native-access}.
+   */
+  static AesGcm createFastest() {
+    boolean isEnabled = Boolean.parseBoolean(System.getProperty("sowatch.nettle", "true"));
+    return isEnabled && Nettle.isAvailable() ? new NettleAesGcm() : createDefault();
+  }
+
   /** Writes the ciphertext and the tag after the nonce. */
   void encrypt(SessionKey key, byte[] datagram, int headerLength, byte[] plaintext, int length);
 

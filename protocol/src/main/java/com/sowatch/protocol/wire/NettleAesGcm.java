@@ -1,39 +1,29 @@
-package com.sowatch.lab.cluster;
+package com.sowatch.protocol.wire;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import com.sowatch.protocol.auth.SessionKey;
-import com.sowatch.protocol.wire.AesGcm;
-import com.sowatch.protocol.wire.Datagrams;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
-import java.util.Collections;
 
 /**
  * {@link AesGcm} through Nettle 3, which allocates nothing. Pointers are passed as 64-bit integers,
  * because a {@link MemorySegment} argument would be an allocation.
  */
-@SuppressWarnings("restricted")
 final class NettleAesGcm implements AesGcm {
-  static final String LIBRARY_NAME = "libnettle.so.8";
-
-  private static final SymbolLookup LIBRARY =
-      SymbolLookup.libraryLookup(LIBRARY_NAME, Arena.global());
-  private static final MethodHandle SET_KEY = bindProcedure("gcm_aes128_set_key", 2);
-  private static final MethodHandle SET_NONCE = bindProcedure("gcm_aes128_set_iv", 3);
-  private static final MethodHandle ADD_HEADER = bindProcedure("gcm_aes128_update", 3);
-  private static final MethodHandle ENCRYPT = bindProcedure("gcm_aes128_encrypt", 4);
-  private static final MethodHandle DECRYPT = bindProcedure("gcm_aes128_decrypt", 4);
-  private static final MethodHandle WRITE_TAG = bindProcedure("gcm_aes128_digest", 3);
+  private static final MethodHandle SET_KEY = Nettle.bindProcedure("gcm_aes128_set_key", 2);
+  private static final MethodHandle SET_NONCE = Nettle.bindProcedure("gcm_aes128_set_iv", 3);
+  private static final MethodHandle ADD_HEADER = Nettle.bindProcedure("gcm_aes128_update", 3);
+  private static final MethodHandle ENCRYPT = Nettle.bindProcedure("gcm_aes128_encrypt", 4);
+  private static final MethodHandle DECRYPT = Nettle.bindProcedure("gcm_aes128_decrypt", 4);
+  private static final MethodHandle WRITE_TAG = Nettle.bindProcedure("gcm_aes128_digest", 3);
   private static final MethodHandle COMPARE_BYTES =
-      bindFunction("memeql_sec", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG));
+      Nettle.bindFunction(
+          "memeql_sec", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG));
 
   /** The size of {@code struct gcm_aes128_ctx}, which the library's ABI version fixes. */
   private static final int CONTEXT_BYTES = 4_336;
@@ -60,7 +50,7 @@ final class NettleAesGcm implements AesGcm {
       ENCRYPT.invokeExact(address, (long) length, text, text);
       WRITE_TAG.invokeExact(address, (long) TAG_BYTES, address + TAG_OFFSET);
     } catch (Throwable e) {
-      throw new IllegalStateException(LIBRARY_NAME + " failed to encrypt", e);
+      throw new IllegalStateException("Nettle failed to encrypt", e);
     }
     memory.get(DATAGRAM_OFFSET + textIndex, datagram, textIndex, length);
     memory.get(TAG_OFFSET, datagram, textIndex + length, TAG_BYTES);
@@ -81,7 +71,7 @@ final class NettleAesGcm implements AesGcm {
         return false;
       }
     } catch (Throwable e) {
-      throw new IllegalStateException(LIBRARY_NAME + " failed to decrypt", e);
+      throw new IllegalStateException("Nettle failed to decrypt", e);
     }
     memory.get(DATAGRAM_OFFSET + textIndex, plaintext, 0, length);
     return true;
@@ -93,18 +83,5 @@ final class NettleAesGcm implements AesGcm {
     SET_KEY.invokeExact(address, address + KEY_OFFSET);
     SET_NONCE.invokeExact(address, (long) NONCE_BYTES, address + DATAGRAM_OFFSET + headerLength);
     ADD_HEADER.invokeExact(address, (long) headerLength, address + DATAGRAM_OFFSET);
-  }
-
-  private static MethodHandle bindProcedure(String name, int parameterCount) {
-    return bindFunction(
-        name,
-        FunctionDescriptor.ofVoid(
-            Collections.nCopies(parameterCount, JAVA_LONG).toArray(MemoryLayout[]::new)));
-  }
-
-  private static MethodHandle bindFunction(String name, FunctionDescriptor descriptor) {
-    return Linker.nativeLinker()
-        .downcallHandle(
-            LIBRARY.findOrThrow("nettle_" + name), descriptor, Linker.Option.critical(false));
   }
 }

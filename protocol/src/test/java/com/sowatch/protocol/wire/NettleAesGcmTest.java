@@ -1,13 +1,9 @@
-package com.sowatch.lab.cluster;
+package com.sowatch.protocol.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sowatch.protocol.auth.SessionKey;
-import com.sowatch.protocol.wire.AesGcm;
-import com.sowatch.protocol.wire.Datagrams;
-import java.lang.foreign.Arena;
-import java.lang.foreign.SymbolLookup;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,13 +16,8 @@ final class NettleAesGcmTest {
   private final AesGcm nettle = new NettleAesGcm();
 
   @BeforeAll
-  @SuppressWarnings("restricted")
   static void requireLibrary() {
-    try {
-      SymbolLookup.libraryLookup(NettleAesGcm.LIBRARY_NAME, Arena.global());
-    } catch (IllegalArgumentException e) {
-      abort(e.getMessage());
-    }
+    assumeTrue(Nettle.isAvailable(), "Nettle 3.8 or later is not installed");
   }
 
   @ParameterizedTest
