@@ -1,8 +1,7 @@
 package com.sowatch.core;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +53,10 @@ final class HolderIndex {
   private static final class Node {
     final @Nullable Node parent;
     final int depth;
-    Node @Nullable [] children;
+
+    // Both null in a leaf. An array would add a cache miss to each level of a search.
+    @Nullable Node left;
+    @Nullable Node right;
 
     // Bounds, never too tight. Updates widen them and searches tighten them.
     int minStart = Integer.MAX_VALUE;
@@ -70,8 +72,14 @@ final class HolderIndex {
       depth = parent == null ? 0 : parent.depth + 1;
     }
 
-    int selectChild(long key) {
-      return (int) (key >>> (LocalityKey.BIT_COUNT - 1 - depth)) & 1;
+    boolean isLeaf() {
+      return left == null;
+    }
+
+    /** Returns the child that {@code key} belongs to; {@code ~key} selects the other one. */
+    Node selectChild(long key) {
+      boolean isRight = (key >>> (LocalityKey.BIT_COUNT - 1 - depth) & 1) == 1;
+      return Objects.requireNonNull(isRight ? right : left);
     }
   }
 
@@ -127,22 +135,15 @@ final class HolderIndex {
   }
 
   boolean isEmpty() {
-    return root.children == null && root.size == 0;
+    return root.isLeaf() && root.size == 0;
   }
 
   int countRanges() {
-    return findLeaves().stream().mapToInt(leaf -> leaf.size).sum();
+    return countRanges(root);
   }
 
-  private List<Node> findLeaves() {
-    List<Node> nodes = new ArrayList<>(List.of(root));
-    for (int i = 0; i < nodes.size(); i++) {
-      Node[] children = nodes.get(i).children;
-      if (children != null) {
-        nodes.addAll(List.of(children));
-      }
-    }
-    return nodes.stream().filter(node -> node.children == null).toList();
+  private static int countRanges(@Nullable Node node) {
+    return node == null ? 0 : node.size + countRanges(node.left) + countRanges(node.right);
   }
 
   private void searchNode(Node node, long key, int firstPiece, int endPiece, Visitor visitor) {
@@ -151,9 +152,9 @@ final class HolderIndex {
         || scannedCount >= (hasCandidate ? SCAN_TARGET : SCAN_LIMIT)) {
       return;
     }
-    if (node.children != null) {
-      Node near = node.children[node.selectChild(key)];
-      Node far = node.children[1 - node.selectChild(key)];
+    if (!node.isLeaf()) {
+      Node near = node.selectChild(key);
+      Node far = node.selectChild(~key);
       searchNode(near, key, firstPiece, endPiece, visitor);
       searchNode(far, key, firstPiece, endPiece, visitor);
       node.minStart = Math.min(near.minStart, far.minStart);
@@ -183,10 +184,10 @@ final class HolderIndex {
       if (node.size >= MAX_LEAF_SIZE && node.depth < LocalityKey.BIT_COUNT) {
         splitLeaf(node);
       }
-      if (node.children == null) {
+      if (node.isLeaf()) {
         break;
       }
-      node = node.children[node.selectChild(entry.key)];
+      node = node.selectChild(entry.key);
     }
     if (node.size == node.entries.length) {
       node.entries = Arrays.copyOf(node.entries, Math.max(2, 2 * node.size));
@@ -203,7 +204,8 @@ final class HolderIndex {
     Entry[] entries = node.entries;
     int[] ranges = node.ranges;
     int size = node.size;
-    node.children = new Node[] {new Node(node), new Node(node)};
+    node.left = new Node(node);
+    node.right = new Node(node);
     node.entries = new Entry[0];
     node.ranges = new int[0];
     node.size = 0;
@@ -211,17 +213,16 @@ final class HolderIndex {
   }
 
   private static void mergeLeaves(@Nullable Node parent) {
-    for (Node node = parent; node != null && node.children != null; node = node.parent) {
-      Node[] children = node.children;
-      if (children[0].children != null
-          || children[1].children != null
-          || children[0].size + children[1].size >= MAX_LEAF_SIZE / 2) {
+    for (Node node = parent; node != null; node = node.parent) {
+      Node left = Objects.requireNonNull(node.left);
+      Node right = Objects.requireNonNull(node.right);
+      if (!left.isLeaf() || !right.isLeaf() || left.size + right.size >= MAX_LEAF_SIZE / 2) {
         return;
       }
-      node.children = null;
-      for (Node child : children) {
-        moveEntries(child.entries, child.ranges, child.size, node);
-      }
+      node.left = null;
+      node.right = null;
+      moveEntries(left.entries, left.ranges, left.size, node);
+      moveEntries(right.entries, right.ranges, right.size, node);
     }
   }
 

@@ -164,7 +164,12 @@ final class Ranker implements HolderIndex.Visitor {
     float lowestScore = scoreLimit;
     ServerIndex.Site exhaustedSite = null;
     float exhaustedScore = scoreLimit;
-    for (ServerIndex.Site site : servers.findSites(swarm)) {
+    ServerIndex.Site[] sites = servers.findSites(swarm);
+    for (int i = 0; i < sites.length; i++) {
+      if (scoreServerGroup(swarm.siteGroups[i]) >= lowestScore) {
+        continue;
+      }
+      ServerIndex.Site site = sites[i];
       float siteScore = scoreSite(site);
       if (siteScore < lowestScore) {
         Member server = findServerInSite(site);
@@ -243,9 +248,11 @@ final class Ranker implements HolderIndex.Visitor {
     boolean isFailing =
         site.reputation.isBackedOff(nowMs)
             || (viewer.avoidedSources != null && viewer.avoidedSources.containsSite(site, nowMs));
-    return scoreGroup(site.group)
-        + (float) policy.serverPrice()
-        + (isFailing ? FAILURE_PENALTY : 0);
+    return scoreServerGroup(site.group) + (isFailing ? FAILURE_PENALTY : 0);
+  }
+
+  private float scoreServerGroup(int group) {
+    return scoreGroup(group) + (float) policy.serverPrice();
   }
 
   private float scoreServerInSite(Member server) {

@@ -83,6 +83,7 @@ final class ServerIndex {
           sitesByGroup.values().stream()
               .filter(site -> site.titles.containsTitle(swarm.titleId))
               .toArray(Site[]::new);
+      swarm.siteGroups = Arrays.stream(swarm.sites).mapToInt(site -> site.group).toArray();
     }
     return swarm.sites;
   }

@@ -23,6 +23,9 @@ final class Swarm {
   int sitesVersion;
   ServerIndex.Site[] sites = {};
 
+  /** The group of each of {@code sites}, so that a scan skips a distant site without reading it. */
+  int[] siteGroups = {};
+
   // Since the last load report.
   int exchangeCount;
 
