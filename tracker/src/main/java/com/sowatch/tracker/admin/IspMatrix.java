@@ -1,0 +1,79 @@
+package com.sowatch.tracker.admin;
+
+import com.sowatch.alto.Topology;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * The bytes between the ISPs of one map version. Nearly every exchange adds to it, so it is indexed
+ * by group: nested maps of names took a chain of cache misses. Thread-safe.
+ */
+final class IspMatrix {
+  /** Bounds the matrix for maps that name very many ISPs. Later ones share the last index. */
+  static final int MAX_ISP_COUNT = 128;
+
+  static final String OTHER_ISP = "(other)";
+
+  private static final int SIZE = MAX_ISP_COUNT + 1;
+
+  private final Topology topology;
+  private final List<String> ispNames = new ArrayList<>();
+  private final Map<String, Integer> indexesByName = new HashMap<>();
+
+  /** The ISP's index plus 1, or 0 before the first lookup. A stale 0 only repeats the lookup. */
+  private final char[] cachedIndexesByGroup;
+
+  private final AtomicLongArray byteCounts = new AtomicLongArray(SIZE * SIZE);
+
+  IspMatrix(Topology topology) {
+    this.topology = topology;
+    cachedIndexesByGroup = new char[topology.getGroupCount()];
+  }
+
+  void addBytes(int sourceGroup, int viewerGroup, long byteCount) {
+    byteCounts.addAndGet(getIspIndex(sourceGroup) * SIZE + getIspIndex(viewerGroup), byteCount);
+  }
+
+  boolean isSameIsp(int firstGroup, int secondGroup) {
+    int index = getIspIndex(firstGroup);
+    return index == getIspIndex(secondGroup)
+        && (index < MAX_ISP_COUNT
+            || topology.getIspName(firstGroup).equals(topology.getIspName(secondGroup)));
+  }
+
+  /** Adds the bytes per second to {@code rates}, by the source's ISP and then the viewer's. */
+  synchronized void addRatesTo(Map<String, Map<String, Double>> rates, double seconds) {
+    for (int cell = 0; cell < byteCounts.length(); cell++) {
+      long byteCount = byteCounts.get(cell);
+      if (byteCount > 0) {
+        rates
+            .computeIfAbsent(getIspName(cell / SIZE), _ -> new HashMap<>())
+            .merge(getIspName(cell % SIZE), byteCount / seconds, Double::sum);
+      }
+    }
+  }
+
+  private String getIspName(int index) {
+    return index < MAX_ISP_COUNT ? ispNames.get(index) : OTHER_ISP;
+  }
+
+  private int getIspIndex(int group) {
+    int index = cachedIndexesByGroup[group] - 1;
+    if (index < 0) {
+      index = getOrAddIsp(topology.getIspName(group));
+      cachedIndexesByGroup[group] = (char) (index + 1);
+    }
+    return index;
+  }
+
+  private synchronized int getOrAddIsp(String name) {
+    if (ispNames.size() < MAX_ISP_COUNT
+        && indexesByName.putIfAbsent(name, ispNames.size()) == null) {
+      ispNames.add(name);
+    }
+    return indexesByName.getOrDefault(name, MAX_ISP_COUNT);
+  }
+}

@@ -1,0 +1,56 @@
+package com.sowatch.tracker.admin;
+
+import static com.sowatch.tracker.admin.IspMatrix.MAX_ISP_COUNT;
+import static com.sowatch.tracker.admin.IspMatrix.OTHER_ISP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.alto.MapTopology;
+import com.sowatch.alto.Topology;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TrafficRecorderTest {
+  private final TrafficRecorder recorder = new TrafficRecorder();
+
+  @Test
+  void addsUpMapVersionsByIspName() {
+    Topology first = createTopology(1, "a", "a", "b");
+    Topology second = createTopology(2, "b", "a");
+
+    recorder.onDelivery(first, 0, 1, false, 10);
+    recorder.onDelivery(first, 2, 0, true, 200);
+    recorder.onDelivery(second, 0, 1, false, 3_000);
+
+    assertThat(recorder.crossIspBytes.sum()).isEqualTo(3_200);
+    assertThat(recorder.takeIspRates(2))
+        .isEqualTo(Map.of("a", Map.of("a", 5.0), "b", Map.of("a", 1_600.0)));
+    assertThat(recorder.takeIspRates(2)).isEmpty();
+  }
+
+  @Test
+  void ispsBeyondTheLimitShareOneNameButCountAsDistinct() {
+    int ispCount = MAX_ISP_COUNT + 2;
+    Topology topology =
+        createTopology(
+            1, IntStream.range(0, ispCount).mapToObj(i -> "isp" + i).toArray(String[]::new));
+    for (int group = 0; group < ispCount; group++) {
+      recorder.onDelivery(topology, group, group, false, 1);
+    }
+
+    recorder.onDelivery(topology, ispCount - 2, ispCount - 1, false, 10);
+
+    assertThat(recorder.crossIspBytes.sum()).isEqualTo(10);
+    assertThat(recorder.takeIspRates(1))
+        .hasSize(MAX_ISP_COUNT + 1)
+        .containsEntry(OTHER_ISP, Map.of(OTHER_ISP, 12.0));
+  }
+
+  private static Topology createTopology(long version, String... ispNames) {
+    var builder = MapTopology.createBuilder();
+    for (int group = 0; group < ispNames.length; group++) {
+      builder.addPid(ispNames[group] + ":metro:group" + group, "10." + group + ".0.0/16");
+    }
+    return builder.setCosts((_, _) -> 1).build(version);
+  }
+}
