@@ -1,9 +1,9 @@
 package com.sowatch.tracker.shard;
 
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.wire.Datagrams;
 import com.sowatch.protocol.wire.TrackerCodec;
-import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -27,19 +27,19 @@ final class DatagramQueue {
   /** The senders' state is prefetched for this many datagrams together. */
   static final int GROUP_SIZE = 64;
 
-  private record Entry(ByteBuffer datagram, InetSocketAddress origin, long receivedMs) {}
+  /** The parts are allocated together, so they share cache lines when the entry is handled. */
+  private record Entry(ByteBuffer datagram, Endpoint origin, long receivedMs) {}
 
   private final Deque<Entry> entries = new ArrayDeque<>();
-  private final Deque<Entry> group = new ArrayDeque<>(GROUP_SIZE);
   private final long[] peerIds = new long[GROUP_SIZE];
   private final ObjIntConsumer<long[]> prefetcher;
-  private final BiConsumer<ByteBuffer, InetSocketAddress> handler;
+  private final BiConsumer<ByteBuffer, Endpoint> handler;
   private final Runnable discardListener;
 
   /** {@code prefetcher} gets the claimed peer ids and their count, before {@code handler} runs. */
   DatagramQueue(
       ObjIntConsumer<long[]> prefetcher,
-      BiConsumer<ByteBuffer, InetSocketAddress> handler,
+      BiConsumer<ByteBuffer, Endpoint> handler,
       Runnable discardListener) {
     this.prefetcher = prefetcher;
     this.handler = handler;
@@ -51,7 +51,7 @@ final class DatagramQueue {
   }
 
   /** Copies {@code datagram}. A full queue discards its oldest one. */
-  void addDatagram(ByteBuffer datagram, InetSocketAddress origin, long nowMs) {
+  void addDatagram(ByteBuffer datagram, Endpoint origin, long nowMs) {
     if (entries.size() == CAPACITY) {
       discardOldest();
     }
@@ -68,14 +68,15 @@ final class DatagramQueue {
     }
     boolean isFifo = getOldestAgeMs(nowMs) <= MAX_FIFO_DELAY_MS;
     int count = Math.min(GROUP_SIZE, entries.size());
+    Entry[] group = new Entry[count];
     for (int i = 0; i < count; i++) {
-      Entry entry = isFifo ? entries.removeFirst() : entries.removeLast();
-      peerIds[i] = TrackerCodec.readClaimedPeerId(entry.datagram());
-      group.add(entry);
+      group[isFifo ? i : count - 1 - i] = isFifo ? entries.removeFirst() : entries.removeLast();
+    }
+    for (int i = 0; i < count; i++) {
+      peerIds[i] = TrackerCodec.readClaimedPeerId(group[i].datagram());
     }
     prefetcher.accept(peerIds, count);
-    while (!group.isEmpty()) {
-      Entry entry = isFifo ? group.removeFirst() : group.removeLast();
+    for (Entry entry : group) {
       handler.accept(entry.datagram(), entry.origin());
     }
   }

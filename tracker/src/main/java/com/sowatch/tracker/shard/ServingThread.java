@@ -191,7 +191,7 @@ final class ServingThread implements UdpSocket.Receiver {
   public void onDatagram(ByteBuffer datagram, InetSocketAddress origin) {
     long nowMs = MonotonicClock.readMs();
     meter.startBacklog(nowMs);
-    received.addDatagram(datagram, origin, nowMs);
+    received.addDatagram(datagram, Endpoint.fromSocketAddress(origin), nowMs);
   }
 
   @Override
@@ -202,8 +202,13 @@ final class ServingThread implements UdpSocket.Receiver {
     }
     socket.flush();
     boolean isDrained = received.isEmpty();
-    // Before a pause, this is the last chance to fill the batch.
-    requestCycle(isDrained ? readPauseMs : 0);
+    if (isDrained) {
+      // Before a pause, this is the last chance to fill the batch.
+      requestCycle(readPauseMs);
+    } else if (meter.getBacklogMs() >= node.settings.batchIntervalMs()) {
+      // A shorter backlog is one batch, which a cycle here would split into two.
+      requestCycle(0);
+    }
     long nowMs = MonotonicClock.readMs();
     meter.recordBusyTime(nowMs);
     if (isDrained) {
@@ -271,20 +276,18 @@ final class ServingThread implements UdpSocket.Receiver {
     }
   }
 
-  private void handleDatagram(ByteBuffer datagram, InetSocketAddress origin) {
+  private void handleDatagram(ByteBuffer datagram, Endpoint origin) {
     AuthorizedExchange request;
     try {
       request = getCodec().openExchange(datagram, System.currentTimeMillis() / 1_000);
     } catch (RejectedException e) {
-      node.metrics.getRejections().recordRejection(e, origin);
+      node.metrics.getRejections().recordRejection(e, origin.toSocketAddress());
       if (e.getRejectionCause() == RejectionCause.EXPIRED) {
-        writeDatagram(codec.sealExpiryNotice(datagram), origin);
+        writeDatagram(codec.sealExpiryNotice(datagram), origin.toSocketAddress());
       }
       return;
     }
-    var sender =
-        new DatagramSender(
-            request.getCredential(), Endpoint.fromSocketAddress(origin), datagram.remaining());
+    var sender = new DatagramSender(request.getCredential(), origin, datagram.remaining());
     handleExchange(sender, request.getExchange());
   }
 

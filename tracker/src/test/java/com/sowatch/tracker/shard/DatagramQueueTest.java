@@ -5,8 +5,8 @@ import static com.sowatch.tracker.shard.DatagramQueue.GROUP_SIZE;
 import static com.sowatch.tracker.shard.DatagramQueue.MAX_FIFO_DELAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Timing;
-import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class DatagramQueueTest {
-  private static final InetSocketAddress ORIGIN = new InetSocketAddress(1);
+  private static final Endpoint ORIGIN = Endpoint.fromIpv4(1, 1);
 
   private final List<Integer> handledIndexes = new ArrayList<>();
   private int discardedCount;
