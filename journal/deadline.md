@@ -60,7 +60,19 @@ server, so a rescue gave each distant server 700 ms for a first byte that takes 
 | For the connect timeout only (a3a6972, measured at f8341c0) | 28 (0.008%); 11 with seed 2 | 27 |
 
 The initial value made no difference in `server-outage` at scale 0.003: 11, 2, 6 and 6 late pieces of 180,000 with it and without. At full size more viewers have never used a server; I did not measure that.
-With the trackers 400 ms away too, 45 pieces (0.013%) are late, most of them without a failed attempt. That still misses the gate.
+With the trackers 400 ms away too, 45 pieces (0.013%) are late, most of them without a failed attempt. That missed the gate.
+
+### A slow source on a long path
+I logged the attempts of every late piece. Most had one: a peer at 5 Mbit/s, which takes 0.92 + 3.2 s. The monitor saw that it would be late, but a switch (1.4 s, and the rest at the slot rate)
+was no faster, so it kept the peer, reported nothing, and used it for the next piece too. Servers are much faster than the slot rate, though. A source that is below that rate and will be late is now
+replaced while the deadline leaves time for a switch (e968221).
+
+| Every round trip is 400 to 460 ms, trackers too; `sim` at scale 0.003, 357,000 pieces | Seed 1 |
+|---|---|
+| Before | 42 late (0.012%) |
+| After | 8 late (0.002%) |
+
+Most of the rest lost their source late in the transfer. The 300 ms that the viewer then waits for a repair is shorter than the round trip, and so useless; I left that.
 
 ## Heartbeats follow pieces
 A holder is useful only once it has reported the piece. On a free-running 4 s timer that report is 2 s late on average, and the
