@@ -89,11 +89,6 @@ final class SaturationDetector {
     this.random = random;
   }
 
-  /** Treats the exchange as a retry. */
-  @Nullable Refusal findRefusal(Purpose purpose) {
-    return findRefusal(purpose, true);
-  }
-
   /**
    * Returns the refusal of an exchange that must be shed, else null.
    *
