@@ -36,8 +36,9 @@ public record LocalFleet(LocalCluster cluster, List<CpuSet> cpuSets) implements 
   private static final String TRACKER_OPTIONS_PROPERTY = "sowatch.tracker.javaOptions";
 
   /**
-   * Page faults inside a collection made its pause last 100 to 500 ms. Below this many viewers for
-   * each tracker, touching the whole heap first would mostly waste memory.
+   * Page faults inside a collection made its pause last 100 to 500 ms, and 3 s on a shared CPU.
+   * Below this many viewers for each unconfined tracker, touching the whole heap first would mostly
+   * waste memory.
    */
   private static final int PRETOUCH_VIEWER_COUNT = 50_000;
 
@@ -70,7 +71,7 @@ public record LocalFleet(LocalCluster cluster, List<CpuSet> cpuSets) implements 
       cpuCount = cpuSets.getFirst().cpus().size();
     }
     options.add("-XX:ActiveProcessorCount=" + Math.min(TRACKER_CORE_COUNT, cpuCount));
-    if (peakViewerCount >= PRETOUCH_VIEWER_COUNT) {
+    if (peakViewerCount >= PRETOUCH_VIEWER_COUNT || !cpuSets.isEmpty()) {
       options.add("-XX:+AlwaysPreTouch");
     }
     options.addAll(jvmOptions);
