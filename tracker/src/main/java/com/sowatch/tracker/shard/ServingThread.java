@@ -322,7 +322,9 @@ final class ServingThread implements UdpSocket.Receiver {
       return refuseAsOverloaded(exchange);
     }
     Refusal refusal =
-        leader.isSourceOverdue(exchange, nowMs) ? null : saturation.findRefusal(exchange.purpose(), exchange.sequence() > 1);
+        leader.isSourceOverdue(exchange, nowMs)
+            ? null
+            : saturation.findRefusal(exchange.purpose(), exchange.sequence() > 1);
     if (refusal == null) {
       refusal = node.admitExchange(exchange.purpose(), nowMs);
     }
