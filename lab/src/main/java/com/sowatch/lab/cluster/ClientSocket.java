@@ -10,6 +10,7 @@ import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectedException;
+import com.sowatch.protocol.auth.SessionKey;
 import com.sowatch.protocol.auth.SessionKeyDeriver;
 import com.sowatch.protocol.auth.Token;
 import com.sowatch.protocol.wire.AesGcm;
@@ -29,12 +30,12 @@ import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * One UDP socket for all the hosts of a group. Tokens attest each host's simulated address. Session
- * keys are derived for each datagram, so the socket keeps no state for most hosts.
+ * keys are derived for each exchange, so the socket keeps no state for most hosts.
  */
 final class ClientSocket implements AutoCloseable {
   /** Receives authenticated replies. */
   interface ReplyHandler {
-    void onReply(long peerId, Endpoint tracker, Reply reply);
+    void onReply(long peerId, InetSocketAddress tracker, Reply reply);
   }
 
   /** Longer than the wait for the latest start time plus the longest scenario. */
@@ -45,6 +46,7 @@ final class ClientSocket implements AutoCloseable {
   private final UdpSocket socket;
   private final ClientCodec codec = new ClientCodec(AesGcm.createFastest());
   private final SessionKeyDeriver deriver;
+  private final RecentKeys recentKeys = new RecentKeys();
   private final int keyId;
   private final long expiryEpochSecond;
   private final Geography geography;
@@ -74,10 +76,10 @@ final class ClientSocket implements AutoCloseable {
     }
     try {
       Token token = createToken(sender.peerId(), sender.address());
+      SessionKey key = deriver.deriveKey(token);
+      recentKeys.putKey(sender.peerId(), key);
       return codec.sealExchange(
-          new Credential(token, deriver.deriveKey(token)),
-          exchange,
-          DepartureQueue.LENGTH_MULTIPLE);
+          new Credential(token, key), exchange, DepartureQueue.LENGTH_MULTIPLE);
     } catch (RejectedException e) {
       throw new IllegalStateException("the key ring lacks its active key " + keyId, e);
     }
@@ -115,7 +117,7 @@ final class ClientSocket implements AutoCloseable {
   private void receiveDatagram(ByteBuffer datagram, InetSocketAddress sender) {
     try {
       long peerId = ClientCodec.readRecipientId(datagram);
-      handler.onReply(peerId, Endpoint.fromSocketAddress(sender), openReply(peerId, datagram));
+      handler.onReply(peerId, sender, openReply(peerId, datagram));
     } catch (RejectedException _) {
       discardedCount++;
     }
@@ -123,11 +125,19 @@ final class ClientSocket implements AutoCloseable {
 
   /** The key depends on the address that the exchange was sent from, which a reply omits. */
   private Reply openReply(long peerId, ByteBuffer datagram) throws RejectedException {
-    for (Endpoint address : otherAddresses.getOrDefault(peerId, Set.of())) {
-      try {
-        return codec.openReply(deriver.deriveKey(createToken(peerId, address)), datagram);
-      } catch (RejectedException _) {
-        // It is for another of the host's addresses.
+    Set<Endpoint> addresses = otherAddresses.get(peerId);
+    if (addresses == null) {
+      SessionKey key = recentKeys.findKey(peerId);
+      if (key != null) {
+        return codec.openReply(key, datagram);
+      }
+    } else {
+      for (Endpoint address : addresses) {
+        try {
+          return codec.openReply(deriver.deriveKey(createToken(peerId, address)), datagram);
+        } catch (RejectedException _) {
+          // It is for another of the host's addresses.
+        }
       }
     }
     return codec.openReply(

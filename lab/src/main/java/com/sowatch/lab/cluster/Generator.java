@@ -25,7 +25,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntConsumer;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -147,11 +146,8 @@ final class Generator implements HostRuntime, AutoCloseable {
   @Override
   public void sendExchange(HostIdentity sender, Endpoint tracker, Exchange exchange, long nowMs) {
     if (!state.unreachableTrackers.contains(tracker)) {
-      forEachCopy(
-          nowMs,
-          delayMs ->
-              departures.addDatagram(
-                  socket.sealExchange(sender, exchange), tracker, nowMs, delayMs));
+      sendCopy(sender, tracker, exchange, nowMs, datagrams.sampleDelayMs(nowMs));
+      sendCopy(sender, tracker, exchange, nowMs, datagrams.sampleDuplicateDelayMs(nowMs));
     }
   }
 
@@ -163,6 +159,13 @@ final class Generator implements HostRuntime, AutoCloseable {
   @Override
   public void close() {
     socket.close();
+  }
+
+  private void sendCopy(
+      HostIdentity sender, Endpoint tracker, Exchange exchange, long nowMs, int delayMs) {
+    if (delayMs != DatagramModel.LOST) {
+      departures.addDatagram(socket.sealExchange(sender, exchange), tracker, nowMs, delayMs);
+    }
   }
 
   private void sendBatch(
@@ -184,8 +187,9 @@ final class Generator implements HostRuntime, AutoCloseable {
     }
   }
 
-  private void receiveReply(long peerId, Endpoint tracker, Reply reply) {
-    if (!state.mutedTrackers.contains(tracker)) {
+  private void receiveReply(long peerId, InetSocketAddress tracker, Reply reply) {
+    if (state.mutedTrackers.isEmpty()
+        || !state.mutedTrackers.contains(Endpoint.fromSocketAddress(tracker))) {
       arrivals.add(new Arrival(peerId, internRoute(reply)));
     }
   }
@@ -206,36 +210,24 @@ final class Generator implements HostRuntime, AutoCloseable {
 
   /** The time is read after the datagrams, so that no reply seems to precede its cause. */
   private void deliverReplies(long nowMs) {
-    boolean isLagging = nowMs - group.getNowMs() > MIN_SUSPENSION_MS;
     for (Arrival arrival : arrivals) {
       countReply(arrival.reply(), nowMs);
-      forEachCopy(
-          nowMs,
-          delayMs -> {
-            long timeMs = nowMs + delayMs;
-            if (delayMs > HostGroup.OVERDUE_DELAY_MS) {
-              group.deliverOverdueReply(arrival.peerId(), arrival.reply(), nowMs, timeMs);
-            } else {
-              group.deliverReply(arrival.peerId(), arrival.reply(), timeMs);
-              if (isLagging) {
-                // The reply is queued behind the lag, so the host's timeout would expire first.
-                group.suspendHost(arrival.peerId(), timeMs);
-              }
-            }
-          });
+      deliverCopy(arrival, nowMs, datagrams.sampleDelayMs(nowMs));
+      deliverCopy(arrival, nowMs, datagrams.sampleDuplicateDelayMs(nowMs));
     }
     arrivals.clear();
   }
 
-  /** Passes the delay of each copy of a datagram that the modelled network delivers. */
-  private void forEachCopy(long nowMs, IntConsumer action) {
-    int delayMs = datagrams.sampleDelayMs(nowMs);
-    if (delayMs != DatagramModel.LOST) {
-      action.accept(delayMs);
-    }
-    int duplicateDelayMs = datagrams.sampleDuplicateDelayMs(nowMs);
-    if (duplicateDelayMs != DatagramModel.LOST) {
-      action.accept(duplicateDelayMs);
+  private void deliverCopy(Arrival arrival, long nowMs, int delayMs) {
+    long timeMs = nowMs + delayMs;
+    if (delayMs > HostGroup.OVERDUE_DELAY_MS) {
+      group.deliverOverdueReply(arrival.peerId(), arrival.reply(), nowMs, timeMs);
+    } else if (delayMs != DatagramModel.LOST) {
+      group.deliverReply(arrival.peerId(), arrival.reply(), timeMs);
+      if (nowMs - group.getNowMs() > MIN_SUSPENSION_MS) {
+        // The reply is queued behind the lag, so the host's timeout would expire first.
+        group.suspendHost(arrival.peerId(), timeMs);
+      }
     }
   }
 

@@ -15,6 +15,9 @@ final class ShardGaps {
 
   /** Returns the length of the gap that this acknowledgement ends, or 0 if there was none. */
   long recordAcknowledgement(int shardId, long nowMs) {
+    if (acknowledgedMs.get(shardId) >= nowMs) {
+      return 0; // Writing for every reply would move the cache line between the threads.
+    }
     long previousMs = acknowledgedMs.getAndAccumulate(shardId, nowMs, Math::max);
     return previousMs > 0 && nowMs - previousMs >= MIN_GAP_MS ? nowMs - previousMs : 0;
   }

@@ -1,5 +1,6 @@
 package com.sowatch.protocol.auth;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import javax.crypto.Mac;
@@ -36,5 +37,11 @@ final class Hmac {
 
   byte[] computeMac(byte[] message) {
     return mac.doFinal(message);
+  }
+
+  /** Consumes {@code message}. */
+  byte[] computeMac(ByteBuffer message) {
+    mac.update(message);
+    return mac.doFinal();
   }
 }

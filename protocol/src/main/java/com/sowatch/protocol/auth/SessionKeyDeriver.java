@@ -7,6 +7,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 public final class SessionKeyDeriver {
   private final SecretSet secrets;
   private final Int2ObjectHashMap<Hmac> hmacsByKeyId = new Int2ObjectHashMap<>();
+  private final ByteBuffer claims = ByteBuffer.allocate(Token.MAX_BYTES);
 
   SessionKeyDeriver(SecretSet secrets) {
     this.secrets = secrets;
@@ -20,12 +21,15 @@ public final class SessionKeyDeriver {
       hmac = new Hmac().setKey(secret);
       hmacsByKeyId.put(token.keyId(), hmac);
     }
-    return deriveKey(hmac, token);
+    return deriveKey(hmac, token, claims.clear());
   }
 
   static SessionKey deriveKey(Hmac hmac, Token token) {
-    ByteBuffer claims = ByteBuffer.allocate(token.getEncodedLength());
+    return deriveKey(hmac, token, ByteBuffer.allocate(Token.MAX_BYTES));
+  }
+
+  private static SessionKey deriveKey(Hmac hmac, Token token, ByteBuffer claims) {
     token.encode(claims);
-    return SessionKey.decode(ByteBuffer.wrap(hmac.computeMac(claims.array())));
+    return SessionKey.decode(ByteBuffer.wrap(hmac.computeMac(claims.flip())));
   }
 }

@@ -20,6 +20,7 @@ public record Token(
 
   private static final int FIXED_BYTES = 16;
   private static final int ADDRESS_BYTES = 16;
+  static final int MAX_BYTES = FIXED_BYTES + ADDRESS_BYTES;
   private static final Role[] ROLES_BY_CODE = {Role.VIEWER, Role.SERVER, Role.OPERATOR};
 
   public Token {
