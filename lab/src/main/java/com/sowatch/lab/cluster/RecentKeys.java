@@ -24,7 +24,8 @@ final class RecentKeys {
   /** Returns a key that opens datagrams but cannot sign tickets, or null. */
   @Nullable SessionKey findKey(long peerId) {
     int index = getIndex(peerId);
-    return entries[index] == peerId
+    // An unused entry must not give peer 0 a key of zeros.
+    return entries[index] == peerId && entries[index + 1] != 0
         ? new SessionKey(entries[index + 1], entries[index + 2], 0, 0)
         : null;
   }
