@@ -44,7 +44,7 @@ final class ClientSocket implements AutoCloseable {
   private final ManualIoEventLoop loop =
       new ManualIoEventLoop(Thread.currentThread(), UdpSocket.createIoHandlerFactory());
   private final UdpSocket socket;
-  private final ClientCodec codec = new ClientCodec(AesGcm.createFastest());
+  private final ClientCodec codec = new ClientCodec(AesGcm.createConfigured());
   private final SessionKeyDeriver deriver;
   private final RecentKeys recentKeys = new RecentKeys();
   private final int keyId;

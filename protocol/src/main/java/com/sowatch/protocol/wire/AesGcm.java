@@ -16,12 +16,24 @@ public interface AesGcm {
   }
 
   /**
-   * Returns Nettle's implementation if the system has version 3.8 or later, and else the JDK's.
-   * {@code -Dsowatch.nettle=false} selects the JDK's. The JVM needs {@code --enable-native-access}.
+   * Returns the JDK's implementation, or Nettle's with {@code -Dsowatch.nettle=true}.
+   *
+   * <p>Nettle saves about 8% of a serving thread's CPU and most of its allocation
+   * (journal/tracker-speed.md). It is off by default because it needs a system library; turn it on
+   * for trackers and generators whose CPU limits the number of viewers.
+   *
+   * @throws IllegalStateException if Nettle is selected and cannot be used
    */
-  static AesGcm createFastest() {
-    boolean isEnabled = Boolean.parseBoolean(System.getProperty("sowatch.nettle", "true"));
-    return isEnabled && Nettle.isAvailable() ? new NettleAesGcm() : createDefault();
+  static AesGcm createConfigured() {
+    if (!Boolean.getBoolean("sowatch.nettle")) {
+      return createDefault();
+    }
+    if (!Nettle.isAvailable()) {
+      throw new IllegalStateException(
+          "sowatch.nettle is true, which needs %s of version 3.%d or later and native access"
+              .formatted(Nettle.LIBRARY_NAME, Nettle.MIN_MINOR_VERSION));
+    }
+    return new NettleAesGcm();
   }
 
   /** Writes the ciphertext and the tag after the nonce. */

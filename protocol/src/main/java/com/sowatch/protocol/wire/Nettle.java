@@ -13,13 +13,13 @@ import java.util.Collections;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The system's Nettle library, if it has a suitable one. */
+/** Loads the system's Nettle library and binds its functions. */
 @SuppressWarnings("restricted")
 final class Nettle {
-  private static final String LIBRARY_NAME = "libnettle.so.8";
+  static final String LIBRARY_NAME = "libnettle.so.8";
 
   /** Before 3.8, GHASH used lookup tables, which are slow to build and not constant-time. */
-  private static final int MIN_MINOR_VERSION = 8;
+  static final int MIN_MINOR_VERSION = 8;
 
   private static final @Nullable SymbolLookup LIBRARY = loadLibrary();
 

@@ -26,7 +26,7 @@ public final class TrackerCodec {
 
   TrackerCodec(KeyRing keyRing, NonceSequence nonces) {
     deriver = keyRing.createDeriver();
-    cipher = new DatagramCipher(AesGcm.createFastest(), nonces);
+    cipher = new DatagramCipher(AesGcm.createConfigured(), nonces);
   }
 
   /** Returns the peer id that {@code datagram} claims, unauthenticated; 0 if it is too short. */
