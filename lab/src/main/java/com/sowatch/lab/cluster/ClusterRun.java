@@ -36,6 +36,9 @@ public final class ClusterRun {
   /** Bounds the observations in all results together to a few million. */
   private static final double MAX_EXPORTED_VIEWER_SECONDS = 4e6;
 
+  /** All partitions' checks become due together, and would else take every processor at once. */
+  private static final int GENERATORS_PER_CHECK_THREAD = 10;
+
   private final World world;
   private final Scenario scenario;
   private final RunDescription description;
@@ -132,7 +135,8 @@ public final class ClusterRun {
       throws IOException, InterruptedException {
     ExecutorService checks =
         Executors.newFixedThreadPool(
-            host.threadCount(), Thread.ofPlatform().name("lab-check-", 0).factory());
+            Math.ceilDiv(host.threadCount(), GENERATORS_PER_CHECK_THREAD),
+            Thread.ofPlatform().name("lab-check-", 0).factory());
     var recorder = new RunRecorder(settings, host.threadCount(), checks);
     try (checks;
         var jobs = new JobGroup()) {
