@@ -179,16 +179,22 @@ public final class RangeSet {
   public static RangeSet decode(ByteBuffer buffer) {
     int rangeCount = Varint.read(buffer);
     Arguments.checkRange("rangeCount", rangeCount, 0, buffer.remaining() / 2);
+    if (rangeCount == 1) {
+      int start = decodeBound(buffer, 0, 0);
+      return new RangeSet(start, decodeBound(buffer, start, 1));
+    }
     int[] bounds = new int[2 * rangeCount];
-    int previous = 0;
     for (int i = 0; i < bounds.length; i++) {
-      int difference = Varint.read(buffer);
-      Arguments.checkRange(
-          "bound difference", difference, i == 0 ? 0 : 1, Integer.MAX_VALUE - previous);
-      previous += difference;
-      bounds[i] = previous;
+      bounds[i] = i == 0 ? decodeBound(buffer, 0, 0) : decodeBound(buffer, bounds[i - 1], 1);
     }
     return new RangeSet(bounds);
+  }
+
+  private static int decodeBound(ByteBuffer buffer, int previous, int minDifference) {
+    int difference = Varint.read(buffer);
+    Arguments.checkRange(
+        "bound difference", difference, minDifference, Integer.MAX_VALUE - previous);
+    return previous + difference;
   }
 
   @Override
