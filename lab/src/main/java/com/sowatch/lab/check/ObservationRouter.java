@@ -4,6 +4,7 @@ import com.sowatch.protocol.Hashing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
@@ -15,8 +16,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class ObservationRouter {
   /** One producer's batches for one consumer. */
   private static final class Channel {
-    final Queue<List<Observation>> published = new ConcurrentLinkedQueue<>();
-    List<Observation> current = new ArrayList<>();
+    final Queue<ObservationLog> published = new ConcurrentLinkedQueue<>();
+    final Queue<ObservationLog> drained = new ConcurrentLinkedQueue<>();
+    ObservationLog current = new ObservationLog();
   }
 
   /** By producer, then by consumer. */
@@ -35,14 +37,14 @@ final class ObservationRouter {
 
   void addObservation(int producer, Observation observation) {
     int consumer = Math.floorMod(Hashing.mixBits(observation.sourceId()), channels.length);
-    channels[producer][consumer].current.add(observation);
+    channels[producer][consumer].current.addObservation(observation);
   }
 
   /** Ends the producer's current second. */
   void publishSecond(int producer) {
     for (Channel channel : channels[producer]) {
       channel.published.add(channel.current);
-      channel.current = new ArrayList<>(channel.current.size() * 5 / 4);
+      channel.current = Objects.requireNonNullElseGet(channel.drained.poll(), ObservationLog::new);
     }
     synchronized (this) {
       publishedSecondCounts[producer]++;
@@ -56,9 +58,15 @@ final class ObservationRouter {
 
   /** Returns the consumer's observations of its next second, which must be complete. */
   List<Observation> takeSecond(int consumer) {
-    List<Observation> observations = new ArrayList<>();
+    int count = 0;
     for (Channel[] row : channels) {
-      observations.addAll(row[consumer].published.remove());
+      count += row[consumer].published.element().getCount();
+    }
+    List<Observation> observations = new ArrayList<>(count);
+    for (Channel[] row : channels) {
+      ObservationLog log = row[consumer].published.remove();
+      log.drainTo(observations);
+      row[consumer].drained.add(log);
     }
     return observations;
   }
