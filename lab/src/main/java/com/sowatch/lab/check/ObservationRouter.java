@@ -4,7 +4,6 @@ import com.sowatch.protocol.Hashing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
@@ -16,9 +15,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class ObservationRouter {
   /** One producer's batches for one consumer. */
   private static final class Channel {
-    final Queue<ObservationLog> published = new ConcurrentLinkedQueue<>();
-    final Queue<ObservationLog> drained = new ConcurrentLinkedQueue<>();
-    ObservationLog current = new ObservationLog();
+    final Queue<List<Observation>> published = new ConcurrentLinkedQueue<>();
+    List<Observation> current = new ArrayList<>();
   }
 
   /** By producer, then by consumer. */
@@ -37,14 +35,14 @@ final class ObservationRouter {
 
   void addObservation(int producer, Observation observation) {
     int consumer = Math.floorMod(Hashing.mixBits(observation.sourceId()), channels.length);
-    channels[producer][consumer].current.addObservation(observation);
+    channels[producer][consumer].current.add(observation);
   }
 
   /** Ends the producer's current second. */
   void publishSecond(int producer) {
     for (Channel channel : channels[producer]) {
       channel.published.add(channel.current);
-      channel.current = Objects.requireNonNullElseGet(channel.drained.poll(), ObservationLog::new);
+      channel.current = new ArrayList<>(channel.current.size() * 5 / 4);
     }
     synchronized (this) {
       publishedSecondCounts[producer]++;
@@ -58,15 +56,9 @@ final class ObservationRouter {
 
   /** Returns the consumer's observations of its next second, which must be complete. */
   List<Observation> takeSecond(int consumer) {
-    int count = 0;
+    List<Observation> observations = new ArrayList<>();
     for (Channel[] row : channels) {
-      count += row[consumer].published.element().getCount();
-    }
-    List<Observation> observations = new ArrayList<>(count);
-    for (Channel[] row : channels) {
-      ObservationLog log = row[consumer].published.remove();
-      log.drainTo(observations);
-      row[consumer].drained.add(log);
+      observations.addAll(row[consumer].published.remove());
     }
     return observations;
   }

@@ -30,7 +30,12 @@ final class SourceChecker {
   private final Measurements measurements;
   private final int toleranceMs;
   private final Long2ObjectHashMap<SourceRecord> sources = new Long2ObjectHashMap<>();
+  private final long[] sourceIds = new long[BATCH_SIZE];
   private final Prefetcher prefetcher = new Prefetcher();
+  private final Prefetcher.Node messages =
+      prefetcher.defineGraph(Observation.MessageSent.class, "holdings.*.items");
+  private final Prefetcher.Node acknowledgements =
+      prefetcher.defineGraph(Observation.HoldingsAcknowledged.class, "holdings.*");
   private final Prefetcher.Node leasedSources =
       prefetcher.defineGraph(SourceRecord.class, "leases.leaseIds leases.leases");
   private final Prefetcher.Node holdingSources =
@@ -43,31 +48,43 @@ final class SourceChecker {
 
   /** Checks observations that are later than all earlier ones. Equal times keep their order. */
   void checkObservations(List<Observation> observations) {
-    long[] keys = new long[observations.size()];
+    Object[] unsorted = observations.toArray();
+    long[] keys = new long[unsorted.length];
     for (int i = 0; i < keys.length; i++) {
-      keys[i] = getOrderMs(observations.get(i)) << Integer.SIZE | i;
+      if (i % BATCH_SIZE == 0) {
+        prefetcher.loadObjects(unsorted, i, Math.min(keys.length, i + BATCH_SIZE));
+      }
+      keys[i] = getOrderMs((Observation) unsorted[i]) << Integer.SIZE | i;
     }
     Arrays.sort(keys);
-    Observation[] batch = new Observation[BATCH_SIZE];
+    Object[] batch = new Object[BATCH_SIZE];
     for (int start = 0; start < keys.length; start += BATCH_SIZE) {
       int count = Math.min(BATCH_SIZE, keys.length - start);
       for (int i = 0; i < count; i++) {
-        batch[i] = observations.get((int) keys[start + i]);
+        batch[i] = unsorted[(int) keys[start + i]];
       }
       prefetchBatch(batch, count);
       for (int i = 0; i < count; i++) {
-        checkObservation(batch[i]);
+        checkObservation((Observation) batch[i]);
       }
     }
   }
 
-  private void prefetchBatch(Observation[] batch, int count) {
+  private void prefetchBatch(Object[] batch, int count) {
     prefetcher.loadObjects(batch, 0, count);
+    for (int i = 0; i < count; i++) {
+      sourceIds[i] = ((Observation) batch[i]).sourceId();
+      if (batch[i] instanceof Observation.MessageSent message) {
+        messages.addObject(message);
+      } else if (batch[i] instanceof Observation.HoldingsAcknowledged acknowledged) {
+        acknowledgements.addObject(acknowledged);
+      }
+    }
     for (int i = 0; i < count; i++) {
       boolean isLeaseChange =
           batch[i] instanceof Observation.LeaseGranted
               || batch[i] instanceof Observation.LeaseReleased;
-      (isLeaseChange ? leasedSources : holdingSources).addObject(sources.get(batch[i].sourceId()));
+      (isLeaseChange ? leasedSources : holdingSources).addObject(sources.get(sourceIds[i]));
     }
     prefetcher.loadGraphs();
   }
