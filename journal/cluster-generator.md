@@ -134,3 +134,34 @@ lease and grants the slot again, while the checker, on the hosts' clock, still c
 Before, runs that lagged by 17, 25 and 26 s reported 624, 35,269 and 12,662 violations. After, runs that lagged by 4, 4.6 and 16 s reported
 none. `LeaseCounterTest` has the case. A clock that catches up runs fast, which could still make a source seem silent, so violations
 in a run with more than 2 s of lag still void it.
+
+## Second attempt at 2M: the checker
+An object that lives for seconds costs a page miss at each use, and the concurrent collector copies it in each cycle. The recorders and
+the checker now overwrite their state in place (08e894c). The counts are from one live histogram of each commit: `steady` in `sim`
+mode, 100,000 viewers.
+
+| Change | Such objects removed, for each viewer |
+|---|---|
+| `RangeSet` stores a single range in two fields | 3.2 arrays, with the other rows' sets |
+| `PlaybackScorer` reuses its fetches (`RecordList`) | 2.8 |
+| `ScopeHistory` is an array of ranges, and drops a range that a later value contains | 2.1 versions |
+| `ListRecorder` reuses its leases; `LeaseCounter` stores primitives | 2.1 |
+| `ShardLink` copies its echo, and keeps its latest scope in fields | 2.1 |
+| `VerifiedPieces` is an array of ranges | 0.9 holdings |
+| Sets that the old versions and the cache retained | 2.5 |
+| **Total** | **About 16** |
+
+Reused records are still objects, so the whole heap fell only from 130 to 123 objects a viewer. Its size rose from 833 to 920 MB. I
+estimate that the 300 servers account for 80 MB of that: their ranges and lease arrays are now copies, not references.
+
+**The direct gain in CPU was small.** In that simulation (3 CPUs of a shared machine, one profile each), the package's share of the
+samples fell from 15.5 to 13.2%, and the checker's own from 3.4 to 3.0%. Much of the rest is the first touch of a transfer, a reply or
+an endpoint, which the viewer's logic would otherwise pay for. I did not measure the collector's gain apart.
+
+The reports of `steady`, `peak` and `long-tail` (scale 0.002, seed 5) were identical byte for byte before and after, as was the summary of
+30 fault schedules. `HoldingsHistoryTest` compares the new history with a list of whole versions.
+
+| Also tried | Result |
+|---|---|
+| Queueing observations as bytes (0e836f1, removed in 4d4af25) | The checker's share fell from 3.5 to 3.1%, but queueing rose from 1.3 to 3.3%: in `sim` mode each of the 625 buffers is cold. It removed under one object a viewer. Not measured in cluster mode |
+| Looking up each source once, in a loop of lookups alone | 3.5 and 3.3%, against 3.5 and 3.5%. Not kept |
