@@ -85,8 +85,10 @@ public final class WatchCommand implements Callable<Integer> {
     Arguments.checkRange("--port", port, 0, 65_535);
     Arguments.checkRange("--slots", slotCount, 0, Limits.MAX_SLOT_COUNT);
     Arguments.checkRange("--cache-mb", cacheMegabytes, 1, Integer.MAX_VALUE);
+    var preloader = new LibraryPreloader();
     HttpClient httpClient =
         HttpClient.newBuilder().sslContext(TlsFiles.createClientContext(trust.getFile())).build();
+    preloader.awaitLibraries();
     ViewerBuilder builder =
         Viewer.createBuilder(new HttpAccountClient(accountUri, httpClient), stateDirectory)
             .setUploadPort(uploadPort)
