@@ -1,6 +1,6 @@
 package com.sowatch.source;
 
-/** Numbers a client's exchanges and holdings changes, across all its links. */
+/** Numbers a client's holdings changes, across all its links. */
 final class SequenceCounter {
   private long last;
 

@@ -45,9 +45,10 @@ public final class TrackerClient {
   private final Delegate delegate;
   private final RandomGenerator random;
   private final SlotAllocator allocator;
-  private final SequenceCounter counter = new SequenceCounter();
+  private final SequenceCounter holdingsCounter = new SequenceCounter();
   private final List<TrackerLink> links = new ArrayList<>(1);
   private TrackerDirectory directory;
+  private long lastSequence;
   private int loadPercent;
   private boolean isSource;
 
@@ -106,7 +107,7 @@ public final class TrackerClient {
   public TrackerLink openLink(Route route, long nowMs) {
     TrackerLink link = findLink(route.shardId());
     if (link == null) {
-      link = new TrackerLink(route, new HoldingsLog(counter), allocator.addShare(), nowMs);
+      link = new TrackerLink(route, new HoldingsLog(holdingsCounter), allocator.addShare(), nowMs);
       links.add(link);
     }
     link.isClosing = false;
@@ -274,7 +275,7 @@ public final class TrackerClient {
           new Exchange(
               link.getShardId(),
               incarnation,
-              counter.takeNext(),
+              ++lastSequence,
               request.purpose(),
               link.getStamp(),
               link.route.routingVersion(),

@@ -57,6 +57,13 @@ class TrackerClientTest {
   private long nowMs;
 
   @Test
+  void firstExchangeHasSequenceOne() {
+    runFor(0);
+
+    assertThat(getLastExchange().sequence()).isOne();
+  }
+
+  @Test
   void retransmitsEqualExchangeThenTriesAnotherReplica() {
     runFor(750);
 
