@@ -56,6 +56,11 @@ public final class UdpSocket implements AutoCloseable {
       this.datagramsPerCall = datagramsPerCall;
       this.bufferBytes = bufferBytes;
     }
+
+    /** Returns the most datagrams between two calls of {@link Receiver#onReadComplete}. */
+    public int getMaxReadCount() {
+      return CALLS_PER_READ * datagramsPerCall;
+    }
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(UdpSocket.class);
@@ -92,7 +97,7 @@ public final class UdpSocket implements AutoCloseable {
     DatagramChannelConfig config = channel.config();
     config.setAutoRead(false).setRecvByteBufAllocator(allocator);
     // Netty counts datagrams here, also when one recvmmsg call returns many.
-    allocator.maxMessagesPerRead(CALLS_PER_READ * capacity.datagramsPerCall);
+    allocator.maxMessagesPerRead(capacity.getMaxReadCount());
     config.setReceiveBufferSize(capacity.bufferBytes).setSendBufferSize(capacity.bufferBytes);
     config.setWriteBufferWaterMark(
         new WriteBufferWaterMark(capacity.bufferBytes / 2, capacity.bufferBytes));

@@ -50,9 +50,13 @@ final class DatagramQueue {
     return entries.isEmpty();
   }
 
+  boolean isFull() {
+    return entries.size() == CAPACITY;
+  }
+
   /** Copies {@code datagram}. A full queue discards its oldest one. */
   void addDatagram(ByteBuffer datagram, Endpoint origin, long nowMs) {
-    if (entries.size() == CAPACITY) {
+    if (isFull()) {
       discardOldest();
     }
     // An oversized datagram is truncated to a length that the codec rejects.

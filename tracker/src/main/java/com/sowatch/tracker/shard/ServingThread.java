@@ -86,6 +86,11 @@ final class ServingThread implements UdpSocket.Receiver {
   private boolean isIdleTimerRunning;
   private boolean isReadPaused;
   private boolean isQueueTaskScheduled;
+  private int readCount;
+
+  /** The queue holds more of a burst than the receive buffer, so reading goes before handling. */
+  private boolean isReadUnfinished;
+
   private long dropsCountedMs = lastCycleMs;
   private int countedDrops;
 
@@ -191,12 +196,20 @@ final class ServingThread implements UdpSocket.Receiver {
   public void onDatagram(ByteBuffer datagram, InetSocketAddress origin) {
     long nowMs = MonotonicClock.readMs();
     meter.startBacklog(nowMs);
+    readCount++;
     received.addDatagram(datagram, Endpoint.fromSocketAddress(origin), nowMs);
   }
 
   @Override
   public void onReadComplete() {
-    for (int i = 0; i < MAX_GROUP_COUNT_PER_READ && !received.isEmpty(); i++) {
+    isReadUnfinished =
+        readCount >= UdpSocket.Capacity.LARGE.getMaxReadCount() && !received.isFull();
+    readCount = 0;
+    serveQueue();
+  }
+
+  private void serveQueue() {
+    for (int i = 0; i < MAX_GROUP_COUNT_PER_READ && !isReadUnfinished && !received.isEmpty(); i++) {
       received.handleGroup(MonotonicClock.readMs());
       meter.recordBusyTime(MonotonicClock.readMs());
     }
@@ -223,8 +236,9 @@ final class ServingThread implements UdpSocket.Receiver {
           () -> {
             isQueueTaskScheduled = false;
             if (!received.isEmpty()) {
-              onReadComplete();
+              serveQueue();
             }
+            isReadUnfinished = false;
           },
           0);
     }
