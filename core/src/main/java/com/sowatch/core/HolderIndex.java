@@ -41,13 +41,23 @@ final class HolderIndex {
     }
   }
 
-  /** Receives the ranges that cover a search's pieces. It must not modify the index. */
+  /**
+   * Receives the ranges that cover a search's pieces: in each leaf, those that score below the
+   * limit, lowest first. It must not modify the index.
+   */
   interface Visitor {
-    /**
-     * Returns whether the search has an acceptable candidate so far. See {@link Locator#getGroup}
-     * for {@code location}.
-     */
-    boolean visitRange(Entry entry, int location, int endPiece);
+    /** Returns whether the search has an acceptable candidate so far. */
+    boolean visitRange(Entry entry, float score);
+
+    /** Returns a score of at least 0. See {@link Locator#getGroup} for {@code location}. */
+    default float scoreRange(Entry entry, int location, int endPiece) {
+      return 0;
+    }
+
+    /** A finite limit implies an acceptable candidate. */
+    default float getScoreLimit() {
+      return Float.POSITIVE_INFINITY;
+    }
   }
 
   private static final class Node {
@@ -147,35 +157,66 @@ final class HolderIndex {
   }
 
   private void searchNode(Node node, long key, int firstPiece, int endPiece, Visitor visitor) {
-    if (node.minStart > firstPiece
-        || node.maxEnd < endPiece
-        || scannedCount >= (hasCandidate ? SCAN_TARGET : SCAN_LIMIT)) {
+    if (node.minStart > firstPiece || node.maxEnd < endPiece || scannedCount >= SCAN_LIMIT) {
       return;
     }
-    if (!node.isLeaf()) {
-      Node near = node.selectChild(key);
-      Node far = node.selectChild(~key);
-      searchNode(near, key, firstPiece, endPiece, visitor);
-      searchNode(far, key, firstPiece, endPiece, visitor);
-      node.minStart = Math.min(near.minStart, far.minStart);
-      node.maxEnd = Math.max(near.maxEnd, far.maxEnd);
+    if (node.isLeaf()) {
+      searchLeaf(node, firstPiece, endPiece, visitor);
       return;
     }
+    Node near = node.selectChild(key);
+    searchNode(near, key, firstPiece, endPiece, visitor);
+    if (hasCandidate && scannedCount >= SCAN_TARGET) {
+      return; // Tightening the bounds would cost a cache miss on each level.
+    }
+    Node far = node.selectChild(~key);
+    searchNode(far, key, firstPiece, endPiece, visitor);
+    node.minStart = Math.min(near.minStart, far.minStart);
+    node.maxEnd = Math.max(near.maxEnd, far.maxEnd);
+  }
+
+  /** Scores every range first, so that those cache misses overlap and few holders are read. */
+  private void searchLeaf(Node leaf, int firstPiece, int endPiece, Visitor visitor) {
     int minStart = Integer.MAX_VALUE;
     int maxEnd = 0;
-    int[] ranges = node.ranges;
-    for (int i = 0; i < node.size; i++) {
+    int[] ranges = leaf.ranges;
+    // The score's bits, which order like non-negative floats, and then the index in the leaf.
+    long[] candidates = new long[leaf.size];
+    int count = 0;
+    for (int i = 0; i < leaf.size; i++) {
       int start = ranges[i * STRIDE + START];
       int end = ranges[i * STRIDE + END];
       minStart = Math.min(minStart, start);
       maxEnd = Math.max(maxEnd, end);
       if (start <= firstPiece && end >= endPiece) {
-        hasCandidate = visitor.visitRange(node.entries[i], ranges[i * STRIDE + LOCATION], end);
+        float score = visitor.scoreRange(leaf.entries[i], ranges[i * STRIDE + LOCATION], end);
+        candidates[count++] = (long) Float.floatToRawIntBits(score) << Integer.SIZE | i;
       }
     }
-    node.minStart = minStart;
-    node.maxEnd = maxEnd;
-    scannedCount += node.size;
+    leaf.minStart = minStart;
+    leaf.maxEnd = maxEnd;
+    scannedCount += leaf.size;
+    for (; count > 0; count--) {
+      long candidate = removeMinimum(candidates, count);
+      float score = Float.intBitsToFloat((int) (candidate >>> Integer.SIZE));
+      float limit = visitor.getScoreLimit();
+      if (score >= limit) {
+        hasCandidate |= limit < Float.POSITIVE_INFINITY;
+        return;
+      }
+      hasCandidate = visitor.visitRange(leaf.entries[(int) candidate], score);
+    }
+  }
+
+  /** Removes the lowest of the first {@code count} values. Few are taken, so a sort costs more. */
+  private static long removeMinimum(long[] values, int count) {
+    long minimum = values[count - 1];
+    for (int i = 0; i < count - 1; i++) {
+      long value = values[i];
+      values[i] = Math.max(value, minimum);
+      minimum = Math.min(value, minimum);
+    }
+    return minimum;
   }
 
   private static void insertEntry(Node subtree, Entry entry, int start, int end, int location) {

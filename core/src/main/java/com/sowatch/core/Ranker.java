@@ -139,18 +139,24 @@ final class Ranker implements HolderIndex.Visitor {
   }
 
   @Override
-  public boolean visitRange(HolderIndex.Entry entry, int location, int endPiece) {
-    float score = scoreRange(locator.getGroup(location, entry), endPiece);
-    if (score < bestScore) {
-      Member holder = entry.holder;
-      score += scoreLoad(holder) + scoreSlot(holder, score);
-      if (!holder.isListable(nowMs)
-          || (holder.isIndexedAsClaimable && !holder.isClaimable(nowMs))) {
-        staleHolders.add(holder);
-      } else if (score < bestScore && isEligible(holder) && !holder.isKeptFrom(viewer, nowMs)) {
-        bestPeer = holder;
-        bestScore = score;
-      }
+  public float scoreRange(HolderIndex.Entry entry, int location, int endPiece) {
+    return scoreRange(locator.getGroup(location, entry), endPiece);
+  }
+
+  @Override
+  public float getScoreLimit() {
+    return bestScore;
+  }
+
+  @Override
+  public boolean visitRange(HolderIndex.Entry entry, float rangeScore) {
+    Member holder = entry.holder;
+    float score = rangeScore + (scoreLoad(holder) + scoreSlot(holder, rangeScore));
+    if (!holder.isListable(nowMs) || (holder.isIndexedAsClaimable && !holder.isClaimable(nowMs))) {
+      staleHolders.add(holder);
+    } else if (score < bestScore && isEligible(holder) && !holder.isKeptFrom(viewer, nowMs)) {
+      bestPeer = holder;
+      bestScore = score;
     }
     return bestScore < Float.POSITIVE_INFINITY;
   }
@@ -199,7 +205,7 @@ final class Ranker implements HolderIndex.Visitor {
             viewer.localityKey,
             demand.firstPiece(),
             demand.getEndPiece(),
-            (entry, _, _) ->
+            (entry, _) ->
                 isEligible(entry.holder) ? candidates.add(entry.holder) : !candidates.isEmpty());
     for (ServerIndex.Site site : servers.findSites(swarm)) {
       site.servers.stream()

@@ -42,8 +42,7 @@ class HolderIndexTest {
       }
       if (step % 20 == 0) {
         Set<HolderIndex.Entry> found = new HashSet<>();
-        holders.search(
-            random.nextLong() >>> 1, start, start + 2, (entry, _, _) -> !found.add(entry));
+        holders.search(random.nextLong() >>> 1, start, start + 2, (entry, _) -> !found.add(entry));
         assertThat(found)
             .isEqualTo(
                 new HashSet<>(
@@ -61,7 +60,7 @@ class HolderIndexTest {
       index.addRange(createHolder(i << 40), 0, 10);
     }
     List<Long> keys = new ArrayList<>();
-    index.search(50_000L << 40, 3, 4, (entry, _, _) -> keys.add(entry.holder.localityKey >> 40));
+    index.search(50_000L << 40, 3, 4, (entry, _) -> keys.add(entry.holder.localityKey >> 40));
 
     assertThat(keys)
         .hasSizeLessThan(300)
@@ -75,9 +74,39 @@ class HolderIndexTest {
       index.addRange(createHolder(i << 40), 0, i == 99_000 ? 11 : 10);
     }
     List<Long> keys = new ArrayList<>();
-    index.search(0, 10, 11, (entry, _, _) -> keys.add(entry.holder.localityKey >> 40));
+    index.search(0, 10, 11, (entry, _) -> keys.add(entry.holder.localityKey >> 40));
 
     assertThat(keys).containsExactly(99_000L);
+  }
+
+  @Test
+  void visitsTheRangesBelowTheLimitLowestScoreFirst() {
+    for (int end : new int[] {40, 20, 60, 10, 50, 30}) {
+      index.addRange(createHolder(end), 0, end);
+    }
+    List<Long> keys = new ArrayList<>();
+    index.search(
+        0,
+        0,
+        1,
+        new HolderIndex.Visitor() {
+          @Override
+          public boolean visitRange(HolderIndex.Entry entry, float score) {
+            return keys.add(entry.holder.localityKey);
+          }
+
+          @Override
+          public float scoreRange(HolderIndex.Entry entry, int location, int endPiece) {
+            return endPiece / 100f;
+          }
+
+          @Override
+          public float getScoreLimit() {
+            return 0.5f;
+          }
+        });
+
+    assertThat(keys).containsExactly(10L, 20L, 30L, 40L);
   }
 
   private static Member createHolder(long localityKey) {
