@@ -165,3 +165,51 @@ The reports of `steady`, `peak` and `long-tail` (scale 0.002, seed 5) were ident
 |---|---|
 | Queueing observations as bytes (0e836f1, removed in 4d4af25) | The checker's share fell from 3.5 to 3.1%, but queueing rose from 1.3 to 3.3%: in `sim` mode each of the 625 buffers is cold. It removed under one object a viewer. Not measured in cluster mode |
 | Looking up each source once, in a loop of lookups alone | 3.5 and 3.3%, against 3.5 and 3.5%. Not kept |
+
+## Second attempt at 2M: the datagram path
+At 1M viewers, sealing, sending, receiving and opening took 26% of the generator's CPU and over 60% of its allocation.
+
+The runs below are `steady` with 80,000 viewers, one generator thread and one real tracker with 12 shards: 19,900 exchanges a second
+over loopback, on 4 vCPUs of a shared machine. The figures are async-profiler's samples in the path's methods, for each exchange; one value
+for each run. Each row includes the rows above it. The other parts of the lab changed between the builds, so only the path is compared.
+
+| Build | Path, µs | Of which `sendmmsg` and flush | Path, KB allocated |
+|---|---|---|---|
+| Before | 16.2, 16.7, 16.9 | 7.4, 7.9, 7.9 | 5.2, 5.3, 5.0 |
+| Sealed at creation, and sent in batches (1e4d0c2) | 10.6 | 3.2 | 4.5 |
+| Nettle's AES-GCM (the same commit, switched on) | 9.4, 9.1 | 3.8, 3.9 | 1.2, 1.3 |
+| A reply reuses its exchange's key; fewer objects (383ce9b) | 8.1, 8.4, 8.7 | 3.3, 3.5, 3.4 | 0.86, 0.96, 0.94 |
+
+The first values of the first and third rows are from runs whose warm-up was too short, and which lagged by 9 s. The other two runs
+of the first row were void too, with 0.5 and 1.2 s of lag. The remaining runs were valid.
+
+### Batches
+An exchange is sealed while its objects are cached, into a buffer for its tracker and departure time. That removed the `Departure` objects
+and their prefetching. The buffer leaves with UDP segmentation offload, which needs datagrams of equal length. After the first joins, every exchange
+had 128 to 255 bytes, so padding to 256 gives one class. Departures are rounded to the nearest 5 ms: an odd interval keeps the mean delay exactly. The
+phase depends on the thread and the tracker's port, so a tracker's arrivals stay evenly spread. A batch then has about 8 datagrams.
+
+I expected the kernel's cost to fall almost eightfold; it halved. On loopback, the sender's thread also splits the batch, and allocates and queues a buffer
+for each datagram. Only a receiver that accepts whole batches would avoid that, and real clients could not give a tracker that saving.
+
+The tracker's efficiency did not clearly change: 103,000 viewers per core twice before, and 101,000 to 115,000 in three runs with batches and the same tracker code.
+With 5% loss, 5% duplication, 10% reordering, address changes and a muted tracker at 10,000 viewers, the old and new builds sent
+231,367 and 231,306 exchanges, with the same list p99 and no violation; their late shares were 0 and 0.002%. Batches also crossed a veth pair with an MTU of
+1,500, with and without checksum offload, on Linux 7.3. No physical interface was tried. Older kernels may refuse batches without checksum offload.
+
+### The cipher
+| Sealing 128 bytes under a new key, in C | ns |
+|---|---|
+| OpenSSL 3, EVP | 643 |
+| **Nettle 3.8** | 276 |
+
+Nettle is called through the foreign function API, and allocates nothing. It is opt-in (`-Dsowatch.nettle=true`), because it needs a system library.
+
+### Smaller changes
+A table of 8,192 recent keys saves the second derivation: 0.9 µs fell to 0.5. The rest of the last row was not measured apart: no lambdas, no
+`Endpoint` for a reply's sender, and a reused buffer in the deriver. Two changes matter only with many threads or batches, and had 0.2% of the samples each at 2M
+viewers: `ShardGaps` wrote a shared cache line for every reply, and Netty's leak detector took stack traces.
+
+### What is left
+About 5 of the 8 µs are system calls, most of it for each datagram. Of the 0.9 KB, a quarter is the decoded reply, and a quarter is Netty's packet,
+slice and address. Not tried: decoding a reply at its delivery, because the counters need it on arrival; and calling `recvmmsg` without Netty.
