@@ -67,10 +67,10 @@ I logged the attempts of every late piece. Most had one: a peer at 5 Mbit/s, whi
 was no faster, so it kept the peer, reported nothing, and used it for the next piece too. Servers are much faster than the slot rate, though. A source that is below that rate and will be late is now
 replaced while the deadline leaves time for a switch (e968221).
 
-| Every round trip is 400 to 460 ms, trackers too; `sim` at scale 0.003, 357,000 pieces | Seed 1 |
-|---|---|
-| Before | 42 late (0.012%) |
-| After | 8 late (0.002%) |
+| Every round trip is 400 to 460 ms, trackers too; `sim` at scale 0.003, 357,000 pieces | Late, seed 1 | Seed 2 |
+|---|---|---|
+| Before | 42 (0.012%) | 62 (0.017%) |
+| After | 8 (0.002%) | 7 (0.002%) |
 
 Most of the rest lost their source late in the transfer. The 300 ms that the viewer then waits for a repair is shorter than the round trip, and so useless; I left that.
 

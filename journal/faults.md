@@ -233,8 +233,21 @@ But the slow pace costs nothing in exactly that case, since another viewer takes
 Left: a viewer that all *n* servers told to back off still needs *n* s for a pass if the overload ends at once. Each server that then answers 503 returns to the faster pace.
 
 ### Retention
-`scenarios/long-silence.yaml` pauses half of all sources for 294 s, and kills a tracker meanwhile. RETENTION_RESULT
+`scenarios/long-silence.yaml` pauses half of all sources for 294 s, and kills a tracker meanwhile. With a retention of 290 s in place of 330, both seeds of `HoldingsRetentionTest` fail,
+and `lab run` reports 44 `durability` violations in place of 0. The pauses make pieces late, so that command misses the gate either way. It has not run on real processes.
 
 ### Reverse DNS
 The SDK does not depend on the service module, but the manual's example puts the whole library directory on the class path, so the provider applied there too. Moving it to the `cli` module
 would not have helped for the same reason. It now refuses a lookup only inside the HTTP service's own tasks (33d1771). On that class path it can still displace an application's own resolver provider.
+
+### Runs
+`sim` at `--scale 0.005 --duration 240`, with all changes together, [the verdict on slow sources](deadline.md#a-slow-source-on-a-long-path) included. No run had a late piece or a violation.
+I expect that the gain comes from cached pieces that survive a seek, but did not isolate it.
+
+| Delivery cost | 4155191 | 856e157 |
+|---|---|---|
+| `steady`, seeds 1 and 2 | 81.2%, 81.5% | 80.8%, 81.2% |
+| `peak`, seeds 1 and 2 | 80.4%, 78.9% | 80.0%, 78.6% |
+| `lean-servers`, seed 1 | 91.5% | 91.1% |
+
+Simulated schedules 1 to 300 at 856e157, and 301 to 1,500 at 8c0e07a, had no violation.

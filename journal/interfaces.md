@@ -30,6 +30,19 @@ The archive was built into the launcher and dropped before it was committed. `-X
 error, and it did not rewrite the archive after a jar changed. Managing archives in the launcher is too much for half a second of an operator's time. The first byte of
 `watch` did not improve measurably: 1.6 and 2.2 s before, 1.7 and 2.0 s after.
 
+### The first byte of `watch`
+
+By `-Xlog:class+load`, a start of 1.8 s loads 5,100 classes on one thread: 0.42 s for the JVM and picocli, 0.48 s for the trust store, the HTTP client and its first request, 0.26 s for Jackson,
+and about 0.35 s for Netty. Seven alternating runs of each variant had an empty cache, and shared four vCPUs of a busy machine with three trackers, a server and the account service.
+
+| Variant | Median and range, in seconds | On a saturated machine |
+|---|---|---|
+| Before | 2.03 (1.61 to 2.24) | 3.23 |
+| Jackson and Netty load on two more threads (7f87fb1, chosen) | 1.70 (1.47 to 1.77) | 2.69 |
+| Instead, a class data archive from an earlier run (`-XX:ArchiveClassesAtExit`, then `-XX:SharedArchiveFile`) | 1.22 (0.91 to 1.31) | 1.95 |
+
+On one vCPU the threads cost nothing measurable (3.44 s against 3.85 s, three runs each). The archive gains more, but not on a first start, and the launcher would have to manage it, as above.
+
 ## Publishing
 
 Four threads read, hash and write 2 GB. Four alternating rounds of a standalone copy of that loop:
