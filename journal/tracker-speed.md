@@ -1,6 +1,7 @@
 # Viewers per tracker core
 
-There were two rounds, from commits 2116acf and cadfbfa. Most gains are single runs on busy hosts. The [second round](#second-round) follows the first.
+There were three rounds, from commits 2116acf, cadfbfa and 4155191. Most gains are single runs on busy hosts. The [second](#second-round) and
+[third](#third-round) follow the first.
 
 ## Roofline
 
@@ -201,3 +202,67 @@ not met: the best valid run of this round, one shard of 170,000 viewers before t
 - **Server heartbeats** are 3.5% of a full shard's exchanges with 12 shards, and 1.7% from 25 shards on, with 3,000 servers. They dominate only in shards
   that are nearly empty. A longer interval would delay a new leader's first list from each server.
 - **Slices of one Netty buffer** for replies gained 0.1 µs (switch).
+
+## Third round
+
+`steady` with one shard of 100,000 viewers and 2,000 titles, which gives swarms the size that they have at 2M. Three trackers and the generator shared 4 vCPUs, and
+two such runs were side by side on a busy machine, with 45 or 50 s of warm-up and 55 or 60 s scored. A throwaway patch turned off the shedding of joins. The cores of
+threads are from `schedstat`, over 20 s. **The compiler was still using 0.1 to 0.27 cores, so viewers a core are lower than in long runs.**
+
+The plan was 170,000 viewers. With shedding on, that shard stayed in a join storm at 95,000 members, twice, which a80e3e1 addresses. With it off, the run was void.
+
+### Before and after
+Each pair ran at the same time. "After" has Nettle on. The first has the changes up to 768a23f and idle sources, and the second all but the tenuring threshold. The
+later builds also have newer viewer logic and generator code.
+
+| Pair | Serving thread, cores | All trackers, cores | Viewers a core | List p99, ms |
+|---|---|---|---|---|
+| 1 | 0.412 to 0.334 | 1.05 to 0.97 | 95,338 to 103,242 | 68 to 47 |
+| 2; "before" was void | 0.443 to 0.366 | 1.10 to 1.04 | 90,669 to 95,324 | 2,335 to 40 |
+| 3 | 0.413 to 0.338 | 0.96 to 0.90 | 104,112 to 110,631 | 53 to 32 |
+
+The serving thread takes 18% less, and the trackers 5 to 8% less. Replication's 0.3 cores did not change. **The goal of 250,000 viewers a core is not met.**
+Six more runs of the final or nearly final build had 92,000 to 113,000 viewers a core and a p99 of 33 to 52 ms; one without the last two logic changes had not
+recovered from its warm-up, with a p99 of 5.5 s.
+
+### Each change
+Shares are of the serving thread's samples in a profile of 10 s.
+
+| Change | Commit | Gain by itself |
+|---|---|---|
+| A source idles for 6.5 s | 35bff3b | 10% fewer exchanges. With the next row, 5% of the serving thread (one pair) |
+| Score a leaf's ranges first and visit the best first; stop tightening bounds once a search is over | 96e2131 | Holder searches from 18 and 20% to 16% |
+| Nettle's AES-GCM, off by default | 6736049, a8fc598 | 3% of the serving thread in one pair, 7% by the profiles. Half as many collections |
+| One batch for each drain of the socket | 924dd38 | 53 and 54 entries a second to 50, and a quarter fewer wake-ups of the serving thread. No CPU gain was separable |
+| Bytes between ISPs in a matrix | 768a23f | From 3.8% to between 1.6 and 2.0% |
+| `MaxTenuringThreshold=0` | 7433865 | 30% fewer cards scanned, 38% fewer bytes copied; median pause 24 to 19 ms (one pair). The old generation grows by 0.35 MB/s instead of 0.2 |
+| Skip a server site by its group; trie children in fields; a queued datagram's origin beside its bytes | b017f81, 924dd38 | Not separable. Site scans had 4% with 40,000 titles, but only 1% here |
+
+### Idle sources
+A peer with slots used to report every 4 s. It now gets 6.5 s if it could idle as a viewer, offers a budget, and has had no viewer within 5 pieces of its last piece for
+6.5 s. Two intervals and the grace of 1.5 s must fit in a stamp's 15 s, so it cannot be longer. Such a peer is listed for up to 8 s after its death instead of 6.
+
+| Simulated, 50,000 viewers, 1,000 titles, one seed; before and after 96e2131 and 35bff3b | Delivery cost | Attempts on departed peers | Late pieces |
+|---|---|---|---|
+| `steady`, 240 s | 0.3407, 0.3406 | 0.221%, 0.217% | 0, 0 |
+| `peak`, 300 s | 0.3493, 0.3501 | 0.344%, 0.340% | 0, 0 |
+
+On real trackers, in the minute after the warm-up, the cost was 0.370 to 0.376 in eight runs with both changes, and 0.368 in one without. The cause was not isolated.
+The first version also let a peer idle while it withheld its slots after a restart, which delayed them; a test of the viewer caught that. The table predates that fix.
+An idle source's echo is over 5 s old, so a saturated thread no longer sheds its exchanges. That was not measured.
+
+### Pauses
+A young collection takes 40 to 110 ms of worker time, about two thirds of it for cards: old members and leaves that point to new leases and index entries. Their number follows
+the time since the last collection, not the allocation. So Nettle halves the number of pauses and lengthens each: a median of 20 ms against 12 in one pair, with a list p99 of
+33 against 38 ms. Reusing index entries and lease arrays is still the next step.
+
+### What failed
+- **One reused receive buffer** for each socket gained nothing in the profile. It also broke the NIO transport, which reads several datagrams before it delivers
+  any. It was never committed.
+- **Choosing Nettle when it is installed** (6736049) made the cipher depend on the machine, and became a switch.
+- The message of 924dd38 says 62 batches a second. That was a thread's count of time slices; the log had 53 to 54 entries.
+- `DatagramQueue`'s allocations were suspected. The queue and all dispatching together are 6% of the thread.
+
+### What is left
+The profile is flat. Of the serving thread: system calls 21%, holder searches 16% (cost lookups are 6%), other shard logic 16%, prefetching 7%, Netty 8 to 11%, cryptography and codecs
+about 15%. In the log threads, a quarter is the inode's write in `fdatasync`, which recycled segments would remove. Polling by the control and map threads costs about 0.02 cores a tracker.
