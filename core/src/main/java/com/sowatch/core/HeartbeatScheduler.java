@@ -15,9 +15,6 @@ final class HeartbeatScheduler {
   /** Within a stamp's validity, so that a viewer that becomes a source has a fresh echo. */
   static final int IDLE_INTERVAL_MS = 13_000;
 
-  /** A source echoes a stamp that is one interval old, and must stay listable for another. */
-  static final int IDLE_SOURCE_INTERVAL_MS = 6_500;
-
   /** With fewer pieces to spare at its source, a viewer needs the next range extension. */
   private static final int IDLE_SPARE_PIECE_COUNT = 5;
 
@@ -36,33 +33,14 @@ final class HeartbeatScheduler {
   }
 
   /**
-   * Returns whether the viewers of {@code source} can wait longer for its next report. A source
-   * without a budget may be about to offer one.
-   */
-  static boolean canSourceIdle(Member source, long nowMs) {
-    return !source.isServer
-        && source.budget > 0
-        && nowMs >= source.closelyFollowedAtMs + IDLE_SOURCE_INTERVAL_MS;
-  }
-
-  /**
-   * Returns how long a viewer has nothing to gain from an exchange, or 0, and marks the peers that
-   * it follows closely. Call it after the ranker has answered {@code demand}.
+   * Returns how long a viewer that is no source has nothing to gain from an exchange, or 0. Call it
+   * after the ranker has answered {@code demand}.
    */
   int findIdleMs(Member viewer, @Nullable Demand demand, long nowMs) {
     if (demand == null) {
       return viewer.leases.length == 0 ? IDLE_INTERVAL_MS : 0;
     }
-    boolean hasSparePieces = true;
-    for (Lease lease : viewer.leases) {
-      if (!lease.source.isServer
-          && ranker.findEndPiece(lease.source) < demand.getEndPiece() + IDLE_SPARE_PIECE_COUNT) {
-        lease.source.closelyFollowedAtMs = nowMs;
-        hasSparePieces = false;
-      }
-    }
-    if (!hasSparePieces
-        || viewer.leases.length != demand.slotCount()
+    if (viewer.leases.length != demand.slotCount()
         || (viewer.ownClaim != null && viewer.ownClaim.isActive(nowMs))
         || ClaimBroker.isSourceContended(viewer, nowMs)) {
       return 0;
@@ -72,6 +50,7 @@ final class HeartbeatScheduler {
       if (lease.isRetired
           || lease.source.isServer
           || !lease.source.isListable(nowMs)
+          || ranker.findEndPiece(lease.source) < demand.getEndPiece() + IDLE_SPARE_PIECE_COUNT
           || ranker.scoreSource(lease.source) > Ranker.COSTLY_SCORE) {
         return 0;
       }

@@ -75,9 +75,6 @@ final class Member {
   /** When a viewer last wanted the peer and could neither have nor claim a slot. */
   long contendedAtMs = NEVER;
 
-  /** When a viewer with a lease last had few pieces to spare at this source. */
-  long closelyFollowedAtMs = NEVER;
-
   ServerIndex.@Nullable Site site;
 
   // As a viewer.

@@ -273,7 +273,6 @@ public final class Shard {
     boolean isRetransmission =
         member.incarnation == exchange.incarnation() && member.lastSequence == exchange.sequence();
     long elapsedMs = nowMs - member.lastHeardMs;
-    long stampExpiryMs = exchange.echo().timeMs() + Timing.STAMP_VALIDITY_MS;
     updateSession(member, sender, exchange, stamp);
     int intervalMs = scheduler.chooseIntervalMs(member, routing.directory().getShardCount());
     member.listableUntilMs = Member.NEVER;
@@ -283,7 +282,10 @@ public final class Shard {
     if (exchange.offer() != null) {
       members.applyUpdate(member, exchange.offer().update());
       if (isEchoFresh) {
-        long listableUntilMs = Math.min(stampExpiryMs, nowMs + intervalMs + HEARTBEAT_GRACE_MS);
+        long listableUntilMs =
+            Math.min(
+                exchange.echo().timeMs() + Timing.STAMP_VALIDITY_MS,
+                nowMs + intervalMs + HEARTBEAT_GRACE_MS);
         acceptOffer(member, exchange.offer(), listableUntilMs, nowMs);
       }
     }
@@ -303,18 +305,8 @@ public final class Shard {
           member.localityKey, exchange.purpose() == Purpose.JOIN, elapsedMs, nowMs);
       answer = listService.answerDemand(member, exchange.purpose(), demand, swarm, nowMs);
     }
-    int idleMs = answer.refusal() == null ? scheduler.findIdleMs(member, demand, nowMs) : 0;
-    if (exchange.offer() == null) {
-      intervalMs = Math.max(intervalMs, idleMs);
-    } else if (member.isListable(nowMs) && HeartbeatScheduler.canSourceIdle(member, nowMs)) {
-      // The source stays listable until its next heartbeat, but never beyond the echoed stamp.
-      long maxIdleMs =
-          Math.min(
-              HeartbeatScheduler.IDLE_SOURCE_INTERVAL_MS,
-              stampExpiryMs - HEARTBEAT_GRACE_MS - nowMs);
-      int extensionMs = (int) Math.max(0, Math.min(idleMs, maxIdleMs) - intervalMs);
-      intervalMs += extensionMs;
-      member.listableUntilMs += extensionMs;
+    if (exchange.offer() == null && answer.refusal() == null) {
+      intervalMs = Math.max(intervalMs, scheduler.findIdleMs(member, demand, nowMs));
     }
     var acknowledgement =
         new Acknowledgement(

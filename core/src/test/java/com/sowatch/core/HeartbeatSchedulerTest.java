@@ -38,43 +38,11 @@ class HeartbeatSchedulerTest {
   }
 
   @Test
-  void idleSourceIsListedUntilItMissesItsHeartbeat() {
-    ScriptedClient peer = fixture.addPeer(0, 8, 0, 50);
-    fixture.sources.clear();
+  void sourceNeverIdles() {
+    fixture.addPeer(0, 1, 0, 50);
+    viewer.slotCount = 1;
 
-    int intervalMs = peer.sendHeartbeat().acknowledgement().intervalMs();
-
-    assertThat(intervalMs).isEqualTo(HeartbeatScheduler.IDLE_SOURCE_INTERVAL_MS);
-    fixture.advanceTime(intervalMs + 1_400);
-    assertThat(fixture.findSourceId(0, 5)).isEqualTo(peer.peerId);
-    fixture.advanceTime(100);
-    assertThat(fixture.findSourceId(0, 5)).isZero();
-  }
-
-  @Test
-  void idleSourceIsNotListedBeyondItsEchoedStamp() {
-    ScriptedClient peer = fixture.addPeer(0, 8, 0, 50);
-    fixture.sources.clear();
-    fixture.advanceTime(Timing.STAMP_VALIDITY_MS - 7_000);
-
-    assertThat(peer.sendHeartbeat().acknowledgement().intervalMs()).isEqualTo(5_500);
-    fixture.advanceTime(7_000);
-    assertThat(fixture.findSourceId(0, 5)).isZero();
-  }
-
-  @Test
-  void closelyFollowedSourceDoesNotIdle() {
-    ScriptedClient peer = fixture.addPeer(0, 1, 0, 8);
-    requestIntervalMs(Purpose.JOIN);
-
-    assertThat(peer.sendHeartbeat().acknowledgement().intervalMs())
-        .isLessThanOrEqualTo(MAX_NORMAL_INTERVAL_MS);
-  }
-
-  @Test
-  void serverDoesNotIdle() {
-    assertThat(fixture.addServer(0, 1).sendHeartbeat().acknowledgement().intervalMs())
-        .isLessThanOrEqualTo(MAX_NORMAL_INTERVAL_MS);
+    assertThat(requestIntervalMs(Purpose.JOIN)).isLessThanOrEqualTo(MAX_NORMAL_INTERVAL_MS);
   }
 
   @Test

@@ -23,7 +23,7 @@ class ShardLivenessTest {
     viewer.requestList(Purpose.JOIN, 5);
     fixture.sources.remove(peer);
 
-    fixture.advanceTime(peer.sendHeartbeat().acknowledgement().intervalMs() + 2_000);
+    fixture.advanceTime(7_000);
     assertThat(ScriptedClient.getSourceIds(viewer.requestList(Purpose.HEARTBEAT, 6)))
         .containsExactly(serverId);
   }
