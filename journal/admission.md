@@ -1,6 +1,6 @@
 # Admission by measured saturation
 
-The first design is followed by [its replacement](#second-design), which is the current one.
+The first design is followed by [its replacement](#second-design), which is the current one, and by [its corrections](#corrections).
 
 ## Problem
 The admission limit was a fixed rate. 24 cold trackers saturated below it, and one answered 80% of its exchanges with `NOT_LEADER` ([scale.md](scale.md)).
@@ -158,6 +158,68 @@ shed for about a minute. The prediction also assumes that a joiner stays, which 
 - The 2 s before a split were expected to use up the refusals of `one-title`. They had none.
 - Lowering the compiler's priority also removed an early warning. A thread now waits little until the CPU is exhausted, and C went from 40% to saturation within 5 s.
 
-### Next
-In a storm, also limit joins by the idle time of the tracker's CPUs. Postpone leader balancing during a storm: a new leader has cold code and does not know of the storm.
+## Corrections
+Each serving thread logged its meter and the drop counters once a second, in a build that differed only by that line. The other 24 vCPUs were busy. A to D are the settings
+[above](#causes), now through the lab's `--tracker-cpus`. That option confines trackers from the start of the warm-up, so A is harder than it was: it used to warm up on all vCPUs.
+
+### The storm sustained itself
+A cold start of 170,000 viewers on one shard began a storm, whose limit of 60% stopped at 95,000 members. The others retried for ever, and their refusals kept the storm on.
+
+| Option, in the detector's model | Result |
+|---|---|
+| Move the limit, and the peak, to their normal values over 40 s, for all joins | Admits everyone. But the backlog reaches 1 s in a lasting storm, and 3.2 s when capacity varies threefold |
+| The same, keeping the peak; final limits of 85 to 95%; restoring the reserve from a backlog of 100 or 200 ms | Backlogs of 1.3 to 2.2 s when capacity varies. Below 95%, some viewers are never admitted |
+| Release the reserve over 20 s, only to exchanges with a sequence above 1 (a80e3e1, fc4b1ac) | Admits everyone, and first attempts are treated as before. Chosen |
+
+On real trackers at 8c0e07a, that start was in a storm for 50 s, and all 170,000 were admitted at a utilization of 70% (one run). It still refused 3.9% in the scored 40 s, after one backlog of 2.2 s.
+The run was void from generator lag, and the cause of that backlog was not found.
+
+The viewers of `join-storm` never retry, so it does not test the released reserve. **A real storm of retrying viewers is admitted up to 90%, with less margin.** Only the model covers that.
+
+### The missing 2%
+It was not lost during the storm. In every run of B and D that had drops, all were `RECEIVE_BUFFER_FULL`, in the storm's last second, when the admitted viewers' leave notices arrive together. The more viewers a run
+had admitted, the more it lost, as in the runs at 69aa430. The thread handled 256 to 512 datagrams for each 1,024 that it read, while its queue had room for three receive buffers. It now reads until the socket is empty or the queue is full (8c0e07a).
+
+The same notices are the busiest second after a storm. No other second exceeded 1.11 times the mean. Delaying or omitting a notice would keep a departed viewer's slots and listing, so that was not tried.
+
+### Runs after the corrections
+Rest refused; sources expired. One run each.
+
+| Build | A | B | C | D |
+|---|---|---|---|---|
+| 4155191 | | 99.93%; 0 (void) | 42%; 6,117 (void) | |
+| With `--tracker-cpus` | | 100%; 0 (void) | 37%; 2,730 (void) | |
+| Touched heaps, and the reserve released to every join by mistake (4e4d93f) | | 97.2%; 0 (void) | 40%; 8,899 | 97.0%; 0 (void) |
+| The same, and members served before other senders in a backlog; not committed | | | 17%; 5,697 (void) | |
+| 4e4d93f with Nettle's cipher in the trackers | | | 45%; 10,947 | |
+| First exchanges have sequence 1, and bursts are read first (4c1dafb, 8c0e07a) | 55%; 6,740 | 99.91%, 99.94% (void); 0 | | 99.99%, 99.85%, 99.04% (all void); 0 |
+
+No run separates the last two changes. D admitted nearly as many viewers with them (37,700 to 39,400 exchanges a second, against 43,200), and lost 0 to 8,300 datagrams against 28,600.
+Void runs had generator lag. The generator used Shenandoah up to the first run of D at 8c0e07a, except for ZGC in the first row, and the parallel collector after it. E did not fit on the eight vCPUs.
+
+**A and C fail for lack of CPU.** Their vCPU is fully used from the start of the warm-up: 40 to 60% for replication, and 10 to 20% for the compilers, which in B take 35 s of CPU before the storm.
+Cold threads refuse about 20,000 joins a second in all, and retransmissions triple the offered load once replies are late. Touching the heaps cut the longest collection from 3 s to 0.2 s, and did not save C.
+
+### The heap after a change of leader
+Nothing leaks. A tracker that had led three shards and given up two had one live `Shard`. A shard in virtual time, with 1,000 new sources a second, gave these class histograms:
+
+| | Members | `Member` | `byte[]` | `long[]` | `Object[]` |
+|---|---|---|---|---|---|
+| Level | 330,000 | 71 MB | 36 MB | 21 MB | 6 MB |
+| 325 s after an election | 656,000 | 142 MB | 70 MB | 41 MB | 15 MB |
+| 1,000 s after it | 330,000 | 71 MB | 70 MB | 33 MB | 17 MB |
+
+A new leader does not know when a source was last heard, so it retains every record for another 330 s. The cell array, the hash tables and the expiry buckets double meanwhile, and stay so. Shrinking at a quarter
+of the capacity would not have released them. A fix for frequent elections would have to log each source's silence.
+
+### Members alone at 150%
+The detector's test stays at 120%. With a refusal at half the cost of an exchange, answering 150% of capacity means refusing two thirds, so goodput is 50% of capacity, and the test expects 75%.
+
+### Wrong guesses
+- Collector pauses were expected to cause the missing 2%. No drop followed one in B or D.
+- A first exchange was assumed to have sequence 1, as the protocol says. Holdings took numbers from the same counter.
+- Serving members first was expected to keep sources alive in a collapse. Its one run was unhealthy before the storm, and no better in it.
+
+## Next
+In a storm, also limit joins by the idle time of the tracker's CPUs. Make a refusal cheaper than opening the exchange. Postpone leader balancing during a storm: a new leader has cold code and does not know of the storm.
 Give a split title's home shard a smaller partition, because it also redirects every join.
