@@ -197,7 +197,7 @@ Rest refused; sources expired. One run each.
 No run separates the last two changes. D admitted nearly as many viewers with them (37,700 to 39,400 exchanges a second, against 43,200), and lost 0 to 8,300 datagrams against 28,600.
 Void runs had generator lag. The generator used Shenandoah up to the first run of D at 8c0e07a, except for ZGC in the first row, and the parallel collector after it. E did not fit on the eight vCPUs.
 
-**A and C fail for lack of CPU.** Their vCPU is fully used from the start of the warm-up: 40 to 60% for replication, and 10 to 20% for the compilers, which in B take 35 s of CPU before the storm.
+**A and C fail for lack of CPU.** Their vCPU is fully used from the start of the warm-up: 40 to 60% for replication, and 10 to 20% for the compilers, which in B take over 20 s of CPU before the storm.
 Cold threads refuse about 20,000 joins a second in all, and retransmissions triple the offered load once replies are late. Touching the heaps cut the longest collection from 3 s to 0.2 s, and did not save C.
 
 ### The heap after a change of leader
