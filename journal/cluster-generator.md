@@ -213,3 +213,57 @@ viewers: `ShardGaps` wrote a shared cache line for every reply, and Netty's leak
 ### What is left
 About 5 of the 8 µs are system calls, most of it for each datagram. Of the 0.9 KB, a quarter is the decoded reply, and a quarter is Netty's packet,
 slice and address. Not tried: decoding a reply at its delivery, because the counters need it on arrival; and calling `recvmmsg` without Netty.
+
+## Second attempt at 2M: the viewers
+At 1M viewers the hosts took 48% of the generator's samples, the datagrams 26% and the collector 18%. The collector's cost grows with the square of the
+population, since both its work and its frequency double, so 2M would have needed about 39 cores with the trackers.
+
+| Load from a random address in 4 to 6 GB, in C | 1 line | 8 lines | 32 lines (2 KB) |
+|---|---|---|---|
+| Dependent on the previous one | 344 ns | 471 ns | 544 ns |
+| Independent | 27 ns | 66 ns | 211 ns |
+
+So a whole viewer should cost little more than one miss, if no reference has to be followed. Each viewer now has a **footprint**: an array of its long-lived
+objects, rewritten after a list or a seek. The table gives the hosts' µs for each exchange in `sim` mode, with 120,000 to 160,000 viewers in one group.
+The variants of a row alternated every 70 virtual ms in one process, on a shared machine; rows are not comparable.
+
+| Comparison | Without | With |
+|---|---|---|
+| The former three levels, against no prefetching | 33.7 | 30.8 |
+| Footprints, added to those three levels | 30.8 | 27.0 |
+| **The final prefetcher** (1ed7359), against none | 23.1 to 25.4 | 18.7 to 20.6 |
+| Following paths to each piece's objects, after the footprint (5d57601, removed in 1ed7359) | 20.1 | 20.0 |
+| Batches of 24 or 48 tasks, in place of 96 | 20.0 | 20.1, 20.3 |
+| A second footprint of each piece's objects, rewritten after every poll. Never committed | 24.3 to 26.1 | 23.6 to 27.2, and 1.1 in both columns to rewrite it |
+| A footprint for uploads. Never committed | 19.3 to 21.3 | 19.0 to 20.8 |
+
+I expected 0.3 µs a footprint, and measured 0.7 to 1.4: its 60 objects lie in 41 lines on 4.8 pages. I also blamed false sharing of the card table, but
+conditional card marks changed nothing, because they were on already. The parallel collector, which has no load barrier, saved about 5 of 31 µs.
+A link's stamp, a holdings change and an upload's slot are now stored in place (5d57601); their gain was not measured apart.
+
+### The collector's triggers
+At 2M, half of the cycles began with at least 34 GB free: for its five learning cycles, for spikes in a rate that it samples at 10 Hz, and for an old generation that
+was only filling with new viewers. The options in [lab-cluster.md](../docs/lab-cluster.md#large-runs) turn those off and promote at the second cycle. Cycles went from one
+in 11 to 23 s to one in 35 s, of about 10 s on 4 threads. The checker's threads were also cut to one for ten generator threads, because all of them ran at the same instant each second.
+Neither was measured apart.
+
+### The runs
+"Shared" is the guest on which the code was written, with nothing else running in it. "Steady" is a guest with the highest CPU weight on its host.
+
+| Guest | Run | Generator, trackers (cores) | Lag at p99 | Result |
+|---|---|---|---|---|
+| Shared | `steady`, 2M, a80e3e1, 18 threads | 18, 11 | Over 30 s | Aborted |
+| Shared | `steady`, 2M, 28 threads, Nettle in the trackers | 18.3, 10.4 | 24 s | Void. 3.3% refused, 25,775 live sources expired |
+| Shared, 3.8 vCPUs stolen | `steady`, 1.5M | 13.6, 9.1 | 18 s | Void. 0.6% refused |
+| Shared, 4.1 stolen | `one-title` | 10.9, 8.1 | 631 ms | Void. 3.5% refused, 4,845 expired |
+| Shared, 1.3 stolen | `peak`, 1.22M, 330 s | 12.9, 8.4 | 305 ms | Void. 2.6% refused, 67,969 expired, 8 of 101M late |
+| Steady | `one-title` | 8.2, 5.8 | 1 ms | Valid |
+| Steady | `steady`, 1.5M | 12.1, 6.9 | 1 ms | Valid |
+| Steady | `peak`, 1.43M | 12.9, 7.7 | 199 ms | Void. 0.98% refused, 6 expired |
+| Steady | `steady`, 2M, 24 threads | 15.4, 9.2 | 93 ms | Valid |
+
+All but the first had the code of a36537d, and none had a violation. After the second run I concluded that 2M did not fit 32 vCPUs. It was probably the host: on the steady guest, with 4 fewer threads, the same code needed 14% less CPU.
+The threads share one clock, so a vCPU that the host withholds for 100 ms stops them all, and a run can fall behind with 4 vCPUs idle.
+
+Both runs of `peak` refused lists for 25 to 40 s after the kill, and the longer one again after the pause. Failover doubles the load of a serving thread that is
+already half busy, and I suspect that the storm limit of [admission.md](admission.md) then applies to the crowd. I did not find the cause. It is the next thing to fix.

@@ -239,6 +239,9 @@ Shares are of the serving thread's samples in a profile of 10 s.
 | Skip a server site by its group; trie children in fields; a queued datagram's origin beside its bytes | b017f81, 924dd38 | Not separable. Site scans had 4% with 40,000 titles, but only 1% here |
 
 ### Idle sources
+**Removed in a36537d.** A live source had under 2 s, in place of 6 s, before its stamp expired, and the cost target has no margin for the higher delivery cost below.
+The pairs above that include it overstate the gain of what remains.
+
 A peer with slots used to report every 4 s. It now gets 6.5 s if it could idle as a viewer, offers a budget, and has had no viewer within 5 pieces of its last piece for
 6.5 s. Two intervals and the grace of 1.5 s must fit in a stamp's 15 s, so it cannot be longer. Such a peer is listed for up to 8 s after its death instead of 6.
 

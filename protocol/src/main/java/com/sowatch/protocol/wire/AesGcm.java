@@ -18,7 +18,7 @@ public interface AesGcm {
   /**
    * Returns the JDK's implementation, or Nettle's with {@code -Dsowatch.nettle=true}.
    *
-   * <p>Nettle saves about 8% of a serving thread's CPU and most of its allocation
+   * <p>Nettle saves 3 to 7% of a serving thread's CPU and half of its allocation
    * (journal/tracker-speed.md). It is off by default because it needs a system library; turn it on
    * for trackers and generators whose CPU limits the number of viewers.
    *
