@@ -251,3 +251,39 @@ I expect that the gain comes from cached pieces that survive a seek, but did not
 | `lean-servers`, seed 1 | 91.5% | 91.1% |
 
 Simulated schedules 1 to 300 at 856e157, and 301 to 1,500 at 8c0e07a, had no violation.
+
+## The third independent check
+I wrote none of the product. I read the changes from 4155191 to a36537d as they landed, apart from the lab's prefetching and CPU sets, and ran the faults on a36537d.
+
+### Review
+I found no wrong answer and no loss of data by reading.
+
+| Change | Verdict |
+|---|---|
+| A heartbeat interval of 6.5 s for idle sources (35bff3b) | Safe for `silence`, because the stamp bounds the listing. But a live source's stamp then had about 2 s to spare in place of 6 s, less than the retry time of a refused heartbeat. Its echo was also old enough to exempt it from shedding. `overload` expired no source in `sim`; real saturation was not tried. Removed in a36537d |
+| The checker's reused records (08e894c) | As strict. Every field is set on reuse, and no caller keeps a record across an append. `ScopeHistory` drops only ranges that a later value contains. `BrokenSystemTest` is unchanged, and its 11 defects are still detected |
+| The generator's batches and key cache | A departure moves by up to 2 ms. Exchanges are padded to a multiple of 256 bytes, so cluster runs no longer send the shortest datagrams. No reply was discarded in any run |
+| `ServerSearchTest`, one request a second | Now asserted for 429 alone, as the design says. A new case bounds the load that 503 adds |
+| `PieceInventoryTest`, `SaturationDetectorTest`, `UploadGateTest` | As strict, with new cases |
+| `tools/benchmark-overload` on `join-storm` | Not new: the scenario ends 10 s after its storm, so the recovery target is printed but not judged. The leave notices made 2.4 and 5.4 times the mean rate |
+
+### Runs
+| Runs at a36537d | Result |
+|---|---|
+| Seeds 601 to 625, 8 minutes each, apart from 621 to 625, whose 269 to 391 s were set beforehand by the time available. Nettle in the trackers of 601, 605, 609, 613, 614, 618, 621 and 625 | No violation, none void, and every group recovered |
+| Simulated schedules 300,001 to 310,000 | No violation |
+| `tracker-failure`, `tracker-outage`, `quorum-loss` and `mass-return`, seeds 701 to 704 | No violation and no late piece. The last three missed the gate on refusals |
+| `overload`, seed 706; `join-storm`, seeds 705 and 707 | Every judged target met; 707 only narrowly, with 99.04% of the excess refused |
+| `model/check` | Both configurations hold, and each of the 10 removed rules fails |
+
+No run was repeated or aborted. Each had its own vCPUs on a machine of 32, and the generators of the random faults ran under `SCHED_RR`, as in the second check.
+With at least 4 vCPUs in place of 3, their late pieces, which are not judged, were 0.10 to 1.58%.
+
+Apart from corrupt disks, the `ERROR` lines of the first nine seeds came from JRaft's cancelled snapshot copies.
+`mass-return` counted 12,644 expired live sources, all within 20 s of the partition's end: they had kept sending for 60 s, but no tracker could hear them.
+
+This check had one machine, so it has no real power loss and no partition between trackers. Those last ran at 3c5773a.
+
+The figures that these replace in the manual: the runs of [the second check](#the-second-independent-check), with 7.2M listings and 265,000 audits; `overload` at 69aa430, with 95% of the peak
+and 1.76 times the mean; and the recovery scenarios on five separate machines. There the peer share was 57% at 40 s after `tracker-outage`, at least 34% in `quorum-loss`,
+and 59% at 20 s and 38% at 60 s after the two returns of `mass-return`.
