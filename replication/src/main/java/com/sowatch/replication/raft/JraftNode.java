@@ -15,10 +15,8 @@ import com.alipay.sofa.jraft.util.concurrent.DefaultFixedThreadsExecutorGroup;
 import com.sowatch.replication.storage.ReplicaStorage;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
-import org.apache.commons.lang3.reflect.FieldUtils;
-import org.apache.commons.lang3.reflect.MethodUtils;
 
-/** Configures a JRaft node, and reaches the few members of it that have no public accessor. */
+/** Configures a JRaft node, and exposes the state that its public API does not. */
 final class JraftNode {
 
   private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 4;
@@ -99,37 +97,22 @@ final class JraftNode {
 
   /** Includes entries that are not yet durable: a follower may already have acknowledged them. */
   LogId getLastLogId() {
-    return ((LogManager) readField("logManager")).getLastLogId(false).copy();
+    return ((LogManager) JraftInternals.readField(node, "logManager")).getLastLogId(false).copy();
   }
 
   /** Unlike the public accessor, this does not throw once the node has failed or stopped. */
   long getAppliedIndex() {
-    return ((FSMCaller) readField("fsmCaller")).getLastAppliedIndex();
+    return ((FSMCaller) JraftInternals.readField(node, "fsmCaller")).getLastAppliedIndex();
   }
 
   /** Returns the latest members in the log, committed or not. */
   ConfigurationEntry getConfiguration() {
-    return (ConfigurationEntry) invokeMethod("getConf");
+    return (ConfigurationEntry) JraftInternals.invokeMethod(node, "getConf");
   }
 
   /** Becomes a follower in {@code term}, unless the current term is higher. */
   void stepDown(long term, String reason) {
-    invokeMethod("increaseTermTo", term, new Status(RaftError.EPERM, "%s", reason));
-  }
-
-  private Object readField(String name) {
-    try {
-      return FieldUtils.readField(node, name, true);
-    } catch (IllegalAccessException e) {
-      throw new IllegalStateException("cannot read JRaft's " + name, e);
-    }
-  }
-
-  private Object invokeMethod(String name, Object... arguments) {
-    try {
-      return MethodUtils.invokeMethod(node, true, name, arguments);
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("JRaft's " + name + " failed", e);
-    }
+    JraftInternals.invokeMethod(
+        node, "increaseTermTo", term, new Status(RaftError.EPERM, "%s", reason));
   }
 }

@@ -28,6 +28,7 @@ final class ReplicaRpcClient implements RpcClient {
   private final RecoveryGate gate;
   private final PreVoteFilter preVotes;
   private final Snapshots snapshots;
+  private volatile ReplicatorGroup replicators;
 
   private record Call(int nodeId, Message request, InvokeCallback callback, Duration timeout) {}
 
@@ -52,8 +53,7 @@ final class ReplicaRpcClient implements RpcClient {
     Executor workers = host.workers();
     try {
       switch (request) {
-        case AppendEntriesRequest append when append.getEntriesCount() == 0 ->
-            sendCall(call, RaftMethod.APPEND_ENTRIES, Lane.CONTROL, workers);
+        case AppendEntriesRequest append when append.getEntriesCount() == 0 -> sendHeartbeat(call);
         case AppendEntriesRequest append -> {
           // The callback sends the next entries. It stays on the event loop, which saves a thread
           // wake-up for each entry, unless it may have to read them from the disk.
@@ -100,7 +100,9 @@ final class ReplicaRpcClient implements RpcClient {
   public void closeConnection(Endpoint endpoint) {}
 
   @Override
-  public void registerConnectEventListener(ReplicatorGroup replicatorGroup) {}
+  public void registerConnectEventListener(ReplicatorGroup replicatorGroup) {
+    replicators = replicatorGroup;
+  }
 
   @Override
   public boolean init(RpcOptions options) {
@@ -109,6 +111,18 @@ final class ReplicaRpcClient implements RpcClient {
 
   @Override
   public void shutdown() {}
+
+  /** Also sends probes, which carry no entries either. */
+  private void sendHeartbeat(Call call) {
+    Executor responseExecutor =
+        handleResponse ->
+            host.workers()
+                .execute(() -> {
+                  handleResponse.run();
+                  ReplicatorWatchdog.resumeIfStalled(replicators, call.nodeId());
+                });
+    sendCall(call, RaftMethod.APPEND_ENTRIES, Lane.CONTROL, responseExecutor);
+  }
 
   private void sendPreVote(Call call, RequestVoteRequest request) {
     try {

@@ -1,10 +1,14 @@
 package com.sowatch.replication.raft;
 
+import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.Replicator;
 import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.util.ThreadId;
 import com.sowatch.replication.Replica;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import org.apache.commons.lang3.reflect.FieldUtils;
 
 /** Produces situations that the public API reaches only through a race or a full queue. */
 public final class RaftReplicas {
@@ -14,6 +18,23 @@ public final class RaftReplicas {
   public static void transferUnchecked(Replica leader, int nodeId) {
     GroupOperations.checkStatus(
         ((RaftReplica) leader).getNode().transferLeadershipTo(Peers.toPeer(nodeId)));
+  }
+
+  /** Leaves the replicator of {@code nodeId} as a rejection that follows a snapshot offer does. */
+  public static void discardSnapshotOffer(Replica leader, int nodeId)
+      throws IllegalAccessException {
+    var replicators =
+        (ReplicatorGroup)
+            JraftInternals.readField(((RaftReplica) leader).getNode(), "replicatorGroup");
+    ThreadId lock = replicators.getReplicator(Peers.toPeer(nodeId));
+    Object replicator = lock.lock();
+    try {
+      JraftInternals.invokeMethod(replicator, "setState", Replicator.State.Snapshot);
+      JraftInternals.invokeMethod(replicator, "resetInflights");
+      FieldUtils.writeField(replicator, "nextIndex", 1L, true);
+    } finally {
+      lock.unlock();
+    }
   }
 
   /** Commits {@code entry} as if the proposals before it had been dropped. */
