@@ -32,7 +32,7 @@ public final class ReplicaStorage implements JRaftServiceFactory, AutoCloseable 
     VoteFile voteFile = VoteFile.open(directory.resolve("vote"));
     var snapshots = new SnapshotStore(directory.resolve("snapshot"));
     long snapshotIndex = snapshots.open();
-    SegmentLog log = SegmentLog.open(directory.resolve("log"), segmentBytes);
+    SegmentLog log = SegmentLog.open(directory.resolve("log"), segmentBytes, System::nanoTime);
     var storage = new ReplicaStorage(voteFile, log, snapshots);
     if (log.getFirstLogIndex() > snapshotIndex + 1) {
       storage.close();

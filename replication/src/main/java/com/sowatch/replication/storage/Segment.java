@@ -51,6 +51,10 @@ final class Segment {
     return firstIndex + recordCount;
   }
 
+  boolean containsIndex(long index) {
+    return index >= firstIndex && index < getNextIndex();
+  }
+
   synchronized int getSizeBytes() {
     return offsets[recordCount];
   }
@@ -115,9 +119,11 @@ final class Segment {
     channel.force(true);
   }
 
-  /** Syncs the directory too: deletions that became durable out of order would leave a gap. */
+  /**
+   * Syncs the directory too: deletions that became durable out of order would leave a gap. The
+   * records stay readable until {@link #close}.
+   */
   void deleteFile() throws IOException {
-    close();
     Files.delete(file);
     DurableFiles.syncParent(file);
   }

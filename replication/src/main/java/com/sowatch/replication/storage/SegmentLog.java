@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,9 @@ final class SegmentLog implements LogStorage {
 
   private final Path directory;
   private final long segmentBytes;
+  private final LongSupplier nanoClock;
   private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
+  private final CompactedSegments compactedSegments = new CompactedSegments();
   private final List<ConfigurationEntry> loadedConfigurations = new ArrayList<>();
   private Consumer<IOException> failureHandler = _ -> {};
 
@@ -42,15 +45,17 @@ final class SegmentLog implements LogStorage {
     void run() throws IOException;
   }
 
-  private SegmentLog(Path directory, long segmentBytes) {
+  private SegmentLog(Path directory, long segmentBytes, LongSupplier nanoClock) {
     this.directory = directory;
     this.segmentBytes = segmentBytes;
+    this.nanoClock = nanoClock;
   }
 
   /** Opens the log and verifies every record. */
-  static SegmentLog open(Path directory, long segmentBytes) throws IOException {
+  static SegmentLog open(Path directory, long segmentBytes, LongSupplier nanoClock)
+      throws IOException {
     DurableFiles.createDirectories(directory);
-    var log = new SegmentLog(directory, segmentBytes);
+    var log = new SegmentLog(directory, segmentBytes, nanoClock);
     try (Stream<Path> listing = Files.list(directory)) {
       List<Path> files =
           listing
@@ -103,13 +108,17 @@ final class SegmentLog implements LogStorage {
       return cached;
     }
     var found = segments.floorEntry(index);
-    if (found == null || index >= found.getValue().getNextIndex()) {
+    Segment segment =
+        found != null && found.getValue().containsIndex(index)
+            ? found.getValue()
+            : compactedSegments.findSegment(index);
+    if (segment == null) {
       return null;
     }
     try {
-      return V2Decoder.INSTANCE.decode(found.getValue().readBody(index));
+      return V2Decoder.INSTANCE.decode(segment.readBody(index));
     } catch (ClosedChannelException e) {
-      return null; // Compacted or shut down during the read.
+      return null; // Truncated or shut down during the read.
     } catch (IOException e) {
       reportFailure(e);
       return null;
@@ -135,6 +144,7 @@ final class SegmentLog implements LogStorage {
           selectSegment(entries.getFirst().getId().getIndex())
               .appendRecords(entries.stream().map(V2Encoder.INSTANCE::encode).toList());
           lastEntry = entries.getLast();
+          compactedSegments.closeExpired(nanoClock.getAsLong());
         };
     return runOperation(append) ? entries.size() : 0;
   }
@@ -145,7 +155,10 @@ final class SegmentLog implements LogStorage {
     return runOperation(() -> {
       for (Segment segment : segments.values()) {
         if (segment.getNextIndex() <= firstIndexKept) {
-          deleteSegment(segment);
+          // In this order, a concurrent read finds the segment in one collection or the other.
+          compactedSegments.addSegment(segment, nanoClock.getAsLong());
+          segments.remove(segment.getFirstIndex());
+          segment.deleteFile();
         }
       }
     });
@@ -173,6 +186,7 @@ final class SegmentLog implements LogStorage {
   @Override
   public void shutdown() {
     segments.values().forEach(Segment::close);
+    compactedSegments.closeAll();
   }
 
   private void loadSegment(Path file, boolean isLast) throws IOException {
@@ -222,6 +236,7 @@ final class SegmentLog implements LogStorage {
 
   private void deleteSegment(Segment segment) throws IOException {
     segments.remove(segment.getFirstIndex());
+    segment.close();
     segment.deleteFile();
   }
 

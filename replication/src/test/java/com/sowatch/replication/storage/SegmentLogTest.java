@@ -28,6 +28,7 @@ class SegmentLogTest {
   private final TreeMap<Long, LogEntry> expectedEntries = new TreeMap<>();
   private final Random random = new Random(1);
   private long nextIndex = 1;
+  private long nowNanos;
   private SegmentLog log;
 
   @AfterEach
@@ -61,6 +62,24 @@ class SegmentLogTest {
       expectedEntries.forEach((index, entry) -> assertThat(log.getEntry(index)).isEqualTo(entry));
       assertThat(log.getEntry(nextIndex)).isNull();
     }
+  }
+
+  @Test
+  void compactedEntryStaysReadableForGracePeriod() throws IOException {
+    openLog(ENTRY_BYTES);
+    appendBatch(1, ENTRY_BYTES);
+    appendBatch(1, ENTRY_BYTES);
+
+    log.truncatePrefix(2);
+
+    assertThat(getSegmentFile(1)).doesNotExist();
+    assertThat(log.getFirstLogIndex()).isEqualTo(2);
+    nowNanos += CompactedSegments.GRACE_PERIOD.toNanos() - 1;
+    appendBatch(1, ENTRY_BYTES);
+    assertThat(log.getEntry(1)).isEqualTo(expectedEntries.get(1L));
+    nowNanos++;
+    appendBatch(1, ENTRY_BYTES);
+    assertThat(log.getEntry(1)).isNull();
   }
 
   @Test
@@ -110,7 +129,7 @@ class SegmentLogTest {
     if (log != null) {
       log.shutdown();
     }
-    log = SegmentLog.open(directory, segmentBytes);
+    log = SegmentLog.open(directory, segmentBytes, () -> nowNanos);
   }
 
   private void appendBatch(int entryCount, int dataBytes) {
