@@ -99,7 +99,9 @@ public final class IdleWatchdog {
   }
 
   private static boolean hasDeadline() {
-    return DEADLINES_NS.containsKey(Thread.currentThread());
+    // Unlike containsKey, this waits for a removal in progress, whose interrupt arrives first.
+    return DEADLINES_NS.computeIfPresent(Thread.currentThread(), (_, deadlineNs) -> deadlineNs)
+        != null;
   }
 
   private static void interruptExpiredCalls() {

@@ -6,14 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sowatch.protocol.Role;
 import com.sowatch.service.admin.AdminClient;
 import com.sowatch.service.admin.AdminSettings;
+import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.nio.channels.ClosedByInterruptException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class IdleWatchdogTest {
   @Test
@@ -38,5 +43,32 @@ class IdleWatchdogTest {
         assertThat(Thread.currentThread().isInterrupted()).isFalse();
       }
     }
+  }
+
+  @Test
+  @Timeout(60)
+  void callThatFailsBeforeTheInterruptReturnsIsReportedAsATimeout() {
+    var read =
+        new FutureTask<>(
+            () -> IdleWatchdog.runWithTimeout(Duration.ZERO, IdleWatchdogTest::failOnInterrupt));
+    new Thread(read) {
+      /** Holds the watchdog's thread until the reader has ended or waits for its lock. */
+      @Override
+      public void interrupt() {
+        super.interrupt();
+        while (isAlive() && getState() != State.BLOCKED) {
+          LockSupport.parkNanos(1_000_000);
+        }
+      }
+    }.start();
+
+    assertThatThrownBy(read::get).hasCauseInstanceOf(SocketTimeoutException.class);
+  }
+
+  private static Void failOnInterrupt() throws IOException {
+    while (!Thread.currentThread().isInterrupted()) {
+      LockSupport.park();
+    }
+    throw new ClosedByInterruptException();
   }
 }
