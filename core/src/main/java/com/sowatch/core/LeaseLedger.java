@@ -49,7 +49,9 @@ final class LeaseLedger {
           if (id >>> 35 == idPrefix >>> 35) {
             idCounter = Math.max(idCounter, id - idPrefix);
           }
-          chargeLease(lease, nowMs);
+          // No lease outlasts its source's budget. Without this bound, terms that are shorter than
+          // a lease would keep the leases of departed sources, and so their records, forever.
+          chargeLease(lease, Math.min(nowMs, source.lastHeardMs + Timing.BUDGET_RECLAIM_MS));
         });
   }
 
@@ -145,13 +147,13 @@ final class LeaseLedger {
         });
   }
 
-  private void chargeLease(Lease lease, long nowMs) {
+  private void chargeLease(Lease lease, long startMs) {
     Member viewer = lease.viewer;
     viewer.leases = Arrays.copyOf(viewer.leases, viewer.leases.length + 1);
     viewer.leases[viewer.leases.length - 1] = lease;
     lease.source.leaseCount++;
     leaseCount++;
-    renewLease(lease, nowMs);
+    renewLease(lease, startMs);
     expiries.schedule(lease, lease.expiryMs);
   }
 

@@ -19,7 +19,10 @@ final class Member {
   boolean hasIncarnation;
   long incarnation;
   long lastSequence;
+
+  /** Until this leader hears the member, the latest time at which an earlier one can have. */
   long lastHeardMs;
+
   long lastEchoedStampMs = NEVER;
   long rateLimitMs = NEVER;
   @Nullable Sender sender;
@@ -32,6 +35,10 @@ final class Member {
 
   // As a source.
   boolean hasRecord;
+
+  /** Whether the record has the number of an earlier {@link RetentionEpoch}. */
+  boolean isRecordEpochOutdated;
+
   long holdingsIncarnation;
   long holdingsSequence;
 
@@ -89,9 +96,9 @@ final class Member {
   ClaimBroker.@Nullable Claim ownClaim;
   @Nullable AvoidedSources avoidedSources;
 
-  Member(long peerId, long nowMs) {
+  Member(long peerId, long lastHeardMs) {
     this.peerId = peerId;
-    lastHeardMs = nowMs;
+    this.lastHeardMs = lastHeardMs;
   }
 
   Sender getSender() {

@@ -31,11 +31,15 @@ final class MemberRegistry {
   private static final int SERVER_FLAG = 1;
   private static final int BANNED_FLAG = 2;
 
+  /** The epoch's number is in the high bits of the flags. */
+  private static final int EPOCH_SHIFT = Byte.SIZE - RetentionEpoch.NUMBER_BITS;
+
   private final Long2ObjectHashMap<Member> members;
   private final RecordWriter writer;
   private final SwarmRegistry swarms;
   private final ServerIndex servers;
   private final ExpiryWheel<Member> expiries;
+  private final RetentionEpoch epoch;
 
   MemberRegistry(
       ShardTable table,
@@ -48,21 +52,21 @@ final class MemberRegistry {
     this.servers = servers;
     members = new Long2ObjectHashMap<>(2 * table.getRecordCount(ShardTable.Kind.LEASE), 0.65f);
     expiries = new ExpiryWheel<>(nowMs);
+    epoch = new RetentionEpoch(table, writer, nowMs);
     table.forEachRecord(
-        ShardTable.Kind.SOURCE,
-        (peerId, value) -> readRecord(getOrAddMember(peerId, nowMs), value));
+        ShardTable.Kind.SOURCE, (peerId, value) -> loadSource(peerId, value, nowMs));
   }
 
   @Nullable Member findMember(long peerId) {
     return members.get(peerId);
   }
 
-  Member getOrAddMember(long peerId, long nowMs) {
+  Member getOrAddMember(long peerId, long lastHeardMs) {
     Member member = members.get(peerId);
     if (member == null) {
-      member = new Member(peerId, nowMs);
+      member = new Member(peerId, lastHeardMs);
       members.put(peerId, member);
-      expiries.schedule(member, nowMs + TOMBSTONE_MS);
+      expiries.schedule(member, lastHeardMs + TOMBSTONE_MS);
     }
     return member;
   }
@@ -111,6 +115,18 @@ final class MemberRegistry {
     }
   }
 
+  /** Call before acknowledging an exchange, or a later leader would overestimate the silence. */
+  void refreshRecordEpoch(Member member) {
+    if (!member.isRecordEpochOutdated) {
+      return;
+    }
+    if (member.isServer) {
+      startServerPatch(member, 0);
+    } else {
+      writePeerRecord(member);
+    }
+  }
+
   void banPeer(Member peer) {
     if (!peer.isBanned) {
       peer.isBanned = true;
@@ -138,6 +154,7 @@ final class MemberRegistry {
   }
 
   void removeSilentMembers(long nowMs) {
+    epoch.logDuration(nowMs);
     expiries.visitDueItems(nowMs, MAX_EXPIRIES_PER_TICK, member -> removeIfSilent(member, nowMs));
   }
 
@@ -189,17 +206,21 @@ final class MemberRegistry {
       titles.encode(startRecord(server, titles.getEncodedLength()));
       return;
     }
-    int scopeCount = update.holdings().size();
+    startServerPatch(server, update.holdings().size());
+    for (Holding holding : update.holdings()) {
+      int offset = RECORD_PREFIX_BYTES + titles.getBlockOffset(holding.scope());
+      titles.encodeBlock(holding.scope(), writer.startPatchPart(offset, TitleSet.BLOCK_BYTES));
+    }
+  }
+
+  /** Patches the record's prefix. The caller then writes {@code scopeCount} blocks. */
+  private void startServerPatch(Member server, int scopeCount) {
     writer.patchRecord(
         ShardTable.Kind.SOURCE,
         server.peerId,
         1 + scopeCount,
         RECORD_PREFIX_BYTES + scopeCount * TitleSet.BLOCK_BYTES);
     writePrefix(server, writer.startPatchPart(0, RECORD_PREFIX_BYTES));
-    for (Holding holding : update.holdings()) {
-      int offset = RECORD_PREFIX_BYTES + titles.getBlockOffset(holding.scope());
-      titles.encodeBlock(holding.scope(), writer.startPatchPart(offset, TitleSet.BLOCK_BYTES));
-    }
   }
 
   private void writePeerRecord(Member peer) {
@@ -217,13 +238,18 @@ final class MemberRegistry {
             ShardTable.Kind.SOURCE, source.peerId, RECORD_PREFIX_BYTES + holdingsBytes));
   }
 
-  private static ByteBuffer writePrefix(Member source, ByteBuffer value) {
-    value.put((byte) ((source.isServer ? SERVER_FLAG : 0) | (source.isBanned ? BANNED_FLAG : 0)));
+  private ByteBuffer writePrefix(Member source, ByteBuffer value) {
+    source.isRecordEpochOutdated = false;
+    int flags = (source.isServer ? SERVER_FLAG : 0) | (source.isBanned ? BANNED_FLAG : 0);
+    value.put((byte) (flags | (epoch.getNumber() << EPOCH_SHIFT)));
     return value.putLong(source.holdingsIncarnation).putLong(source.holdingsSequence);
   }
 
-  private static void readRecord(Member source, ByteBuffer value) {
-    int flags = value.get();
+  private void loadSource(long peerId, ByteBuffer value, long nowMs) {
+    int flags = Byte.toUnsignedInt(value.get());
+    int epochNumber = flags >> EPOCH_SHIFT;
+    Member source = getOrAddMember(peerId, nowMs - epoch.getMinSilenceMs(epochNumber));
+    source.isRecordEpochOutdated = epochNumber != epoch.getNumber();
     source.isServer = (flags & SERVER_FLAG) != 0;
     source.isBanned = (flags & BANNED_FLAG) != 0;
     source.holdingsIncarnation = value.getLong();

@@ -289,6 +289,7 @@ public final class Shard {
         acceptOffer(member, exchange.offer(), listableUntilMs, nowMs);
       }
     }
+    members.refreshRecordEpoch(member);
     swarms.updateIndexes(member, nowMs);
     if (!isRetransmission) {
       usageProcessor.processUsage(member, exchange.usage(), nowMs);

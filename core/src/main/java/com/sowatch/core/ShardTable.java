@@ -16,7 +16,7 @@ import java.util.List;
  * its offset (4), length (4) and bytes.
  */
 public final class ShardTable {
-  static final byte FORMAT_VERSION = 2;
+  static final byte FORMAT_VERSION = 3;
   static final int HEADER_BYTES = 13;
   static final int DELETED = -1;
   static final int PATCH_FLAG = 0x40;
@@ -25,7 +25,8 @@ public final class ShardTable {
   enum Kind {
     MAP_VERSION(0),
     SOURCE(1),
-    LEASE(2);
+    LEASE(2),
+    RETENTION_EPOCH(3);
 
     final byte code;
 

@@ -64,7 +64,7 @@ final class ShardFixture {
         .build(version);
   }
 
-  /** Starts a new term from a snapshot of the committed state, on a clock with another origin. */
+  /** Starts a new term from a snapshot of the committed state. */
   void electLeader() {
     ShardTable restored = new ShardTable();
     restored.restore(table.takeSnapshot());
@@ -131,7 +131,7 @@ final class ShardFixture {
       return List.of();
     }
     table.apply(batch.records());
-    loggedBytes += batch.records().length;
+    loggedBytes += batch.records().length - 1; // Without the format version.
     return batch.replies();
   }
 
