@@ -19,9 +19,6 @@ final class ServerSearch {
   /** The interval between checks, and between the first requests while one is unanswered. */
   private static final int CHECK_SPACING_MS = 250;
 
-  /** With {@link #TIMEOUT_MS}, this bounds the open connections. */
-  private static final int MIN_SPACING_MS = 50;
-
   /** Lets a server with a round trip of over 1 s answer. */
   private static final int TIMEOUT_MS = 2_800;
 
@@ -109,7 +106,7 @@ final class ServerSearch {
       lastBackoffRequestMs = nowMs;
     }
     environment.startTransfer(request);
-    return nowMs + MIN_SPACING_MS;
+    return nowMs + RequestPace.MIN_SPACING_MS;
   }
 
   /**
@@ -136,12 +133,11 @@ final class ServerSearch {
 
   /** Returns when a server may be asked whose latest request was {@code failed}, if any. */
   private long computeStartMs(@Nullable FailedRequest failed) {
-    // Each request that may still win can waste bytes, so the spacing shrinks gradually.
+    // The direct attempt counts as the first request.
     int spacingMs =
         openRequests.isEmpty() && job.transfer == null
-            ? MIN_SPACING_MS
-            : Math.clamp(
-                2 * CHECK_SPACING_MS / (requestCount + 1), MIN_SPACING_MS, CHECK_SPACING_MS);
+            ? RequestPace.MIN_SPACING_MS
+            : Math.min(CHECK_SPACING_MS, RequestPace.computeSpacingMs(requestCount + 1));
     long startMs = lastRequestMs + spacingMs;
     if (failed == null) {
       return startMs;

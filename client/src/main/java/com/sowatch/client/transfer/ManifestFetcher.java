@@ -1,5 +1,6 @@
 package com.sowatch.client.transfer;
 
+import com.sowatch.client.logic.RequestPace;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.Manifest;
@@ -20,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * rising rate while all are silent. It fails only once every server has failed or timed out.
  */
 public final class ManifestFetcher {
-  private static final int MAX_SPACING_MS = 500;
-  private static final int MIN_SPACING_MS = 50;
-
   /** Counts from the request to the last server. */
   private static final int TIMEOUT_MS = 20_000;
 
@@ -52,7 +50,8 @@ public final class ManifestFetcher {
 
   /** Returns the longest time that {@link #fetchManifest} takes. */
   public Duration getMaxDuration() {
-    return Duration.ofMillis((long) MAX_SPACING_MS * descriptor.servers().size() + TIMEOUT_MS);
+    return Duration.ofMillis(
+        (long) RequestPace.MAX_SPACING_MS * descriptor.servers().size() + TIMEOUT_MS);
   }
 
   private void askNextServer() {
@@ -84,8 +83,8 @@ public final class ManifestFetcher {
   /** More requests would only share the downlink with a download that has begun. */
   private int computeSpacingMs() {
     return downloads.stream().anyMatch(other -> !other.isEnded() && other.getReceivedBytes() > 0)
-        ? MAX_SPACING_MS
-        : Math.max(MIN_SPACING_MS, MAX_SPACING_MS / downloads.size());
+        ? RequestPace.MAX_SPACING_MS
+        : RequestPace.computeSpacingMs(downloads.size());
   }
 
   private void cancelTimer() {
