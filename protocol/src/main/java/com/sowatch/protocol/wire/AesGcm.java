@@ -28,11 +28,7 @@ public interface AesGcm {
     if (!Boolean.getBoolean("sowatch.nettle")) {
       return createDefault();
     }
-    if (!Nettle.isAvailable()) {
-      throw new IllegalStateException(
-          "sowatch.nettle is true, which needs %s of version 3.%d or later and native access"
-              .formatted(Nettle.LIBRARY_NAME, Nettle.MIN_MINOR_VERSION));
-    }
+    Nettle.checkLibrary();
     return new NettleAesGcm();
   }
 

@@ -7,33 +7,34 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 import java.util.Collections;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Loads the system's Nettle library and binds its functions. */
 @SuppressWarnings("restricted")
 final class Nettle {
-  static final String LIBRARY_NAME = "libnettle.so.8";
+  private static final String LIBRARY_NAME = "libnettle.so.8";
 
   /** Before 3.8, GHASH used lookup tables, which are slow to build and not constant-time. */
-  static final int MIN_MINOR_VERSION = 8;
-
-  private static final @Nullable SymbolLookup LIBRARY = loadLibrary();
+  private static final int MIN_MINOR_VERSION = 8;
 
   private Nettle() {}
 
-  static boolean isAvailable() {
-    if (LIBRARY == null) {
-      return false;
-    }
+  /** Throws an {@link IllegalStateException} that says why the library cannot be used. */
+  static void checkLibrary() {
     MethodHandle getMinorVersion = bindFunction("version_minor", FunctionDescriptor.of(JAVA_INT));
+    int minorVersion;
     try {
-      return (int) getMinorVersion.invokeExact() >= MIN_MINOR_VERSION;
+      minorVersion = (int) getMinorVersion.invokeExact();
     } catch (Throwable e) {
       throw new IllegalStateException(LIBRARY_NAME + " failed to report its version", e);
+    }
+    if (minorVersion < MIN_MINOR_VERSION) {
+      throw new IllegalStateException(
+          "sowatch.nettle=true needs Nettle 3.%d or later, but %s has version 3.%d"
+              .formatted(MIN_MINOR_VERSION, LIBRARY_NAME, minorVersion));
     }
   }
 
@@ -46,18 +47,20 @@ final class Nettle {
   }
 
   static MethodHandle bindFunction(String name, FunctionDescriptor descriptor) {
+    MemorySegment function = loadLibrary(LIBRARY_NAME).findOrThrow("nettle_" + name);
     return Linker.nativeLinker()
-        .downcallHandle(
-            Objects.requireNonNull(LIBRARY, LIBRARY_NAME).findOrThrow("nettle_" + name),
-            descriptor,
-            Linker.Option.critical(false));
+        .downcallHandle(function, descriptor, Linker.Option.critical(false));
   }
 
-  private static @Nullable SymbolLookup loadLibrary() {
+  /** The system loads a library once, however often this is called. */
+  static SymbolLookup loadLibrary(String libraryName) {
     try {
-      return SymbolLookup.libraryLookup(LIBRARY_NAME, Arena.global());
-    } catch (IllegalArgumentException | IllegalCallerException _) {
-      return null; // It is not installed, or the JVM denies native access.
+      return SymbolLookup.libraryLookup(libraryName, Arena.global());
+    } catch (IllegalArgumentException | IllegalCallerException e) {
+      throw new IllegalStateException(
+          "sowatch.nettle=true needs %s, which failed to load: %s"
+              .formatted(libraryName, e.getMessage()),
+          e);
     }
   }
 }

@@ -1,7 +1,7 @@
 package com.sowatch.protocol.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.assertj.core.api.Assumptions.assumeThatCode;
 
 import com.sowatch.protocol.auth.SessionKey;
 import java.util.Random;
@@ -17,7 +17,7 @@ final class NettleAesGcmTest {
 
   @BeforeAll
   static void requireLibrary() {
-    assumeTrue(Nettle.isAvailable(), "Nettle 3.8 or later is not installed");
+    assumeThatCode(Nettle::checkLibrary).doesNotThrowAnyException();
   }
 
   @ParameterizedTest
