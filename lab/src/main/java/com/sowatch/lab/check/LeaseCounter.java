@@ -22,6 +22,11 @@ final class LeaseCounter {
   private static final int GRANTED_MS = 3;
   private static final int FIELD_COUNT = 4;
 
+  /**
+   * Covers a peer, whose arrays are then never replaced. A server's arrays grow with its leases.
+   */
+  private static final int MAX_INITIAL_CAPACITY = 8;
+
   private static final long[] NO_LEASES = {};
 
   private long[] leases = NO_LEASES;
@@ -50,7 +55,7 @@ final class LeaseCounter {
       transitionEndMs = nowMs + TRANSITION_MS;
     }
     slotCount = newSlotCount;
-    ensureCapacity(slotCount);
+    ensureCapacity(Math.min(slotCount, MAX_INITIAL_CAPACITY));
     acknowledgedMs = Map.of();
   }
 

@@ -28,6 +28,17 @@ class LeaseCounterTest {
   }
 
   @Test
+  void unusedSlotsTakeNoMemoryAndEveryLeaseIsCounted() {
+    counter.onSlotsReported(Integer.MAX_VALUE, 0); // No array can have this length.
+    counter.onSlotsReported(1_000, 0);
+
+    for (int leaseId = 0; leaseId < 2_000; leaseId++) {
+      assertThat(grantLease(leaseId % 1_000, 0, 50_000)).isNull();
+    }
+    assertThat(grantLease(1_000, 0, 50_000)).contains("has 1001 usable leases and 1000 slots");
+  }
+
+  @Test
   void leaseExpiresInRealTimeWhileTheGeneratorLags() {
     counter.onSlotsReported(1, 0);
     assertThat(grantLease(1, 0, 0)).isNull();
