@@ -154,6 +154,17 @@ mode, 100,000 viewers.
 Reused records are still objects, so the whole heap fell only from 130 to 123 objects a viewer. Its size rose from 833 to 920 MB. I
 estimate that the 300 servers account for 80 MB of that: their ranges and lease arrays are now copies, not references.
 
+That commit also allocated a source's lease arrays for all of its slots. They now start at 8 leases at most, which covers a peer, and double with use (a77b0e5).
+A loop over 3,000 counters gave these figures, in three alternating runs on 2 shared vCPUs. The times include allocation and growth.
+
+| Leases, slots of each | Heap before, after | ns for a grant, before | After |
+|---|---|---|---|
+| 50, 1,000 | 136, 23 MB | 40, 44, 40 | 32, 21, 21 |
+| 50, 5,000 | 616, 23 MB | 65, 73, 52 | 32, 23, 28 |
+| 1,000, 1,000 | 136, 138 MB | 565, 359, 367 | 475, 398, 556 |
+
+`steady` in `sim` at `--scale 0.005 --duration 240` took 22.6, 22.8 and 28.2 s before, and 22.6, 22.9 and 27.0 s after, with identical reports.
+
 **The direct gain in CPU was small.** In that simulation (3 CPUs of a shared machine, one profile each), the package's share of the
 samples fell from 15.5 to 13.2%, and the checker's own from 3.4 to 3.0%. Much of the rest is the first touch of a transfer, a reply or
 an endpoint, which the viewer's logic would otherwise pay for. I did not measure the collector's gain apart.

@@ -21,6 +21,40 @@ The costs: a leader holds its members twice; a heartbeat rewrites the peer's who
 about 24 (a server's record, which is large, is patched: see [tracker-speed.md](tracker-speed.md#a-new-title)); and a takeover starts with one pass over the table. That pass builds no ranking index, because a new leader may list nobody
 until they have echoed it: peers enter the index as their heartbeats arrive.
 
+## Retention across leaders
+Holdings must outlast 5 minutes of silence, and a heartbeat that changes nothing is not logged. Each new leader therefore restarted the 330 s of every record, and a shard whose terms were all shorter
+never removed one. I saw it in [the heap after a change of leader](admission.md#the-heap-after-a-change-of-leader).
+
+My first plan was a replicated clock alone, with no write for any source. It cannot work: a server that was acknowledged just before the election and one that left an hour earlier have
+the same log. Something must tell them apart before the acknowledgement, so the options differ in how rarely it is written. Only the last was built.
+
+| Option | Added log traffic | Verdict |
+|---|---|---|
+| Wall-clock time in each record | As in the third row | A clock step ends retention early |
+| Mark a source once it is silent, and clear the mark when it returns | A record for each departure and return, always | Doubles the writes of a mass departure |
+| Replicated leader time in each record, refreshed every minute | 8 bytes in every report, and a record a minute for each idle source, always | The tightest bound, 390 s, but a stable shard pays for it |
+| A Bloom filter of the sources heard, logged periodically | The filter | Unsound: it omits those heard after the last filter of a term |
+| **An epoch that ends only at an election, and only after 330 s** (bbe0501) | After such an election: 18 bytes a second for 330 s, and one record for each source that reports no change. None under a stable leader | Chosen. The epoch's number takes 6 spare bits of the record's flags |
+
+The bound is three retention periods: an epoch can last almost two, and the next must last one. One election after a long term still doubles the records for 330 s, as before.
+
+A second leak was behind the first. An inherited lease got a full 32 s from each leader, and a source with a lease is not removed, so terms under 32 s still kept it.
+An inherited lease now counts from no later than 47 s after its source was last heard, when the source itself has reclaimed the budget. A dead viewer's lease on a live source still needs a term of 32 s;
+the source's slots bound those.
+
+The most source records of one shard in virtual time, with 100 sources a second that report once and leave:
+
+| Terms | Before: first 30 minutes, second 30 | After |
+|---|---|---|
+| No election | 33,000, 33,000 | 33,000, 33,000 |
+| 10 s | 180,000, 360,000 | 66,000, 66,000 |
+| 60 s | 180,000, 360,000 | 69,000, 69,000 |
+| 300 s | 180,000, 360,000 | 93,000, 93,000 |
+
+Seeds 1 to 300 of `fault-base` had no violation, but they last 170 s and never end an epoch. So I also ran `lab faults` on a variant of `long-silence`: 60 viewers, 1,200 s, a tracker killed for 5 s
+every 45 s, and half of the sources paused for 294 s at 480 and 800 s. Seeds 1 to 100 had no violation in 131,829 audits. Without the rewrite of an idle source's record, all of 5 seeds failed.
+`ShardRetentionTest` fails with that defect, without the inherited silence, without the bound on leases, and with a silence that is 5 s too long. No run on real processes has crossed the end of an epoch.
+
 ## The holder index
 Ranking needs "the nearest free holder of piece p" in a swarm of up to a million, while every holder's range advances every 4 s.
 
