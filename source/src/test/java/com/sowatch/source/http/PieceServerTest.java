@@ -57,12 +57,13 @@ class PieceServerTest {
   private final UploadAdmission admission = new UploadAdmission(INCARNATION, 1, sessionKey);
   private final byte[] content = new byte[PIECE_BYTES];
   private final List<Integer> damagedPieces = new CopyOnWriteArrayList<>();
-  private final IoThreads threads = new IoThreads(2, 2);
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final List<Socket> sockets = new ArrayList<>();
   private Path file;
   private Manifest manifest;
+  private PieceStore store;
+  private IoThreads threads;
   private PieceServer server;
 
   @BeforeEach
@@ -72,7 +73,7 @@ class PieceServerTest {
     Files.setLastModifiedTime(file, FileTime.fromMillis(0));
     manifest =
         Manifest.fromHashes(PIECE_BYTES, PIECE_BYTES, Manifest.hashBytes(ByteBuffer.wrap(content)));
-    PieceStore store =
+    store =
         new PieceStore() {
           @Override
           public Manifest findManifest(int titleId) {
@@ -90,14 +91,7 @@ class PieceServerTest {
           }
         };
     admission.setAccessKeys(keyRing.deriveAccessKeys());
-    server =
-        new PieceServer(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            1,
-            store,
-            admission,
-            threads,
-            SourceInterceptor.NONE);
+    bindServer(2);
   }
 
   @AfterEach
@@ -222,6 +216,10 @@ class PieceServerTest {
 
   @Test
   void idleConnectionsAreEvictedAtTheLimit() throws Exception {
+    server.close();
+    threads.close();
+    // Only a single event loop registers connections in the order in which they were opened.
+    bindServer(1);
     for (int i = 0; i < 300; i++) {
       openSocket();
     }
@@ -240,6 +238,12 @@ class PieceServerTest {
   void refusesMalformedRequests(String requestLine, int expectedStatus) throws Exception {
     assertThat(sendRawRequest(openSocket(), requestLine + "\r\n\r\n")).isEqualTo(expectedStatus);
     assertThat(fetchPiece(createPass()).statusCode()).isEqualTo(200);
+  }
+
+  private void bindServer(int eventLoopCount) throws IOException {
+    threads = new IoThreads(eventLoopCount, 2);
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    server = new PieceServer(address, 1, store, admission, threads, SourceInterceptor.NONE);
   }
 
   private String createPass() {
