@@ -1,22 +1,31 @@
 package com.sowatch.replication;
 
 import com.sowatch.replication.raft.RaftReplicas;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A follower that is behind the leader's compacted log. */
+/** A leader whose record of a follower's log is out of date, with either log compacted. */
 class CatchUpTest extends ClusterFixture {
-  @Test
-  void followerCatchesUpAfterLeaderDiscardsSnapshotOffer() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"1,5", "2,5", "2,1"})
+  void followerCatchesUpAfterLeaderDiscardsSnapshotOffer(int compactingId, long nextIndex)
+      throws Exception {
+    cluster.startNodes(3 - compactingId, 3);
     cluster.useFrequentSnapshots();
-    cluster.startNodes(1, 2, 3);
-    cluster.commitUntilCompacted(1, 2, 3);
+    cluster.startNodes(compactingId);
+    cluster.commitUntilCompacted(compactingId);
     cluster.waitForConvergence(1, 2, 3);
-    TestCluster.Node leader = cluster.waitForLeader();
-    int followerId = leader.id() % 3 + 1;
 
-    RaftReplicas.discardSnapshotOffer(leader.replica(), followerId);
-    cluster.commitEntries(10);
+    cluster.waitUntil(
+        "node 1 has discarded an offer",
+        () -> {
+          cluster.moveLeadership(1);
+          cluster.commitEntries(1);
+          cluster.waitForConvergence(2);
+          return RaftReplicas.discardSnapshotOffer(cluster.getNode(1).replica(), 2, nextIndex);
+        });
+    cluster.commitEntries(1);
 
-    cluster.waitForConvergence(followerId);
+    cluster.waitForConvergence(2);
   }
 }

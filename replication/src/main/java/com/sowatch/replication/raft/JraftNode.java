@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.util.concurrent.DefaultFixedThreadsExecutorGroup;
+import com.sowatch.replication.internal.JraftInternals;
 import com.sowatch.replication.storage.ReplicaStorage;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
@@ -97,7 +98,11 @@ final class JraftNode {
 
   /** Includes entries that are not yet durable: a follower may already have acknowledged them. */
   LogId getLastLogId() {
-    return ((LogManager) JraftInternals.readField(node, "logManager")).getLastLogId(false).copy();
+    return getLogManager().getLastLogId(false).copy();
+  }
+
+  long getFirstLogIndex() {
+    return getLogManager().getFirstLogIndex();
   }
 
   /** Unlike the public accessor, this does not throw once the node has failed or stopped. */
@@ -114,5 +119,9 @@ final class JraftNode {
   void stepDown(long term, String reason) {
     JraftInternals.invokeMethod(
         node, "increaseTermTo", term, new Status(RaftError.EPERM, "%s", reason));
+  }
+
+  private LogManager getLogManager() {
+    return (LogManager) JraftInternals.readField(node, "logManager");
   }
 }

@@ -5,6 +5,8 @@ import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.sowatch.replication.ProposalCallback;
 import com.sowatch.replication.Replica;
@@ -194,6 +196,14 @@ public final class RaftReplica implements Replica {
 
   void recordLeaderContact(int leaderId) {
     preVotes.recordLeaderContact(leaderId);
+  }
+
+  AppendEntriesRequest trimAppliedPrefix(AppendEntriesRequest request) {
+    return AppliedPrefix.trimEntries(request, node.getFirstLogIndex(), node.getAppliedIndex());
+  }
+
+  InstallSnapshotRequest trimAppliedPrefix(InstallSnapshotRequest request) {
+    return AppliedPrefix.trimSnapshot(request, node.getAppliedIndex());
   }
 
   /** JRaft would let a leader grant the pre-vote of a follower that has just resumed. */

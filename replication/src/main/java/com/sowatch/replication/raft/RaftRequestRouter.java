@@ -65,8 +65,9 @@ public final class RaftRequestRouter {
     if (request.getTerm() >= replica.getTerm()) {
       replica.recordLeaderContact(senderId);
     }
+    AppendEntriesRequest trimmed = replica.trimAppliedPrefix(request);
     Supplier<CompletableFuture<byte[]>> handler =
-        () -> invokeJraft(done -> replica.getNode().handleAppendEntriesRequest(request, done));
+        () -> invokeJraft(done -> replica.getNode().handleAppendEntriesRequest(trimmed, done));
     // A new term is synced to disk before the call returns; entries are only queued.
     return request.getTerm() > replica.getTerm() ? runBlocking(handler) : handler.get();
   }
@@ -97,7 +98,8 @@ public final class RaftRequestRouter {
       int senderId, InstallSnapshotRequest request) {
     RaftReplica replica = findReplica(request.getGroupId(), senderId);
     replica.getGate().checkTermKnown();
-    return invokeJraftBlocking(done -> replica.getNode().handleInstallSnapshot(request, done));
+    InstallSnapshotRequest trimmed = replica.trimAppliedPrefix(request);
+    return invokeJraftBlocking(done -> replica.getNode().handleInstallSnapshot(trimmed, done));
   }
 
   private CompletableFuture<byte[]> handleGetFile(int senderId, GetFileRequest request) {

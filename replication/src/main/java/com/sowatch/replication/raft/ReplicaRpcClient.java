@@ -17,7 +17,9 @@ import com.sowatch.replication.ReplicationException;
 import com.sowatch.replication.transport.Lane;
 import com.sowatch.replication.transport.Transport;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Sends one replica's JRaft requests through the host's transport. */
 final class ReplicaRpcClient implements RpcClient {
@@ -28,7 +30,9 @@ final class ReplicaRpcClient implements RpcClient {
   private final RecoveryGate gate;
   private final PreVoteFilter preVotes;
   private final Snapshots snapshots;
-  private volatile ReplicatorGroup replicators;
+
+  /** JRaft sets this while the node starts, before it sends any request. */
+  private volatile @Nullable ReplicatorGroup replicators;
 
   private record Call(int nodeId, Message request, InvokeCallback callback, Duration timeout) {}
 
@@ -119,7 +123,8 @@ final class ReplicaRpcClient implements RpcClient {
             host.workers()
                 .execute(() -> {
                   handleResponse.run();
-                  ReplicatorWatchdog.resumeIfStalled(replicators, call.nodeId());
+                  ReplicatorWatchdog.resumeIfStalled(
+                      Objects.requireNonNull(replicators), call.nodeId());
                 });
     sendCall(call, RaftMethod.APPEND_ENTRIES, Lane.CONTROL, responseExecutor);
   }

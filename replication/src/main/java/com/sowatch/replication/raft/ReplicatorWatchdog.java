@@ -3,6 +3,7 @@ package com.sowatch.replication.raft;
 import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.core.Replicator;
 import com.alipay.sofa.jraft.util.ThreadId;
+import com.sowatch.replication.internal.JraftInternals;
 import java.util.Collection;
 
 /**
@@ -10,7 +11,7 @@ import java.util.Collection;
  *
  * <p>If a follower rejects an earlier request after a snapshot was offered to it, JRaft 1.4.1
  * discards the offer but stays in {@code State.Snapshot}, where it makes no other. Heartbeats still
- * succeed, so the follower would stay behind for the whole term. See journal/replicator-stall.md.
+ * succeed, so the follower would stay behind for the whole term. See journal/catch-up-races.md.
  */
 final class ReplicatorWatchdog {
   private ReplicatorWatchdog() {}

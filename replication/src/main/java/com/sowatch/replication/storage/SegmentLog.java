@@ -153,7 +153,7 @@ final class SegmentLog implements LogStorage {
   @Override
   public boolean truncatePrefix(long firstIndexKept) {
     return runOperation(() -> {
-      for (Segment segment : segments.values()) {
+      for (Segment segment : List.copyOf(segments.values())) {
         if (segment.getNextIndex() <= firstIndexKept) {
           // In this order, a concurrent read finds the segment in one collection or the other.
           compactedSegments.addSegment(segment, nanoClock.getAsLong());

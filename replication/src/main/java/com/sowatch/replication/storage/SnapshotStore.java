@@ -38,7 +38,7 @@ public final class SnapshotStore {
     this.directory = directory;
     var options = new RaftOptions();
     options.setSyncMeta(true); // Off by default: power loss could leave a snapshot unreadable.
-    this.jraftStorage = new LocalSnapshotStorage(directory.toString(), null, options);
+    this.jraftStorage = new UninterruptedSnapshotStorage(directory, options);
   }
 
   /** Writes and syncs the data file, and returns its size. */

@@ -6,9 +6,9 @@ import com.alipay.sofa.jraft.core.Replicator;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.util.ThreadId;
 import com.sowatch.replication.Replica;
+import com.sowatch.replication.internal.JraftInternals;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import org.apache.commons.lang3.reflect.FieldUtils;
 
 /** Produces situations that the public API reaches only through a race or a full queue. */
 public final class RaftReplicas {
@@ -20,18 +20,24 @@ public final class RaftReplicas {
         ((RaftReplica) leader).getNode().transferLeadershipTo(Peers.toPeer(nodeId)));
   }
 
-  /** Leaves the replicator of {@code nodeId} as a rejection that follows a snapshot offer does. */
-  public static void discardSnapshotOffer(Replica leader, int nodeId)
-      throws IllegalAccessException {
+  /**
+   * Leaves the replicator of {@code nodeId} as a rejection that follows a snapshot offer does.
+   * Returns false if {@code leader} no longer leads.
+   */
+  public static boolean discardSnapshotOffer(Replica leader, int nodeId, long nextIndex) {
     var replicators =
         (ReplicatorGroup)
             JraftInternals.readField(((RaftReplica) leader).getNode(), "replicatorGroup");
     ThreadId lock = replicators.getReplicator(Peers.toPeer(nodeId));
-    Object replicator = lock.lock();
+    Object replicator = lock == null ? null : lock.lock();
+    if (replicator == null) {
+      return false;
+    }
     try {
       JraftInternals.invokeMethod(replicator, "setState", Replicator.State.Snapshot);
       JraftInternals.invokeMethod(replicator, "resetInflights");
-      FieldUtils.writeField(replicator, "nextIndex", 1L, true);
+      JraftInternals.writeField(replicator, "nextIndex", nextIndex);
+      return true;
     } finally {
       lock.unlock();
     }
