@@ -7,14 +7,16 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sheds the exchanges of one serving thread by its {@link LoadMeter}.
+ * Sheds the joins and audits of one serving thread by its {@link LoadMeter}.
  *
  * <p>An admitted viewer stays for many minutes, while compilation and other processes can change
  * the thread's capacity severalfold within a second. A crowd that fits is admitted up to nearly
  * full utilization. One that has to be shed is a storm, and would fill any limit, so capacity is
  * reserved. While the thread keeps up, the reserve is released to viewers that retry, or their
- * retries would sustain the storm although they fit. Members are shed only on a lasting backlog.
- * See journal/admission.md.
+ * retries would sustain the storm although they fit.
+ *
+ * <p>Members are never shed. A refusal costs most of an exchange, and its member sends again sooner
+ * than after an acknowledgement, so shedding members raises the load. See journal/admission.md.
  */
 final class SaturationDetector {
   private static final double UTILIZATION_LIMIT = 0.9;
@@ -50,19 +52,11 @@ final class SaturationDetector {
 
   private static final double SATURATING_BACKLOG_MS = 500;
 
-  /** Shedding a smaller share would not shorten a burst, so only sustained load sheds it. */
+  /**
+   * Shedding a smaller share would not shorten a burst, such as the echoes after a failover, so
+   * only sustained load sheds it.
+   */
   private static final double MIN_BURST_JOIN_SHARE = 0.2;
-
-  private static final int JOIN_BACKLOG_MS = 1_000;
-
-  /** A refused member soon asks again, which would only prolong the backlog of a pause. */
-  private static final int REFRESH_BACKLOG_MS = 1_500;
-
-  private static final int REPAIR_BACKLOG_MS = 1_750;
-  private static final int HEARTBEAT_BACKLOG_MS = 2_000;
-
-  /** Above this share of the work, more refusals would lower goodput without ending a backlog. */
-  private static final double MAX_REFUSAL_SHARE = 0.5;
 
   /** More misdirected exchanges than this mean that clients time out at a leader. */
   private static final double MAX_HINT_UTILIZATION = 0.2;
@@ -96,12 +90,7 @@ final class SaturationDetector {
    */
   @Nullable Refusal findRefusal(Purpose purpose, boolean isRetry) {
     boolean isShed =
-        switch (purpose) {
-          case JOIN, AUDIT -> shouldShedJoin(isRetry);
-          case REFRESH -> shouldShedMember(REFRESH_BACKLOG_MS);
-          case REPAIR -> shouldShedMember(REPAIR_BACKLOG_MS);
-          case HEARTBEAT -> shouldShedMember(HEARTBEAT_BACKLOG_MS);
-        };
+        (purpose == Purpose.JOIN || purpose == Purpose.AUDIT) && shouldShedJoin(isRetry);
     return isShed ? shedExchange(purpose) : null;
   }
 
@@ -146,9 +135,7 @@ final class SaturationDetector {
             NEW_MEMBER_EXCHANGES_PER_SECOND, STORM_MEMBER_EXCHANGES_PER_SECOND, reserve);
     double factor =
         meter.predictGrowthFactor(exchangesPerSecond) + SHORTAGE_WEIGHT * meter.getShortageShare();
-    if (reserve == 0
-        && meter.getJoinShare() < MIN_BURST_JOIN_SHARE
-        && meter.getBacklogMs() < JOIN_BACKLOG_MS) {
+    if (reserve == 0 && meter.getJoinShare() < MIN_BURST_JOIN_SHARE) {
       return meter.getSustainedUtilization() * factor > limit;
     }
     double utilization =
@@ -161,10 +148,6 @@ final class SaturationDetector {
 
   private static double interpolateValue(double normalValue, double stormValue, double reserve) {
     return normalValue + reserve * (stormValue - normalValue);
-  }
-
-  private boolean shouldShedMember(int minBacklogMs) {
-    return meter.getBacklogMs() >= minBacklogMs && meter.getRefusalShare() < MAX_REFUSAL_SHARE;
   }
 
   private Refusal shedExchange(Purpose purpose) {

@@ -6,9 +6,7 @@ import com.sowatch.core.Shard;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.ShardTable;
 import com.sowatch.protocol.Exchange;
-import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Reply;
-import com.sowatch.protocol.Timing;
 import com.sowatch.replication.Replica;
 import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.tracker.shard.DataPlaneMetrics.DropCause;
@@ -90,14 +88,6 @@ final class ShardLeader {
     PendingBatch oldest = pendingBatches.peek();
     return oldest != null
         && nowMs - Math.max(oldest.proposedMs(), committedMs) >= MAX_COMMIT_DELAY_MS;
-  }
-
-  /** Returns whether the exchange is from a source that this leader cannot list for much longer. */
-  boolean isSourceOverdue(Exchange exchange, long nowMs) {
-    return exchange.offer() != null
-        && exchange.purpose() != Purpose.JOIN
-        && (exchange.echo().term() != term
-            || nowMs - exchange.echo().timeMs() > Timing.STAMP_VALIDITY_MS / 3);
   }
 
   void prefetchMembers(long[] peerIds, int count) {

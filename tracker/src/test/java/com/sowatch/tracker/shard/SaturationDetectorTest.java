@@ -139,30 +139,36 @@ class SaturationDetectorTest {
   }
 
   @Test
-  void lastingBacklogShedsJoinsThenRefreshesThenRepairsThenHeartbeats() {
-    runThread(1_100, 12, 0);
-    assertThat(detector.findRefusal(Purpose.JOIN, false)).isNotNull();
-    assertThat(detector.findRefusal(Purpose.REFRESH, false)).isNull();
+  void echoesAfterFailoverShedNothing() {
+    // A new leader's thread was idle. Its usual load of 60% doubles for one heartbeat interval.
+    for (int i = 0; i < 1_000; i++) {
+      int heartbeatsPerMs = i < 450 ? 12 : 6;
+      runThread(9, heartbeatsPerMs, 0);
+      runThread(1, heartbeatsPerMs, i % 2);
+    }
 
-    runThread(500, 12, 0);
-    assertThat(detector.findRefusal(Purpose.REFRESH, false)).isNotNull();
-    assertThat(detector.findRefusal(Purpose.REPAIR, false)).isNull();
-
-    runThread(250, 12, 0);
-    assertThat(detector.findRefusal(Purpose.REPAIR, false)).isNotNull();
+    assertThat(maxBacklogMs).isGreaterThan(6_000);
     assertThat(refusedCounts).containsOnly(0);
-
-    runThread(1_000, 12, 0);
-    assertThat(refusedCounts[Purpose.HEARTBEAT.ordinal()]).isPositive();
+    assertThat(queue).hasSizeLessThan(200);
   }
 
   @Test
-  void excessHeartbeatsAreRefusedAndMostAreServed() {
-    runThread(30_000, 12, 0);
+  void lastingBacklogShedsOnlyJoinsAndAudits() {
+    runThread(20_000, 5, 0);
+    runThread(7_000, 12, 0);
 
-    int refusedCount = refusedCounts[Purpose.HEARTBEAT.ordinal()];
-    assertThat(12 * 30_000 - refusedCount - queue.size()).isGreaterThan(7_500 * 30);
-    assertThat(queue).hasSizeLessThan(5_000);
+    assertThat(Purpose.values())
+        .filteredOn(purpose -> detector.findRefusal(purpose, false) != null)
+        .containsExactly(Purpose.JOIN, Purpose.AUDIT);
+  }
+
+  @Test
+  void excessHeartbeatsLowerNoGoodputAndStartNoStorm() {
+    runThread(30_000, 15, 0);
+
+    assertThat(refusedCounts).containsOnly(0);
+    assertThat(15 * 30_000 - queue.size()).isGreaterThan(9_900 * 30);
+    assertThat(detector.getBatchFactor()).isOne();
   }
 
   @Test
