@@ -91,6 +91,11 @@ final class LoadMeter {
     refusalCount++;
   }
 
+  /** Notes that one of those refusals sent a join on to its shard's leader. */
+  void recordMisdirectedJoin() {
+    joinCount++;
+  }
+
   /** Notes that one of those refusals was for lack of capacity. */
   void recordShedding() {
     shedCount++;

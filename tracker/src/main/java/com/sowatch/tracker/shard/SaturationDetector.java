@@ -58,7 +58,7 @@ final class SaturationDetector {
    */
   private static final double MIN_BURST_JOIN_SHARE = 0.2;
 
-  /** More misdirected exchanges than this mean that clients time out at a leader. */
+  /** More misdirected exchanges than this mean that clients time out at a leader, or lost it. */
   private static final double MAX_HINT_UTILIZATION = 0.2;
 
   /** Retry times of list requests grow in proportion once shedding takes this utilization. */
@@ -96,9 +96,12 @@ final class SaturationDetector {
 
   /** Returns the refusal of a join that must not be sent on to its shard's leader, else null. */
   @Nullable Refusal findMisdirectedJoinRefusal() {
-    return meter.getUtilization() * meter.getRefusalShare() > MAX_HINT_UTILIZATION
-        ? shedExchange(Purpose.JOIN)
-        : null;
+    if (meter.getUtilization() * meter.getRefusalShare() > MAX_HINT_UTILIZATION
+        && meter.getJoinShare() >= MIN_BURST_JOIN_SHARE) {
+      return shedExchange(Purpose.JOIN);
+    }
+    meter.recordMisdirectedJoin();
+    return null;
   }
 
   /** Returns the multiple of the configured batch interval to use. */

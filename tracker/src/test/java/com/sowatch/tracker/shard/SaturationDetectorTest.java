@@ -207,11 +207,28 @@ class SaturationDetectorTest {
   @Test
   void misdirectedJoinIsRefusedOnlyIfHintsAreCostly() {
     runThread(2_000, 5, 0);
-    assertThat(detector.findMisdirectedJoinRefusal()).isNull();
+    assertThat(countRefusedMisdirectedJoins(2_000, 1)).isZero();
 
-    IntStream.range(0, 10_000).forEach(_ -> meter.recordRefusal());
+    assertThat(countRefusedMisdirectedJoins(10_000, 1)).isGreaterThan(5_000);
+  }
 
-    assertThat(detector.findMisdirectedJoinRefusal()).isNotNull();
+  @Test
+  void hintsAfterFailoverShedNoTrickleOfJoins() {
+    runThread(2_000, 5, 0);
+
+    assertThat(countRefusedMisdirectedJoins(20_000, 25)).isZero();
+  }
+
+  /** One in {@code exchangesPerJoin} of the misdirected exchanges is a join. */
+  private int countRefusedMisdirectedJoins(int exchangeCount, int exchangesPerJoin) {
+    int refusedCount = 0;
+    for (int i = 0; i < exchangeCount; i++) {
+      if (i % exchangesPerJoin == 0 && detector.findMisdirectedJoinRefusal() != null) {
+        refusedCount++;
+      }
+      meter.recordRefusal();
+    }
+    return refusedCount;
   }
 
   private void runThread(int durationMs, int heartbeatsPerMs, int joinsPerMs) {
