@@ -69,12 +69,23 @@ final class SaturationDetector {
   /** Replication costs CPU for each batch, so a storm gets fewer and larger ones. */
   private static final int STORM_BATCH_FACTOR = 3;
 
+  /** About as many entries as a thread can have members, in 2 MB. */
+  private static final int PEER_INDEX_BITS = 18;
+
+  private static final long[] NO_PEER_IDS = {};
+
   private final LoadMeter meter;
   private final RandomGenerator random;
   private boolean isStorm;
 
   /** From 0, for the normal limits, to 1, for those of a storm. */
   private double retryReserve;
+
+  /**
+   * The peers that this storm has shed, by hash. A retry whose entry was overwritten counts as a
+   * first attempt. An exchange's sequence cannot tell: a redirect or a new title also raises it.
+   */
+  private long[] shedPeerIds = NO_PEER_IDS;
 
   private long updatedMs;
 
@@ -83,15 +94,15 @@ final class SaturationDetector {
     this.random = random;
   }
 
-  /**
-   * Returns the refusal of an exchange that must be shed, else null.
-   *
-   * @param isRetry whether the client may have been refused before
-   */
-  @Nullable Refusal findRefusal(Purpose purpose, boolean isRetry) {
-    boolean isShed =
-        (purpose == Purpose.JOIN || purpose == Purpose.AUDIT) && shouldShedJoin(isRetry);
-    return isShed ? shedExchange(purpose) : null;
+  /** Returns the refusal of an exchange that must be shed, else null. */
+  @Nullable Refusal findRefusal(Purpose purpose, long peerId) {
+    if ((purpose != Purpose.JOIN && purpose != Purpose.AUDIT) || !shouldShedJoin(peerId)) {
+      return null;
+    }
+    if (isStorm) {
+      shedPeerIds[getPeerIndex(peerId)] = peerId;
+    }
+    return shedExchange(purpose);
   }
 
   /** Returns the refusal of a join that must not be sent on to its shard's leader, else null. */
@@ -117,6 +128,7 @@ final class SaturationDetector {
     updatedMs += elapsedMs;
     if (!isStorm || !wasStorm) {
       retryReserve = isStorm ? 1 : 0;
+      shedPeerIds = isStorm ? new long[1 << PEER_INDEX_BITS] : NO_PEER_IDS;
     } else if (meter.getBacklogMs() >= SATURATING_BACKLOG_MS) {
       retryReserve = Math.min(1, retryReserve + elapsedMs / RESERVE_RESTORE_MS);
     } else {
@@ -124,9 +136,9 @@ final class SaturationDetector {
     }
   }
 
-  private boolean shouldShedJoin(boolean isRetry) {
+  private boolean shouldShedJoin(long peerId) {
     updateStorm();
-    double reserve = isStorm && !isRetry ? 1 : retryReserve;
+    double reserve = isStorm && shedPeerIds[getPeerIndex(peerId)] != peerId ? 1 : retryReserve;
     if (reserve * meter.getShortageShare() > MAX_STORM_SHORTAGE_SHARE) {
       return true;
     }
@@ -147,6 +159,11 @@ final class SaturationDetector {
         Math.max(0, meter.getBacklogMs() - NORMAL_BACKLOG_MS)
             / (SATURATING_BACKLOG_MS - NORMAL_BACKLOG_MS);
     return utilization * factor + backlogUtilization > limit;
+  }
+
+  /** Fibonacci hashing, because peer ids may be consecutive or share their low bits. */
+  private static int getPeerIndex(long peerId) {
+    return (int) ((peerId * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - PEER_INDEX_BITS));
   }
 
   private static double interpolateValue(double normalValue, double stormValue, double reserve) {

@@ -335,7 +335,7 @@ final class ServingThread implements UdpSocket.Receiver {
     if (leader.isBacklogged(nowMs)) {
       return refuseAsOverloaded(exchange);
     }
-    Refusal refusal = saturation.findRefusal(exchange.purpose(), exchange.sequence() > 1);
+    Refusal refusal = saturation.findRefusal(exchange.purpose(), sender.getPeerId());
     if (refusal == null) {
       refusal = node.admitExchange(exchange.purpose(), nowMs);
     }

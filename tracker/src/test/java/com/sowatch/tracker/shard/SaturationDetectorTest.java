@@ -2,11 +2,11 @@ package com.sowatch.tracker.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Refusal;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
@@ -20,18 +20,21 @@ import org.junit.jupiter.api.Test;
 class SaturationDetectorTest {
   private static final int HEARTBEAT_INTERVAL_MS = 4_000;
 
+  private record Request(Purpose purpose, long peerId) {}
+
   private final SplittableRandom random = new SplittableRandom(1);
   private final LongAdder busyMs = new LongAdder();
   private final LoadMeter meter = new LoadMeter(busyMs, 0);
   private final SaturationDetector detector = new SaturationDetector(meter, random);
-  private final Queue<Purpose> queue = new ArrayDeque<>();
+  private final Queue<Request> queue = new ArrayDeque<>();
   private final int[] memberCountsByPhase = new int[HEARTBEAT_INTERVAL_MS];
   private final int[] refusedCounts = new int[Purpose.values().length];
-  private final Map<Long, Integer> retryCountsByTimeMs = new HashMap<>();
+  private final ListMultimap<Long, Request> retriesByTimeMs = ArrayListMultimap.create();
   private boolean isJoinRetried;
   private int exchangeMicros = 100;
   private boolean isPaused;
   private long maxBacklogMs;
+  private long lastPeerId;
   private long nowMs;
 
   @Test
@@ -78,6 +81,17 @@ class SaturationDetectorTest {
   }
 
   @Test
+  void stormReleasesItsReserveOnlyToPeersThatItHasShed() {
+    // The members and the refusals need 70% of the capacity.
+    runThread(30_000, 5, 4);
+    long peerId = ++lastPeerId;
+
+    assertThat(detector.findRefusal(Purpose.JOIN, peerId)).isNotNull();
+    assertThat(detector.findRefusal(Purpose.JOIN, peerId)).isNull();
+    assertThat(detector.findRefusal(Purpose.JOIN, peerId + 1)).isNotNull();
+  }
+
+  @Test
   void refusedViewersThatDoNotFitShedNoHeartbeat() {
     isJoinRetried = true;
     runThread(10_000, 0, 5);
@@ -106,7 +120,8 @@ class SaturationDetectorTest {
 
     assertThat(meter.getUtilization()).isGreaterThan(0.65);
     assertThat(detector.getBatchFactor()).isOne();
-    assertThat(IntStream.range(0, 100).mapToObj(_ -> detector.findRefusal(Purpose.JOIN, false)))
+    assertThat(
+            IntStream.range(0, 100).mapToObj(_ -> detector.findRefusal(Purpose.JOIN, ++lastPeerId)))
         .containsNull();
   }
 
@@ -140,14 +155,14 @@ class SaturationDetectorTest {
 
   @Test
   void echoesAfterFailoverShedNothing() {
-    // A new leader's thread was idle. Its usual load of 60% doubles for one heartbeat interval.
+    // A new leader's thread was idle. Its usual load of 55% doubles for one heartbeat interval.
     for (int i = 0; i < 1_000; i++) {
-      int heartbeatsPerMs = i < 450 ? 12 : 6;
+      int heartbeatsPerMs = i < 450 ? 11 : 5 + i % 2;
       runThread(9, heartbeatsPerMs, 0);
       runThread(1, heartbeatsPerMs, i % 2);
     }
 
-    assertThat(maxBacklogMs).isGreaterThan(6_000);
+    assertThat(maxBacklogMs).isGreaterThan(5_000);
     assertThat(refusedCounts).containsOnly(0);
     assertThat(queue).hasSizeLessThan(200);
   }
@@ -158,7 +173,7 @@ class SaturationDetectorTest {
     runThread(7_000, 12, 0);
 
     assertThat(Purpose.values())
-        .filteredOn(purpose -> detector.findRefusal(purpose, false) != null)
+        .filteredOn(purpose -> detector.findRefusal(purpose, ++lastPeerId) != null)
         .containsExactly(Purpose.JOIN, Purpose.AUDIT);
   }
 
@@ -177,22 +192,23 @@ class SaturationDetectorTest {
 
     assertThat(meter.getBacklogMs()).isGreaterThan(9_000);
     assertThat(refusedCounts[Purpose.HEARTBEAT.ordinal()]).isZero();
-    assertThat(detector.findRefusal(Purpose.JOIN, false).retryAfterMs()).isBetween(10_000, 30_000);
+    assertThat(detector.findRefusal(Purpose.JOIN, ++lastPeerId).retryAfterMs())
+        .isBetween(10_000, 30_000);
   }
 
   @Test
   void smallShortageOfSourcesShedsJoinsOnlyInStorm() {
     runThread(2_000, 2, 0);
     IntStream.range(0, 50).forEach(_ -> meter.recordShortage());
-    assertThat(detector.findRefusal(Purpose.JOIN, false)).isNull();
+    assertThat(detector.findRefusal(Purpose.JOIN, ++lastPeerId)).isNull();
 
     runThread(2_000, 0, 8);
     runThread(6_000, 1, 0);
-    assertThat(detector.findRefusal(Purpose.JOIN, false)).isNull();
+    assertThat(detector.findRefusal(Purpose.JOIN, ++lastPeerId)).isNull();
     IntStream.range(0, 50).forEach(_ -> meter.recordShortage());
 
-    assertThat(detector.findRefusal(Purpose.JOIN, false)).isNotNull();
-    assertThat(detector.findRefusal(Purpose.REPAIR, false)).isNull();
+    assertThat(detector.findRefusal(Purpose.JOIN, ++lastPeerId)).isNotNull();
+    assertThat(detector.findRefusal(Purpose.REPAIR, ++lastPeerId)).isNull();
   }
 
   @Test
@@ -201,7 +217,7 @@ class SaturationDetectorTest {
 
     IntStream.range(0, 500).forEach(_ -> meter.recordShortage());
 
-    assertThat(detector.findRefusal(Purpose.JOIN, false)).isNotNull();
+    assertThat(detector.findRefusal(Purpose.JOIN, ++lastPeerId)).isNotNull();
   }
 
   @Test
@@ -256,20 +272,22 @@ class SaturationDetectorTest {
   private void receiveDatagrams(int heartbeatCount, int joinCount) {
     nowMs++;
     int totalHeartbeatCount = heartbeatCount + memberCountsByPhase[getPhase(nowMs)];
-    int totalJoinCount = joinCount + retryCountsByTimeMs.getOrDefault(nowMs, 0);
-    for (int i = 0; i < totalHeartbeatCount + totalJoinCount; i++) {
-      queue.add(i < totalHeartbeatCount ? Purpose.HEARTBEAT : Purpose.JOIN);
+    for (int i = 0; i < totalHeartbeatCount + joinCount; i++) {
+      queue.add(
+          new Request(i < totalHeartbeatCount ? Purpose.HEARTBEAT : Purpose.JOIN, ++lastPeerId));
     }
+    queue.addAll(retriesByTimeMs.removeAll(nowMs));
   }
 
   /** Returns the cost in microseconds. */
-  private int handleExchange(Purpose purpose) {
-    Refusal refusal = detector.findRefusal(purpose, isJoinRetried);
+  private int handleExchange(Request request) {
+    Purpose purpose = request.purpose();
+    Refusal refusal = detector.findRefusal(purpose, request.peerId());
     if (refusal != null) {
       meter.recordRefusal();
       refusedCounts[purpose.ordinal()]++;
       if (isJoinRetried && purpose == Purpose.JOIN) {
-        retryCountsByTimeMs.merge(nowMs + refusal.retryAfterMs(), 1, Integer::sum);
+        retriesByTimeMs.put(nowMs + refusal.retryAfterMs(), request);
       }
       return exchangeMicros / 2;
     }

@@ -59,18 +59,19 @@ class ServingThreadTest {
   /** The datagrams are malformed, so each one that is handled counts as a rejection. */
   private long countDequeuedAfterReads(int datagramCount)
       throws ExecutionException, InterruptedException {
-    return loop.submit(() -> {
-          for (int count = 1; count <= datagramCount; count++) {
-            thread.onDatagram(ByteBuffer.allocate(1), ANY_LOOPBACK_PORT);
-            if (count % FULL_READ_COUNT == 0 || count == datagramCount) {
-              thread.onReadComplete();
-            }
-          }
-          return node.metrics.getDropCount(DropCause.SATURATED)
-              + Stream.of(RejectionCause.values())
-                  .mapToLong(node.metrics.getRejections()::getCount)
-                  .sum();
-        })
+    return loop.submit(
+            () -> {
+              for (int count = 1; count <= datagramCount; count++) {
+                thread.onDatagram(ByteBuffer.allocate(1), ANY_LOOPBACK_PORT);
+                if (count % FULL_READ_COUNT == 0 || count == datagramCount) {
+                  thread.onReadComplete();
+                }
+              }
+              return node.metrics.getDropCount(DropCause.SATURATED)
+                  + Stream.of(RejectionCause.values())
+                      .mapToLong(node.metrics.getRejections()::getCount)
+                      .sum();
+            })
         .get();
   }
 }
