@@ -72,7 +72,7 @@ public final class DataPlane implements AutoCloseable {
         int port = base.getPort() == 0 ? 0 : base.getPort() + i;
         dataPlane.startThread(new InetSocketAddress(base.getAddress(), port));
       }
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       dataPlane.close();
       throw e;
     }
