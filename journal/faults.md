@@ -12,6 +12,8 @@ rate, and adds corrupt and full disks.
 At the default threshold a scaled run takes a snapshot only every few minutes, so few faults would meet one. `snapshot_threshold_mib` exists for that.
 
 ## Bugs in the product
+Four races in replication have [their own entry](catch-up-races.md).
+
 | Finding | Cause | Fix |
 |---|---|---|
 | Under turnover, each tracker dropped 5.8M datagrams in 5 minutes while its serving threads were 90% idle. After a power loss of all trackers, the peer share took 70 s to return, and live peers expired | Netty's `maxMessagesPerRead` counts datagrams, not `recvmmsg` calls. A read ended after 64, was taken for a drained socket, and the thread paused for 20 ms: 3,200 exchanges a second at most | The limit is in datagrams. `UdpSocketTest` |
