@@ -5,7 +5,7 @@
 random faults on real processes had shown nothing. Repeated in 64 JVMs on 32 vCPUs, its three seeds failed 9 of 2,232 times.
 
 That was one of four races in JRaft 1.4.1, the latest release available. None loses an acknowledged entry. Each takes a healthy replica out of its group, or keeps it behind, so the
-next failure stops the shard. A leader that needs that follower for its quorum commits nothing, yet does not step down, because its heartbeats succeed.
+next failure stops the shard. In the first and fourth, heartbeats still succeed, so the leader sees no failure.
 
 ## Method
 At the timeout, the test printed every field of the leader's replicators. For the other three races I compiled a private copy of nine JRaft classes with random delays:
@@ -40,7 +40,7 @@ With all four fixes and the delays, 865 runs of the driver and 468 of `RandomFau
 The first and third fixes use private members of JRaft, by name. Their tests fail if an upgrade renames one.
 
 ## Wrong guesses
-- Three independent checks saw JRaft's errors about cancelled downloads, "some interrupted in `fsync`", and took them for noise. They were the third race, short of its last step.
+- Two independent checks saw JRaft's errors about cancelled downloads, "some interrupted in `fsync`", and took them for noise. They were the third race, short of its last step.
 - Random faults on real processes seemed the stronger test. But there the leader changes every few tens of seconds, and a new leader starts new replicators, which ends the first and fourth races.
 - The driver found nothing in 138 runs without the delays. More load alone would not have found the last three.
 - After the first fix I expected the rest of the catch-up path to be sound. Each of the next two batches of runs failed in a new way.
