@@ -5,6 +5,9 @@ extends: small.yaml
 name: crashes
 warm_up: 12s
 duration: 65s
+# With small.yaml's share, the last phase has about 5 corrupt transfers, and sometimes none.
+viewers:
+  faults: {corrupt_share: 0.2}
 timeline:
   - {at: 0s, event: change_costs, select: {isps: [0]}, factor: {min: 0.5, max: 2}}
   - {at: 3s, event: change_viewers, select: {class_name: three_slots, share: 0.5}, slots: 1}
