@@ -20,7 +20,7 @@ fall behind a compacted log eight times a run, and transferred, ended or cut the
 | A new term interrupts a snapshot download, without waiting for its thread. That thread deletes the temporary directory of the next download, which quarantines the follower | 1 of 153 runs with delays | `UninterruptedSnapshotStorage` | `UninterruptedSnapshotStorageTest` |
 | The leader has lost acknowledgements, so it offers a snapshot that the follower has already applied. The follower refuses it as stale, and the offer repeats until the leader's next snapshot. Entries that follow one which the follower has compacted loop likewise | 1 of 381 runs with delays; the second form by reading | `AppliedPrefix` | `CatchUpTest` |
 
-With all four fixes and the delays, 865 runs of the driver and 468 of `RandomFaultTest` with new seeds passed.
+With all four fixes and the delays, 865 runs of the driver and 468 of `RandomFaultTest` with new seeds passed. Without the delays, its three seeds passed 2,332 of 2,332 times, in 12 JVMs on 4 vCPUs.
 
 ## Options
 | Race | Option | Verdict |
