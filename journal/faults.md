@@ -289,3 +289,23 @@ This check had one machine, so it has no real power loss and no partition betwee
 The figures that these replace in the manual: the runs of [the second check](#the-second-independent-check), with 7.2M listings and 265,000 audits; `overload` at 69aa430, with 95% of the peak
 and 1.76 times the mean; and the recovery scenarios on five separate machines. There the peer share was 57% at 40 s after `tracker-outage`, at least 34% in `quorum-loss`,
 and 59% at 20 s and 38% at 60 s after the two returns of `mass-return`.
+
+## Intermittent test failures
+I looped every test class outside `replication` for 70 minutes, most of them with 2 to 6 test JVMs on two vCPUs, which is more contention than in CI.
+Classes with real time or sockets ran 9 to 390 times each, and the others 9 to 66 times.
+
+| Test | Failed before, after | Cause | Change |
+|---|---|---|---|
+| `HttpServiceTest`, stalled body | 7 of 11, 0 of 78 | The product. `IdleWatchdog` interrupts a thread before its deadline leaves the map. A thread that woke in between still saw the deadline, and threw the interrupt's exception instead of a timeout | The lookup takes the entry's lock (11941ab). `IdleWatchdogTest` holds the watchdog in that interval |
+| `PieceServerTest`, idle connections | 27 of 90, 0 of 640, repeated in a warm JVM | The test. With two event loops, the first connection can be registered after dozens of others | That test uses one event loop, with the same assertions (945744d) |
+| `ClusterCrashTest`, corrupt pieces after the kill of all | 1 of 5, 0 of 10 | The test. It requires one corrupt transfer as evidence, but bans have removed most corrupt peers by then. Twelve runs of its scenario had 0 to 7, two of them 0, and no violation | Four times the share of corrupt peers (d949eda): 8 to 34 in twelve runs. The seed, the timeline and the assertions are unchanged |
+| `StoredDataTest` | 7 of 7, 0 of 15 | Not intermittent: bbe0501 changed the shard record format | The stored shard logs are regenerated (cb0112d). No release wrote the old format |
+
+I first took the `StoredDataTest` failure for fixed, because I read an earlier regeneration's commit without its date.
+
+Two tests still depend on how fast JVMs start. I raised none of their limits.
+
+- `MultiHostBytesTest` sets its start time 40 s ahead. It failed 2 of 9 runs, in which the hosts needed 47 and 54 s beside other tests of real processes.
+- `ClusterCrashTest` has 29 s from the restart of all trackers to its end. The first list came after 8 to 10 s with the two vCPUs to itself, and after up to 25 s beside
+  a second run. The last phase then had fewer than its 150 audits in 1 of 12 runs with the old share (146), and 2 of 12 with the new (128, 144).
+  Its other minimums held in all twelve with the new share: at least 69 saturating leases against 20, 229 lists against 100, 273 checked listings against 100, and 300 pieces from local peers against 200.
