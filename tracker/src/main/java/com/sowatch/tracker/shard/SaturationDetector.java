@@ -1,6 +1,7 @@
 package com.sowatch.tracker.shard;
 
 import com.sowatch.core.AdmissionController;
+import com.sowatch.protocol.Hashing;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Refusal;
 import java.util.random.RandomGenerator;
@@ -161,9 +162,9 @@ final class SaturationDetector {
     return utilization * factor + backlogUtilization > limit;
   }
 
-  /** Fibonacci hashing, because peer ids may be consecutive or share their low bits. */
+  /** Hashed, because peer ids may be consecutive or share their low bits. */
   private static int getPeerIndex(long peerId) {
-    return (int) ((peerId * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - PEER_INDEX_BITS));
+    return (int) (Hashing.mixBits(peerId) >>> (Long.SIZE - PEER_INDEX_BITS));
   }
 
   private static double interpolateValue(double normalValue, double stormValue, double reserve) {
