@@ -15,7 +15,9 @@
     <module>alto</module>
     <module>core</module>
     <module>replication</module>
-    <module>service</module>
+    <module>configuration</module>
+    <module>http</module>
+    <module>admin-client</module>
     <module>source</module>
     <module>client</module>
     <module>server</module>
@@ -62,7 +64,17 @@
       </dependency>
       <dependency>
         <groupId>com.sowatch</groupId>
-        <artifactId>sowatch-service</artifactId>
+        <artifactId>sowatch-configuration</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.sowatch</groupId>
+        <artifactId>sowatch-http</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.sowatch</groupId>
+        <artifactId>sowatch-admin-client</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

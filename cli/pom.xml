@@ -48,7 +48,9 @@
                 <root>${project.parent.basedir}/alto/src/main/java</root>
                 <root>${project.parent.basedir}/core/src/main/java</root>
                 <root>${project.parent.basedir}/replication/src/main/java</root>
-                <root>${project.parent.basedir}/service/src/main/java</root>
+                <root>${project.parent.basedir}/configuration/src/main/java</root>
+                <root>${project.parent.basedir}/http/src/main/java</root>
+                <root>${project.parent.basedir}/admin-client/src/main/java</root>
                 <root>${project.parent.basedir}/source/src/main/java</root>
                 <root>${project.parent.basedir}/client/src/main/java</root>
                 <root>${project.parent.basedir}/server/src/main/java</root>

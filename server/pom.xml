@@ -16,7 +16,15 @@
   <dependencies>
     <dependency>
       <groupId>com.sowatch</groupId>
-      <artifactId>sowatch-service</artifactId>
+      <artifactId>sowatch-configuration</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.sowatch</groupId>
+      <artifactId>sowatch-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.sowatch</groupId>
+      <artifactId>sowatch-admin-client</artifactId>
     </dependency>
     <dependency>
       <groupId>com.sowatch</groupId>

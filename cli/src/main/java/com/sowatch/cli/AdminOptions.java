@@ -1,9 +1,9 @@
 package com.sowatch.cli;
 
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.AdminSettings;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.SecretFiles;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.admin.AdminSettings;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

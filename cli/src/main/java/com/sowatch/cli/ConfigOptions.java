@@ -1,7 +1,7 @@
 package com.sowatch.cli;
 
-import com.sowatch.service.Shutdown;
-import com.sowatch.service.config.ConfigLoader;
+import com.sowatch.configuration.ConfigLoader;
+import com.sowatch.source.runtime.Shutdown;
 import java.nio.file.Path;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

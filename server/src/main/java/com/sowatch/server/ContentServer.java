@@ -1,12 +1,12 @@
 package com.sowatch.server;
 
+import com.sowatch.admin.AdminClient;
+import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.AccessKeys;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.server.content.ContentDirectory;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.http.HttpService;
 import com.sowatch.source.http.PieceServer;
 import com.sowatch.source.http.UploadAdmission;
 import com.sowatch.source.net.LogThrottle;

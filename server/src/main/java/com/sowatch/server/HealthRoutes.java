@@ -1,10 +1,10 @@
 package com.sowatch.server;
 
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpError;
+import com.sowatch.http.HttpService;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.server.content.ContentDirectory;
-import com.sowatch.service.http.Access;
-import com.sowatch.service.http.HttpError;
-import com.sowatch.service.http.HttpService;
 import com.sowatch.source.http.UploadAdmission;
 import com.sowatch.source.http.UploadStatistics;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;

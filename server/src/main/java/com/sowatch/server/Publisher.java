@@ -1,12 +1,12 @@
 package com.sowatch.server;
 
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.TitleRegistration;
+import com.sowatch.http.HttpError;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.server.content.StagedTitle;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.admin.CatalogueEntry;
-import com.sowatch.service.admin.TitleRegistration;
-import com.sowatch.service.http.HttpError;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,11 +1,11 @@
 package com.sowatch.server;
 
+import com.sowatch.admin.AdminSettings;
+import com.sowatch.configuration.Default;
+import com.sowatch.http.TlsFiles;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Limits;
-import com.sowatch.service.admin.AdminSettings;
-import com.sowatch.service.config.Default;
-import com.sowatch.service.http.TlsFiles;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 

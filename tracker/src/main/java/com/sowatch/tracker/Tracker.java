@@ -2,14 +2,14 @@ package com.sowatch.tracker;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sowatch.admin.AdminClient;
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.wire.ExchangeJson;
 import com.sowatch.replication.ClusterIdentity;
 import com.sowatch.replication.HostSettings;
 import com.sowatch.replication.ReplicationHost;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.http.Access;
-import com.sowatch.service.http.HttpService;
 import com.sowatch.tracker.admin.ClusterRoutes;
 import com.sowatch.tracker.admin.MonitoringRoutes;
 import com.sowatch.tracker.admin.PolicyRoutes;

@@ -1,12 +1,12 @@
 package com.sowatch.tracker;
 
+import com.sowatch.admin.AdminSettings;
+import com.sowatch.configuration.Default;
+import com.sowatch.http.TlsFiles;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Limits;
 import com.sowatch.replication.HostSettings;
-import com.sowatch.service.admin.AdminSettings;
-import com.sowatch.service.config.Default;
-import com.sowatch.service.http.TlsFiles;
 import com.sowatch.tracker.control.ControlSettings;
 import com.sowatch.tracker.control.TrackerNode;
 import com.sowatch.tracker.shard.DataPlaneSettings;

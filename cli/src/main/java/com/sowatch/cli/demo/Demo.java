@@ -1,5 +1,6 @@
 package com.sowatch.cli.demo;
 
+import com.sowatch.admin.AdminClient;
 import com.sowatch.client.AccountClient;
 import com.sowatch.client.HttpAccountClient;
 import com.sowatch.client.OpenTitle;
@@ -9,7 +10,6 @@ import com.sowatch.lab.launcher.LocalCluster;
 import com.sowatch.lab.launcher.LocalDelivery;
 import com.sowatch.protocol.Title;
 import com.sowatch.server.Publisher;
-import com.sowatch.service.admin.AdminClient;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.IoThreads;
 import com.sowatch.source.runtime.MonotonicClock;

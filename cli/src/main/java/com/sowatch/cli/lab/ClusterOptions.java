@@ -1,5 +1,6 @@
 package com.sowatch.cli.lab;
 
+import com.sowatch.admin.AdminSettings;
 import com.sowatch.lab.check.RecorderSettings;
 import com.sowatch.lab.cluster.ClusterRun;
 import com.sowatch.lab.cluster.ExternalFleet;
@@ -14,7 +15,6 @@ import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.SecretFiles;
-import com.sowatch.service.admin.AdminSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;

@@ -2,12 +2,12 @@ package com.sowatch.cli.map;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.sowatch.admin.AdminClient;
 import com.sowatch.alto.MapChanges;
 import com.sowatch.alto.MapDiff;
 import com.sowatch.alto.MapPair;
 import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
-import com.sowatch.service.admin.AdminClient;
 import com.sowatch.tracker.map.MapClient;
 import java.io.IOException;
 import java.nio.file.Path;

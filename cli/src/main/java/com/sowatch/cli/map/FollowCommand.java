@@ -2,8 +2,8 @@ package com.sowatch.cli.map;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.sowatch.admin.AdminClient;
 import com.sowatch.cli.AdminOptions;
-import com.sowatch.service.admin.AdminClient;
 import com.sowatch.tracker.map.MapClient;
 import com.sowatch.tracker.map.Subscription;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package com.sowatch.cli.map;
 
+import com.sowatch.admin.AdminClient;
 import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
-import com.sowatch.service.admin.AdminClient;
 import com.sowatch.tracker.map.MapClient;
 import com.sowatch.tracker.map.VersionInfo;
 import java.io.IOException;

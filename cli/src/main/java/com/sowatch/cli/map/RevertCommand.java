@@ -1,7 +1,7 @@
 package com.sowatch.cli.map;
 
+import com.sowatch.admin.AdminClient;
 import com.sowatch.cli.AdminOptions;
-import com.sowatch.service.admin.AdminClient;
 import com.sowatch.tracker.map.MapClient;
 import java.io.IOException;
 import java.util.concurrent.Callable;

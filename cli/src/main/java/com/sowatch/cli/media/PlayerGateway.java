@@ -1,15 +1,14 @@
 package com.sowatch.cli.media;
 
+import com.sowatch.admin.AdminClient;
 import com.sowatch.client.OpenTitle;
 import com.sowatch.client.TitleWithdrawnException;
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpCall;
+import com.sowatch.http.HttpError;
+import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Endpoint;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.http.Access;
-import com.sowatch.service.http.HttpCall;
-import com.sowatch.service.http.HttpError;
-import com.sowatch.service.http.HttpService;
 import com.sowatch.source.http.ByteRange;
-import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -68,21 +67,20 @@ final class PlayerGateway implements AutoCloseable {
   }
 
   private void sendTitle(HttpCall call) throws IOException {
-    HttpExchange exchange = call.getExchange();
-    boolean isHead = exchange.getRequestMethod().equals("HEAD");
-    String rangeHeader = exchange.getRequestHeaders().getFirst("Range");
+    boolean isHead = call.getMethod().equals("HEAD");
+    String rangeHeader = call.findRequestHeader("Range");
     ByteRange range = ByteRange.parseHeader(rangeHeader, title.getTitle().byteCount());
     try (SeekableByteChannel channel = title.openChannel()) {
       ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
       long remainingBytes = isHead ? 0 : range.length();
       // The first read precedes the headers, so that its failure can still be an error status.
       readChunk(channel.position(range.offset()), buffer, remainingBytes);
-      range.writeHeaders(exchange.getResponseHeaders()::set);
-      exchange.getResponseHeaders().set("Content-Type", findContentType());
-      exchange.getResponseHeaders().set("Cache-Control", "no-store");
+      range.writeHeaders(call::setResponseHeader);
+      call.setResponseHeader("Content-Type", findContentType());
+      call.setResponseHeader("Cache-Control", "no-store");
       call.sendHeaders(range.status(), remainingBytes == 0 ? -1 : remainingBytes);
       while (remainingBytes > 0) {
-        exchange.getResponseBody().write(buffer.array(), 0, buffer.position());
+        call.getResponseBody().write(buffer.array(), 0, buffer.position());
         remainingBytes -= buffer.position();
         readChunk(channel, buffer, remainingBytes);
       }

@@ -1,12 +1,12 @@
 package com.sowatch.cli.media;
 
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Title;
 import com.sowatch.server.Publisher;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.admin.CatalogueEntry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

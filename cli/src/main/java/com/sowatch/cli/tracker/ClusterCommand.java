@@ -4,7 +4,7 @@ import com.sowatch.lab.launcher.Directories;
 import com.sowatch.lab.launcher.LocalCluster;
 import com.sowatch.lab.launcher.LocalDelivery;
 import com.sowatch.protocol.Arguments;
-import com.sowatch.service.Shutdown;
+import com.sowatch.source.runtime.Shutdown;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;

@@ -1,10 +1,10 @@
 package com.sowatch.cli.tracker;
 
 import com.sowatch.cli.OutputOptions;
+import com.sowatch.http.TlsFiles;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.SecretFiles;
-import com.sowatch.service.http.TlsFiles;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;

@@ -1,9 +1,9 @@
 package com.sowatch.cli.tracker;
 
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.ClusterStatus;
 import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.admin.ClusterStatus;
 import com.sowatch.tracker.admin.ClusterRoutes;
 import com.sowatch.tracker.control.TrackerNode;
 import java.io.IOException;

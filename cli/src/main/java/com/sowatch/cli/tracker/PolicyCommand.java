@@ -1,9 +1,9 @@
 package com.sowatch.cli.tracker;
 
+import com.sowatch.admin.AdminClient;
 import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.config.ConfigLoader;
+import com.sowatch.configuration.ConfigLoader;
 import com.sowatch.tracker.admin.PolicyRoutes;
 import java.io.IOException;
 import java.util.Map;

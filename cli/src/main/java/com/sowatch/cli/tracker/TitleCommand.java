@@ -1,12 +1,12 @@
 package com.sowatch.cli.tracker;
 
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.SplitRequest;
 import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
 import com.sowatch.core.TitleSplit;
 import com.sowatch.protocol.Title;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.admin.CatalogueEntry;
-import com.sowatch.service.admin.SplitRequest;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;

@@ -1,5 +1,7 @@
 package com.sowatch.cli.tracker;
 
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.TitleRegistration;
 import com.sowatch.client.HttpAccountClient;
 import com.sowatch.lab.launcher.Directories;
 import com.sowatch.lab.launcher.LocalCluster;
@@ -9,8 +11,6 @@ import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.auth.Credential;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.admin.TitleRegistration;
 import com.sowatch.source.ServerAgent;
 import com.sowatch.source.net.ReplyListener;
 import com.sowatch.source.net.UdpTrackerTransport;

@@ -2,14 +2,14 @@ package com.sowatch.cli.tracker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.AdminSettings;
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.ClusterStatus;
+import com.sowatch.admin.TitleRegistration;
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.lab.launcher.LocalCluster;
 import com.sowatch.lab.launcher.LocalTracker;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.admin.AdminSettings;
-import com.sowatch.service.admin.CatalogueEntry;
-import com.sowatch.service.admin.ClusterStatus;
-import com.sowatch.service.admin.TitleRegistration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,6 +3,7 @@ package com.sowatch.cli.tracker;
 import static com.sowatch.cli.CommandRunner.runLocal;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.admin.ClusterStatus;
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.client.HttpAccountClient;
 import com.sowatch.client.OpenTitle;
@@ -13,7 +14,6 @@ import com.sowatch.lab.launcher.LocalCluster;
 import com.sowatch.lab.launcher.LocalDelivery;
 import com.sowatch.lab.launcher.LocalTracker;
 import com.sowatch.server.Publisher;
-import com.sowatch.service.admin.ClusterStatus;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;

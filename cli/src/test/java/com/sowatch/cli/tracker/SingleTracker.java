@@ -2,11 +2,11 @@ package com.sowatch.cli.tracker;
 
 import static com.sowatch.cli.CommandRunner.runLocal;
 
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.AdminSettings;
 import com.sowatch.cli.CommandRunner;
+import com.sowatch.configuration.ConfigLoader;
 import com.sowatch.lab.launcher.PortBlock;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.admin.AdminSettings;
-import com.sowatch.service.config.ConfigLoader;
 import com.sowatch.tracker.Tracker;
 import com.sowatch.tracker.TrackerConfig;
 import java.io.IOException;

@@ -1,5 +1,7 @@
 package com.sowatch.lab.benchmark;
 
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.AdminSettings;
 import com.sowatch.alto.CostMatrix;
 import com.sowatch.alto.MapDiff;
 import com.sowatch.alto.MapPair;
@@ -10,8 +12,6 @@ import com.sowatch.alto.service.ResponseBody;
 import com.sowatch.lab.launcher.Directories;
 import com.sowatch.lab.launcher.LocalCluster;
 import com.sowatch.lab.launcher.LocalTracker;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.admin.AdminSettings;
 import com.sowatch.tracker.map.MapClient;
 import com.sowatch.tracker.map.MapClient.ChangeOptions;
 import com.sowatch.tracker.map.MapClient.Document;

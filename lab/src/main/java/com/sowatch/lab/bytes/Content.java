@@ -1,6 +1,7 @@
 package com.sowatch.lab.bytes;
 
 import com.google.common.primitives.Bytes;
+import com.sowatch.admin.AdminClient;
 import com.sowatch.client.storage.PieceCache;
 import com.sowatch.client.storage.PieceCache.PieceId;
 import com.sowatch.client.storage.StateDirectory;
@@ -9,7 +10,6 @@ import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.server.Publisher;
-import com.sowatch.service.admin.AdminClient;
 import com.sowatch.source.storage.FileIo;
 import com.sowatch.source.storage.StoredPiece;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package com.sowatch.lab.bytes;
 
+import com.sowatch.admin.AdminClient;
 import com.sowatch.lab.check.Measurements;
 import com.sowatch.lab.cluster.HostSettings;
 import com.sowatch.lab.cluster.JobGroup;
@@ -11,7 +12,6 @@ import com.sowatch.lab.launcher.LocalCluster;
 import com.sowatch.lab.launcher.LocalDelivery;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.workload.World;
-import com.sowatch.service.admin.AdminClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

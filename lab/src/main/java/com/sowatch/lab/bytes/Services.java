@@ -1,12 +1,12 @@
 package com.sowatch.lab.bytes;
 
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.AdminSettings;
 import com.sowatch.lab.check.MeasurementsFormat;
 import com.sowatch.lab.cluster.JobGroup;
 import com.sowatch.lab.cluster.RunClock;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.KeyRing;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.admin.AdminSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -1,10 +1,10 @@
 package com.sowatch.lab.cluster;
 
+import com.sowatch.admin.ClusterStatus;
 import com.sowatch.lab.check.Measurements;
 import com.sowatch.lab.check.RecorderSettings;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.TrackerDirectory;
-import com.sowatch.service.admin.ClusterStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;

@@ -1,10 +1,10 @@
 package com.sowatch.lab.cluster;
 
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.AdminSettings;
+import com.sowatch.admin.ClusterStatus;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.KeyRing;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.admin.AdminSettings;
-import com.sowatch.service.admin.ClusterStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;

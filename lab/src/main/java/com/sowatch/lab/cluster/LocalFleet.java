@@ -1,6 +1,8 @@
 package com.sowatch.lab.cluster;
 
 import com.google.common.base.Splitter;
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.ClusterStatus;
 import com.sowatch.lab.launcher.CpuSet;
 import com.sowatch.lab.launcher.LocalCluster;
 import com.sowatch.lab.launcher.LocalTracker;
@@ -8,8 +10,6 @@ import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.Trackers;
 import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.auth.KeyRing;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.admin.ClusterStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

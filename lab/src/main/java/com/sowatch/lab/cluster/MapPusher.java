@@ -1,5 +1,6 @@
 package com.sowatch.lab.cluster;
 
+import com.sowatch.admin.AdminClient;
 import com.sowatch.alto.MapDiff;
 import com.sowatch.alto.MapPair;
 import com.sowatch.alto.json.MapWriter;
@@ -7,7 +8,6 @@ import com.sowatch.alto.service.ResponseBody;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.workload.MapUpdate;
 import com.sowatch.lab.workload.World;
-import com.sowatch.service.admin.AdminClient;
 import com.sowatch.tracker.admin.PolicyRoutes;
 import com.sowatch.tracker.map.MapClient;
 import com.sowatch.tracker.map.MapClient.Document;

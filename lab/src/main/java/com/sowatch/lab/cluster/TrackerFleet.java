@@ -1,8 +1,8 @@
 package com.sowatch.lab.cluster;
 
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.ClusterStatus;
 import com.sowatch.protocol.auth.KeyRing;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.admin.ClusterStatus;
 import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,6 @@
 package com.sowatch.lab.cluster;
 
+import com.sowatch.admin.ClusterStatus;
 import com.sowatch.lab.launcher.ChildProcess;
 import com.sowatch.lab.launcher.LocalCluster;
 import com.sowatch.lab.launcher.LocalTracker;
@@ -8,7 +9,6 @@ import com.sowatch.lab.scenario.TrackerEvent;
 import com.sowatch.lab.scenario.TrackerEvent.Disk;
 import com.sowatch.lab.scenario.TrackerEvent.Traffic;
 import com.sowatch.protocol.Endpoint;
-import com.sowatch.service.admin.ClusterStatus;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashSet;

@@ -1,11 +1,11 @@
 package com.sowatch.lab.launcher;
 
+import com.sowatch.configuration.ConfigLoader;
 import com.sowatch.server.ContentServer;
 import com.sowatch.server.ServerConfig;
 import com.sowatch.server.account.AccountConfig;
 import com.sowatch.server.account.AccountService;
-import com.sowatch.service.Shutdown;
-import com.sowatch.service.config.ConfigLoader;
+import com.sowatch.source.runtime.Shutdown;
 import java.io.IOException;
 import java.nio.file.Path;
 

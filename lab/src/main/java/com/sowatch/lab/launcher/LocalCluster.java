@@ -2,18 +2,18 @@ package com.sowatch.lab.launcher;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.AdminSettings;
+import com.sowatch.admin.ClusterStatus;
+import com.sowatch.configuration.ConfigLoader;
+import com.sowatch.http.HttpError;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Json;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.SecretFiles;
-import com.sowatch.service.Json;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.admin.AdminSettings;
-import com.sowatch.service.admin.ClusterStatus;
-import com.sowatch.service.config.ConfigLoader;
-import com.sowatch.service.http.HttpError;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,12 +1,12 @@
 package com.sowatch.lab.launcher;
 
+import com.sowatch.configuration.ConfigLoader;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.SecretFiles;
 import com.sowatch.server.ServerConfig;
 import com.sowatch.server.account.AccountConfig;
-import com.sowatch.service.config.ConfigLoader;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;

@@ -1,6 +1,6 @@
 package com.sowatch.lab.launcher;
 
-import com.sowatch.service.config.ConfigLoader;
+import com.sowatch.configuration.ConfigLoader;
 import com.sowatch.tracker.TrackerConfig;
 import java.io.IOException;
 import java.io.RandomAccessFile;

@@ -1,7 +1,7 @@
 package com.sowatch.lab.launcher;
 
-import com.sowatch.service.Shutdown;
-import com.sowatch.service.config.ConfigLoader;
+import com.sowatch.configuration.ConfigLoader;
+import com.sowatch.source.runtime.Shutdown;
 import com.sowatch.tracker.Tracker;
 import com.sowatch.tracker.TrackerConfig;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package com.sowatch.lab.scenario;
 
-import com.sowatch.service.config.Range;
+import com.sowatch.configuration.Range;
 
 /** The inclusive bounds of a random quantity. */
 public record Bounds(@Range(min = 0.001) double min, @Range(min = 0.001) double max) {

@@ -1,6 +1,6 @@
 package com.sowatch.lab.scenario;
 
-import com.sowatch.service.config.Range;
+import com.sowatch.configuration.Range;
 import java.time.Duration;
 
 /**

@@ -1,7 +1,7 @@
 package com.sowatch.lab.scenario;
 
-import com.sowatch.service.config.Default;
-import com.sowatch.service.config.Range;
+import com.sowatch.configuration.Default;
+import com.sowatch.configuration.Range;
 import java.time.Duration;
 import java.util.List;
 

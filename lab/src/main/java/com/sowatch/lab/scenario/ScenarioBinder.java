@@ -1,10 +1,10 @@
 package com.sowatch.lab.scenario;
 
 import com.google.common.base.CaseFormat;
-import com.sowatch.service.config.ConfigException;
-import com.sowatch.service.config.Range;
-import com.sowatch.service.config.RecordBinder;
-import com.sowatch.service.config.YamlNodes;
+import com.sowatch.configuration.ConfigException;
+import com.sowatch.configuration.Range;
+import com.sowatch.configuration.RecordBinder;
+import com.sowatch.configuration.YamlNodes;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

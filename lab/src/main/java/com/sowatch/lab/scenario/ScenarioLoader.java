@@ -1,7 +1,7 @@
 package com.sowatch.lab.scenario;
 
-import com.sowatch.service.config.ConfigException;
-import com.sowatch.service.config.YamlNodes;
+import com.sowatch.configuration.ConfigException;
+import com.sowatch.configuration.YamlNodes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,10 +2,10 @@ package com.sowatch.lab.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.admin.AdminClient;
 import com.sowatch.alto.Address;
 import com.sowatch.alto.json.JsonInput;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.http.HttpError;
+import com.sowatch.http.HttpError;
 import com.sowatch.tracker.map.MapClient;
 import com.sowatch.tracker.map.MapClient.ChangeOptions;
 import com.sowatch.tracker.map.MapClient.Document;

@@ -3,7 +3,7 @@ package com.sowatch.lab.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sowatch.service.config.ConfigException;
+import com.sowatch.configuration.ConfigException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

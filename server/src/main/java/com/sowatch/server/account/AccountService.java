@@ -1,5 +1,12 @@
 package com.sowatch.server.account;
 
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.TitleLocation;
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpCall;
+import com.sowatch.http.HttpError;
+import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.Credential;
@@ -8,13 +15,6 @@ import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.auth.Token;
 import com.sowatch.protocol.content.CredentialGrant;
 import com.sowatch.protocol.content.TitleDescriptor;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.admin.CatalogueEntry;
-import com.sowatch.service.admin.TitleLocation;
-import com.sowatch.service.http.Access;
-import com.sowatch.service.http.HttpCall;
-import com.sowatch.service.http.HttpError;
-import com.sowatch.service.http.HttpService;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.source.storage.ReloadingSecret;
@@ -108,7 +108,7 @@ public final class AccountService implements AutoCloseable {
   private void sendDescriptor(HttpCall call) throws IOException, InterruptedException {
     Token viewer = findViewerToken(call, Instant.now());
     if (viewer == null) {
-      call.getExchange().getResponseHeaders().set("WWW-Authenticate", "Bearer");
+      call.setResponseHeader("WWW-Authenticate", "Bearer");
       throw new HttpError(401, "an unexpired viewer credential is required");
     }
     String name = call.getQueryParameter("title");
@@ -117,7 +117,7 @@ public final class AccountService implements AutoCloseable {
     }
     Endpoint attested = viewer.attestedAddress();
     InetSocketAddress address =
-        attested != null ? attested.toSocketAddress() : call.getExchange().getRemoteAddress();
+        attested != null ? attested.toSocketAddress() : call.getRemoteAddress();
     TitleLocation location = locations.locateTitle(name, address.getAddress());
     CatalogueEntry entry = location.entry();
     String accessPass =
@@ -149,7 +149,7 @@ public final class AccountService implements AutoCloseable {
   }
 
   private static void sendSecret(HttpCall call, byte[] json) throws IOException {
-    call.getExchange().getResponseHeaders().set("Cache-Control", "no-store");
+    call.setResponseHeader("Cache-Control", "no-store");
     call.sendBytes(200, "application/json", json);
   }
 }

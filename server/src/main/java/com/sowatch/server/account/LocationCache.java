@@ -1,11 +1,11 @@
 package com.sowatch.server.account;
 
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.TitleLocation;
+import com.sowatch.http.HttpError;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.TrackerDirectory;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.admin.CatalogueEntry;
-import com.sowatch.service.admin.TitleLocation;
-import com.sowatch.service.http.HttpError;
 import com.sowatch.source.net.LogThrottle;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -2,16 +2,16 @@ package com.sowatch.server.account;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.AdminSettings;
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.TitleLocation;
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.TrackerDirectory;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.admin.AdminSettings;
-import com.sowatch.service.admin.CatalogueEntry;
-import com.sowatch.service.admin.TitleLocation;
-import com.sowatch.service.http.Access;
-import com.sowatch.service.http.HttpService;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;

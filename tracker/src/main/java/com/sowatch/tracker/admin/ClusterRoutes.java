@@ -2,12 +2,12 @@ package com.sowatch.tracker.admin;
 
 import static com.sowatch.tracker.admin.Routes.addJsonRoute;
 
+import com.sowatch.admin.ClusterStatus;
 import com.sowatch.core.ShardLoad;
 import com.sowatch.core.TitleSplit;
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpService;
 import com.sowatch.replication.ReplicaStatus;
-import com.sowatch.service.admin.ClusterStatus;
-import com.sowatch.service.http.Access;
-import com.sowatch.service.http.HttpService;
 import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.ClusterView;
 import com.sowatch.tracker.control.ControlPlane;

@@ -1,11 +1,11 @@
 package com.sowatch.tracker.admin;
 
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpCall;
+import com.sowatch.http.HttpError;
+import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RefusalReason;
-import com.sowatch.service.http.Access;
-import com.sowatch.service.http.HttpCall;
-import com.sowatch.service.http.HttpError;
-import com.sowatch.service.http.HttpService;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.NodeRpc;
 import com.sowatch.tracker.control.RepeatingTask;

@@ -4,12 +4,12 @@ import static com.sowatch.tracker.admin.Routes.addJsonRoute;
 
 import com.sowatch.alto.Topology;
 import com.sowatch.core.ShardPolicy;
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpCall;
+import com.sowatch.http.HttpError;
+import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Arguments;
-import com.sowatch.service.Json;
-import com.sowatch.service.http.Access;
-import com.sowatch.service.http.HttpCall;
-import com.sowatch.service.http.HttpError;
-import com.sowatch.service.http.HttpService;
+import com.sowatch.protocol.Json;
 import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.Setting;
@@ -129,7 +129,7 @@ public final class PolicyRoutes {
       HttpCall call, String kind, BiFunction<Topology, Integer, String> names) throws HttpError {
     String name = call.getPathParameter("name");
     Topology map = topology.get();
-    if (call.getExchange().getRequestMethod().equals("PUT")
+    if (call.getMethod().equals("PUT")
         && IntStream.range(0, map.getGroupCount())
             .noneMatch(group -> names.apply(map, group).equals(name))) {
       throw new HttpError(

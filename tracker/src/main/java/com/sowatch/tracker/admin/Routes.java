@@ -1,12 +1,12 @@
 package com.sowatch.tracker.admin;
 
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpCall;
+import com.sowatch.http.HttpError;
+import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.replication.ReplicationException;
-import com.sowatch.service.admin.CatalogueEntry;
-import com.sowatch.service.http.Access;
-import com.sowatch.service.http.HttpCall;
-import com.sowatch.service.http.HttpError;
-import com.sowatch.service.http.HttpService;
 import com.sowatch.tracker.control.Catalogue;
 import java.io.IOException;
 import java.util.Locale;

@@ -2,8 +2,8 @@ package com.sowatch.tracker.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import com.sowatch.service.http.Access;
-import com.sowatch.service.http.HttpService;
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpService;
 import java.io.InputStream;
 
 /** The static files of the status page. Its data comes from routes that need a credential. */
@@ -27,9 +27,7 @@ final class StatusPage {
         path,
         Access.PUBLIC,
         call -> {
-          call.getExchange()
-              .getResponseHeaders()
-              .set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+          call.setResponseHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY);
           try (InputStream input = requireNonNull(StatusPage.class.getResourceAsStream(resource))) {
             call.sendBytes(200, type + "; charset=utf-8", input.readAllBytes());
           }

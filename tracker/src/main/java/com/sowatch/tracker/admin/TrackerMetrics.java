@@ -1,10 +1,10 @@
 package com.sowatch.tracker.admin;
 
+import com.sowatch.http.HttpCall;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.auth.RejectionCause;
 import com.sowatch.replication.ReplicaStatus;
-import com.sowatch.service.http.HttpCall;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.NodeReport;
 import com.sowatch.tracker.shard.DataPlane;

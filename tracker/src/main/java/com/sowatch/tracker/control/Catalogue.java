@@ -1,8 +1,8 @@
 package com.sowatch.tracker.control;
 
-import com.sowatch.service.Json;
-import com.sowatch.service.admin.CatalogueEntry;
-import com.sowatch.service.admin.TitleRegistration;
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.TitleRegistration;
+import com.sowatch.protocol.Json;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package com.sowatch.tracker.control;
 
+import com.sowatch.protocol.Json;
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicationException;
 import com.sowatch.replication.StateMachine;
-import com.sowatch.service.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;

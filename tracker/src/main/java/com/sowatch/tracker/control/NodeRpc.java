@@ -2,9 +2,9 @@ package com.sowatch.tracker.control;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sowatch.protocol.Json;
 import com.sowatch.replication.Messenger;
 import com.sowatch.replication.ReplicationException;
-import com.sowatch.service.Json;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package com.sowatch.tracker.control;
 
+import com.sowatch.protocol.Json;
 import com.sowatch.replication.ReplicationException;
-import com.sowatch.service.Json;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 

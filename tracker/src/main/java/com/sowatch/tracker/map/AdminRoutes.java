@@ -12,10 +12,10 @@ import com.sowatch.alto.MapSummary;
 import com.sowatch.alto.Pid;
 import com.sowatch.alto.json.JsonInput;
 import com.sowatch.alto.json.MapDraft;
-import com.sowatch.service.http.Access;
-import com.sowatch.service.http.HttpCall;
-import com.sowatch.service.http.HttpError;
-import com.sowatch.service.http.HttpService;
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpCall;
+import com.sowatch.http.HttpError;
+import com.sowatch.http.HttpService;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -82,12 +82,12 @@ record AdminRoutes(
   }
 
   private void handlePush(HttpCall call) throws IOException, InterruptedException {
-    String length = call.getExchange().getRequestHeaders().getFirst("Content-Length");
+    String length = call.findRequestHeader("Content-Length");
     if (length != null && Long.parseLong(length) > JsonInput.MAX_DOCUMENT_LENGTH) {
       throw new HttpError(
           413, "the body exceeds the limit of " + JsonInput.MAX_DOCUMENT_LENGTH + " bytes");
     }
-    InputStream body = call.getExchange().getRequestBody();
+    InputStream body = call.getRequestBody();
     try {
       checkChangeParameters(call, "network", "costs", "network_length", "isp", "as_version");
       String sourceName = getSourceName(call);
@@ -105,7 +105,7 @@ record AdminRoutes(
       call.sendJson(status, new HttpError.Body(String.valueOf(e.getMessage())));
     }
     // Many clients read the response only once they have sent the whole body.
-    call.getExchange().getResponseBody().flush();
+    call.getResponseBody().flush();
     ByteStreams.limit(body, JsonInput.MAX_DOCUMENT_LENGTH)
         .transferTo(OutputStream.nullOutputStream());
   }

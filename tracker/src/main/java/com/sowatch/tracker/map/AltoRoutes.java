@@ -7,10 +7,9 @@ import com.sowatch.alto.service.AltoResource;
 import com.sowatch.alto.service.AltoService;
 import com.sowatch.alto.service.ResponseBody;
 import com.sowatch.alto.service.UpdateStream;
-import com.sowatch.service.http.Access;
-import com.sowatch.service.http.HttpCall;
-import com.sowatch.service.http.HttpService;
-import com.sun.net.httpserver.HttpsExchange;
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpCall;
+import com.sowatch.http.HttpService;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -80,20 +79,19 @@ final class AltoRoutes {
       case ENDPOINT_PROPERTY -> service.findEndpointProperties(readRequest(call));
       case ENDPOINT_COST ->
           service.findEndpointCosts(
-              readRequest(call),
-              Address.fromInetAddress(call.getExchange().getRemoteAddress().getAddress()));
+              readRequest(call), Address.fromInetAddress(call.getRemoteAddress().getAddress()));
       case UPDATES -> throw new IllegalStateException("an update stream has no single response");
     };
   }
 
   private JsonNode readRequest(HttpCall call) throws IOException {
-    return JsonInput.readSmallDocument(call.getExchange().getRequestBody());
+    return JsonInput.readSmallDocument(call.getRequestBody());
   }
 
   /** Without a Host header, the directory has relative URIs, which RFC 7285 allows. */
   private static URI getRequestUri(HttpCall call) {
-    String host = call.getExchange().getRequestHeaders().getFirst("Host");
-    String scheme = call.getExchange() instanceof HttpsExchange ? "https" : "http";
+    String host = call.findRequestHeader("Host");
+    String scheme = call.isSecure() ? "https" : "http";
     return URI.create((host == null ? "" : scheme + "://" + host) + PATH_PREFIX);
   }
 

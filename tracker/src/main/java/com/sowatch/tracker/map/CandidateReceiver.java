@@ -1,7 +1,7 @@
 package com.sowatch.tracker.map;
 
-import com.sowatch.service.http.HttpError;
-import com.sowatch.service.http.IdleWatchdog.BlockingCall;
+import com.sowatch.http.HttpError;
+import com.sowatch.http.IdleWatchdog.BlockingCall;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -1,6 +1,6 @@
 package com.sowatch.tracker.map;
 
-import com.sowatch.service.http.HttpError;
+import com.sowatch.http.HttpError;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

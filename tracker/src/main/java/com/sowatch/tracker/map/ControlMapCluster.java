@@ -1,7 +1,7 @@
 package com.sowatch.tracker.map;
 
+import com.sowatch.http.HttpError;
 import com.sowatch.replication.ReplicationException;
-import com.sowatch.service.http.HttpError;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.ControlStore;
 import com.sowatch.tracker.control.TrackerNode;

@@ -1,8 +1,8 @@
 package com.sowatch.tracker.map;
 
 import com.google.common.base.Throwables;
-import com.sowatch.service.http.HttpError;
-import com.sowatch.service.http.HttpService.Handler;
+import com.sowatch.http.HttpError;
+import com.sowatch.http.HttpService.Handler;
 import java.io.IOException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -27,7 +27,7 @@ final class HandlerPool {
   Handler wrapHandler(Handler handler) {
     return call -> {
       if (!permits.tryAcquire()) {
-        call.getExchange().getResponseHeaders().set("Retry-After", "5");
+        call.setResponseHeader("Retry-After", "5");
         throw new HttpError(503, maxCallCount + " map requests are already in progress");
       }
       try {

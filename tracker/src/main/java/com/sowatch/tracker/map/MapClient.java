@@ -1,8 +1,8 @@
 package com.sowatch.tracker.map;
 
+import com.sowatch.admin.AdminClient;
 import com.sowatch.alto.MapChanges;
-import com.sowatch.service.Json;
-import com.sowatch.service.admin.AdminClient;
+import com.sowatch.protocol.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpRequest.BodyPublisher;

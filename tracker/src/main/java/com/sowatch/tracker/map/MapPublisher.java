@@ -1,8 +1,8 @@
 package com.sowatch.tracker.map;
 
 import com.sowatch.alto.MapSources;
+import com.sowatch.http.HttpError;
 import com.sowatch.replication.storage.DurableFiles;
-import com.sowatch.service.http.HttpError;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

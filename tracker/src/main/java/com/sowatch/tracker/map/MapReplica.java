@@ -2,7 +2,7 @@ package com.sowatch.tracker.map;
 
 import com.sowatch.alto.MapSources;
 import com.sowatch.alto.Topology;
-import com.sowatch.service.http.HttpError;
+import com.sowatch.http.HttpError;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -1,8 +1,8 @@
 package com.sowatch.tracker.map;
 
+import com.sowatch.admin.AdminClient;
 import com.sowatch.alto.Topology;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.http.HttpService;
+import com.sowatch.http.HttpService;
 import com.sowatch.tracker.control.RepeatingTask;
 import java.io.IOException;
 import java.nio.file.Path;

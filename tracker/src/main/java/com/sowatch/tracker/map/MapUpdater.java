@@ -6,7 +6,7 @@ import com.google.common.collect.Sets;
 import com.sowatch.alto.MapSources;
 import com.sowatch.alto.SourceMaps;
 import com.sowatch.alto.json.MapDraft;
-import com.sowatch.service.http.HttpError;
+import com.sowatch.http.HttpError;
 import java.io.IOException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;

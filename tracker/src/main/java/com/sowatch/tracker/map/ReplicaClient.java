@@ -1,8 +1,8 @@
 package com.sowatch.tracker.map;
 
 import com.google.common.util.concurrent.RateLimiter;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.http.IdleWatchdog;
+import com.sowatch.admin.AdminClient;
+import com.sowatch.http.IdleWatchdog;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;

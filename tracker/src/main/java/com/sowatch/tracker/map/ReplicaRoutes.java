@@ -1,11 +1,11 @@
 package com.sowatch.tracker.map;
 
 import com.sowatch.alto.AltoException;
-import com.sowatch.service.http.Access;
-import com.sowatch.service.http.HttpCall;
-import com.sowatch.service.http.HttpError;
-import com.sowatch.service.http.HttpService;
-import com.sowatch.service.http.HttpService.Handler;
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpCall;
+import com.sowatch.http.HttpError;
+import com.sowatch.http.HttpService;
+import com.sowatch.http.HttpService.Handler;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
@@ -50,7 +50,7 @@ record ReplicaRoutes(
         tag,
         () ->
             parent == null
-                ? call.getExchange().getRequestBody()
+                ? call.getRequestBody()
                 : peerClient.fetchCandidate(findPeer(parent), tag));
     call.sendJson(Map.of());
   }

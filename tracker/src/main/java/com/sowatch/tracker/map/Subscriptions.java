@@ -1,7 +1,7 @@
 package com.sowatch.tracker.map;
 
-import com.sowatch.service.Json;
-import com.sowatch.service.http.HttpError;
+import com.sowatch.http.HttpError;
+import com.sowatch.protocol.Json;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;

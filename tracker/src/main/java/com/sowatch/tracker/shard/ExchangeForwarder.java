@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Json;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Route;
@@ -11,7 +12,6 @@ import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.wire.AuthorizedExchange;
 import com.sowatch.protocol.wire.ExchangeJson;
 import com.sowatch.replication.Messenger;
-import com.sowatch.service.Json;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;

@@ -1,5 +1,8 @@
 package com.sowatch.tracker.shard;
 
+import com.sowatch.http.HttpCall;
+import com.sowatch.http.HttpError;
+import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Reply;
@@ -8,10 +11,6 @@ import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.auth.RejectionCause;
 import com.sowatch.protocol.wire.AuthorizedExchange;
 import com.sowatch.protocol.wire.ExchangeJson;
-import com.sowatch.service.http.HttpCall;
-import com.sowatch.service.http.HttpError;
-import com.sowatch.service.http.HttpService;
-import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.time.Instant;
 
@@ -27,20 +26,19 @@ final class ExchangeHandler implements HttpService.Handler {
 
   @Override
   public void handleCall(HttpCall call) throws IOException, InterruptedException {
-    HttpExchange http = call.getExchange();
     AuthorizedExchange request;
     try {
-      request = AuthorizedExchange.authorize(verifyCredential(call), readExchange(http));
+      request = AuthorizedExchange.authorize(verifyCredential(call), readExchange(call));
     } catch (RejectedException e) {
-      node.metrics.getRejections().recordRejection(e, http.getRemoteAddress());
+      node.metrics.getRejections().recordRejection(e, call.getRemoteAddress());
       if (e.getRejectionCause() == RejectionCause.WRONG_ROLE) {
         throw new HttpError(403, String.valueOf(e.getMessage()));
       }
-      http.getResponseHeaders().set("WWW-Authenticate", "Bearer");
+      call.setResponseHeader("WWW-Authenticate", "Bearer");
       throw new HttpError(401, String.valueOf(e.getMessage()));
     }
     Reply reply =
-        forwarder.routeExchange(request, Endpoint.fromSocketAddress(http.getRemoteAddress()));
+        forwarder.routeExchange(request, Endpoint.fromSocketAddress(call.getRemoteAddress()));
     if (reply == null) {
       throw new HttpError(504, "the shard did not reply; the exchange may have been applied");
     }
@@ -55,15 +53,15 @@ final class ExchangeHandler implements HttpService.Handler {
     return node.keyRing.verifyCredential(text, Instant.now());
   }
 
-  private Exchange readExchange(HttpExchange http) throws IOException {
-    byte[] body = http.getRequestBody().readNBytes(ExchangeJson.MAX_BYTES + 1);
+  private Exchange readExchange(HttpCall call) throws IOException {
+    byte[] body = call.getRequestBody().readNBytes(ExchangeJson.MAX_BYTES + 1);
     try {
       return ExchangeJson.decodeExchange(body);
     } catch (IllegalArgumentException e) {
       // The parser's message quotes the input, so only the client gets it.
       var rejection =
           new RejectedException(RejectionCause.MALFORMED, "the body is not an exchange");
-      node.metrics.getRejections().recordRejection(rejection, http.getRemoteAddress());
+      node.metrics.getRejections().recordRejection(rejection, call.getRemoteAddress());
       throw new HttpError(
           body.length > ExchangeJson.MAX_BYTES ? 413 : 400, String.valueOf(e.getMessage()));
     }

@@ -10,8 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.alto.MapSources;
-import com.sowatch.service.http.Access;
-import com.sowatch.service.http.HttpService;
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpService;
 import com.sowatch.tracker.map.MapClient.ChangeOptions;
 import com.sowatch.tracker.map.TestCluster.Node;
 import java.io.IOException;

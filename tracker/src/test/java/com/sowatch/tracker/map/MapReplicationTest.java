@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.admin.AdminSettings;
-import com.sowatch.service.http.HttpError;
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.AdminSettings;
+import com.sowatch.http.HttpError;
 import com.sowatch.tracker.map.MapClient.ChangeOptions;
 import com.sowatch.tracker.map.TestCluster.Node;
 import java.io.IOException;

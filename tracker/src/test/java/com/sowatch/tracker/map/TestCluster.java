@@ -2,12 +2,12 @@ package com.sowatch.tracker.map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.AdminSettings;
 import com.sowatch.alto.MapTopology;
 import com.sowatch.alto.Topology;
+import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Role;
-import com.sowatch.service.admin.AdminClient;
-import com.sowatch.service.admin.AdminSettings;
-import com.sowatch.service.http.HttpService;
 import com.sowatch.tracker.map.MapClient.ChangeOptions;
 import com.sowatch.tracker.map.MapClient.Document;
 import java.io.IOException;

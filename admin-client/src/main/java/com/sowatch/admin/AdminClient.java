@@ -1,0 +1,179 @@
+package com.sowatch.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sowatch.http.HttpError;
+import com.sowatch.http.IdleWatchdog;
+import com.sowatch.http.TlsFiles;
+import com.sowatch.protocol.Json;
+import com.sowatch.protocol.ServiceRequests;
+import com.sowatch.protocol.TrackerDirectory;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import tools.jackson.core.JacksonException;
+
+/**
+ * A client of the admin API. It keeps to one tracker while that answers, and tries the others when
+ * it does not. Thread-safe. A tracker's refusal is thrown as {@link HttpError}.
+ */
+public final class AdminClient implements AutoCloseable {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
+  private static final int MAX_ERROR_BYTES = 16_384;
+
+  private final List<URI> urls;
+  private final Supplier<String> credential;
+  private final HttpClient client;
+  private volatile int preferredIndex;
+
+  /** Creates a client that asks {@code credential} for the bearer text of each request. */
+  public AdminClient(AdminSettings settings, Supplier<String> credential) throws IOException {
+    this.credential = credential;
+    urls = settings.urls();
+    client =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(CONNECT_TIMEOUT)
+            .sslContext(TlsFiles.createClientContext(settings.trustFile()))
+            .build();
+  }
+
+  /** Registers a title, or returns its entry. Other content under a used name gives status 409. */
+  public CatalogueEntry registerTitle(TitleRegistration registration) throws IOException {
+    return sendJson("POST", "/v1/titles", registration, CatalogueEntry.class);
+  }
+
+  public List<CatalogueEntry> listTitles() throws IOException {
+    return List.of(getJson("/v1/titles", CatalogueEntry[].class));
+  }
+
+  /** Returns a title's entry; status 404 if there is none. */
+  public CatalogueEntry getTitle(String name) throws IOException {
+    return getJson("/v1/titles/" + encodeText(name), CatalogueEntry.class);
+  }
+
+  /** Locates a title for a viewer; status 404 if it is unknown, and 410 if it is withdrawn. */
+  public TitleLocation locateTitle(String name, InetAddress viewerAddress) throws IOException {
+    return getJson(
+        "/v1/titles/%s/location?address=%s"
+            .formatted(encodeText(name), encodeText(viewerAddress.getHostAddress())),
+        TitleLocation.class);
+  }
+
+  /** Returns the routes to all shards, with the current leaders first. */
+  public TrackerDirectory getDirectory() throws IOException {
+    return getJson("/v1/directory", TrackerDirectory.class);
+  }
+
+  public ClusterStatus getStatus() throws IOException {
+    return getJson("/v1/status", ClusterStatus.class);
+  }
+
+  public <T> T getJson(String path, Class<T> type) throws IOException {
+    return readJson(sendRequest(path, request -> request.timeout(READ_TIMEOUT)), type);
+  }
+
+  /** Sends a write, possibly more than once, so it must be idempotent. */
+  public <T> T sendJson(String method, String path, Object body, Class<T> type) throws IOException {
+    return readJson(
+        sendRequest(
+            path,
+            request ->
+                request
+                    .method(method, BodyPublishers.ofByteArray(Json.toBytes(body)))
+                    .header("Content-Type", "application/json")
+                    .timeout(WRITE_TIMEOUT)),
+        type);
+  }
+
+  /**
+   * Sends a request to each tracker in turn until one answers with a status other than 503.
+   *
+   * @param path the encoded path and query
+   * @param customizer sets the method, body, headers and timeout; by default a GET without timeout
+   * @return a response with a status below 400, whose body the caller must close
+   */
+  public HttpResponse<InputStream> sendRequest(
+      String path, Consumer<HttpRequest.Builder> customizer) throws IOException {
+    List<String> failures = new ArrayList<>();
+    int firstIndex = preferredIndex;
+    for (int attempt = 0; attempt < urls.size(); attempt++) {
+      int index = (firstIndex + attempt) % urls.size();
+      try {
+        HttpResponse<InputStream> response = sendRequest(urls.get(index), path, customizer);
+        preferredIndex = index;
+        return response;
+      } catch (IOException e) {
+        if (Thread.currentThread().isInterrupted()
+            || (e instanceof HttpError error && error.getStatus() != 503)) {
+          throw e;
+        }
+        failures.add(urls.get(index) + ": " + ServiceRequests.describeFailure(e));
+      }
+    }
+    throw new HttpError(503, "no tracker could answer (" + String.join("; ", failures) + ")");
+  }
+
+  /** Like {@link #sendRequest(String, Consumer)}, to the one tracker at {@code url}. */
+  public HttpResponse<InputStream> sendRequest(
+      URI url, String path, Consumer<HttpRequest.Builder> customizer) throws IOException {
+    ServiceRequests.checkConfidential(url);
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(url.resolve(path))
+            .header("Authorization", "Bearer " + credential.get());
+    customizer.accept(request);
+    try {
+      HttpResponse<InputStream> response =
+          client.send(request.build(), BodyHandlers.ofInputStream());
+      if (response.statusCode() >= 400) {
+        throw readError(response);
+      }
+      return response;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for " + url);
+    }
+  }
+
+  /** Encodes {@code text} as one path segment or query value. */
+  public static String encodeText(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20").replace(".", "%2E");
+  }
+
+  @Override
+  public void close() {
+    client.shutdownNow();
+  }
+
+  private static <T> T readJson(HttpResponse<InputStream> response, Class<T> type)
+      throws IOException {
+    try (InputStream body = IdleWatchdog.guardInput(response.body(), READ_TIMEOUT)) {
+      return Json.MAPPER.readValue(body, type);
+    } catch (JacksonException e) {
+      throw new IOException(response.uri() + ": invalid response: " + Json.describeError(e), e);
+    }
+  }
+
+  private static HttpError readError(HttpResponse<InputStream> response) throws IOException {
+    try (InputStream body = IdleWatchdog.guardInput(response.body(), READ_TIMEOUT)) {
+      int status = response.statusCode();
+      return new HttpError(
+          status, ServiceRequests.describeResponse(status, body.readNBytes(MAX_ERROR_BYTES)));
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package com.sowatch.admin;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to reach the trackers' admin API; a section of a role's configuration.
+ *
+ * @param urls any number of trackers
+ * @param trustFile the PEM certificates to trust; if null, those of the JDK
+ */
+public record AdminSettings(List<URI> urls, @Nullable Path trustFile) {
+  public AdminSettings {
+    urls = List.copyOf(urls);
+    if (urls.isEmpty()) {
+      throw new IllegalArgumentException("urls is empty; expected at least one tracker");
+    }
+    for (URI url : urls) {
+      if (url.getHost() == null || !List.of("http", "https").contains("" + url.getScheme())) {
+        throw new IllegalArgumentException("urls has " + url + "; expected http[s]://HOST:PORT");
+      }
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package com.sowatch.admin;
+
+import com.sowatch.protocol.Endpoint;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster as one tracker sees it. Node ids are -1 where there is no such node.
+ *
+ * @param isReady whether every group has a leader and all of its replicas, on ready nodes
+ * @param isBalanced whether no replica or leadership is due to move
+ * @param groups the shards in order, then the control group
+ */
+public record ClusterStatus(
+    String clusterId,
+    int reportingNodeId,
+    long routingVersion,
+    boolean isReady,
+    boolean isBalanced,
+    List<Node> nodes,
+    List<Group> groups,
+    List<HotTitle> hotTitles) {
+  /**
+   * One tracker.
+   *
+   * @param state active, draining or removing
+   * @param health ready, unreachable, or why the tracker is not ready
+   * @param keyIds the ids of the tracker's keys, the signing key first
+   */
+  public record Node(
+      int id,
+      String state,
+      String health,
+      Endpoint datagramAddress,
+      URI adminUrl,
+      long mapVersion,
+      int replicaCount,
+      int leaderCount,
+      List<Integer> keyIds) {}
+
+  /**
+   * One Raft group.
+   *
+   * @param roles by node id: leader, follower, candidate, recovering, quarantined or unreachable
+   */
+  public record Group(
+      String id,
+      int leaderId,
+      long term,
+      Map<Integer, String> roles,
+      int viewerCount,
+      int leaseCount) {}
+
+  /** One of the busiest titles. The name is null for a title that is not in the catalogue. */
+  public record HotTitle(
+      int id, @Nullable String name, int viewerCount, double joinsPerSecond, int partitionCount) {}
+}

@@ -1,0 +1,2 @@
+/** The client and the documents of the trackers' admin API. */
+package com.sowatch.admin;

@@ -1,0 +1,163 @@
+package com.sowatch.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpError;
+import com.sowatch.http.HttpService;
+import com.sowatch.http.TlsFiles;
+import com.sowatch.protocol.Role;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class AdminClientTest {
+  private static final InetSocketAddress ANY_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+  @TempDir Path directory;
+  private final List<AutoCloseable> resources = new ArrayList<>();
+
+  @AfterEach
+  void closeResources() throws Exception {
+    for (AutoCloseable resource : resources) {
+      resource.close();
+    }
+  }
+
+  @Test
+  void refusesPlainHttpBeyondLoopback() {
+    assertThatThrownBy(() -> new HttpService(new InetSocketAddress(0), null, _ -> null))
+        .hasMessageContaining("needs TLS");
+  }
+
+  @Test
+  void pathParameterStaysOneSegment() throws IOException {
+    HttpService service = startService(null);
+    service.addRoute(
+        "GET", "/echo/{text}", Access.SERVER, call -> call.sendJson(call.getPathParameter("text")));
+    AdminClient client = createClient("SERVER", null, getUrl("http", service));
+
+    for (String text : List.of("a/b", "..", "a+b c%2F?#", "é😀")) {
+      assertThat(client.getJson("/echo/" + AdminClient.encodeText(text), String.class))
+          .isEqualTo(text);
+    }
+  }
+
+  @Test
+  void responseThatFailsMidwayIsNotTakenAsComplete() throws IOException {
+    HttpService service = startService(null);
+    service.addRoute(
+        "GET",
+        "/stream",
+        Access.PUBLIC,
+        call -> {
+          call.startStream("text/plain").write(new byte[100_000]);
+          throw new IOException("the disk failed");
+        });
+    AdminClient client = createClient("", null, getUrl("http", service));
+
+    assertThatThrownBy(() -> client.sendRequest("/stream", _ -> {}).body().readAllBytes())
+        .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  @Timeout(60)
+  void clientTimesOutWhenTheTrackerStallsInsideTheBody() throws IOException {
+    HttpService service = startService(null);
+    service.addRoute(
+        "GET",
+        "/value",
+        Access.PUBLIC,
+        call -> {
+          call.startStream("application/json").flush();
+          Thread.sleep(Duration.ofMinutes(5));
+        });
+    AdminClient client = createClient("", null, getUrl("http", service));
+
+    assertThatThrownBy(() -> client.getJson("/value", Integer.class))
+        .hasMessageContaining("stalled");
+  }
+
+  @Test
+  void trustFileWithoutCertificatesIsRefused() throws IOException {
+    for (String text : List.of("", "not a certificate")) {
+      Path file = Files.writeString(directory.resolve("trust.pem"), text);
+
+      assertThatThrownBy(() -> TlsFiles.createClientContext(file))
+          .hasMessageStartingWith(file + ": expected PEM certificates");
+    }
+  }
+
+  @Test
+  void clientSkipsUnavailableTrackersButNotRefusals() throws IOException {
+    HttpService unavailable = startService(null);
+    unavailable.addRoute(
+        "GET",
+        "/value",
+        Access.PUBLIC,
+        _ -> {
+          throw new HttpError(503, "starting");
+        });
+    HttpService working = startService(null);
+    working.addRoute("GET", "/value", Access.PUBLIC, call -> call.sendJson(7));
+    AdminClient client =
+        createClient("", null, getUrl("http", unavailable), getUrl("http", working));
+
+    assertThat(client.getJson("/value", Integer.class)).isEqualTo(7);
+    assertThatThrownBy(() -> client.getJson("/other", Integer.class)).hasMessage("no such route");
+  }
+
+  @Test
+  void clientTrustsOnlyTheGivenCertificateForItsHosts() throws IOException {
+    TlsFiles tls = generateTls("good", "127.0.0.1");
+    TlsFiles otherTls = generateTls("other", "tracker.example");
+    HttpService service = startService(tls);
+    HttpService otherService = startService(otherTls);
+    service.addRoute("GET", "/value", Access.OPERATOR, call -> call.sendJson(7));
+    URI url = getUrl("https", service);
+
+    assertThat(
+            createClient("OPERATOR", tls.certificateFile(), url).getJson("/value", Integer.class))
+        .isEqualTo(7);
+    AdminClient client =
+        createClient("OPERATOR", otherTls.certificateFile(), url, getUrl("https", otherService));
+    assertThatThrownBy(() -> client.getJson("/value", Integer.class))
+        .hasMessageContainingAll("PKIX path", "No subject alternative names matching");
+  }
+
+  private TlsFiles generateTls(String name, String host) throws IOException {
+    var tls = new TlsFiles(directory.resolve(name + ".pem"), directory.resolve(name + ".key"));
+    tls.generateSelfSigned(List.of(host), Duration.ofDays(1));
+    return tls;
+  }
+
+  private HttpService startService(TlsFiles tls) throws IOException {
+    var service = new HttpService(ANY_PORT, tls, Role::valueOf);
+    resources.add(service);
+    service.start();
+    return service;
+  }
+
+  private AdminClient createClient(String credential, Path trustFile, URI... urls)
+      throws IOException {
+    var client = new AdminClient(new AdminSettings(List.of(urls), trustFile), () -> credential);
+    resources.add(client);
+    return client;
+  }
+
+  private static URI getUrl(String scheme, HttpService service) {
+    return URI.create(scheme + "://127.0.0.1:" + service.getLocalAddress().getPort());
+  }
+}

@@ -1,0 +1,169 @@
+package com.sowatch.configuration;
+
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Json;
+import java.io.IOException;
+import java.lang.reflect.RecordComponent;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.snakeyaml.engine.v2.nodes.Node;
+import org.snakeyaml.engine.v2.nodes.NodeTuple;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.StringNode;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+import tools.jackson.dataformat.yaml.YAMLWriteFeature;
+
+/**
+ * Reads and writes the configuration of a role.
+ *
+ * <p>The environment variable {@code SOWATCH_TRACKER_ADMIN_TRUST_FILE} overrides the key {@code
+ * trust_file} under {@code admin} for the role {@code tracker}. A relative {@link Path} is resolved
+ * against the file's directory.
+ */
+public final class ConfigLoader extends RecordBinder {
+  private final Path file;
+  private final Map<String, String> environment;
+  private final Set<String> knownVariables = new HashSet<>();
+
+  private ConfigLoader(Path file, Map<String, String> environment) {
+    super(Integer.MIN_VALUE, Integer.MAX_VALUE);
+    this.file = file;
+    this.environment = environment;
+  }
+
+  /** Loads {@code file} with the overrides in this process's environment. */
+  public static <T extends Record> T loadConfig(Path file, String role, Class<T> type)
+      throws IOException {
+    return loadConfig(file, role, type, System.getenv());
+  }
+
+  /**
+   * Loads {@code file} with the overrides in {@code environment}.
+   *
+   * @throws IllegalArgumentException naming the key, and its line or variable
+   */
+  public static <T extends Record> T loadConfig(
+      Path file, String role, Class<T> type, Map<String, String> environment) throws IOException {
+    var loader = new ConfigLoader(file, environment);
+    String prefix = "SOWATCH_" + role.toUpperCase(Locale.ROOT) + "_";
+    Node document = loader.applyOverrides("", prefix, type, YamlNodes.parseFile(file));
+    for (String variable : environment.keySet()) {
+      if (variable.startsWith(prefix) && !loader.knownVariables.contains(variable)) {
+        throw new IllegalArgumentException(variable + " names no setting of a " + role);
+      }
+    }
+    return loader.bindDocument(type, document);
+  }
+
+  /** Returns the values of {@code config} as a tree. */
+  public static JsonNode describeConfig(Record config) {
+    return toTree(config);
+  }
+
+  /** Writes a file that {@link #loadConfig} reads back as {@code config}. */
+  public static void writeConfig(Path file, Record config) throws IOException {
+    Files.writeString(file, formatYaml(toTree(config)));
+  }
+
+  public static String formatYaml(JsonNode tree) {
+    return YAMLMapper.builder()
+        .enable(YAMLWriteFeature.MINIMIZE_QUOTES)
+        .disable(YAMLWriteFeature.WRITE_DOC_START_MARKER)
+        .build()
+        .writeValueAsString(tree);
+  }
+
+  @Override
+  protected Object bindClass(String key, Class<?> type, @Nullable Range range, Node node) {
+    if (type == Path.class) {
+      return parseScalar(
+          key, node, "a path", text -> file.toAbsolutePath().resolveSibling(text).normalize());
+    }
+    if (type == URI.class) {
+      return parseScalar(key, node, "a URL", URI::create);
+    }
+    return type == Endpoint.class
+        ? bindEndpoint(key, node)
+        : super.bindClass(key, type, range, node);
+  }
+
+  private static Endpoint bindEndpoint(String key, Node node) {
+    String text = YamlNodes.getText(key, node);
+    if (text.isBlank()) {
+      throw createValueError(key, node, "HOST:PORT");
+    }
+    try {
+      return Json.MAPPER.treeToValue(StringNode.valueOf(text), Endpoint.class);
+    } catch (JacksonException e) {
+      throw createValueError(key, node, "HOST:PORT (" + Json.describeError(e) + ")");
+    }
+  }
+
+  /** Returns {@code section} with the values of the variables that start with {@code prefix}. */
+  private Node applyOverrides(String key, String prefix, Class<?> type, Node section) {
+    Map<String, NodeTuple> entries = YamlNodes.getEntries(key, section);
+    for (RecordComponent component : type.getRecordComponents()) {
+      String name = toKey(component.getName());
+      String variable = prefix + name.toUpperCase(Locale.ROOT);
+      Class<?> valueType = component.getType();
+      knownVariables.add(variable);
+      String text = environment.get(variable);
+      if (text != null) {
+        boolean isStructured =
+            isSection(valueType) || valueType == List.class || valueType == Map.class;
+        Node value =
+            isStructured
+                ? YamlNodes.parseText(variable, text)
+                : YamlNodes.createScalar(variable, text);
+        entries.put(name, new NodeTuple(YamlNodes.createScalar(variable, name), value));
+      }
+      if (isSection(valueType)
+          && environment.keySet().stream().anyMatch(each -> each.startsWith(variable + "_"))) {
+        Node keyNode = YamlNodes.createScalar(variable + "_*", name);
+        NodeTuple entry =
+            entries.getOrDefault(
+                name, new NodeTuple(keyNode, YamlNodes.createNull(variable + "_*")));
+        Node value =
+            applyOverrides(joinKey(key, name), variable + "_", valueType, entry.getValueNode());
+        entries.put(name, new NodeTuple(entry.getKeyNode(), value));
+      }
+    }
+    return YamlNodes.replaceEntries(section, entries);
+  }
+
+  private static JsonNode toTree(Object value) {
+    if (!isSection(value.getClass())) {
+      return Json.MAPPER.valueToTree(value instanceof Path ? value.toString() : value);
+    }
+    ObjectNode tree = Json.MAPPER.createObjectNode();
+    for (RecordComponent component : value.getClass().getRecordComponents()) {
+      Object child = readComponent(value, component);
+      if (child != null) {
+        tree.set(toKey(component.getName()), toTree(child));
+      }
+    }
+    return tree;
+  }
+
+  private static @Nullable Object readComponent(Object value, RecordComponent component) {
+    try {
+      component.getAccessor().setAccessible(true);
+      return component.getAccessor().invoke(value);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("cannot read " + component, e);
+    }
+  }
+
+  private static boolean isSection(Class<?> type) {
+    return type.isRecord() && type != Endpoint.class;
+  }
+}

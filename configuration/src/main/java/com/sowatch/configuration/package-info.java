@@ -1,0 +1,2 @@
+/** Configuration files, mapped to one record for each role. */
+package com.sowatch.configuration;

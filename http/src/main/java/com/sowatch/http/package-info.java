@@ -1,0 +1,2 @@
+/** A blocking HTTP server for administrative traffic, and its TLS. */
+package com.sowatch.http;

@@ -1,0 +1,167 @@
+package com.sowatch.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class SlowClientTest {
+  private static final Duration SHORT_TIMEOUT = Duration.ofMillis(100);
+
+  private HttpService service;
+
+  @AfterEach
+  void closeService() {
+    service.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "POST /read HTTP/1.1\r\nHost: a",
+        "POST /read HTTP/1.1\r\nContent-Length: 9\r\n\r\n1",
+        "POST /unknown HTTP/1.1\r\nContent-Length: 9\r\n\r\n1"
+      })
+  void incompleteRequestIsDisconnectedWithoutResponse(String request) throws IOException {
+    startService(null, SHORT_TIMEOUT);
+    try (Socket socket = sendRequest(request)) {
+      assertThat(readUntilClosed(socket)).isEmpty();
+    }
+  }
+
+  @Test
+  void incompleteRequestIsDisconnectedAfterEmptyResponse() throws IOException {
+    startService(null, Duration.ofSeconds(1));
+    try (Socket socket = sendRequest("POST /empty HTTP/1.1\r\nContent-Length: 9\r\n\r\n1")) {
+      assertThat(readUntilClosed(socket)).contains("204");
+    }
+  }
+
+  @Test
+  void incompleteTlsHandshakeIsDisconnected(@TempDir Path directory) throws IOException {
+    var tls = new TlsFiles(directory.resolve("tls.pem"), directory.resolve("tls.key"));
+    tls.generateSelfSigned(List.of("127.0.0.1"), Duration.ofDays(1));
+    startService(tls, SHORT_TIMEOUT);
+    try (Socket socket = sendRequest("\u0016\u0003")) {
+      assertThat(readUntilClosed(socket)).isEmpty();
+    }
+  }
+
+  @Test
+  void bodyThatArrivesByteByByteIsDisconnected() throws IOException {
+    startService(null, SHORT_TIMEOUT);
+    try (Socket socket = sendRequest("POST /read HTTP/1.1\r\nContent-Length: 2000\r\n\r\n")) {
+      assertThatThrownBy(() -> sendBlocks(socket, 2_000, 1, 10)).isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void clientThatStopsReadingIsDisconnected() throws Exception {
+    startService(null, SHORT_TIMEOUT);
+    var failure = new CompletableFuture<IOException>();
+    service.addRoute(
+        "GET",
+        "/large",
+        Access.PUBLIC,
+        call -> {
+          try {
+            call.sendBytes(200, "text/plain", new byte[64 << 20]);
+          } catch (IOException e) {
+            failure.complete(e);
+            throw e;
+          }
+        });
+    try (Socket _ = sendRequest("GET /large HTTP/1.1\r\n\r\n")) {
+      assertThat(failure.get()).isInstanceOf(SocketTimeoutException.class);
+    }
+  }
+
+  @Test
+  void uploadAndStreamMayOutlastTheTimeout() throws Exception {
+    startService(null, Duration.ofSeconds(1));
+    service.addRoute(
+        "GET",
+        "/events",
+        Access.PUBLIC,
+        call -> {
+          OutputStream events = call.startStream("text/event-stream");
+          events.flush();
+          Thread.sleep(1_500);
+          events.write("event".getBytes(US_ASCII));
+        });
+    int byteCount = 30 * TimedBodies.BLOCK_BYTES;
+    try (Socket stream = sendRequest("GET /events HTTP/1.0\r\n\r\n");
+        Socket upload =
+            sendRequest("POST /read HTTP/1.0\r\nContent-Length: " + byteCount + "\r\n\r\n")) {
+      sendBlocks(upload, 30, TimedBodies.BLOCK_BYTES, 50);
+
+      assertThat(readUntilClosed(upload)).endsWith("\r\n" + byteCount);
+      assertThat(readUntilClosed(stream)).endsWith("\r\nevent");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/empty", "/unknown"})
+  void abortedRequestsDoNotUseUpTheConnectionLimit(String path) throws IOException {
+    startService(null, IdleWatchdog.DEFAULT_TIMEOUT);
+    for (int i = 0; i <= HttpService.MAX_CONNECTION_COUNT; i++) {
+      try (Socket socket = sendRequest("POST " + path + " HTTP/1.1\r\nContent-Length: 9\r\n\r\n")) {
+        socket.shutdownOutput();
+        readUntilClosed(socket);
+      }
+    }
+    try (Socket socket = sendRequest("POST /read HTTP/1.0\r\n\r\n")) {
+      assertThat(readUntilClosed(socket)).contains("200 OK");
+    }
+  }
+
+  private void startService(@Nullable TlsFiles tls, Duration timeout) throws IOException {
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    service = new HttpService(address, tls, _ -> null, timeout);
+    service.addRoute(
+        "POST",
+        "/read",
+        Access.PUBLIC,
+        call -> call.sendJson(call.getRequestBody().readAllBytes().length));
+    service.addRoute("POST", "/empty", Access.PUBLIC, call -> call.sendHeaders(204, -1));
+    service.start();
+  }
+
+  private Socket sendRequest(String request) throws IOException {
+    var socket = new Socket(InetAddress.getLoopbackAddress(), service.getLocalAddress().getPort());
+    socket.setSoTimeout(10_000);
+    socket.getOutputStream().write(request.getBytes(US_ASCII));
+    return socket;
+  }
+
+  private static void sendBlocks(Socket socket, int blockCount, int blockBytes, long intervalMs)
+      throws IOException, InterruptedException {
+    for (int i = 0; i < blockCount; i++) {
+      socket.getOutputStream().write(new byte[blockBytes]);
+      Thread.sleep(intervalMs);
+    }
+  }
+
+  /** Throws {@link SocketTimeoutException} if the server keeps the connection open. */
+  private static String readUntilClosed(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readAllBytes(), US_ASCII);
+  }
+}

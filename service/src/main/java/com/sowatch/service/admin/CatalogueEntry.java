@@ -1,6 +1,0 @@
-package com.sowatch.service.admin;
-
-import com.sowatch.protocol.Title;
-
-/** A registered title. It never changes. */
-public record CatalogueEntry(String name, Title title, String manifestDigest) {}

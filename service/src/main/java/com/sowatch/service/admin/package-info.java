@@ -1,2 +1,0 @@
-/** The client and the documents of the trackers' admin API. */
-package com.sowatch.service.admin;

@@ -1,2 +1,0 @@
-/** Configuration files, mapped to one record for each role. */
-package com.sowatch.service.config;

@@ -1,2 +1,0 @@
-/** A blocking HTTP server for administrative traffic, and its TLS. */
-package com.sowatch.service.http;

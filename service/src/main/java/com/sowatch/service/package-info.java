@@ -1,2 +1,0 @@
-/** Plumbing that trackers, servers, the account service and their tools share. */
-package com.sowatch.service;
