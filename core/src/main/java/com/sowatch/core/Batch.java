@@ -1,5 +1,6 @@
 package com.sowatch.core;
 
+import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Timing;
 import java.util.List;

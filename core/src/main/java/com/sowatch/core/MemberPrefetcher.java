@@ -1,5 +1,12 @@
 package com.sowatch.core;
 
+import com.sowatch.core.index.HolderIndex;
+import com.sowatch.core.index.Locator;
+import com.sowatch.core.index.Swarm;
+import com.sowatch.core.index.SwarmRegistry;
+import com.sowatch.core.lease.Lease;
+import com.sowatch.core.member.Member;
+import com.sowatch.core.member.MemberRegistry;
 import com.sowatch.protocol.Role;
 
 /**
@@ -7,7 +14,7 @@ import com.sowatch.protocol.Role;
  * about six pointers, and each cache miss waits for the one before it. Reading one link of many
  * chains in one loop lets their misses overlap. See journal/tracker-speed.md.
  */
-final class MemberPrefetcher {
+public final class MemberPrefetcher {
   private final MemberRegistry registry;
   private final SwarmRegistry swarms;
   private final Locator locator;
@@ -36,23 +43,26 @@ final class MemberPrefetcher {
     }
     for (Member member : members) {
       Swarm swarm = swarms.findSwarm(member.watchedTitleId);
-      sum += readReferences(member) + member.leases.length + (swarm == null ? 0 : swarm.joinCount);
-      sum += member.indexEntries == null ? 0 : member.indexEntries.length;
+      sum +=
+          readReferences(member)
+              + member.account.leases.length
+              + (swarm == null ? 0 : swarm.joinCount);
+      sum += member.index.indexEntries == null ? 0 : member.index.indexEntries.length;
     }
     for (Member member : members) {
-      for (Lease lease : member.leases) {
+      for (Lease lease : member.account.leases) {
         sum += lease.id + (lease.isRetired ? 1 : 0);
       }
       sum += readIndexEntries(member, 0);
     }
     for (Member member : members) {
-      for (Lease lease : member.leases) {
+      for (Lease lease : member.account.leases) {
         sum += readFields(lease.source);
       }
       sum += readIndexEntries(member, 1);
     }
     for (Member member : members) {
-      for (Lease lease : member.leases) {
+      for (Lease lease : member.account.leases) {
         sum += readReferences(lease.source) + readCost(lease.source, member);
       }
       sum += readIndexEntries(member, 2);
@@ -63,22 +73,26 @@ final class MemberPrefetcher {
   /** An outdated group may lie outside the map. */
   private int readCost(Member source, Member viewer) {
     int version = locator.getLocationsVersion();
-    return source.locationsVersion == version && viewer.locationsVersion == version
-        ? (int) locator.getTopology().getCost(source.group, viewer.group)
+    return source.location.locationsVersion == version
+            && viewer.location.locationsVersion == version
+        ? (int) locator.getTopology().getCost(source.location.group, viewer.location.group)
         : 0;
   }
 
-  /** A member spans four cache lines. The JVM orders fields by size, with references last. */
+  /** Reads one field of each part that an exchange uses. */
   private static long readFields(Member member) {
-    return member.peerId
-        + member.holdingsIncarnation
-        + member.budget
-        + (member.avoidedSources == null ? 0 : 1);
+    return member.session.incarnation
+        + member.record.holdingsIncarnation
+        + member.supply.budget
+        + member.account.leaseCount
+        + member.claims.contendedAtMs;
   }
 
   private static long readReferences(Member member) {
-    return member.ranges.length
-        + (member.sender == null ? 0 : member.sender.getPeerId() + getRoleCode(member.sender))
+    return member.record.ranges.length
+        + (member.session.sender == null
+            ? 0
+            : member.session.sender.getPeerId() + getRoleCode(member.session.sender))
         + (member.reputation != null && member.reputation.isOnProbation() ? 1 : 0);
   }
 
@@ -87,7 +101,7 @@ final class MemberPrefetcher {
   }
 
   private static int readIndexEntries(Member member, int depth) {
-    HolderIndex.Entry[] entries = member.indexEntries;
+    HolderIndex.Entry[] entries = member.index.indexEntries;
     return entries == null || entries.length == 0
         ? 0
         : HolderIndex.readEntry(entries[entries.length - 1], depth);

@@ -1,6 +1,27 @@
 package com.sowatch.core;
 
 import com.sowatch.alto.Topology;
+import com.sowatch.core.index.Locator;
+import com.sowatch.core.index.ServerIndex;
+import com.sowatch.core.index.Swarm;
+import com.sowatch.core.index.SwarmRegistry;
+import com.sowatch.core.lease.Assigner;
+import com.sowatch.core.lease.ClaimBroker;
+import com.sowatch.core.lease.LeaseLedger;
+import com.sowatch.core.member.HeartbeatScheduler;
+import com.sowatch.core.member.Member;
+import com.sowatch.core.member.MemberRegistry;
+import com.sowatch.core.member.SessionGuard;
+import com.sowatch.core.ranking.Explanation;
+import com.sowatch.core.ranking.ListService;
+import com.sowatch.core.ranking.Ranker;
+import com.sowatch.core.ranking.RankingInspector;
+import com.sowatch.core.reputation.UsageProcessor;
+import com.sowatch.core.routing.LocalityKey;
+import com.sowatch.core.routing.RoutingTable;
+import com.sowatch.core.routing.ShardLoad;
+import com.sowatch.core.table.RecordWriter;
+import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Demand;
@@ -144,7 +165,7 @@ public final class Shard {
               true,
               HeartbeatScheduler.VIEWER_INTERVAL_MS,
               member.getHoldingsSequence(exchange.incarnation()),
-              member.leaseCount,
+              member.account.leaseCount,
               0,
               List.of(),
               page,
@@ -233,7 +254,8 @@ public final class Shard {
     boolean isServer = sender.getRole() == Role.SERVER;
     if (sender.getRole() == Role.OPERATOR
         || (isServer && exchange.demand() != null)
-        || ((member.hasRecord || member.sender != null) && member.isServer != isServer)) {
+        || ((member.record.hasRecord || member.session.sender != null)
+            && member.isServer != isServer)) {
       return false;
     }
     return exchange.offer() == null
@@ -271,13 +293,15 @@ public final class Shard {
       @Nullable Route redirect) {
     long nowMs = stamp.timeMs();
     boolean isRetransmission =
-        member.incarnation == exchange.incarnation() && member.lastSequence == exchange.sequence();
-    long elapsedMs = nowMs - member.lastHeardMs;
+        member.session.incarnation == exchange.incarnation()
+            && member.session.lastSequence == exchange.sequence();
+    long elapsedMs = nowMs - member.session.lastExchangeMs;
     updateSession(member, sender, exchange, stamp);
     int intervalMs = scheduler.chooseIntervalMs(member, routing.directory().getShardCount());
-    member.listableUntilMs = Member.NEVER;
+    member.supply.listableUntilMs = Member.NEVER;
     if (isEchoFresh) {
-      member.lastEchoedStampMs = Math.max(member.lastEchoedStampMs, exchange.echo().timeMs());
+      member.session.lastEchoedStampMs =
+          Math.max(member.session.lastEchoedStampMs, exchange.echo().timeMs());
     }
     if (exchange.offer() != null) {
       members.applyUpdate(member, exchange.offer().update());
@@ -303,7 +327,7 @@ public final class Shard {
       Swarm swarm = swarms.getSwarm(demand.titleId());
       locator.locateMember(member);
       swarm.recordExchange(
-          member.localityKey, exchange.purpose() == Purpose.JOIN, elapsedMs, nowMs);
+          member.location.localityKey, exchange.purpose() == Purpose.JOIN, elapsedMs, nowMs);
       answer = listService.answerDemand(member, exchange.purpose(), demand, swarm, nowMs);
     }
     if (exchange.offer() == null && answer.refusal() == null) {
@@ -314,8 +338,8 @@ public final class Shard {
             stamp,
             isEchoFresh,
             intervalMs,
-            member.getHoldingsSequence(member.incarnation),
-            member.leaseCount,
+            member.getHoldingsSequence(member.session.incarnation),
+            member.account.leaseCount,
             takeDemandWeight(member, nowMs),
             answer.extensions(),
             List.of(),
@@ -331,43 +355,43 @@ public final class Shard {
     if (!SessionGuard.hasSameAddress(member, sender)) {
       swarms.removeFromIndexes(member);
       servers.removeServer(member);
-      member.locationsVersion = 0;
-      member.cookie = stamp.cookie();
+      member.location.locationsVersion = 0;
+      member.session.cookie = stamp.cookie();
     }
     // Replacing an equal sender would make the collector copy one object for each exchange.
-    if (!sender.equals(member.sender)) {
-      member.sender = sender;
+    if (!sender.equals(member.session.sender)) {
+      member.session.sender = sender;
     }
     member.isServer = sender.getRole() == Role.SERVER;
-    member.hasIncarnation = true;
-    member.incarnation = exchange.incarnation();
-    member.lastSequence = exchange.sequence();
-    member.lastHeardMs = stamp.timeMs();
+    member.session.hasIncarnation = true;
+    member.session.incarnation = exchange.incarnation();
+    member.session.lastSequence = exchange.sequence();
+    member.session.lastExchangeMs = stamp.timeMs();
   }
 
   /** Only an offer with a fresh echo gives this leader a budget. */
   private void acceptOffer(Member source, Offer offer, long listableUntilMs, long nowMs) {
-    source.port = offer.port();
-    source.budget = offer.budget();
-    source.leaseLimit = offer.leaseLimit();
-    source.loadPercent = offer.loadPercent();
-    source.clockOffsetMs = offer.clockMs() - nowMs;
+    source.supply.port = offer.port();
+    source.supply.budget = offer.budget();
+    source.supply.leaseLimit = offer.leaseLimit();
+    source.supply.loadPercent = offer.loadPercent();
+    source.supply.clockOffsetMs = offer.clockMs() - nowMs;
     if (offer.update().isComplete()
-        && offer.update().sequence() == source.getHoldingsSequence(source.incarnation)) {
-      source.listableUntilMs = listableUntilMs;
-      if (source.isServer && source.site == null) {
+        && offer.update().sequence() == source.getHoldingsSequence(source.session.incarnation)) {
+      source.supply.listableUntilMs = listableUntilMs;
+      if (source.isServer && source.index.site == null) {
         servers.addServer(source);
       }
     }
   }
 
   private int takeDemandWeight(Member source, long nowMs) {
-    int recentDemand = source.recentDemand;
-    source.recentDemand = 0;
+    int recentDemand = source.supply.recentDemand;
+    source.supply.recentDemand = 0;
     if (source.isServer) {
       return Math.min(65_535, 2 + recentDemand);
     }
-    return source.leaseCount >= source.budget && swarms.hasShortage(source, nowMs)
+    return source.account.leaseCount >= source.supply.budget && swarms.hasShortage(source, nowMs)
         ? SHORTAGE_WEIGHT
         : 1;
   }

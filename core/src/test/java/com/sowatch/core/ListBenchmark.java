@@ -2,6 +2,8 @@ package com.sowatch.core;
 
 import com.sowatch.alto.Address;
 import com.sowatch.alto.SyntheticNetwork;
+import com.sowatch.core.routing.RoutingTable;
+import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;

@@ -2,6 +2,7 @@ package com.sowatch.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.core.ranking.Explanation;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.Purpose;

@@ -3,6 +3,8 @@ package com.sowatch.core;
 import static com.sowatch.protocol.Timing.HOLDINGS_RETENTION_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.core.table.RetentionEpoch;
+import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Timing;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,7 +44,7 @@ class ShardRetentionTest {
   void retentionNeitherEndsEarlyNorExceedsItsBound(int maxTermMs) {
     RandomGenerator random = new SplittableRandom(maxTermMs);
     List<ScriptedClient> sources = new ArrayList<>();
-    Map<Long, Long> lastHeardMsById = new HashMap<>();
+    Map<Long, Long> lastExchangeMsById = new HashMap<>();
     long elapsedMs = 0;
     long termEndMs = 0;
     while (elapsedMs < (3L * HOLDINGS_RETENTION_MS << RetentionEpoch.NUMBER_BITS)) {
@@ -56,19 +58,19 @@ class ShardRetentionTest {
       if (random.nextInt(20) == 0) {
         sources.add(random.nextBoolean() ? fixture.addServer(0, 1) : fixture.addPeer(0, 1, 0, 50));
         fixture.sources.clear();
-        lastHeardMsById.put(sources.getLast().peerId, elapsedMs);
+        lastExchangeMsById.put(sources.getLast().peerId, elapsedMs);
       }
 
       Set<Long> storedIds = readStoredSourceIds();
       for (ScriptedClient source : List.copyOf(sources)) {
-        long silenceMs = elapsedMs - lastHeardMsById.get(source.peerId);
+        long silenceMs = elapsedMs - lastExchangeMsById.get(source.peerId);
         assertThat(silenceMs).isLessThan(3 * HOLDINGS_RETENTION_MS + 10_000);
         if (!storedIds.contains(source.peerId)) {
           assertThat(silenceMs).isGreaterThanOrEqualTo(HOLDINGS_RETENTION_MS);
           sources.remove(source);
         } else if (random.nextInt(300) == 0) {
           source.sendHeartbeat();
-          lastHeardMsById.put(source.peerId, elapsedMs);
+          lastExchangeMsById.put(source.peerId, elapsedMs);
         }
       }
     }

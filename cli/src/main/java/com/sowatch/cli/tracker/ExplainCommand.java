@@ -3,7 +3,7 @@ package com.sowatch.cli.tracker;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
-import com.sowatch.core.Explanation;
+import com.sowatch.core.ranking.Explanation;
 import com.sowatch.tracker.admin.TitleRoutes;
 import java.io.IOException;
 import java.util.List;

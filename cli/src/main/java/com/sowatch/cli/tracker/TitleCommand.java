@@ -5,7 +5,7 @@ import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.SplitRequest;
 import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
-import com.sowatch.core.TitleSplit;
+import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.protocol.Title;
 import java.io.IOException;
 import java.util.List;

@@ -1,9 +1,9 @@
 package com.sowatch.lab.sim;
 
-import com.sowatch.core.RoutingTable;
-import com.sowatch.core.ShardLoad;
-import com.sowatch.core.SplitPlanner;
-import com.sowatch.core.TitleSplit;
+import com.sowatch.core.routing.RoutingTable;
+import com.sowatch.core.routing.ShardLoad;
+import com.sowatch.core.routing.SplitPlanner;
+import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.lab.network.TimerWheel;
 import com.sowatch.lab.scenario.Trackers;
 import com.sowatch.lab.workload.MapUpdate;

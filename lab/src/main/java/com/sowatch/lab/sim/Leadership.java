@@ -6,7 +6,7 @@ import com.sowatch.core.Sender;
 import com.sowatch.core.Shard;
 import com.sowatch.core.ShardObserver;
 import com.sowatch.core.ShardPolicy;
-import com.sowatch.core.ShardTable;
+import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Hashing;
 import com.sowatch.protocol.Ticket;
 import java.util.ArrayDeque;

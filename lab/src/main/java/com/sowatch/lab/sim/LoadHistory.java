@@ -1,6 +1,6 @@
 package com.sowatch.lab.sim;
 
-import com.sowatch.core.RoutingTable;
+import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.lab.diagnostics.DiagnosticsReport;
 import com.sowatch.lab.scenario.Scenario;
 import java.util.ArrayList;

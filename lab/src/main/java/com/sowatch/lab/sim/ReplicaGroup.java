@@ -1,7 +1,7 @@
 package com.sowatch.lab.sim;
 
 import com.sowatch.core.ShardPolicy;
-import com.sowatch.core.ShardTable;
+import com.sowatch.core.table.ShardTable;
 import com.sowatch.lab.scenario.Trackers;
 import java.util.ArrayList;
 import java.util.List;

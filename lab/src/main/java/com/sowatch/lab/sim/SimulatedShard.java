@@ -1,7 +1,7 @@
 package com.sowatch.lab.sim;
 
 import com.sowatch.core.Batch;
-import com.sowatch.core.ShardLoad;
+import com.sowatch.core.routing.ShardLoad;
 import com.sowatch.lab.network.DatagramModel;
 import com.sowatch.lab.network.TimerWheel;
 import com.sowatch.lab.workload.PeerIds;

@@ -1,6 +1,6 @@
 package com.sowatch.lab.sim;
 
-import com.sowatch.core.RoutingTable;
+import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.lab.network.DatagramModel;
 import com.sowatch.lab.network.HostGroup;
 import com.sowatch.lab.network.HostIdentity;

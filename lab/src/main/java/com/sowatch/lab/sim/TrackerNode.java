@@ -3,7 +3,7 @@ package com.sowatch.lab.sim;
 import com.sowatch.alto.MapTopology;
 import com.sowatch.alto.Topology;
 import com.sowatch.core.AdmissionController;
-import com.sowatch.core.RoutingTable;
+import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.lab.network.HostClock;
 import com.sowatch.lab.scenario.TrackerEvent;
 import com.sowatch.lab.scenario.TrackerEvent.Traffic;

@@ -3,8 +3,8 @@ package com.sowatch.tracker.admin;
 import static com.sowatch.tracker.admin.Routes.addJsonRoute;
 
 import com.sowatch.admin.ClusterStatus;
-import com.sowatch.core.ShardLoad;
-import com.sowatch.core.TitleSplit;
+import com.sowatch.core.routing.ShardLoad;
+import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpService;
 import com.sowatch.replication.ReplicaStatus;

@@ -1,7 +1,7 @@
 package com.sowatch.tracker.control;
 
-import com.sowatch.core.RoutingTable;
 import com.sowatch.core.ShardPolicy;
+import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicationHost;

@@ -1,8 +1,8 @@
 package com.sowatch.tracker.control;
 
-import com.sowatch.core.ShardLoad;
-import com.sowatch.core.SplitPlanner;
-import com.sowatch.core.TitleSplit;
+import com.sowatch.core.routing.ShardLoad;
+import com.sowatch.core.routing.SplitPlanner;
+import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.replication.Replica;
 import java.util.Collection;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package com.sowatch.tracker.control;
 
-import com.sowatch.core.RoutingTable;
-import com.sowatch.core.TitleSplit;
+import com.sowatch.core.routing.RoutingTable;
+import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.TrackerDirectory;

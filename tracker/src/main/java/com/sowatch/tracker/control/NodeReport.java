@@ -1,7 +1,7 @@
 package com.sowatch.tracker.control;
 
-import com.sowatch.core.ShardLoad;
 import com.sowatch.core.ShardStatistics;
+import com.sowatch.core.routing.ShardLoad;
 import com.sowatch.replication.ReplicaStatus;
 import java.util.List;
 

@@ -1,8 +1,8 @@
 package com.sowatch.tracker.control;
 
 import com.sowatch.alto.Topology;
-import com.sowatch.core.SplitPlanner;
-import com.sowatch.core.TitleSplit;
+import com.sowatch.core.routing.SplitPlanner;
+import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.TrackerDirectory;
 import java.time.Duration;

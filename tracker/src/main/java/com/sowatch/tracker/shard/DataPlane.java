@@ -1,9 +1,9 @@
 package com.sowatch.tracker.shard;
 
 import com.sowatch.alto.Topology;
-import com.sowatch.core.RoutingTable;
 import com.sowatch.core.ShardObserver;
 import com.sowatch.core.ShardPolicy;
+import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Reply;

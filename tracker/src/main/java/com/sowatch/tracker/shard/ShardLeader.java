@@ -1,10 +1,10 @@
 package com.sowatch.tracker.shard;
 
 import com.sowatch.core.Batch;
-import com.sowatch.core.RoutingTable;
 import com.sowatch.core.Shard;
 import com.sowatch.core.ShardPolicy;
-import com.sowatch.core.ShardTable;
+import com.sowatch.core.routing.RoutingTable;
+import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Reply;
 import com.sowatch.replication.Replica;

@@ -2,7 +2,7 @@ package com.sowatch.tracker.shard;
 
 import com.sowatch.core.Shard;
 import com.sowatch.core.ShardObserver;
-import com.sowatch.core.ShardTable;
+import com.sowatch.core.table.ShardTable;
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.StateMachine;
 import com.sowatch.source.runtime.MonotonicClock;

@@ -4,8 +4,8 @@ import static com.sowatch.tracker.control.TransferPacer.STABLE_PERIOD_MS;
 import static com.sowatch.tracker.control.TransferPacer.TRANSFER_INTERVAL_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.core.ShardLoad;
 import com.sowatch.core.ShardStatistics;
+import com.sowatch.core.routing.ShardLoad;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.replication.ReplicaStatus;
 import java.net.URI;

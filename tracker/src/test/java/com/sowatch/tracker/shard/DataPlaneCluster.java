@@ -1,7 +1,7 @@
 package com.sowatch.tracker.shard;
 
-import com.sowatch.core.RoutingTable;
 import com.sowatch.core.ShardObserver;
+import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpService;
 import com.sowatch.http.TlsFiles;

@@ -1,0 +1,15 @@
+package com.sowatch.core.index;
+
+import org.jspecify.annotations.Nullable;
+
+/** Where a source is indexed: a peer by {@link SwarmRegistry}, a server by {@link ServerIndex}. */
+public final class IndexState {
+  /** One entry for each of the peer's ranges, in order, while it can take a lease. */
+  public HolderIndex.Entry @Nullable [] indexEntries;
+
+  /** Whether those entries are in the index of claimable peers, instead of that of free ones. */
+  public boolean isIndexedAsClaimable;
+
+  boolean isIndexKeyOutdated;
+  public ServerIndex.@Nullable Site site;
+}

@@ -1,0 +1,99 @@
+package com.sowatch.core.index;
+
+import com.sowatch.core.member.HeartbeatScheduler;
+import com.sowatch.core.member.Member;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One title's holders and viewers in one shard. */
+public final class Swarm {
+  private static final int SAMPLE_SIZE = 512;
+
+  /** Keys are sampled only in swarms that exceed this many exchanges between load reports. */
+  private static final int SAMPLE_THRESHOLD = 32;
+
+  /** A playing viewer sends about one exchange in this time, unless it idles. */
+  private static final int EXCHANGE_PERIOD_MS = 4_000;
+
+  private static final int SHORTAGE_COUNT = 4;
+  private static final int SHORTAGE_DURATION_MS = 10_000;
+
+  final int titleId;
+
+  // A cache for ServerIndex.
+  int sitesVersion;
+  ServerIndex.Site[] sites = {};
+
+  /** The group of each of {@code sites}, so that a scan skips a distant site without reading it. */
+  public int[] siteGroups = {};
+
+  // Since the last load report.
+  int exchangeCount;
+
+  /** The viewing time that those exchanges stand for. */
+  long viewingMs;
+
+  public int joinCount;
+  long lastDemandMs = Member.NEVER;
+
+  private final HolderIndex freeHolders = new HolderIndex();
+  private final HolderIndex claimableHolders = new HolderIndex();
+  private long @Nullable [] sampleKeys;
+  private final int[] shortagePieces = new int[SHORTAGE_COUNT];
+  private final long[] shortageExpiriesMs = new long[SHORTAGE_COUNT];
+  private int nextShortageIndex;
+
+  public Swarm(int titleId) {
+    this.titleId = titleId;
+    Arrays.fill(shortageExpiriesMs, Member.NEVER);
+  }
+
+  public HolderIndex getHolders(boolean isClaimable) {
+    return isClaimable ? claimableHolders : freeHolders;
+  }
+
+  boolean hasHolders() {
+    return !freeHolders.isEmpty() || !claimableHolders.isEmpty();
+  }
+
+  /** {@code elapsedMs} is the time since the viewer's previous exchange. */
+  public void recordExchange(long localityKey, boolean isJoin, long elapsedMs, long nowMs) {
+    viewingMs += Math.clamp(elapsedMs, EXCHANGE_PERIOD_MS, HeartbeatScheduler.IDLE_INTERVAL_MS);
+    lastDemandMs = nowMs;
+
+    joinCount += isJoin ? 1 : 0;
+    int sampleIndex = exchangeCount++ - SAMPLE_THRESHOLD;
+    if (sampleIndex >= 0 && sampleIndex < SAMPLE_SIZE) {
+      if (sampleKeys == null) {
+        sampleKeys = new long[SAMPLE_SIZE];
+      }
+      sampleKeys[sampleIndex] = localityKey;
+    }
+  }
+
+  List<Long> getSampleKeys() {
+    int keyCount = Math.clamp(exchangeCount - (long) SAMPLE_THRESHOLD, 0, SAMPLE_SIZE);
+    return sampleKeys == null ? List.of() : Arrays.stream(sampleKeys, 0, keyCount).boxed().toList();
+  }
+
+  /** Notes that no peer could serve {@code piece}. */
+  public void recordShortage(int piece, long nowMs) {
+
+    shortagePieces[nextShortageIndex] = piece;
+    shortageExpiriesMs[nextShortageIndex] = nowMs + SHORTAGE_DURATION_MS;
+    nextShortageIndex = (nextShortageIndex + 1) % SHORTAGE_COUNT;
+  }
+
+  /** Returns whether a holder of the range could have relieved a recent shortage. */
+  boolean hasShortage(int startPiece, int endPiece, long nowMs) {
+    for (int i = 0; i < SHORTAGE_COUNT; i++) {
+      if (nowMs < shortageExpiriesMs[i]
+          && shortagePieces[i] >= startPiece
+          && shortagePieces[i] < endPiece) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,148 @@
+package com.sowatch.core.index;
+
+import com.sowatch.core.member.Member;
+import com.sowatch.core.member.PieceRanges;
+import com.sowatch.core.routing.ShardLoad;
+import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.RangeSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The shard's swarms, the peers' entries in their indexes, and the load that they cause. */
+public final class SwarmRegistry {
+  private static final int REPORTED_TITLE_COUNT = 8;
+  private static final int IDLE_RETENTION_MS = 30_000;
+
+  private final Locator locator;
+  private final Int2ObjectHashMap<Swarm> swarms = new Int2ObjectHashMap<>();
+  private long loadWindowStartMs;
+
+  public SwarmRegistry(Locator locator, long nowMs) {
+    this.locator = locator;
+    loadWindowStartMs = nowMs;
+  }
+
+  public Swarm getSwarm(int titleId) {
+    return swarms.computeIfAbsent(titleId, Swarm::new);
+  }
+
+  public @Nullable Swarm findSwarm(int titleId) {
+    return swarms.get(titleId);
+  }
+
+  public int getSwarmCount() {
+    return swarms.size();
+  }
+
+  /**
+   * Keeps a peer in the indexes exactly while it has a free or a claimable slot. After a change of
+   * locations, each peer moves to its new key here, which spreads the work over one heartbeat.
+   */
+  public void updateIndexes(Member source, long nowMs) {
+    boolean isBusy = !source.hasFreeSlot();
+    boolean isIndexed =
+        !source.isServer && source.isListable(nowMs) && (!isBusy || source.isClaimable(nowMs));
+    if (isIndexed) {
+      locator.locateMember(source);
+    }
+    if (!isIndexed
+        || isBusy != source.index.isIndexedAsClaimable
+        || source.index.isIndexKeyOutdated) {
+      removeFromIndexes(source);
+    }
+    if (isIndexed && source.index.indexEntries == null) {
+      source.index.isIndexedAsClaimable = isBusy;
+      source.index.isIndexKeyOutdated = false;
+      HolderIndex.Entry[] entries = new HolderIndex.Entry[source.record.ranges.length];
+      for (int i = 0; i < entries.length; i++) {
+        long range = source.record.ranges[i];
+        entries[i] =
+            getSwarm(PieceRanges.getTitleId(range))
+                .getHolders(isBusy)
+                .addRange(source, PieceRanges.getStart(range), PieceRanges.getEnd(range));
+      }
+      source.index.indexEntries = entries;
+    }
+  }
+
+  public void removeFromIndexes(Member source) {
+    if (source.index.indexEntries != null) {
+      for (HolderIndex.Entry entry : source.index.indexEntries) {
+        HolderIndex.removeRange(entry);
+      }
+      source.index.indexEntries = null;
+    }
+  }
+
+  /** Moves the entries of a holding that has kept its range count. */
+  public static void updateIndexedRanges(Member peer, Holding holding) {
+    if (peer.index.indexEntries != null) {
+      RangeSet pieces = holding.items();
+      int firstIndex = PieceRanges.findFirstIndex(peer.record.ranges, holding.scope());
+      for (int i = 0; i < pieces.getRangeCount(); i++) {
+        HolderIndex.updateRange(
+            peer.index.indexEntries[firstIndex + i], pieces.getStart(i), pieces.getEnd(i));
+      }
+    }
+  }
+
+  /** Returns whether {@code peer} holds a piece for which a viewer recently found no peer. */
+  public boolean hasShortage(Member peer, long nowMs) {
+    for (long range : peer.record.ranges) {
+      Swarm swarm = swarms.get(PieceRanges.getTitleId(range));
+      if (swarm != null
+          && swarm.hasShortage(PieceRanges.getStart(range), PieceRanges.getEnd(range), nowMs)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the load since the previous call, and drops unused swarms. */
+  public ShardLoad takeLoad(int shardId, Set<Integer> splitTitleIds, long nowMs) {
+    double windowMs = (double) Math.max(1, nowMs - loadWindowStartMs);
+    loadWindowStartMs = nowMs;
+    PriorityQueue<Swarm> busiest =
+        new PriorityQueue<>(Comparator.comparingInt(swarm -> swarm.exchangeCount));
+    List<Swarm> reported = new ArrayList<>();
+    long viewingMs = 0;
+    long joinCount = 0;
+    for (Swarm swarm : swarms.values()) {
+      viewingMs += swarm.viewingMs;
+      joinCount += swarm.joinCount;
+      if (swarm.exchangeCount > 0) {
+        (splitTitleIds.contains(swarm.titleId) ? reported : busiest).add(swarm);
+        if (busiest.size() > REPORTED_TITLE_COUNT) {
+          busiest.remove();
+        }
+      }
+    }
+    reported.addAll(busiest);
+    List<ShardLoad.TitleLoad> titles =
+        reported.stream()
+            .map(swarm ->
+                new ShardLoad.TitleLoad(
+                    swarm.titleId,
+                    (int) (swarm.viewingMs / windowMs),
+                    swarm.joinCount * 1_000.0 / windowMs,
+                    swarm.getSampleKeys()))
+            .toList();
+    for (Iterator<Swarm> iterator = swarms.values().iterator(); iterator.hasNext(); ) {
+      Swarm swarm = iterator.next();
+      swarm.exchangeCount = 0;
+      swarm.viewingMs = 0;
+      swarm.joinCount = 0;
+      if (swarm.lastDemandMs < nowMs - IDLE_RETENTION_MS && !swarm.hasHolders()) {
+        iterator.remove();
+      }
+    }
+    return new ShardLoad(
+        shardId, (int) (viewingMs / windowMs), joinCount * 1_000.0 / windowMs, titles);
+  }
+}

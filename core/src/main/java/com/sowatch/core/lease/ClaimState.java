@@ -1,0 +1,20 @@
+package com.sowatch.core.lease;
+
+import com.sowatch.core.member.Member;
+import org.jspecify.annotations.Nullable;
+
+/** What {@link ClaimBroker} knows about the claims on a peer, and about a viewer's own. */
+public final class ClaimState {
+  /**
+   * The lease on this peer that its viewer could give up most cheaply, and what that would cost.
+   */
+  public @Nullable Lease claimableLease;
+
+  float claimPrice;
+  public ClaimBroker.@Nullable Claim claim;
+
+  /** When a viewer last wanted the peer and could neither have nor claim a slot. */
+  public long contendedAtMs = Member.NEVER;
+
+  public ClaimBroker.@Nullable Claim ownClaim;
+}

@@ -1,0 +1,2 @@
+/** Granting, renewing, claiming and releasing slots. */
+package com.sowatch.core.lease;

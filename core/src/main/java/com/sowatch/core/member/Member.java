@@ -1,0 +1,94 @@
+package com.sowatch.core.member;
+
+import com.sowatch.core.Sender;
+import com.sowatch.core.index.IndexState;
+import com.sowatch.core.index.Location;
+import com.sowatch.core.lease.ClaimState;
+import com.sowatch.core.lease.LeaseAccount;
+import com.sowatch.core.reputation.AvoidedSources;
+import com.sowatch.core.reputation.Reputation;
+import com.sowatch.protocol.Limits;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a leader knows about one peer or server. The holdings, the ban and the leases are durable;
+ * everything else is restated by each exchange.
+ */
+public final class Member {
+  public static final long NEVER = Long.MIN_VALUE;
+
+  public final long peerId;
+  public final Session session = new Session();
+  public final Location location = new Location();
+  public final SourceRecord record = new SourceRecord();
+  public final Supply supply = new Supply();
+  public final LeaseAccount account = new LeaseAccount();
+  public final IndexState index = new IndexState();
+  public final ClaimState claims = new ClaimState();
+  public boolean isServer;
+  public int watchedTitleId = -1;
+  public @Nullable Reputation reputation;
+  public @Nullable AvoidedSources avoidedSources;
+
+  public Member(long peerId, long lastExchangeMs) {
+    this.peerId = peerId;
+    session.lastExchangeMs = lastExchangeMs;
+  }
+
+  public Sender getSender() {
+    return Objects.requireNonNull(session.sender, "the member has not been heard in this term");
+  }
+
+  /** Returns the number of the stored holdings, or 0 if an earlier incarnation reported them. */
+  public long getHoldingsSequence(long ofIncarnation) {
+    return record.holdingsIncarnation == ofIncarnation ? record.holdingsSequence : 0;
+  }
+
+  /** Returns whether a list may name this source. */
+  public boolean isListable(long nowMs) {
+    return nowMs < supply.listableUntilMs && !record.isBanned && (isServer || !isBackedOff(nowMs));
+  }
+
+  public boolean isBackedOff(long nowMs) {
+    return reputation != null && reputation.isBackedOff(nowMs);
+  }
+
+  /** A peer that has been backed off gets one lease until a transfer succeeds. */
+  public boolean hasFreeSlot() {
+    boolean isOnProbation = !isServer && reputation != null && reputation.isOnProbation();
+    return account.leaseCount < (isOnProbation ? Math.min(1, supply.budget) : supply.budget);
+  }
+
+  public boolean isClaimable(long nowMs) {
+    return claims.claimableLease != null
+        && !claims.claimableLease.isRetired
+        && (claims.claim == null || !claims.claim.isActive(nowMs));
+  }
+
+  /**
+   * Returns whether the peer's last free slot is being kept for a viewer other than {@code viewer}.
+   */
+  public boolean isKeptFrom(Member viewer, long nowMs) {
+    return claims.claim != null
+        && claims.claim.isActive(nowMs)
+        && claims.claim.claimant() != viewer
+        && account.leaseCount + 1 >= supply.budget;
+  }
+
+  /** Returns the exclusive end of the reported pieces from {@code piece} on. */
+  public int findEndPiece(int titleId, int piece) {
+    if (record.titles != null) {
+      return record.titles.containsTitle(titleId) ? Limits.MAX_PIECE_COUNT : piece;
+    }
+    return PieceRanges.findEndPiece(record.ranges, titleId, piece);
+  }
+
+  public boolean hasPiece(int titleId, int piece) {
+    return piece >= 0 && findEndPiece(titleId, piece) > piece;
+  }
+
+  public boolean isAvoiding(Member source, long nowMs) {
+    return avoidedSources != null && avoidedSources.containsSource(source, nowMs);
+  }
+}

@@ -1,0 +1,276 @@
+package com.sowatch.core.member;
+
+import com.sowatch.core.index.ServerIndex;
+import com.sowatch.core.index.SwarmRegistry;
+import com.sowatch.core.lease.ClaimBroker;
+import com.sowatch.core.table.RecordWriter;
+import com.sowatch.core.table.RetentionEpoch;
+import com.sowatch.core.table.ShardTable;
+import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.HoldingsUpdate;
+import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Timing;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The shard's members and their durable holdings. */
+public final class MemberRegistry {
+  /**
+   * A member without a record is kept until every stamp that its delayed exchanges could echo has
+   * expired. Otherwise one of them could restore a budget that the source has moved.
+   */
+  private static final int TOMBSTONE_MS = Timing.STAMP_VALIDITY_MS + 5_000;
+
+  /** A viewer that was cut off during a lease can accuse its peer for this long. */
+  private static final int LATE_REPORT_MS = 120_000;
+
+  /** Bounds the record that each heartbeat of a peer rewrites. */
+  private static final int MAX_PEER_RANGE_TOTAL = 8_192;
+
+  private static final int MAX_EXPIRIES_PER_TICK = 1_000;
+  private static final int RECORD_PREFIX_BYTES = 17;
+  private static final int SERVER_FLAG = 1;
+  private static final int BANNED_FLAG = 2;
+
+  /** The epoch's number is in the high bits of the flags. */
+  private static final int EPOCH_SHIFT = Byte.SIZE - RetentionEpoch.NUMBER_BITS;
+
+  private final Long2ObjectHashMap<Member> members;
+  private final RecordWriter writer;
+  private final SwarmRegistry swarms;
+  private final ServerIndex servers;
+  private final ExpiryWheel<Member> expiries;
+  private final RetentionEpoch epoch;
+
+  public MemberRegistry(
+      ShardTable table,
+      RecordWriter writer,
+      SwarmRegistry swarms,
+      ServerIndex servers,
+      long nowMs) {
+    this.writer = writer;
+    this.swarms = swarms;
+    this.servers = servers;
+    members = new Long2ObjectHashMap<>(2 * table.getRecordCount(ShardTable.Kind.LEASE), 0.65f);
+    expiries = new ExpiryWheel<>(nowMs);
+    epoch = new RetentionEpoch(table, writer, nowMs);
+    table.forEachRecord(
+        ShardTable.Kind.SOURCE, (peerId, value) -> loadSource(peerId, value, nowMs));
+  }
+
+  public @Nullable Member findMember(long peerId) {
+    return members.get(peerId);
+  }
+
+  public Member getOrAddMember(long peerId, long lastExchangeMs) {
+    Member member = members.get(peerId);
+    if (member == null) {
+      member = new Member(peerId, lastExchangeMs);
+      members.put(peerId, member);
+      expiries.schedule(member, lastExchangeMs + TOMBSTONE_MS);
+    }
+    return member;
+  }
+
+  public int getMemberCount() {
+    return members.size();
+  }
+
+  /** Returns whether {@code update} fits the member's role and the size limits. */
+  public static boolean isUpdateValid(Member member, boolean isServer, HoldingsUpdate update) {
+    boolean isAddingScope = false;
+    for (Holding holding : update.holdings()) {
+      RangeSet items = holding.items();
+      boolean isValid =
+          isServer
+              ? holding.scope() < Limits.MAX_SCOPE_COUNT
+                  && (items.isEmpty()
+                      || items.getEnd(items.getRangeCount() - 1) <= Limits.TITLES_PER_SCOPE)
+              : items.getRangeCount() <= Limits.MAX_PEER_RANGE_COUNT;
+      if (!isValid) {
+        return false;
+      }
+      isAddingScope |=
+          !items.isEmpty() && !PieceRanges.containsTitle(member.record.ranges, holding.scope());
+    }
+    return isServer
+        || !isAddingScope
+        || update.baseSequence() == 0
+        || member.record.ranges.length < Limits.MAX_SCOPE_COUNT
+        || (member.record.ranges.length < MAX_PEER_RANGE_TOTAL
+            && PieceRanges.countTitles(member.record.ranges) < Limits.MAX_SCOPE_COUNT);
+  }
+
+  /** Stores {@code update} unless it is a replay or follows a gap. */
+  public void applyUpdate(Member source, HoldingsUpdate update) {
+    long storedSequence = source.getHoldingsSequence(source.session.incarnation);
+    if (update.sequence() <= storedSequence || update.baseSequence() > storedSequence) {
+      return;
+    }
+    source.record.holdingsIncarnation = source.session.incarnation;
+    source.record.holdingsSequence = update.sequence();
+    if (source.isServer) {
+      applyServerUpdate(source, update);
+    } else {
+      applyPeerUpdate(source, update);
+    }
+  }
+
+  /** Call before acknowledging an exchange, or a later leader would overestimate the silence. */
+  public void refreshRecordEpoch(Member member) {
+    if (!member.record.isRecordEpochOutdated) {
+      return;
+    }
+    if (member.isServer) {
+      startServerPatch(member, 0);
+    } else {
+      writePeerRecord(member);
+    }
+  }
+
+  public void banPeer(Member peer) {
+    if (!peer.record.isBanned) {
+      peer.record.isBanned = true;
+      writePeerRecord(peer);
+    }
+  }
+
+  /** Returns the holdings from {@code firstScope} on that fit in one reply. */
+  public static List<Holding> getHoldingsPage(Member member, int firstScope) {
+    Stream<Holding> holdings =
+        member.record.titles == null
+            ? PieceRanges.streamHoldings(member.record.ranges, firstScope)
+            : member.record.titles.streamHoldings(firstScope);
+    List<Holding> page = new ArrayList<>();
+    int byteCount = 0;
+    for (var iterator = holdings.iterator(); iterator.hasNext(); ) {
+      Holding holding = iterator.next();
+      byteCount += holding.getEncodedLength();
+      if (byteCount > Limits.MAX_HOLDINGS_BYTES) {
+        break;
+      }
+      page.add(holding);
+    }
+    return page;
+  }
+
+  public void removeSilentMembers(long nowMs) {
+    epoch.logDuration(nowMs);
+    expiries.visitDueItems(nowMs, MAX_EXPIRIES_PER_TICK, member -> removeIfSilent(member, nowMs));
+  }
+
+  private void removeIfSilent(Member member, long nowMs) {
+    if (!member.isListable(nowMs)) {
+      swarms.removeFromIndexes(member);
+    }
+    // An empty record is an acknowledged eviction, which a delayed exchange must not undo.
+    boolean isRetained = member.record.hasRecord || member.record.isBanned;
+    int silenceMs = member.account.hasExpiredLease ? LATE_REPORT_MS : TOMBSTONE_MS;
+    long removalMs =
+        member.session.lastExchangeMs + (isRetained ? Timing.HOLDINGS_RETENTION_MS : silenceMs);
+    if (nowMs < removalMs || member.account.leaseCount > 0 || member.account.leases.length > 0) {
+      expiries.schedule(member, Math.max(removalMs, nowMs + 5_000));
+      return;
+    }
+    members.remove(member.peerId);
+    servers.removeServer(member);
+    ClaimBroker.withdrawClaim(member);
+    if (member.record.hasRecord) {
+      writer.deleteRecord(ShardTable.Kind.SOURCE, member.peerId);
+    }
+  }
+
+  private void applyPeerUpdate(Member peer, HoldingsUpdate update) {
+    if (update.baseSequence() == 0) {
+      swarms.removeFromIndexes(peer);
+      peer.record.ranges = PieceRanges.NONE;
+    }
+    for (Holding holding : update.holdings()) {
+      long[] ranges = PieceRanges.replaceHolding(peer.record.ranges, holding);
+      if (ranges.length == peer.record.ranges.length) {
+        SwarmRegistry.updateIndexedRanges(peer, holding);
+      } else {
+        swarms.removeFromIndexes(peer);
+        peer.record.ranges = ranges;
+      }
+    }
+    writePeerRecord(peer);
+  }
+
+  /** Logs only the changed scopes: a new title reaches every server's record at once. */
+  private void applyServerUpdate(Member server, HoldingsUpdate update) {
+    TitleSet previousTitles = update.baseSequence() == 0 ? null : server.record.titles;
+    TitleSet titles = previousTitles == null ? new TitleSet() : previousTitles;
+    server.record.titles = titles;
+    update.holdings().forEach(titles::replaceHolding);
+    servers.addTitles(server);
+    if (previousTitles == null) {
+      titles.encode(startRecord(server, titles.getEncodedLength()));
+      return;
+    }
+    startServerPatch(server, update.holdings().size());
+    for (Holding holding : update.holdings()) {
+      int offset = RECORD_PREFIX_BYTES + titles.getBlockOffset(holding.scope());
+      titles.encodeBlock(holding.scope(), writer.startPatchPart(offset, TitleSet.BLOCK_BYTES));
+    }
+  }
+
+  /** Patches the record's prefix. The caller then writes {@code scopeCount} blocks. */
+  private void startServerPatch(Member server, int scopeCount) {
+    writer.patchRecord(
+        ShardTable.Kind.SOURCE,
+        server.peerId,
+        1 + scopeCount,
+        RECORD_PREFIX_BYTES + scopeCount * TitleSet.BLOCK_BYTES);
+    writePrefix(server, writer.startPatchPart(0, RECORD_PREFIX_BYTES));
+  }
+
+  private void writePeerRecord(Member peer) {
+    ByteBuffer value = startRecord(peer, peer.record.ranges.length * Long.BYTES);
+    for (long range : peer.record.ranges) {
+      value.putLong(range);
+    }
+  }
+
+  private ByteBuffer startRecord(Member source, int holdingsBytes) {
+    source.record.hasRecord = true;
+    return writePrefix(
+        source,
+        writer.putRecord(
+            ShardTable.Kind.SOURCE, source.peerId, RECORD_PREFIX_BYTES + holdingsBytes));
+  }
+
+  private ByteBuffer writePrefix(Member source, ByteBuffer value) {
+    source.record.isRecordEpochOutdated = false;
+    int flags = (source.isServer ? SERVER_FLAG : 0) | (source.record.isBanned ? BANNED_FLAG : 0);
+    value.put((byte) (flags | (epoch.getNumber() << EPOCH_SHIFT)));
+    return value.putLong(source.record.holdingsIncarnation).putLong(source.record.holdingsSequence);
+  }
+
+  private void loadSource(long peerId, ByteBuffer value, long nowMs) {
+    int flags = Byte.toUnsignedInt(value.get());
+    int epochNumber = flags >> EPOCH_SHIFT;
+    Member source = getOrAddMember(peerId, nowMs - epoch.getMinSilenceMs(epochNumber));
+    source.record.isRecordEpochOutdated = epochNumber != epoch.getNumber();
+    source.isServer = (flags & SERVER_FLAG) != 0;
+    source.record.isBanned = (flags & BANNED_FLAG) != 0;
+    source.record.holdingsIncarnation = value.getLong();
+    source.record.holdingsSequence = value.getLong();
+    if (source.isServer) {
+      source.record.titles = TitleSet.decode(value);
+    } else {
+      source.record.ranges = new long[value.remaining() / Long.BYTES];
+      for (int i = 0; i < source.record.ranges.length; i++) {
+        source.record.ranges[i] = value.getLong();
+      }
+    }
+    source.record.hasRecord = true;
+    source.session.hasIncarnation = true;
+    source.session.incarnation = source.record.holdingsIncarnation;
+  }
+}

@@ -1,0 +1,21 @@
+package com.sowatch.core.member;
+
+import com.sowatch.core.Sender;
+import org.jspecify.annotations.Nullable;
+
+/** A member's latest exchange with this leader. {@link SessionGuard} checks the next against it. */
+public final class Session {
+  public boolean hasIncarnation;
+  public long incarnation;
+  public long lastSequence;
+
+  /**
+   * Until this leader has an exchange, the latest time at which an earlier one can have had one.
+   */
+  public long lastExchangeMs;
+
+  public long lastEchoedStampMs = Member.NEVER;
+  long rateLimitMs = Member.NEVER;
+  public @Nullable Sender sender;
+  public long cookie;
+}

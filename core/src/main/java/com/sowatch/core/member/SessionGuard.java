@@ -1,0 +1,80 @@
+package com.sowatch.core.member;
+
+import com.sowatch.core.Authenticator;
+import com.sowatch.core.Sender;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Role;
+import com.sowatch.protocol.Stamp;
+import com.sowatch.protocol.Timing;
+
+/**
+ * Decides whether an exchange is current: neither a replay nor from a replaced process, and within
+ * the sender's rate. It also issues the stamps whose echo proves that a source is live.
+ */
+public final class SessionGuard {
+  private static final int VIEWER_EXCHANGE_SPACING_MS = 50;
+  private static final int SERVER_EXCHANGE_SPACING_MS = 1;
+  private static final int BURST_MS = 5_000;
+
+  private final long term;
+  private final long startedMs;
+  private final Authenticator authenticator;
+
+  public SessionGuard(long term, Authenticator authenticator, long nowMs) {
+    this.term = term;
+    this.authenticator = authenticator;
+    startedMs = nowMs;
+  }
+
+  public Stamp issueStamp(Member member, Sender sender, long nowMs) {
+    return new Stamp(
+        term,
+        nowMs,
+        hasSameAddress(member, sender)
+            ? member.session.cookie
+            : authenticator.computeCookie(sender));
+  }
+
+  /** Returns whether {@code echo} is a valid stamp that this leader sent to this address. */
+  public boolean isEchoFresh(Stamp echo, Stamp current) {
+    return echo.term() == term
+        && echo.cookie() == current.cookie()
+        && echo.timeMs() >= startedMs
+        && echo.timeMs() <= current.timeMs()
+        && current.timeMs() - echo.timeMs() < Timing.STAMP_VALIDITY_MS;
+  }
+
+  /** Returns whether the sender has since sent a later exchange, or a copy from another address. */
+  public static boolean isSuperseded(Member member, Sender sender, Exchange exchange) {
+    return member.session.incarnation == exchange.incarnation()
+        && (exchange.sequence() < member.session.lastSequence
+            || (exchange.sequence() == member.session.lastSequence
+                && !hasSameAddress(member, sender)));
+  }
+
+  /**
+   * Incarnations have no order. A process proves that it is the later one by echoing a stamp that
+   * was issued after any that the known process echoed.
+   */
+  public static boolean isEchoRequired(Member member, Exchange exchange, boolean isEchoFresh) {
+    return member.session.hasIncarnation
+        && member.session.incarnation != exchange.incarnation()
+        && !(isEchoFresh && exchange.echo().timeMs() > member.session.lastEchoedStampMs);
+  }
+
+  /** Charges one exchange by the generic cell rate algorithm; returns false if over the rate. */
+  public static boolean tryChargeExchange(Member member, Role role, long nowMs) {
+    if (member.session.rateLimitMs > nowMs + BURST_MS) {
+      return false;
+    }
+    member.session.rateLimitMs =
+        Math.max(member.session.rateLimitMs, nowMs)
+            + (role == Role.SERVER ? SERVER_EXCHANGE_SPACING_MS : VIEWER_EXCHANGE_SPACING_MS);
+    return true;
+  }
+
+  public static boolean hasSameAddress(Member member, Sender sender) {
+    return member.session.sender != null
+        && member.session.sender.getAddress().hasSameAddress(sender.getAddress());
+  }
+}

@@ -1,0 +1,23 @@
+package com.sowatch.core.member;
+
+import com.sowatch.core.table.RetentionEpoch;
+import org.jspecify.annotations.Nullable;
+
+/** The durable state of a source, which {@link MemberRegistry} logs. */
+public final class SourceRecord {
+  public boolean hasRecord;
+
+  /** Whether the record has the number of an earlier {@link RetentionEpoch}. */
+  boolean isRecordEpochOutdated;
+
+  public long holdingsIncarnation;
+  long holdingsSequence;
+
+  /** A peer's holdings, for {@link PieceRanges}. */
+  public long[] ranges = PieceRanges.NONE;
+
+  /** A server's holdings, once it has reported any. */
+  public @Nullable TitleSet titles;
+
+  boolean isBanned;
+}

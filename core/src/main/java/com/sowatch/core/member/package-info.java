@@ -1,0 +1,2 @@
+/** Members: their sessions, holdings and offers. */
+package com.sowatch.core.member;

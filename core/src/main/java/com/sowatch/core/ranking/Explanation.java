@@ -1,0 +1,22 @@
+package com.sowatch.core.ranking;
+
+import java.util.List;
+
+/**
+ * The sources that ranking would consider for a viewer, best first. Nothing is reserved.
+ *
+ * @param freeRangeCount the title's piece ranges at peers that have a free slot
+ */
+public record Explanation(
+    long mapVersion, String viewerGroup, int freeRangeCount, List<Candidate> candidates) {
+  /** A source with its map cost and its score, in which lower is better. */
+  public record Candidate(
+      long sourceId,
+      boolean isServer,
+      String group,
+      float cost,
+      float score,
+      int endPiece,
+      int freeSlotCount,
+      int loadPercent) {}
+}

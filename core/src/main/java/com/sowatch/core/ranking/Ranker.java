@@ -1,0 +1,295 @@
+package com.sowatch.core.ranking;
+
+import com.sowatch.alto.CostScale;
+import com.sowatch.alto.Topology;
+import com.sowatch.core.ShardPolicy;
+import com.sowatch.core.index.HolderIndex;
+import com.sowatch.core.index.Locator;
+import com.sowatch.core.index.ServerIndex;
+import com.sowatch.core.index.Swarm;
+import com.sowatch.core.index.SwarmRegistry;
+import com.sowatch.core.lease.ClaimBroker;
+import com.sowatch.core.member.Member;
+import com.sowatch.protocol.Demand;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Scores sources for one viewer's demand; lower is better. The unit is that of {@link CostScale}.
+ *
+ * <p>A peer's score is its map cost, plus terms for its load and for how far it is ahead of the
+ * viewer. The last one is a shadow price: a peer far ahead can serve viewers that nobody else can,
+ * so among similar costs the peer closest ahead is taken first. A server's score is its map cost
+ * plus the operator's price.
+ */
+public final class Ranker implements HolderIndex.Visitor {
+  /** A source above this score is far from the viewer: one in another ISP costs about 1. */
+  public static final float COSTLY_SCORE = 0.7f;
+
+  /** A distant viewer leaves a peer's last slot, if it can, to one who is near that peer. */
+  private static final float LAST_SLOT_PRICE = 0.3f;
+
+  private static final float LOAD_WEIGHT = 0.4f;
+  private static final float LEAD_WEIGHT = 0.3f;
+
+  /** The lead, in pieces, that costs half of {@link #LEAD_WEIGHT}. */
+  private static final float HALF_WEIGHT_LEAD = 100;
+
+  /** Makes a server that has been failing the last choice, without ever excluding it. */
+  private static final float FAILURE_PENALTY = 10;
+
+  /** What an exhausted budget adds to a server's demand weight; a grant adds 1. */
+  private static final int UNMET_DEMAND = 4;
+
+  private final Locator locator;
+  private final ServerIndex servers;
+  private final SwarmRegistry swarms;
+  private final List<Member> staleHolders = new ArrayList<>();
+  private ShardPolicy policy = ShardPolicy.DEFAULT;
+
+  // The request being ranked. Fields, so that a search allocates nothing.
+  private Member viewer = new Member(0, 0);
+  private Demand demand = new Demand(0, 0, 0, 1, 0, false, false);
+  private Swarm swarm = new Swarm(0);
+  private Topology topology;
+  private CostScale costScale;
+  private long nowMs;
+  private @Nullable Member bestPeer;
+  private float bestScore;
+
+  public Ranker(Locator locator, ServerIndex servers, SwarmRegistry swarms) {
+    this.locator = locator;
+    this.servers = servers;
+    this.swarms = swarms;
+    topology = locator.getTopology();
+    costScale = topology.getCostScale();
+  }
+
+  void setPolicy(ShardPolicy newPolicy) {
+    policy = newPolicy;
+  }
+
+  /** Sets the request that the other methods answer. */
+  void beginRequest(Member newViewer, Demand newDemand, Swarm newSwarm, long newNowMs) {
+    viewer = newViewer;
+    demand = newDemand;
+    swarm = newSwarm;
+    nowMs = newNowMs;
+    topology = locator.getTopology();
+    costScale = topology.getCostScale();
+    locator.locateMember(viewer);
+  }
+
+  /** Returns whether the viewer may be given {@code source}, whatever it holds. */
+  public boolean isEligible(Member source) {
+    if (!source.isListable(nowMs) || source == viewer || isExcluded(source)) {
+      return false;
+    }
+    return source.isServer
+        || !(viewer.isAvoiding(source, nowMs) || isServerOnly(source) || isServerOnly(viewer));
+  }
+
+  /** Returns whether the operator has blocked or drained {@code source}. */
+  boolean isExcluded(Member source) {
+    return (!policy.excludedSourceIds().isEmpty()
+            && policy.excludedSourceIds().contains(source.peerId))
+        || (source.isServer && isDrained(source));
+  }
+
+  public int findEndPiece(Member source) {
+    return source.findEndPiece(demand.titleId(), demand.firstPiece());
+  }
+
+  float getCost(Member source) {
+    return topology.getCost(locator.locateMember(source), viewer.location.group);
+  }
+
+  public float scoreSource(Member source) {
+    if (source.index.site != null) {
+      return scoreSite(source.index.site) + scoreServerInSite(source);
+    }
+    return scoreRange(locator.locateMember(source), findEndPiece(source)) + scoreLoad(source);
+  }
+
+  /** Returns the best source with a free slot whose score is below {@code scoreLimit}. */
+  public @Nullable Member findSource(float scoreLimit) {
+    Member peer = findPeer(scoreLimit);
+    if (peer != null && bestScore <= policy.serverPrice()) {
+      return peer;
+    }
+    Member server = findServer(bestScore);
+    return server == null ? peer : server;
+  }
+
+  public @Nullable Member findPeer(float scoreLimit) {
+    return searchHolders(false, scoreLimit);
+  }
+
+  /** Returns the best busy peer whose score plus claim price is below {@code scoreLimit}. */
+  public @Nullable Member findClaimablePeer(float scoreLimit) {
+    return searchHolders(true, scoreLimit);
+  }
+
+  private @Nullable Member searchHolders(boolean isClaimable, float scoreLimit) {
+    bestPeer = null;
+    bestScore = scoreLimit;
+    if (!isServerOnly(viewer)) {
+      swarm
+          .getHolders(isClaimable)
+          .search(viewer.location.localityKey, demand.firstPiece(), demand.getEndPiece(), this);
+    }
+    // Silence is noticed here, not by a timer for each peer.
+    staleHolders.forEach(swarms::removeFromIndexes);
+    staleHolders.clear();
+    return bestPeer;
+  }
+
+  @Override
+  public float scoreRange(HolderIndex.Entry entry, int location, int endPiece) {
+    return scoreRange(locator.getGroup(location, entry), endPiece);
+  }
+
+  @Override
+  public float getScoreLimit() {
+    return bestScore;
+  }
+
+  @Override
+  public boolean visitRange(HolderIndex.Entry entry, float rangeScore) {
+    Member holder = entry.holder;
+    float score = rangeScore + (scoreLoad(holder) + scoreSlot(holder, rangeScore));
+    if (!holder.isListable(nowMs)
+        || (holder.index.isIndexedAsClaimable && !holder.isClaimable(nowMs))) {
+      staleHolders.add(holder);
+    } else if (score < bestScore && isEligible(holder) && !holder.isKeptFrom(viewer, nowMs)) {
+      bestPeer = holder;
+      bestScore = score;
+    }
+    return bestScore < Float.POSITIVE_INFINITY;
+  }
+
+  public @Nullable Member findServer(float scoreLimit) {
+    // No server scores below its price, and most refreshes already have a peer that does.
+    if (scoreLimit <= (float) policy.serverPrice()) {
+      return null;
+    }
+    Member best = null;
+    float lowestScore = scoreLimit;
+    ServerIndex.Site exhaustedSite = null;
+    float exhaustedScore = scoreLimit;
+    ServerIndex.Site[] sites = servers.findSites(swarm);
+    for (int i = 0; i < sites.length; i++) {
+      if (scoreServerGroup(swarm.siteGroups[i]) >= lowestScore) {
+        continue;
+      }
+      ServerIndex.Site site = sites[i];
+      float siteScore = scoreSite(site);
+      if (siteScore < lowestScore) {
+        Member server = findServerInSite(site);
+        if (server == null) {
+          if (siteScore < exhaustedScore) {
+            exhaustedSite = site;
+            exhaustedScore = siteScore;
+          }
+        } else if (siteScore + scoreServerInSite(server) < lowestScore) {
+          best = server;
+          lowestScore = siteScore + scoreServerInSite(server);
+        }
+      }
+    }
+    if (exhaustedSite != null && exhaustedScore < lowestScore) {
+      exhaustedSite.servers.forEach(server -> server.supply.recentDemand += UNMET_DEMAND);
+    }
+    return best;
+  }
+
+  /** Returns the eligible sources that a search would meet, with one server for each site. */
+  List<Member> listCandidates() {
+    List<Member> candidates = new ArrayList<>();
+    swarm
+        .getHolders(false)
+        .search(
+            viewer.location.localityKey,
+            demand.firstPiece(),
+            demand.getEndPiece(),
+            (entry, _) ->
+                isEligible(entry.holder) ? candidates.add(entry.holder) : !candidates.isEmpty());
+    for (ServerIndex.Site site : servers.findSites(swarm)) {
+      site.servers.stream()
+          .filter(server -> isEligible(server) && findEndPiece(server) > demand.firstPiece())
+          .min(Comparator.comparingDouble(this::scoreServerInSite))
+          .ifPresent(candidates::add);
+    }
+    candidates.sort(Comparator.comparingDouble(this::scoreSource));
+    return candidates;
+  }
+
+  private @Nullable Member findServerInSite(ServerIndex.Site site) {
+    Member best = null;
+    float lowestScore = Float.POSITIVE_INFINITY;
+    for (Member server : site.servers) {
+      float score = scoreServerInSite(server);
+      if (score < lowestScore
+          && server.hasFreeSlot()
+          && isEligible(server)
+          && findEndPiece(server) > demand.firstPiece()) {
+        best = server;
+        lowestScore = score;
+      }
+    }
+    return best;
+  }
+
+  private float scoreGroup(int group) {
+    return costScale.scaleCost(topology.getCost(group, viewer.location.group));
+  }
+
+  private float scoreRange(int group, int endPiece) {
+    float lead = (float) (endPiece - demand.firstPiece());
+    return scoreGroup(group) + LEAD_WEIGHT * lead / (lead + HALF_WEIGHT_LEAD);
+  }
+
+  /** Returns the price of taking one of {@code holder}'s slots, at a range's {@code score}. */
+  private float scoreSlot(Member holder, float score) {
+    if (holder.index.isIndexedAsClaimable) {
+      return ClaimBroker.getSlotPrice(holder, nowMs);
+    }
+    return score > COSTLY_SCORE && holder.account.leaseCount + 1 >= holder.supply.budget
+        ? LAST_SLOT_PRICE
+        : 0;
+  }
+
+  private float scoreSite(ServerIndex.Site site) {
+    boolean isFailing =
+        site.reputation.isBackedOff(nowMs)
+            || (viewer.avoidedSources != null && viewer.avoidedSources.containsSite(site, nowMs));
+    return scoreServerGroup(site.group) + (isFailing ? FAILURE_PENALTY : 0);
+  }
+
+  private float scoreServerGroup(int group) {
+    return scoreGroup(group) + (float) policy.serverPrice();
+  }
+
+  private float scoreServerInSite(Member server) {
+    boolean isFailing = server.isBackedOff(nowMs) || viewer.isAvoiding(server, nowMs);
+    // The small utilization term spreads leases over a site's equal servers.
+    float utilization = (float) server.account.leaseCount / Math.max(1, server.supply.budget);
+    return scoreLoad(server) + 0.01f * utilization + (isFailing ? FAILURE_PENALTY : 0);
+  }
+
+  private static float scoreLoad(Member source) {
+    return LOAD_WEIGHT * source.supply.loadPercent / 100;
+  }
+
+  private boolean isDrained(Member server) {
+    return !policy.drainedGroupNames().isEmpty()
+        && policy.drainedGroupNames().contains(topology.getGroupName(locator.locateMember(server)));
+  }
+
+  private boolean isServerOnly(Member peer) {
+    return !policy.serverOnlyIsps().isEmpty()
+        && policy.serverOnlyIsps().contains(topology.getIspName(locator.locateMember(peer)));
+  }
+}

@@ -1,0 +1,87 @@
+package com.sowatch.core.ranking;
+
+import com.sowatch.alto.Topology;
+import com.sowatch.core.index.Locator;
+import com.sowatch.core.index.ServerIndex;
+import com.sowatch.core.index.SwarmRegistry;
+import com.sowatch.core.member.Member;
+import com.sowatch.core.routing.LocalityKey;
+import com.sowatch.protocol.Demand;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.ServerAddress;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Ranks sources for a viewer that is no member, for operators and descriptors. Reserves nothing.
+ */
+public final class RankingInspector {
+  private static final int EXPLAINED_CANDIDATE_COUNT = 20;
+  private static final int MAX_SPARE_SERVER_COUNT = 64;
+
+  private final Locator locator;
+  private final ServerIndex servers;
+  private final SwarmRegistry swarms;
+  private final Ranker ranker;
+
+  public RankingInspector(
+      Locator locator, ServerIndex servers, SwarmRegistry swarms, Ranker ranker) {
+    this.locator = locator;
+    this.servers = servers;
+    this.swarms = swarms;
+    this.ranker = ranker;
+  }
+
+  public Explanation explain(Endpoint address, int titleId, int piece, long nowMs) {
+    Topology topology = locator.getTopology();
+    List<Explanation.Candidate> candidates =
+        listCandidates(address, titleId, piece, nowMs).stream()
+            .limit(EXPLAINED_CANDIDATE_COUNT)
+            .map(source ->
+                new Explanation.Candidate(
+                    source.peerId,
+                    source.isServer,
+                    topology.getGroupName(locator.locateMember(source)),
+                    ranker.getCost(source),
+                    ranker.scoreSource(source),
+                    ranker.findEndPiece(source),
+                    Math.max(0, source.supply.budget - source.account.leaseCount),
+                    source.supply.loadPercent))
+            .toList();
+    String viewerGroup =
+        topology.getGroupName(topology.findGroup(address.addressHigh(), address.addressLow()));
+    return new Explanation(
+        topology.getVersion(),
+        viewerGroup,
+        swarms.getSwarm(titleId).getHolders(false).countRanges(),
+        candidates);
+  }
+
+  public List<ServerAddress> findServers(Endpoint address, int titleId, long nowMs) {
+    Stream<Member> live =
+        listCandidates(address, titleId, 0, nowMs).stream().filter(source -> source.isServer);
+    return Stream.concat(
+            live,
+            servers
+                .findSpareServers(swarms.getSwarm(titleId))
+                .filter(server -> !ranker.isExcluded(server))
+                .limit(MAX_SPARE_SERVER_COUNT))
+        .distinct()
+        .map(server ->
+            new ServerAddress(
+                server.peerId, server.getSender().getAddress().withPort(server.supply.port)))
+        .toList();
+  }
+
+  private List<Member> listCandidates(Endpoint address, int titleId, int piece, long nowMs) {
+    Member viewer = new Member(0, nowMs);
+    viewer.location.group =
+        locator.getTopology().findGroup(address.addressHigh(), address.addressLow());
+    viewer.location.localityKey =
+        LocalityKey.computeKey(locator.getTopology(), viewer.location.group, 0);
+    viewer.location.locationsVersion = locator.getLocationsVersion();
+    ranker.beginRequest(
+        viewer, new Demand(titleId, piece, 1, 1, 0, false, false), swarms.getSwarm(titleId), nowMs);
+    return ranker.listCandidates();
+  }
+}

@@ -1,0 +1,2 @@
+/** Scoring sources and answering demand. */
+package com.sowatch.core.ranking;

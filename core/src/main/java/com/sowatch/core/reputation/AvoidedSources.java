@@ -1,0 +1,48 @@
+package com.sowatch.core.reputation;
+
+import com.sowatch.core.index.ServerIndex;
+import com.sowatch.core.member.Member;
+import com.sowatch.protocol.FailureKind;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** The sources that recently failed one viewer, and that ranking keeps away from that viewer. */
+public final class AvoidedSources {
+  private static final int CAPACITY = 6;
+  private static final int DURATION_MS = 120_000;
+
+  /** A slow peer is usually just busy for a moment, and may be the only one nearby. */
+  private static final int SLOW_PEER_DURATION_MS = 30_000;
+
+  private record Failure(long sourceId, ServerIndex.@Nullable Site site, long untilMs) {}
+
+  private final ArrayDeque<Failure> failures = new ArrayDeque<>(CAPACITY);
+
+  void addSource(Member source, FailureKind kind, long nowMs) {
+    if (failures.size() == CAPACITY) {
+      failures.removeFirst();
+    }
+    int durationMs =
+        kind == FailureKind.SLOW && !source.isServer ? SLOW_PEER_DURATION_MS : DURATION_MS;
+    failures.add(new Failure(source.peerId, source.index.site, nowMs + durationMs));
+  }
+
+  public boolean containsSource(Member source, long nowMs) {
+    for (Failure failure : failures) {
+      if (failure.sourceId() == source.peerId && nowMs < failure.untilMs()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A server's failure counts against its site, which may be unreachable from this viewer. */
+  public boolean containsSite(ServerIndex.Site site, long nowMs) {
+    for (Failure failure : failures) {
+      if (failure.site() == site && nowMs < failure.untilMs()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

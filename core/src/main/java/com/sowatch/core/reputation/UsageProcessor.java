@@ -1,0 +1,109 @@
+package com.sowatch.core.reputation;
+
+import com.sowatch.core.ShardObserver;
+import com.sowatch.core.index.Locator;
+import com.sowatch.core.index.SwarmRegistry;
+import com.sowatch.core.lease.Lease;
+import com.sowatch.core.lease.LeaseLedger;
+import com.sowatch.core.member.Member;
+import com.sowatch.core.member.MemberRegistry;
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.HeldLease;
+import com.sowatch.protocol.SourceFailure;
+import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.Usage;
+import java.util.Arrays;
+
+/** Turns what a viewer reports about its sources into reputations, bans and metrics. */
+public final class UsageProcessor {
+  private final MemberRegistry members;
+  private final SwarmRegistry swarms;
+  private final Locator locator;
+  private final ShardObserver observer;
+
+  /** Until then, a report may be about a lease that an earlier leader has released. */
+  private final long historyCompleteMs;
+
+  public UsageProcessor(
+      MemberRegistry members,
+      SwarmRegistry swarms,
+      Locator locator,
+      ShardObserver observer,
+      long nowMs) {
+    historyCompleteMs = nowMs + Timing.LEASE_MS;
+    this.members = members;
+    this.swarms = swarms;
+    this.locator = locator;
+    this.observer = observer;
+  }
+
+  /** Call before the leases that {@code usage} omits are released. */
+  public void processUsage(Member viewer, Usage usage, long nowMs) {
+    for (Lease lease : viewer.account.leases) {
+      HeldLease held = LeaseLedger.findHeldLease(usage.leases(), lease);
+      if (held != null && held.deliveredKibibytes() > 0 && lease.source.session.sender != null) {
+        recordDelivery(viewer, lease.source, held.deliveredKibibytes() * 1_024L, usage, nowMs);
+      }
+    }
+    for (SourceFailure failure : usage.failures()) {
+      Member source = members.findMember(failure.sourceId());
+      boolean isTrusted = failure.kind() == FailureKind.CORRUPT && nowMs < historyCompleteMs;
+      if (source != null && source != viewer && (isTrusted || wasAssigned(viewer, source, nowMs))) {
+        recordFailure(viewer, source, failure.kind(), nowMs);
+      }
+    }
+    observer.onUsage(usage);
+  }
+
+  private void recordDelivery(
+      Member viewer, Member source, long byteCount, Usage usage, long nowMs) {
+    if (usage.failures().isEmpty()) {
+      if (source.reputation != null) {
+        source.reputation.recordSuccess(nowMs);
+      }
+      if (source.index.site != null) {
+        source.index.site.reputation.recordSuccess(nowMs);
+      }
+    }
+    observer.onDelivery(
+        locator.getTopology(),
+        locator.locateMember(source),
+        locator.locateMember(viewer),
+        source.isServer,
+        byteCount);
+  }
+
+  /** A source that was abandoned earlier can still turn out to have sent corrupt bytes. */
+  private static boolean wasAssigned(Member viewer, Member source, long nowMs) {
+    return viewer.isAvoiding(source, nowMs)
+        || viewer.account.lastReleasedSourceId == source.peerId
+        || Arrays.stream(viewer.account.leases).anyMatch(lease -> lease.source == source);
+  }
+
+  private void recordFailure(Member viewer, Member source, FailureKind kind, long nowMs) {
+    if (viewer.avoidedSources == null) {
+      viewer.avoidedSources = new AvoidedSources();
+    }
+    viewer.avoidedSources.addSource(source, kind, nowMs);
+    for (Lease lease : viewer.account.leases) {
+      if (lease.source == source) {
+        LeaseLedger.setRetired(lease, true);
+      }
+    }
+    if (source.reputation == null) {
+      source.reputation = new Reputation();
+    }
+    source.reputation.recordFailure(viewer.peerId, nowMs);
+    if (source.index.site != null) {
+      source.index.site.reputation.recordFailure(viewer.peerId, nowMs);
+    } else if (kind == FailureKind.CORRUPT
+        && !source.isServer
+        && source.reputation.recordCorruption(viewer.peerId)) {
+      members.banPeer(source);
+    } else if (kind == FailureKind.UNREACHABLE) {
+      // It has probably left. Its next heartbeat, if there is one, lists it again.
+      source.supply.listableUntilMs = Member.NEVER;
+    }
+    swarms.updateIndexes(source, nowMs);
+  }
+}

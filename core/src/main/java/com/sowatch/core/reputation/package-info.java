@@ -1,0 +1,2 @@
+/** What failure reports do to sources. */
+package com.sowatch.core.reputation;

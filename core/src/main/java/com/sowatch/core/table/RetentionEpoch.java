@@ -1,0 +1,78 @@
+package com.sowatch.core.table;
+
+import com.sowatch.protocol.Timing;
+
+/**
+ * Gives a new leader a lower bound on each source's silence, although heartbeats are not logged.
+ *
+ * <p>An epoch is a sequence of terms. A source's record carries the number of the epoch in which it
+ * was last acknowledged, so a record with an earlier number has been silent throughout the current
+ * epoch. The leaders log the epoch's duration, each adding what its own monotonic clock measures.
+ * Their intervals are disjoint, because an entry is inherited only after it was written.
+ *
+ * <p>An epoch ends at the first election after it has lasted a whole retention period. Under a
+ * stable leader it never ends, so no record is rewritten for its number.
+ */
+public final class RetentionEpoch {
+  /** Numbers wrap around, which can only make a record seem more recent. */
+  public static final int NUMBER_BITS = 6;
+
+  private static final int NUMBER_MASK = (1 << NUMBER_BITS) - 1;
+  private static final int LOG_INTERVAL_MS = 1_000;
+
+  private final RecordWriter writer;
+  private int number;
+
+  /** The logged duration, at most {@link Timing#HOLDINGS_RETENTION_MS}. */
+  private int durationMs;
+
+  private long loggedAtMs;
+
+  public RetentionEpoch(ShardTable table, RecordWriter writer, long nowMs) {
+    this.writer = writer;
+    loggedAtMs = nowMs;
+    table.forEachRecord(
+        ShardTable.Kind.RETENTION_EPOCH,
+        (_, value) -> {
+          number = value.get();
+          durationMs = value.getInt();
+        });
+    if (isComplete()) {
+      number = (number + 1) & NUMBER_MASK;
+      durationMs = 0;
+      writeRecord();
+    }
+  }
+
+  public int getNumber() {
+    return number;
+  }
+
+  /** Returns how long a source whose record has {@code recordNumber} has been silent at least. */
+  public int getMinSilenceMs(int recordNumber) {
+    return switch ((number - recordNumber) & NUMBER_MASK) {
+      case 0 -> 0;
+      case 1 -> durationMs;
+      default -> Timing.HOLDINGS_RETENTION_MS;
+    };
+  }
+
+  public void logDuration(long nowMs) {
+    if (!isComplete() && nowMs - loggedAtMs >= LOG_INTERVAL_MS) {
+      durationMs = (int) Math.min(durationMs + nowMs - loggedAtMs, Timing.HOLDINGS_RETENTION_MS);
+      loggedAtMs = nowMs;
+      writeRecord();
+    }
+  }
+
+  private boolean isComplete() {
+    return durationMs == Timing.HOLDINGS_RETENTION_MS;
+  }
+
+  private void writeRecord() {
+    writer
+        .putRecord(ShardTable.Kind.RETENTION_EPOCH, 0, Byte.BYTES + Integer.BYTES)
+        .put((byte) number)
+        .putInt(durationMs);
+  }
+}

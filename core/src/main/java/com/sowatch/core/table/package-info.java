@@ -1,0 +1,2 @@
+/** The replicated records of a shard. */
+package com.sowatch.core.table;

@@ -1,0 +1,76 @@
+package com.sowatch.core.routing;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.TrackerDirectory;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SplitPlannerTest {
+  private static final int SHARD_COUNT = 8;
+  private static final int TITLE = 3;
+  private static final TrackerDirectory DIRECTORY =
+      new TrackerDirectory(1, Collections.nCopies(SHARD_COUNT, List.of(Endpoint.fromIpv4(1, 1))));
+
+  private final SplitPlanner planner = new SplitPlanner();
+
+  /** 32 equal ISPs, told apart by the top five bits. */
+  private final List<Long> keys =
+      new SplittableRandom(1).longs(512).map(bits -> bits >>> 1).boxed().toList();
+
+  @Test
+  void splitsAGrowingTitleAlongIspLinesBeforeItIsLarge() {
+    Map<Integer, TitleSplit> splits = planSplits(Map.of(), 3_000, 3_000, 0);
+
+    List<TitleSplit.Partition> partitions = splits.get(TITLE).partitions();
+    assertThat(partitions)
+        .extracting(TitleSplit.Partition::shardId)
+        .hasSize(SHARD_COUNT)
+        .doesNotHaveDuplicates();
+    assertThat(partitions).allMatch(partition -> partition.firstKey() % (1L << 58) == 0);
+    assertThat(planSplits(splits, 6_000, 3_000, 1_000)).as("while viewers move").isEqualTo(splits);
+  }
+
+  @Test
+  void titleThatDominatesEveryShardIsSplitEvenly() {
+    TitleSplit split = planSplits(Map.of(), 10_000, 100_000, 0).get(TITLE);
+
+    assertThat(keys.stream().collect(groupingBy(split::findShard, counting())).values())
+        .hasSize(SHARD_COUNT)
+        .allMatch(keyCount -> keyCount <= 1.17 * keys.size() / SHARD_COUNT);
+  }
+
+  @Test
+  void leavesAnOrdinaryTitleWhole() {
+    assertThat(planSplits(Map.of(), 20_000, 20, 0)).isEmpty();
+  }
+
+  @Test
+  void mergesOnlyAfterTheTitleHasStayedCool() {
+    Map<Integer, TitleSplit> splits = planSplits(Map.of(), 100_000, 0, 0);
+
+    assertThat(planSplits(splits, 1_000, 0, 1_000)).isEqualTo(splits);
+    assertThat(planSplits(splits, 1_000, 0, 60_000)).isEqualTo(splits);
+    assertThat(planSplits(splits, 1_000, 0, 130_000)).isEmpty();
+  }
+
+  private Map<Integer, TitleSplit> planSplits(
+      Map<Integer, TitleSplit> splits, int viewerCount, double joinsPerSecond, long nowMs) {
+    var title = new ShardLoad.TitleLoad(TITLE, viewerCount, joinsPerSecond, keys);
+    List<ShardLoad> loads =
+        IntStream.range(0, SHARD_COUNT)
+            .mapToObj(id ->
+                id == DIRECTORY.findShard(TITLE, 0)
+                    ? new ShardLoad(id, 100_000 + viewerCount, joinsPerSecond, List.of(title))
+                    : new ShardLoad(id, 100_000, 0, List.of()))
+            .toList();
+    return planner.planSplits(new RoutingTable(DIRECTORY, splits), loads, nowMs);
+  }
+}
