@@ -30,7 +30,8 @@
 
   <build>
     <plugins>
-      <!-- Error Prone checks every module in one pass, because its warm-up dominates a small one. -->
+      <!-- Error Prone checks every module in one pass, because its warm-up dominates a small one.
+           UnnamedVariable is off, because the SDK is Java 17. -->
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>
         <executions>
@@ -64,7 +65,7 @@
                 <arg>-Werror</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=com.sowatch -XepOpt:NullAway:UnannotatedSubPackages=com.sowatch.protocol.sbe</arg>
+                <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -Xep:UnnamedVariable:OFF -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=com.sowatch -XepOpt:NullAway:UnannotatedSubPackages=com.sowatch.protocol.sbe</arg>
                 <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</arg>
                 <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.file=ALL-UNNAMED</arg>
                 <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.main=ALL-UNNAMED</arg>

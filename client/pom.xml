@@ -13,6 +13,12 @@
   <artifactId>sowatch-client</artifactId>
   <description>The viewer SDK.</description>
 
+  <properties>
+    <!-- Applications embed this module. -->
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.sowatch</groupId>

@@ -13,6 +13,12 @@
   <artifactId>sowatch-protocol</artifactId>
   <description>Messages, their wire format, tokens, tickets and manifests.</description>
 
+  <properties>
+    <!-- Applications embed this module. -->
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.agrona</groupId>

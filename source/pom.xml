@@ -13,6 +13,12 @@
   <artifactId>sowatch-source</artifactId>
   <description>What peers and servers share: tracker links, slot budgets and uploads.</description>
 
+  <properties>
+    <!-- Applications embed this module. -->
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.sowatch</groupId>

@@ -60,7 +60,7 @@ final class CacheWriter {
     if (pendingPieces.contains(id) || inventory.containsPiece(id.titleId(), id.piece())) {
       return;
     }
-    var _ =
+    var unused =
         submitTask(() -> {
           try {
             cache.deletePiece(id);
@@ -85,13 +85,13 @@ final class CacheWriter {
 
   /** Waits for the queued changes. Call it off the event loop, after the last change. */
   void awaitTasks() {
-    lastTask.handle((_, _) -> true).join();
+    lastTask.handle((ignoredValue, ignoredError) -> true).join();
   }
 
   private <T> CompletableFuture<T> submitTask(Callable<T> task) {
     CompletableFuture<T> result =
         lastTask.handleAsync(
-            (_, _) -> {
+            (ignoredValue, ignoredError) -> {
               try {
                 return task.call();
               } catch (Exception e) {

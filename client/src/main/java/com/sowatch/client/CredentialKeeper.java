@@ -65,8 +65,7 @@ final class CredentialKeeper implements AutoCloseable {
   }
 
   void startRenewals(RenewalHandler handler) {
-    renewalThread =
-        Thread.ofVirtual().name("sowatch-renewal").start(() -> renewUntilClosed(handler));
+    renewalThread = DaemonThreads.start("sowatch-renewal", () -> renewUntilClosed(handler));
   }
 
   /** Does not block. */
@@ -96,7 +95,7 @@ final class CredentialKeeper implements AutoCloseable {
         // The jitter spreads the viewers that joined together, or that were rejected together.
         long jitterMs = ThreadLocalRandom.current().nextLong(spacingMs / 2 + 1);
         Thread.sleep(spacingMs);
-        var _ = renewalRequests.tryAcquire(intervalMs - spacingMs, TimeUnit.MILLISECONDS);
+        var unused = renewalRequests.tryAcquire(intervalMs - spacingMs, TimeUnit.MILLISECONDS);
         Thread.sleep(jitterMs);
         try {
           renewCredential(handler);

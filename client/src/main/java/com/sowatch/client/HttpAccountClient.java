@@ -6,6 +6,7 @@ import com.sowatch.protocol.ServiceRequests;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.CredentialGrant;
 import com.sowatch.protocol.content.TitleDescriptor;
+import com.sowatch.source.net.BoundedBody;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -70,9 +71,7 @@ public final class HttpAccountClient implements AccountClient {
     HttpResponse<byte[]> response;
     try {
       ServiceRequests.checkConfidential(serviceUri);
-      var handler =
-          HttpResponse.BodyHandlers.limiting(
-              HttpResponse.BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES);
+      var handler = BoundedBody.createHandler(MAX_RESPONSE_BYTES);
       response = Futures.awaitResult(httpClient.sendAsync(request.build(), handler), TIMEOUT);
     } catch (IOException e) {
       throw new IOException(prefix + ServiceRequests.describeFailure(e), e);

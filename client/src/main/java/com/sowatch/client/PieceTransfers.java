@@ -90,7 +90,7 @@ final class PieceTransfers {
       return;
     }
     PieceId id = new PieceId(transfer.getTitle().id(), transfer.getPiece());
-    var _ =
+    var unused =
         cacheWriter
             .verifyAndStore(id, manifest, stitchSegments(transfer))
             .whenComplete((isVerified, error) ->

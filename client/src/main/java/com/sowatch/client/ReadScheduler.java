@@ -3,6 +3,7 @@ package com.sowatch.client;
 import com.sowatch.client.logic.BufferPolicy;
 import com.sowatch.client.logic.PieceInventory;
 import com.sowatch.client.logic.ViewerAgent;
+import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Title;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +34,7 @@ final class ReadScheduler {
     this.title = title;
     readAheadPieceCount =
         Math.min(
-            Math.ceilDiv(BufferPolicy.FULL_BUFFER_MS, title.pieceDurationMs()),
+            Numbers.ceilDiv(BufferPolicy.FULL_BUFFER_MS, title.pieceDurationMs()),
             cachePieceCount / 2);
   }
 
@@ -79,7 +80,7 @@ final class ReadScheduler {
   /** Call before each poll of the agent. */
   void followOldestWaiter(long nowMs) {
     waiters.removeIf(waiter -> waiter.result().isDone());
-    Waiter oldest = waiters.isEmpty() ? null : waiters.getFirst();
+    Waiter oldest = waiters.isEmpty() ? null : waiters.get(0);
     if (oldest != null && !oldest.equals(followed)) {
       followPiece(oldest.piece(), nowMs);
     } else if (oldest == null && followed != null && followed.result().isCancelled()) {

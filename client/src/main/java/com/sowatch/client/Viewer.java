@@ -141,7 +141,7 @@ public final class Viewer implements AutoCloseable {
   }
 
   private ViewerSettings buildSettings(TitleDescriptor descriptor) {
-    Endpoint tracker = descriptor.trackers().getRoute(0).replicas().getFirst();
+    Endpoint tracker = descriptor.trackers().getRoute(0).replicas().get(0);
     boolean isReachable =
         options.localAddress != null || tracker.toSocketAddress().getAddress().isLoopbackAddress();
     if (!isReachable && options.slotCount > 0) {

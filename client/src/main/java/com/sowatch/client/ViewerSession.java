@@ -13,6 +13,7 @@ import com.sowatch.client.transfer.ManifestFetcher;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.Manifest;
@@ -135,7 +136,7 @@ final class ViewerSession
       }
       useDescriptor(descriptor);
       int capacity =
-          Math.clamp(options.cacheBytes / cache.findMaxPieceBytes(), 1, Integer.MAX_VALUE);
+          Numbers.clamp(options.cacheBytes / cache.findMaxPieceBytes(), 1, Integer.MAX_VALUE);
       inventory.setCapacity(capacity);
       playing =
           new Playing(title, new ReadScheduler(agent, inventory, descriptor.title(), capacity));
@@ -164,7 +165,7 @@ final class ViewerSession
   /** See {@link ReadScheduler#requestPiece}. */
   CompletableFuture<Optional<byte[]>> requestPiece(OpenTitle title, int piece) {
     CompletableFuture<Optional<byte[]>> result = new CompletableFuture<>();
-    var _ =
+    var unused =
         driver
             .submitEvent(nowMs -> {
               if (playing != null && playing.title() == title) {
@@ -200,7 +201,7 @@ final class ViewerSession
   }
 
   void setLoadPercent(int newLoadPercent) {
-    driver.postEvent(_ -> {
+    driver.postEvent(ignored -> {
       loadPercent = newLoadPercent;
       if (agent != null) {
         agent.setLoadPercent(loadPercent);
@@ -222,7 +223,7 @@ final class ViewerSession
     TitleDescriptor descriptor;
     try {
       descriptor = options.account.fetchDescriptor(title.getName(), credentials.getCredential());
-    } catch (TitleWithdrawnException _) {
+    } catch (TitleWithdrawnException e) {
       title.closeAsWithdrawn();
       return;
     }
@@ -231,7 +232,7 @@ final class ViewerSession
       throw new IOException("the descriptor of title " + title.getTitle().id() + " has changed");
     }
     title.setDescriptor(descriptor);
-    driver.postEvent(_ -> {
+    driver.postEvent(ignored -> {
       if (playing != null && playing.title() == title) {
         useDescriptor(descriptor);
       }
@@ -290,16 +291,19 @@ final class ViewerSession
   @Override
   public void requestDescriptor() {
     OpenTitle title = Objects.requireNonNull(playing).title();
-    Thread.startVirtualThread(() -> {
-      try {
-        refreshDescriptor(title);
-      } catch (IOException e) {
-        if (descriptorThrottle.tryAcquire()) {
-          LOGGER.warn("Servers have failed, and the descriptor is unavailable: {}", e.getMessage());
-        }
-        credentials.requestRenewal(); // All of them refuse a credential whose key was removed.
-      }
-    });
+    DaemonThreads.start(
+        "sowatch-descriptor",
+        () -> {
+          try {
+            refreshDescriptor(title);
+          } catch (IOException e) {
+            if (descriptorThrottle.tryAcquire()) {
+              LOGGER.warn(
+                  "Servers have failed, and the descriptor is unavailable: {}", e.getMessage());
+            }
+            credentials.requestRenewal(); // All of them refuse a credential whose key was removed.
+          }
+        });
   }
 
   @Override
@@ -376,7 +380,7 @@ final class ViewerSession
 
   @Override
   public void onPieceDamaged(int titleId, int piece) {
-    driver.postEvent(_ -> {
+    driver.postEvent(ignored -> {
       inventory.removePiece(titleId, piece);
       cacheWriter.deleteIfUnused(new PieceId(titleId, piece));
     });

@@ -36,9 +36,16 @@ public record Endpoint(long addressHigh, long addressLow, int port) {
     if (colonIndex < 0) {
       throw new IllegalArgumentException("endpoint is " + text + "; expected ADDRESS:PORT");
     }
-    return fromAddress(
-        InetAddress.ofLiteral(text.substring(0, colonIndex)),
-        Integer.parseInt(text.substring(colonIndex + 1)));
+    String host = text.substring(0, colonIndex);
+    // A host in brackets is read as an IPv6 literal, and is never looked up in the DNS.
+    String literal =
+        host.startsWith("[") ? host : (host.contains(":") ? "[" : "[::ffff:") + host + "]";
+    try {
+      return fromAddress(
+          InetAddress.getByName(literal), Integer.parseInt(text.substring(colonIndex + 1)));
+    } catch (UnknownHostException e) {
+      throw new IllegalArgumentException("endpoint " + text + " has no valid IP address", e);
+    }
   }
 
   public InetSocketAddress toSocketAddress() {

@@ -43,7 +43,7 @@ public final class ServiceRequests {
       return document.isEmpty()
           ? statusText
           : document.path("error").asString(new String(body, UTF_8));
-    } catch (JacksonException _) {
+    } catch (JacksonException e) {
       return statusText;
     }
   }
@@ -52,14 +52,13 @@ public final class ServiceRequests {
   public static String describeFailure(IOException failure) {
     String description = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-      description =
-          switch (cause) {
-            case ConnectException _ -> "cannot connect";
-            case UnresolvedAddressException _ -> "cannot resolve the host name";
-            case CertPathBuilderException _ ->
-                "its TLS certificate is not trusted; check the trust file";
-            default -> description;
-          };
+      if (cause instanceof ConnectException) {
+        description = "cannot connect";
+      } else if (cause instanceof UnresolvedAddressException) {
+        description = "cannot resolve the host name";
+      } else if (cause instanceof CertPathBuilderException) {
+        description = "its TLS certificate is not trusted; check the trust file";
+      }
     }
     return description;
   }

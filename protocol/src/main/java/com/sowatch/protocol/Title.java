@@ -18,7 +18,7 @@ public record Title(int id, long byteCount, int pieceBytes, int pieceDurationMs)
   }
 
   public int getPieceCount() {
-    return (int) Math.ceilDiv(byteCount, pieceBytes);
+    return (int) Numbers.ceilDiv(byteCount, pieceBytes);
   }
 
   public int getPieceLength(int piece) {

@@ -45,8 +45,8 @@ final class HoldingsLog {
       changes.add(changes.remove(index));
     }
     latestSequence = counter.takeNext();
-    changes.getLast().items = holding.items();
-    changes.getLast().sequence = latestSequence;
+    changes.get(changes.size() - 1).items = holding.items();
+    changes.get(changes.size() - 1).sequence = latestSequence;
   }
 
   boolean containsScope(int scope) {

@@ -3,6 +3,7 @@ package com.sowatch.source;
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Timing;
 import java.util.ArrayList;
 import java.util.List;
@@ -152,7 +153,7 @@ final class SlotAllocator {
     // During the hold, slots that seem available may be in use under an earlier process's budget.
     if (nowMs >= holdUntilMs) {
       share.ownedCount =
-          Math.clamp(countAvailableSlots(share), share.ownedCount, share.reservedCount);
+          Numbers.clamp(countAvailableSlots(share), share.ownedCount, share.reservedCount);
     }
     share.leaseLimit = Math.min(share.ownedCount, renewableCount);
   }
@@ -189,7 +190,7 @@ final class SlotAllocator {
         idleShare -= idleCount * other.getWeight() / totalWeight;
       }
     }
-    return Math.clamp(share.leaseCount + idleShare, 0, countAvailableSlots(share));
+    return Numbers.clamp(share.leaseCount + idleShare, 0, countAvailableSlots(share));
   }
 
   /** Returns the slots that are not reserved for any other shard. */

@@ -4,6 +4,7 @@ import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RangeSet;
@@ -256,7 +257,7 @@ public final class TrackerClient {
     if (exchange.purpose().isListRequest()) {
       // The reports can still get through in a heartbeat, but an extra one would add to an
       // overload.
-      link.dueMs = Math.clamp(link.heartbeatDueMs, nowMs, link.dueMs);
+      link.dueMs = Numbers.clamp(link.heartbeatDueMs, nowMs, link.dueMs);
     } else {
       link.notBeforeMs = link.dueMs;
     }

@@ -3,6 +3,7 @@ package com.sowatch.source;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Route;
 import com.sowatch.protocol.Stamp;
@@ -77,7 +78,7 @@ public final class TrackerLink {
     this.route = route;
     this.holdings = holdings;
     this.share = share;
-    target = route.replicas().getFirst();
+    target = route.replicas().get(0);
     dueMs = nowMs;
   }
 
@@ -182,7 +183,7 @@ public final class TrackerLink {
         && smoothedRoundTripMs > 0
         && pendingExchange != null
         && pendingExchange.purpose().isListRequest()) {
-      timeoutMs = Math.clamp(2L * smoothedRoundTripMs, MIN_LIST_TIMEOUT_MS, timeoutMs);
+      timeoutMs = Numbers.clamp(2L * smoothedRoundTripMs, MIN_LIST_TIMEOUT_MS, timeoutMs);
     }
     dueMs = nowMs + Math.max(timeoutMs, backoffMs);
     return target;
@@ -210,12 +211,12 @@ public final class TrackerLink {
   /** Grows with the time without an answer, so that a slow shard does not get a growing load. */
   private int drawBackoffMs(RandomGenerator random, long nowMs) {
     int minMs = isOutageExpected ? UNREACHABLE_AFTER_MS : 0;
-    int limitMs = Math.clamp(nowMs - unansweredSinceMs, minMs, MAX_BACKOFF_MS);
+    int limitMs = Numbers.clamp(nowMs - unansweredSinceMs, minMs, MAX_BACKOFF_MS);
     return limitMs == 0 ? 0 : random.nextInt(limitMs / 2, limitMs);
   }
 
   private int getTimeoutMs() {
-    return Math.clamp(2L * smoothedRoundTripMs, MIN_TIMEOUT_MS, MAX_TIMEOUT_MS);
+    return Numbers.clamp(2L * smoothedRoundTripMs, MIN_TIMEOUT_MS, MAX_TIMEOUT_MS);
   }
 
   /**
@@ -223,7 +224,7 @@ public final class TrackerLink {
    * also followed a hint. A tracker that knows no leader names itself.
    */
   void onNotLeader(int retryAfterMs, long nowMs) {
-    Endpoint hint = route.replicas().getFirst();
+    Endpoint hint = route.replicas().get(0);
     boolean isNewHint = !hint.equals(target);
     target = hint;
     hasTargetRefused = true;

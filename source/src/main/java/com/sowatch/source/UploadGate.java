@@ -102,7 +102,7 @@ public final class UploadGate {
     slotCount = newSlotCount;
     while (slots.size() > slotCount) {
       if (!abortNewest(Slot::isDirect)) {
-        abortNewest(_ -> true);
+        abortNewest(ignored -> true);
       }
     }
   }

@@ -83,8 +83,7 @@ final class DirectServers {
       failures = new ArrayList<>(failures);
       failures.add(new Failure(server.getEndpoint(), nowMs));
     }
-    if (server instanceof DirectSource(ServerAddress address)
-        && address.equals(servers.get(index))) {
+    if (server instanceof DirectSource direct && direct.address().equals(servers.get(index))) {
       index = (index + 1) % servers.size();
     }
   }

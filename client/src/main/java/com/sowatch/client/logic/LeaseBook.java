@@ -7,6 +7,7 @@ import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.HeldLease;
 import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.RangeExtension;
 import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.SourceList;
@@ -123,7 +124,7 @@ final class LeaseBook implements SourceSelector {
     LeasedSource lease = (LeasedSource) source;
     lease.isBusy = false;
     lease.deliveredBytes += deliveredBytes;
-    dropLeases(_ -> false);
+    dropLeases(ignored -> false);
   }
 
   @Override
@@ -133,7 +134,7 @@ final class LeaseBook implements SourceSelector {
     dropLeases(lease -> lease.getSourceId() == source.getSourceId());
     if (failure != null) {
       if (failures.size() == Limits.MAX_FAILURE_COUNT) {
-        failures.removeFirst();
+        failures.remove(0);
       }
       failures.add(
           new PendingFailure(
@@ -252,7 +253,7 @@ final class LeaseBook implements SourceSelector {
         held.add(
             new HeldLease(
                 lease.getLeaseId(),
-                Math.clamp(Math.ceilDiv(lease.deliveredBytes, 1_024), 0, Integer.MAX_VALUE)));
+                Numbers.clamp(Numbers.ceilDiv(lease.deliveredBytes, 1_024), 0, Integer.MAX_VALUE)));
         lease.deliveredBytes = 0;
       }
     }

@@ -1,5 +1,7 @@
 package com.sowatch.client.logic;
 
+import com.sowatch.protocol.Numbers;
+
 /**
  * Estimates the round trip to a source that the viewer has not yet used. The trackers' replies show
  * the delay of the viewer's own link, and transfers that began late show that of distant sources.
@@ -27,7 +29,7 @@ final class PathLatency {
 
   void recordTrackerRoundTrip(long sampleMs) {
     int limitMs = trackerRoundTripMs < 0 ? MAX_ROUND_TRIP_MS : trackerRoundTripMs + MAX_INCREASE_MS;
-    trackerRoundTripMs = Math.clamp(sampleMs, 0, limitMs);
+    trackerRoundTripMs = Numbers.clamp(sampleMs, 0, limitMs);
   }
 
   /** The first byte of a transfer takes two round trips. */
@@ -48,7 +50,7 @@ final class PathLatency {
   }
 
   private static int computeEstimateMs(int previousMs, long sampleMs) {
-    return Math.clamp(
+    return Numbers.clamp(
         sampleMs, previousMs - previousMs / DECAY_TRANSFER_COUNT, MAX_SOURCE_ROUND_TRIP_MS);
   }
 }

@@ -3,6 +3,7 @@ package com.sowatch.client.logic;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.HeldLease;
 import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.Title;
@@ -134,7 +135,7 @@ public final class PieceFetcher {
     double slotCount =
         monitor.getSlotTimeMs(title.pieceBytes())
             / (MAX_SLOT_UTILIZATION * title.pieceDurationMs());
-    return Math.clamp((long) Math.ceil(slotCount), 1, Limits.MAX_LIST_SIZE);
+    return Numbers.clamp((long) Math.ceil(slotCount), 1, Limits.MAX_LIST_SIZE);
   }
 
   Usage takeUsage(List<HeldLease> leases, List<SourceFailure> failures) {
@@ -145,7 +146,7 @@ public final class PieceFetcher {
             failures,
             reportedCount,
             Math.min(latePieceCount, reportedCount),
-            Math.clamp(directBytes / 1_024, 0, Integer.MAX_VALUE));
+            Numbers.clamp(directBytes / 1_024, 0, Integer.MAX_VALUE));
     pieceCount = 0;
     latePieceCount = 0;
     directBytes = 0;

@@ -4,6 +4,7 @@ import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.RangeSet;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -137,7 +138,9 @@ public final class PieceInventory {
 
   /** Returns the titles with reported pieces, most recently added first. */
   public List<Integer> getTitleIds() {
-    return reportedRuns.reversed().stream().map(run -> run.titleId).distinct().toList();
+    List<Run> newestFirst = new ArrayList<>(reportedRuns);
+    Collections.reverse(newestFirst);
+    return newestFirst.stream().map(run -> run.titleId).distinct().toList();
   }
 
   /** Adds the verified pieces from {@code start} to {@code end}, exclusive, as the newest. */
@@ -154,7 +157,7 @@ public final class PieceInventory {
     RangeSet pieces = getReportedPieces(titleId);
     for (int piece = start; piece < end; piece++) {
       if (!pieces.contains(piece)) {
-        Run last = reportedRuns.isEmpty() ? null : reportedRuns.getLast();
+        Run last = reportedRuns.isEmpty() ? null : reportedRuns.get(reportedRuns.size() - 1);
         if (last != null && last.titleId == titleId && last.end == piece) {
           last.end++;
         } else {

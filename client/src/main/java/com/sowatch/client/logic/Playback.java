@@ -1,6 +1,7 @@
 package com.sowatch.client.logic;
 
 import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Title;
 
@@ -39,8 +40,8 @@ final class Playback {
 
   /** Returns the first piece whose turn is at or after {@code nowMs}. */
   int findNextTurn(long nowMs) {
-    long turnCount = Math.ceilDiv(nowMs - anchorTurnMs, title.pieceDurationMs());
-    return Math.clamp(anchorPiece + turnCount, anchorPiece, title.getPieceCount());
+    long turnCount = Numbers.ceilDiv(nowMs - anchorTurnMs, title.pieceDurationMs());
+    return Numbers.clamp(anchorPiece + turnCount, anchorPiece, title.getPieceCount());
   }
 
   void setTurn(int piece, long turnMs) {

@@ -83,9 +83,9 @@ final class ServerSearch {
 
   /** Times requests out and starts the next one. Returns when to poll next at the latest. */
   long poll(long nowMs) {
-    while (!openRequests.isEmpty() && nowMs >= openRequests.getFirst().startedMs + TIMEOUT_MS) {
-      environment.cancelTransfer(openRequests.getFirst());
-      onRequestFailed(openRequests.getFirst(), FailureKind.UNREACHABLE, nowMs);
+    while (!openRequests.isEmpty() && nowMs >= openRequests.get(0).startedMs + TIMEOUT_MS) {
+      environment.cancelTransfer(openRequests.get(0));
+      onRequestFailed(openRequests.get(0), FailureKind.UNREACHABLE, nowMs);
     }
     if (requestCount > 0 && servers.tryRequestDescriptor(nowMs)) {
       environment.requestDescriptor();

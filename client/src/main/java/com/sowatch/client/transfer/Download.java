@@ -64,7 +64,7 @@ public final class Download {
     if (!isEnded) {
       isEnded = true;
       if (channel != null) {
-        var _ = channel.close();
+        var unused = channel.close();
       }
     }
   }

@@ -89,7 +89,7 @@ public final class Downloader {
     ChannelFuture connecting =
         bootstrap.clone().handler(initializer).connect(download.source.toSocketAddress());
     download.channel = connecting.channel();
-    var _ =
+    var unused =
         connecting.addListener(result -> {
           if (result.isSuccess()) {
             connecting.channel().pipeline().get(Connection.class).sendRequest(download);
@@ -123,7 +123,8 @@ public final class Downloader {
       if (next.offset > 0) {
         request.headers().set(HttpHeaderNames.RANGE, "bytes=" + next.offset + "-");
       }
-      var _ = channel.writeAndFlush(request).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+      var unused =
+          channel.writeAndFlush(request).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }
 
     @Override
@@ -176,7 +177,7 @@ public final class Downloader {
     }
 
     void closeChannel() {
-      var _ = channel.close();
+      var unused = channel.close();
     }
 
     private void becomeIdle() {

@@ -41,7 +41,7 @@ public final class ManifestFetcher {
   /** Callable on any thread. The manifest has been checked against the descriptor. */
   public CompletableFuture<Manifest> fetchManifest() {
     eventLoop.execute(this::askNextServer);
-    return result.whenComplete((_, _) ->
+    return result.whenComplete((ignoredValue, ignoredError) ->
         eventLoop.execute(() -> {
           cancelTimer();
           downloads.forEach(Download::cancel);

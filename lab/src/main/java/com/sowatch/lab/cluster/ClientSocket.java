@@ -13,9 +13,9 @@ import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.auth.SessionKey;
 import com.sowatch.protocol.auth.SessionKeyDeriver;
 import com.sowatch.protocol.auth.Token;
-import com.sowatch.protocol.wire.AesGcm;
 import com.sowatch.protocol.wire.ClientCodec;
 import com.sowatch.source.net.UdpSocket;
+import com.sowatch.tracker.crypto.Ciphers;
 import io.netty.channel.ManualIoEventLoop;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -44,7 +44,7 @@ final class ClientSocket implements AutoCloseable {
   private final ManualIoEventLoop loop =
       new ManualIoEventLoop(Thread.currentThread(), UdpSocket.createIoHandlerFactory());
   private final UdpSocket socket;
-  private final ClientCodec codec = new ClientCodec(AesGcm.createConfigured());
+  private final ClientCodec codec = new ClientCodec(Ciphers.createConfigured());
   private final SessionKeyDeriver deriver;
   private final RecentKeys recentKeys = new RecentKeys();
   private final int keyId;

@@ -126,7 +126,7 @@ public final class KeyRing {
     SortedMap<Integer, byte[]> inactive = new TreeMap<>(derived.secrets());
     inactive.remove(derived.activeKeyId());
     List<byte[]> secrets = new ArrayList<>(inactive.values());
-    secrets.addFirst(derived.getActiveSecret());
+    secrets.add(0, derived.getActiveSecret());
     return secrets;
   }
 

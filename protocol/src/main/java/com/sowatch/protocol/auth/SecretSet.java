@@ -46,7 +46,7 @@ record SecretSet(SortedMap<Integer, byte[]> secrets, int activeKeyId) {
   /** Returns the set with the same ids whose secrets serve only the purpose {@code label}. */
   SecretSet deriveSet(String label) {
     SortedMap<Integer, byte[]> derived = new TreeMap<>(secrets);
-    derived.replaceAll((_, secret) -> Hmac.deriveKey(secret, label));
+    derived.replaceAll((keyId, secret) -> Hmac.deriveKey(secret, label));
     return new SecretSet(derived, activeKeyId);
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Title;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -74,7 +75,7 @@ public final class Manifest {
   public static int getEncodedLength(long byteCount, int pieceBytes) {
     Arguments.checkRange("pieceBytes", pieceBytes, 1, Title.MAX_PIECE_BYTES);
     Arguments.checkRange("byteCount", byteCount, 1, (long) pieceBytes * Limits.MAX_PIECE_COUNT);
-    return HEADER_BYTES + HASH_BYTES * (int) Math.ceilDiv(byteCount, pieceBytes);
+    return HEADER_BYTES + HASH_BYTES * (int) Numbers.ceilDiv(byteCount, pieceBytes);
   }
 
   /** Returns the SHA-256 of the remaining bytes, without consuming them. */

@@ -15,23 +15,6 @@ public interface AesGcm {
     return new JdkAesGcm();
   }
 
-  /**
-   * Returns the JDK's implementation, or Nettle's with {@code -Dsowatch.nettle=true}.
-   *
-   * <p>Nettle saves 3 to 7% of a serving thread's CPU and half of its allocation
-   * (journal/tracker-speed.md). It is off by default because it needs a system library; turn it on
-   * for trackers and generators whose CPU limits the number of viewers.
-   *
-   * @throws IllegalStateException if Nettle is selected and cannot be used
-   */
-  static AesGcm createConfigured() {
-    if (!Boolean.getBoolean("sowatch.nettle")) {
-      return createDefault();
-    }
-    Nettle.checkLibrary();
-    return new NettleAesGcm();
-  }
-
   /** Writes the ciphertext and the tag after the nonce. */
   void encrypt(SessionKey key, byte[] datagram, int headerLength, byte[] plaintext, int length);
 

@@ -1,6 +1,7 @@
 package com.sowatch.protocol.wire;
 
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.RejectedException;
@@ -41,7 +42,7 @@ public final class ClientCodec {
     int length = exchangeFormat.encodeExchange(exchange, cipher.startPlaintext());
     int minLength =
         Math.max(cipher.getUnpaddedLength(length), Datagrams.getMinRequestLength(exchange));
-    int paddedLength = Math.ceilDiv(minLength, lengthMultiple) * lengthMultiple;
+    int paddedLength = Numbers.ceilDiv(minLength, lengthMultiple) * lengthMultiple;
     return cipher.sealDatagram(
         credential.sessionKey(), length, Math.min(paddedLength, Datagrams.MAX_BYTES));
   }

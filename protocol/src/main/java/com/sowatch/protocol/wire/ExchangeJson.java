@@ -114,7 +114,8 @@ public final class ExchangeJson {
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .changeDefaultPropertyInclusion(
                 all -> all.withValueInclusion(JsonInclude.Include.NON_NULL))
-            .changeDefaultNullHandling(_ -> JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL));
+            .changeDefaultNullHandling(
+                ignored -> JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL));
     for (Class<?> optionalPart :
         List.of(
             Offer.class,

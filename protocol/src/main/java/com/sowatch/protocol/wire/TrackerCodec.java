@@ -21,12 +21,17 @@ public final class TrackerCodec {
   private final SessionKeyDeriver deriver;
 
   public TrackerCodec(KeyRing keyRing) {
-    this(keyRing, NonceSequence.startAtRandom());
+    this(keyRing, AesGcm.createDefault());
+  }
+
+  public TrackerCodec(KeyRing keyRing, AesGcm aesGcm) {
+    deriver = keyRing.createDeriver();
+    cipher = new DatagramCipher(aesGcm, NonceSequence.startAtRandom());
   }
 
   TrackerCodec(KeyRing keyRing, NonceSequence nonces) {
     deriver = keyRing.createDeriver();
-    cipher = new DatagramCipher(AesGcm.createConfigured(), nonces);
+    cipher = new DatagramCipher(nonces);
   }
 
   /** Returns the peer id that {@code datagram} claims, unauthenticated; 0 if it is too short. */

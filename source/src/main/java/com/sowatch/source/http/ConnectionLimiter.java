@@ -4,7 +4,6 @@ import io.netty.channel.Channel;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 import java.util.Set;
 
 /**
@@ -13,7 +12,7 @@ import java.util.Set;
  */
 final class ConnectionLimiter {
   private final Set<Channel> channels = new HashSet<>();
-  private final SequencedSet<Channel> idleChannels = new LinkedHashSet<>();
+  private final Set<Channel> idleChannels = new LinkedHashSet<>();
   private final int maxConnectionCount;
   private boolean isClosed;
 
@@ -25,9 +24,10 @@ final class ConnectionLimiter {
     channels.add(channel);
     idleChannels.add(channel);
     if (isClosed || channels.size() > maxConnectionCount) {
-      Channel oldest = idleChannels.removeFirst();
+      Channel oldest = idleChannels.iterator().next();
+      idleChannels.remove(oldest);
       channels.remove(oldest);
-      var _ = oldest.close();
+      var unused = oldest.close();
     }
   }
 
@@ -46,7 +46,7 @@ final class ConnectionLimiter {
   synchronized void closeConnections() {
     isClosed = true;
     for (Channel channel : List.copyOf(channels)) {
-      var _ = channel.close();
+      var unused = channel.close();
     }
   }
 }

@@ -99,7 +99,7 @@ public final class PieceServer implements AutoCloseable {
   /** Stops listening, and aborts every upload. */
   @Override
   public void close() {
-    var _ = listener.close().awaitUninterruptibly();
+    var unused = listener.close().awaitUninterruptibly();
     limiter.closeConnections();
   }
 }

@@ -115,7 +115,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     ByteRange range =
         ByteRange.parseHeader(request.headers().get(HttpHeaderNames.RANGE), piece.getLength());
     if (!range.isSatisfiable()) {
-      var _ = channel.write(buildRangeResponse(range));
+      var unused = channel.write(buildRangeResponse(range));
       finishResponse(LastHttpContent.EMPTY_LAST_CONTENT);
       return;
     }
@@ -166,7 +166,8 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
   }
 
   private void finishResponse(LastHttpContent lastPart) {
-    var _ = channel.writeAndFlush(lastPart).addListener(write -> onResponseSent(write.isSuccess()));
+    var unused =
+        channel.writeAndFlush(lastPart).addListener(write -> onResponseSent(write.isSuccess()));
   }
 
   private void onResponseSent(boolean isSuccess) {
@@ -190,7 +191,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
   }
 
   private void closeChannel() {
-    var _ = channel.close();
+    var unused = channel.close();
   }
 
   private void setTimer(Runnable action, long delayMs) {
@@ -278,8 +279,8 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
         return;
       }
       region = opened;
-      var _ = channel.write(buildRangeResponse(range));
-      var _ = channel.write(opened, channel.voidPromise());
+      var unused = channel.write(buildRangeResponse(range));
+      var unusedBody = channel.write(opened, channel.voidPromise());
       finishResponse(LastHttpContent.EMPTY_LAST_CONTENT);
     }
 

@@ -10,7 +10,7 @@ public final class EnumCounters<E extends Enum<E>> {
 
   public EnumCounters(Class<E> type) {
     counters = new LongAdder[type.getEnumConstants().length];
-    Arrays.setAll(counters, _ -> new LongAdder());
+    Arrays.setAll(counters, ignored -> new LongAdder());
   }
 
   public void incrementCount(E key) {

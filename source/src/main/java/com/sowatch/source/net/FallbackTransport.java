@@ -15,7 +15,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -43,7 +43,7 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
   private final HttpsTransport https;
 
   /** The latest distinct recipients, the newest last. One of them alone might be down. */
-  private final SequencedSet<Endpoint> probeTargets = new LinkedHashSet<>();
+  private final Set<Endpoint> probeTargets = new LinkedHashSet<>();
 
   private volatile Credential credential;
   private int unansweredCount;
@@ -89,9 +89,10 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
     if (unansweredCount == 0) {
       silentSinceMs = nowMs;
     }
-    probeTargets.addLast(tracker);
+    probeTargets.remove(tracker);
+    probeTargets.add(tracker);
     if (probeTargets.size() > MAX_PROBE_TARGET_COUNT) {
-      probeTargets.removeFirst();
+      probeTargets.remove(probeTargets.iterator().next());
     }
     boolean isSilent =
         unansweredCount >= MIN_UNANSWERED_COUNT && nowMs - silentSinceMs >= MIN_SILENCE_MS;

@@ -83,9 +83,7 @@ final class HttpsTransport implements AutoCloseable {
             .header("Content-Type", "application/json")
             .POST(HttpRequest.BodyPublishers.ofByteArray(ExchangeJson.encodeExchange(exchange)))
             .build();
-    var bodyHandler =
-        HttpResponse.BodyHandlers.limiting(
-            HttpResponse.BodyHandlers.ofByteArray(), ExchangeJson.MAX_BYTES);
+    var bodyHandler = BoundedBody.createHandler(ExchangeJson.MAX_BYTES);
     if (httpClient == null) {
       httpClient = httpClientFactory.get();
     }
@@ -94,7 +92,7 @@ final class HttpsTransport implements AutoCloseable {
     // A request's own timeout would not cover the body; cancelling aborts the whole exchange.
     var timer =
         loop.schedule(() -> pending.cancel(true), TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-    var _ =
+    var unused =
         pending.whenCompleteAsync(
             (response, error) -> {
               timer.cancel(false);

@@ -18,7 +18,7 @@ public final class RejectionLog {
   public void recordRejection(RejectedException rejection, InetSocketAddress sender) {
     RejectionCause cause = rejection.getRejectionCause();
     counts.incrementCount(cause);
-    if (throttles.computeIfAbsent(cause, _ -> new LogThrottle()).tryAcquire()) {
+    if (throttles.computeIfAbsent(cause, ignored -> new LogThrottle()).tryAcquire()) {
       LOGGER.warn(
           "Rejected a message from {}: {} ({} {} so far)",
           sender,

@@ -1,5 +1,6 @@
 package com.sowatch.source.runtime;
 
+import com.sowatch.protocol.Numbers;
 import io.netty.channel.EventLoop;
 import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +36,7 @@ public final class AgentDriver {
    * agent's callbacks.
    */
   public void postEvent(LongConsumer event) {
-    var _ = submitEvent(event);
+    var unused = submitEvent(event);
   }
 
   /** As {@link #postEvent}; the future fails if the event throws or the driver has stopped. */
@@ -56,7 +57,7 @@ public final class AgentDriver {
               isStopped = true;
               lastEvent.accept(nowMs);
             })
-        .exceptionally(_ -> null)
+        .exceptionally(ignored -> null)
         .join();
   }
 
@@ -69,7 +70,7 @@ public final class AgentDriver {
     long nextMs = nowMs + MAX_POLL_INTERVAL_MS;
     try {
       event.accept(nowMs);
-      nextMs = Math.clamp(poll.applyAsLong(nowMs), nowMs + 1, nextMs);
+      nextMs = Numbers.clamp(poll.applyAsLong(nowMs), nowMs + 1, nextMs);
       result.complete(null);
     } catch (RuntimeException e) {
       LOGGER.error("An event of the agent failed", e);
@@ -79,7 +80,7 @@ public final class AgentDriver {
       timer.cancel(false);
     }
     if (!isStopped) {
-      Runnable onTimer = () -> runEvent(_ -> {}, new CompletableFuture<>());
+      Runnable onTimer = () -> runEvent(ignored -> {}, new CompletableFuture<>());
       timer = eventLoop.schedule(onTimer, nextMs - MonotonicClock.readMs(), TimeUnit.MILLISECONDS);
     }
   }

@@ -37,7 +37,13 @@ public final class IoThreads implements AutoCloseable {
   /** Call after closing everything that uses the threads. */
   @Override
   public void close() {
-    diskExecutor.close();
-    var _ = eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    diskExecutor.shutdown();
+    try {
+      diskExecutor.awaitTermination(Long.MAX_VALUE, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      diskExecutor.shutdownNow();
+      Thread.currentThread().interrupt();
+    }
+    var unused = eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 }

@@ -3,9 +3,9 @@ package com.sowatch.source.storage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -24,7 +24,7 @@ public final class PieceVerifier {
   private record Key(StoredPiece piece, FileStamp stamp) {}
 
   /** Oldest first. */
-  private final SequencedMap<Key, Long> verifiedNs = new LinkedHashMap<>();
+  private final Map<Key, Long> verifiedNs = new LinkedHashMap<>();
 
   /** Opens the piece's file; throws {@link StoredPiece.DamagedException} if the piece is wrong. */
   public FileChannel openVerifiedFile(StoredPiece piece) throws IOException {
@@ -47,15 +47,16 @@ public final class PieceVerifier {
 
   private synchronized boolean isVerified(Key key) {
     long nowNs = System.nanoTime();
-    for (Map.Entry<Key, Long> oldest;
-        (oldest = verifiedNs.firstEntry()) != null
-            && (nowNs - oldest.getValue() > VALIDITY_NS || verifiedNs.size() > MAX_ENTRY_COUNT); ) {
-      verifiedNs.pollFirstEntry();
+    for (Iterator<Long> oldest = verifiedNs.values().iterator();
+        oldest.hasNext()
+            && (nowNs - oldest.next() > VALIDITY_NS || verifiedNs.size() > MAX_ENTRY_COUNT); ) {
+      oldest.remove();
     }
     return verifiedNs.containsKey(key);
   }
 
   private synchronized void markVerified(Key key) {
-    verifiedNs.putLast(key, System.nanoTime());
+    verifiedNs.remove(key);
+    verifiedNs.put(key, System.nanoTime());
   }
 }

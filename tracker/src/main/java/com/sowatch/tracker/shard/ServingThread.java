@@ -17,6 +17,7 @@ import com.sowatch.protocol.wire.TrackerCodec;
 import com.sowatch.source.net.LogThrottle;
 import com.sowatch.source.net.UdpSocket;
 import com.sowatch.source.runtime.MonotonicClock;
+import com.sowatch.tracker.crypto.Ciphers;
 import com.sowatch.tracker.shard.ClientSender.DatagramSender;
 import com.sowatch.tracker.shard.ClientSender.FutureSender;
 import com.sowatch.tracker.shard.DataPlaneMetrics.DropCause;
@@ -99,7 +100,7 @@ final class ServingThread implements UdpSocket.Receiver {
     this.loop = loop;
     this.socket = socket;
     keyRing = node.keyRing;
-    codec = new TrackerCodec(keyRing);
+    codec = new TrackerCodec(keyRing, Ciphers.createConfigured());
     meter = new LoadMeter(node.metrics.addBusyCounter(), lastCycleMs);
     saturation = new SaturationDetector(meter, new SplittableRandom());
     received =
@@ -380,7 +381,7 @@ final class ServingThread implements UdpSocket.Receiver {
   private TrackerCodec getCodec() {
     if (keyRing != node.keyRing) {
       keyRing = node.keyRing;
-      codec = new TrackerCodec(keyRing);
+      codec = new TrackerCodec(keyRing, Ciphers.createConfigured());
     }
     return codec;
   }

@@ -1,9 +1,11 @@
-package com.sowatch.protocol.wire;
+package com.sowatch.tracker.crypto;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import com.sowatch.protocol.auth.SessionKey;
+import com.sowatch.protocol.wire.AesGcm;
+import com.sowatch.protocol.wire.Datagrams;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;

@@ -1,9 +1,11 @@
-package com.sowatch.protocol.wire;
+package com.sowatch.tracker.crypto;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThatCode;
 
 import com.sowatch.protocol.auth.SessionKey;
+import com.sowatch.protocol.wire.AesGcm;
+import com.sowatch.protocol.wire.Datagrams;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;

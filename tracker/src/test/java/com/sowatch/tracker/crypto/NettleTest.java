@@ -1,4 +1,4 @@
-package com.sowatch.protocol.wire;
+package com.sowatch.tracker.crypto;
 
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 

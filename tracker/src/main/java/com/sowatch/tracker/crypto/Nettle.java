@@ -1,4 +1,4 @@
-package com.sowatch.protocol.wire;
+package com.sowatch.tracker.crypto;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
