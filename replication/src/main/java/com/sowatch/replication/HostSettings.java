@@ -11,8 +11,8 @@ import java.time.Duration;
  * @param nodeId at least 0; the data directory is bound to it
  * @param dataDirectory created if missing, and used by nothing else
  * @param bindAddress port 0 picks a free port
- * @param electionTimeout a follower starts an election after 1 to 1.5 times this much silence, or 2
- *     to 2.3 times if the leader still accepts connections
+ * @param electionTimeout a follower starts an election after 0.4 to 0.6 times this much silence, or
+ *     after twice as much if the leader still accepts connections
  * @param snapshotThresholdBytes a replica takes a snapshot after about this many bytes of entries,
  *     or after four times the size of its last snapshot if that is larger
  */

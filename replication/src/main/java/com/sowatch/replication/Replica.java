@@ -1,5 +1,6 @@
 package com.sowatch.replication;
 
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -34,14 +35,27 @@ public interface Replica {
   /** Returns the node id of the last known leader, or {@link #NO_LEADER}. One volatile read. */
   int getLeaderId();
 
+  /**
+   * Returns the time since this replica last heard from a leader, led or started; 0 while it leads.
+   * Takes no lock.
+   */
+  long getLeaderSilenceMs();
+
+  /**
+   * Names the member that should win the election if the leader fails, or {@link #NO_LEADER} for
+   * none. Call it on every replica. Another member wins if the successor is down or behind.
+   */
+  void setSuccessor(int nodeId);
+
   /** Returns the status for operators. May wait for a lock, so avoid it on a serving thread. */
   ReplicaStatus getStatus();
 
   /**
    * Changes the members, on the leader only. Each added node must have started the group; it counts
-   * toward the quorum once it has caught up.
+   * toward the quorum once it has caught up. After {@code timeout} the leader steps down, which
+   * cancels the change or leaves it to the next leader.
    */
-  CompletableFuture<Void> changeMembers(Set<Integer> memberIds);
+  CompletableFuture<Void> changeMembers(Set<Integer> memberIds, Duration timeout);
 
   /** Transfers leadership, on the leader only. Completes when {@code nodeId} leads. */
   CompletableFuture<Void> transferLeadership(int nodeId);

@@ -111,12 +111,17 @@ public final class ReplicationHost implements AutoCloseable {
    * join the group again, but will not create a new group with the same id.
    */
   public synchronized void removeGroup(String groupId) throws IOException {
+    stopGroup(groupId);
+    dataDirectory.deleteReplica(groupId);
+  }
+
+  /** Stops a replica and keeps its data. A following {@link #startGroup} ends a quarantine. */
+  public synchronized void stopGroup(String groupId) {
     checkGroupId(groupId);
     RaftReplica replica = replicas.remove(groupId);
     if (replica != null) {
       replica.stop();
     }
-    dataDirectory.deleteReplica(groupId);
   }
 
   /** Returns the status of every started replica, ordered by group id. */

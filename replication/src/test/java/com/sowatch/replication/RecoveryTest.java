@@ -1,5 +1,6 @@
 package com.sowatch.replication;
 
+import static com.sowatch.replication.TestCluster.WAIT_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -134,7 +135,7 @@ class RecoveryTest extends ClusterFixture {
     commitAndBackUpNode2();
     cluster.startNode(4, Set.of(), new RecordingStateMachine());
     cluster.startNode(5, Set.of(), new RecordingStateMachine());
-    cluster.runOnLeader(leader -> leader.changeMembers(Set.of(2, 4, 5)));
+    cluster.runOnLeader(leader -> leader.changeMembers(Set.of(2, 4, 5), WAIT_TIMEOUT));
     cluster.stopNodes(1, 3);
     cluster.commitEntries(10);
     cluster.waitForConvergence(2, 4, 5);

@@ -32,8 +32,8 @@ final class TestCluster implements AutoCloseable {
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
   static final Duration ELECTION_TIMEOUT = Duration.ofMillis(300);
   static final int ENTRY_BYTES = 1000;
+  static final Duration WAIT_TIMEOUT = Duration.ofSeconds(30);
 
-  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(30);
   private static final int MAX_ENTRIES_IN_FLIGHT = 50;
 
   record Node(int id, ReplicationHost host, Replica replica, RecordingStateMachine state) {}
@@ -44,11 +44,16 @@ final class TestCluster implements AutoCloseable {
   private final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
   private final Set<List<Integer>> blockedPairs = ConcurrentHashMap.newKeySet();
   private long snapshotThresholdBytes = HostSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES;
+  private Duration electionTimeout = ELECTION_TIMEOUT;
   private int committedCount;
   private long lastCommitTerm;
 
   TestCluster(Path directory) {
     this.directory = directory;
+  }
+
+  void useElectionTimeout(Duration timeout) {
+    electionTimeout = timeout;
   }
 
   void useRareSnapshots() {
@@ -77,7 +82,7 @@ final class TestCluster implements AutoCloseable {
                 ANY_LOOPBACK_PORT,
                 IDENTITY,
                 targetId -> getProxy(nodeId, targetId).getAddress(),
-                ELECTION_TIMEOUT,
+                electionTimeout,
                 snapshotThresholdBytes));
     try {
       var node = new Node(nodeId, host, host.startGroup(GROUP_ID, initialMemberIds, state), state);

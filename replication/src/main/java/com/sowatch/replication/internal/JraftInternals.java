@@ -1,33 +1,138 @@
 package com.sowatch.replication.internal;
 
-import org.apache.commons.lang3.reflect.FieldUtils;
-import org.apache.commons.lang3.reflect.MethodUtils;
+import static java.lang.invoke.MethodType.methodType;
 
-/** Reaches the few members of JRaft's objects that have no public accessor. */
+import com.alipay.sofa.jraft.FSMCaller;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.Replicator;
+import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;
+import com.alipay.sofa.jraft.util.Utils;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayDeque;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledFuture;
+import java.util.function.UnaryOperator;
+import org.apache.commons.lang3.function.Failable;
+
+/**
+ * The only class that uses non-public members of JRaft. It resolves each by name and type when it
+ * is initialized, so an incompatible JRaft fails the start, not a later recovery.
+ */
 public final class JraftInternals {
+  private static final VarHandle FSM_CALLER =
+      findField(NodeImpl.class, "fsmCaller", FSMCaller.class);
+  private static final VarHandle LOG_MANAGER =
+      findField(NodeImpl.class, "logManager", LogManager.class);
+  private static final VarHandle LEADER_TIMESTAMP =
+      findField(NodeImpl.class, "lastLeaderTimestamp", long.class);
+  private static final MethodHandle GET_CONFIGURATION =
+      findMethod(NodeImpl.class, "getConf", methodType(ConfigurationEntry.class));
+  private static final MethodHandle INCREASE_TERM =
+      findMethod(
+          NodeImpl.class, "increaseTermTo", methodType(void.class, long.class, Status.class));
+  private static final MethodHandle HANDLE_ELECTION_TIMEOUT =
+      findMethod(NodeImpl.class, "handleElectionTimeout", methodType(void.class));
+  private static final VarHandle REPLICATOR_STATE =
+      findField(Replicator.class, "state", Replicator.State.class);
+  private static final VarHandle INFLIGHT_REQUESTS =
+      findField(Replicator.class, "inflights", ArrayDeque.class);
+  private static final VarHandle BLOCK_TIMER =
+      findField(Replicator.class, "blockTimer", ScheduledFuture.class);
+  private static final MethodHandle SET_STATE =
+      findMethod(Replicator.class, "setState", methodType(void.class, Replicator.State.class));
+  private static final MethodHandle SEND_PROBE =
+      findMethod(Replicator.class, "sendProbeRequest", methodType(void.class));
+  private static final VarHandle DOWNLOAD_FUTURE =
+      findField(LocalSnapshotCopier.class, "future", Future.class);
+
   private JraftInternals() {}
 
-  public static Object readField(Object target, String name) {
-    try {
-      return FieldUtils.readField(target, name, true);
-    } catch (IllegalAccessException e) {
-      throw new IllegalStateException("cannot read JRaft's " + name, e);
-    }
+  public static FSMCaller getFsmCaller(NodeImpl node) {
+    return (FSMCaller) FSM_CALLER.get(node);
   }
 
-  public static void writeField(Object target, String name, Object value) {
-    try {
-      FieldUtils.writeField(target, name, value, true);
-    } catch (IllegalAccessException e) {
-      throw new IllegalStateException("cannot write JRaft's " + name, e);
-    }
+  public static LogManager getLogManager(NodeImpl node) {
+    return (LogManager) LOG_MANAGER.get(node);
   }
 
-  public static Object invokeMethod(Object target, String name, Object... arguments) {
+  public static ConfigurationEntry getConfiguration(NodeImpl node) {
+    return Failable.get(() -> (ConfigurationEntry) GET_CONFIGURATION.invokeExact(node));
+  }
+
+  /** Makes {@code node} a follower in {@code term}, unless its current term is higher. */
+  public static void increaseTerm(NodeImpl node, long term, Status reason) {
+    Failable.run(() -> {
+      INCREASE_TERM.invokeExact(node, term, reason);
+    });
+  }
+
+  /** Makes a follower act as if its leader had been silent for the whole election timeout. */
+  public static void expireLeaderContact(NodeImpl node) {
+    LEADER_TIMESTAMP.setVolatile(
+        node, Utils.monotonicMs() - node.getOptions().getElectionTimeoutMs());
+  }
+
+  /** Sends pre-votes if {@code node} is a follower whose election timeout has elapsed. */
+  public static void handleElectionTimeout(NodeImpl node) {
+    Failable.run(() -> {
+      HANDLE_ELECTION_TIMEOUT.invokeExact(node);
+    });
+  }
+
+  /** Returns whether a locked replicator waits for no response, timer or new entry. */
+  public static boolean isStalled(Replicator replicator) {
+    return REPLICATOR_STATE.getVolatile(replicator) != Replicator.State.Replicate
+        && ((ArrayDeque<?>) INFLIGHT_REQUESTS.get(replicator)).isEmpty()
+        && BLOCK_TIMER.get(replicator) == null;
+  }
+
+  /** Restarts a locked replicator with a probe, and releases its lock. */
+  public static void sendProbe(Replicator replicator) {
+    Failable.run(() -> {
+      SET_STATE.invokeExact(replicator, Replicator.State.Probe);
+      SEND_PROBE.invokeExact(replicator);
+    });
+  }
+
+  /** Replaces the future through which {@code copier} cancels and joins its download. */
+  public static void replaceDownloadFuture(
+      SnapshotCopier copier, UnaryOperator<Future<?>> replacer) {
+    var localCopier = (LocalSnapshotCopier) copier;
+    DOWNLOAD_FUTURE.setVolatile(
+        localCopier, replacer.apply((Future<?>) DOWNLOAD_FUTURE.getVolatile(localCopier)));
+  }
+
+  static VarHandle findField(Class<?> owner, String name, Class<?> type) {
     try {
-      return MethodUtils.invokeMethod(target, true, name, arguments);
+      return createLookup(owner).findVarHandle(owner, name, type);
     } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("JRaft's " + name + " failed", e);
+      throw createMismatchError(owner, name, e);
     }
+  }
+
+  static MethodHandle findMethod(Class<?> owner, String name, MethodType type) {
+    try {
+      return createLookup(owner).findVirtual(owner, name, type);
+    } catch (ReflectiveOperationException e) {
+      throw createMismatchError(owner, name, e);
+    }
+  }
+
+  private static MethodHandles.Lookup createLookup(Class<?> owner) throws IllegalAccessException {
+    return MethodHandles.privateLookupIn(owner, MethodHandles.lookup());
+  }
+
+  private static LinkageError createMismatchError(Class<?> owner, String name, Exception cause) {
+    return new LinkageError(
+        "%s.%s is missing or has another type; expected JRaft 1.4.1"
+            .formatted(owner.getName(), name),
+        cause);
   }
 }

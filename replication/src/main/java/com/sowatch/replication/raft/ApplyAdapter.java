@@ -33,6 +33,7 @@ final class ApplyAdapter extends StateMachineAdapter {
   private final Quarantine quarantine;
   private volatile @Nullable Leadership leadership;
   private volatile int leaderId = Replica.NO_LEADER;
+  private volatile long leadershipEndNanos = System.nanoTime();
   private long lastLedTerm;
 
   // Replicated, and part of every snapshot: see Leadership.
@@ -58,6 +59,11 @@ final class ApplyAdapter extends StateMachineAdapter {
 
   int getLeaderId() {
     return leaderId;
+  }
+
+  /** Returns 0 while this replica leads, and the time since its start if it has never led. */
+  long getNanosSinceLeadership() {
+    return leadership == null ? System.nanoTime() - leadershipEndNanos : 0;
   }
 
   @Override
@@ -93,6 +99,7 @@ final class ApplyAdapter extends StateMachineAdapter {
     if (ended == null) {
       return; // Deposed before its first entry committed.
     }
+    leadershipEndNanos = System.nanoTime();
     leadership = null;
     leaderId = Replica.NO_LEADER;
     List<ProposalCallback> callbacks = ended.end();

@@ -6,30 +6,35 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.sowatch.replication.ReplicationException;
 import java.time.Duration;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 
 /** An operator's changes to one group. Each checks first that the group will keep a quorum. */
 final class GroupOperations {
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration EMPTY_ENTRY_INTERVAL = Duration.ofMillis(200);
 
   /** JRaft gives an added node one election timeout to answer; its first survey can take longer. */
   private static final int MAX_CATCH_UP_ATTEMPTS = 10;
 
   private final int selfId;
+  private final JraftNode jraftNode;
   private final NodeImpl node;
   private final MemberClient members;
   private final IntSupplier leaderId;
 
-  GroupOperations(int selfId, NodeImpl node, MemberClient members, IntSupplier leaderId) {
+  GroupOperations(int selfId, JraftNode jraftNode, MemberClient members, IntSupplier leaderId) {
     this.selfId = selfId;
-    this.node = node;
+    this.jraftNode = jraftNode;
+    this.node = jraftNode.getNode();
     this.members = members;
     this.leaderId = leaderId;
   }
 
-  void changeMembers(Set<Integer> memberIds) {
+  void changeMembers(Set<Integer> memberIds, Duration timeout) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
     checkLeader();
     Set<Integer> currentIds = Peers.toNodeIds(node.getCurrentConf().getPeers());
     MemberClient.Survey survey = members.queryStates(memberIds);
@@ -41,9 +46,7 @@ final class GroupOperations {
     Status status;
     int attemptCount = 0;
     do {
-      var result = new CompletableFuture<Status>();
-      node.changePeers(Peers.toConfiguration(memberIds), result::complete);
-      status = result.join();
+      status = changePeers(memberIds, deadlineNanos);
     } while (status.getRaftError() == RaftError.ECATCHUP && ++attemptCount < MAX_CATCH_UP_ATTEMPTS);
     checkStatus(status);
   }
@@ -75,6 +78,29 @@ final class GroupOperations {
   static void checkStatus(Status status) {
     if (!status.isOk()) {
       throw new ReplicationException(status.getErrorMsg());
+    }
+  }
+
+  /**
+   * JRaft 1.4.1 tests whether an added node has caught up only when that node acknowledges entries,
+   * and waits for as long as it answers heartbeats. So an idle group needs entries, and a deadline.
+   */
+  private Status changePeers(Set<Integer> memberIds, long deadlineNanos)
+      throws InterruptedException {
+    long term = jraftNode.getTerm();
+    var results = new ArrayBlockingQueue<Status>(1);
+    node.changePeers(Peers.toConfiguration(memberIds), results::offer);
+    while (true) {
+      Status status = results.poll(EMPTY_ENTRY_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+      if (status != null) {
+        return status;
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        String problem = "the change to members " + memberIds + " timed out";
+        jraftNode.stepDown(term, problem);
+        throw new ReplicationException(problem);
+      }
+      node.apply(Leadership.createIgnoredTask(term));
     }
   }
 

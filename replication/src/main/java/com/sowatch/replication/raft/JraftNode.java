@@ -1,16 +1,15 @@
 package com.sowatch.replication.raft;
 
-import com.alipay.sofa.jraft.FSMCaller;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.StateMachine;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
-import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.util.concurrent.DefaultFixedThreadsExecutorGroup;
 import com.sowatch.replication.internal.JraftInternals;
 import com.sowatch.replication.storage.ReplicaStorage;
@@ -19,7 +18,6 @@ import java.util.concurrent.ExecutorService;
 
 /** Configures a JRaft node, and exposes the state that its public API does not. */
 final class JraftNode {
-
   private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 4;
 
   private final NodeImpl node;
@@ -75,10 +73,6 @@ final class JraftNode {
       }
       registry.remove(node);
     }
-    // JRaft looks for a silent leader once per timeout, which can double the time to notice one.
-    // The first call shortens that period; the second restores the timeout and leaves the period.
-    node.resetElectionTimeoutMs(timeoutMillis / 10);
-    options.setElectionTimeoutMs(timeoutMillis);
     return true;
   }
 
@@ -98,30 +92,41 @@ final class JraftNode {
 
   /** Includes entries that are not yet durable: a follower may already have acknowledged them. */
   LogId getLastLogId() {
-    return getLogManager().getLastLogId(false).copy();
+    return JraftInternals.getLogManager(node).getLastLogId(false).copy();
   }
 
   long getFirstLogIndex() {
-    return getLogManager().getFirstLogIndex();
+    return JraftInternals.getLogManager(node).getFirstLogIndex();
   }
 
   /** Unlike the public accessor, this does not throw once the node has failed or stopped. */
   long getAppliedIndex() {
-    return ((FSMCaller) JraftInternals.readField(node, "fsmCaller")).getLastAppliedIndex();
+    return JraftInternals.getFsmCaller(node).getLastAppliedIndex();
   }
 
   /** Returns the latest members in the log, committed or not. */
   ConfigurationEntry getConfiguration() {
-    return (ConfigurationEntry) JraftInternals.invokeMethod(node, "getConf");
+    return JraftInternals.getConfiguration(node);
   }
 
   /** Becomes a follower in {@code term}, unless the current term is higher. */
   void stepDown(long term, String reason) {
-    JraftInternals.invokeMethod(
-        node, "increaseTermTo", term, new Status(RaftError.EPERM, "%s", reason));
+    JraftInternals.increaseTerm(node, term, new Status(RaftError.EPERM, "%s", reason));
   }
 
-  private LogManager getLogManager() {
-    return (LogManager) JraftInternals.readField(node, "logManager");
+  boolean isFollower() {
+    return node.getNodeState() == State.STATE_FOLLOWER;
+  }
+
+  /** Lets this replica send and grant pre-votes at once, unless a later term has begun. */
+  void expireLeader(long term) {
+    if (getTerm() == term) {
+      JraftInternals.expireLeaderContact(node);
+    }
+  }
+
+  /** Sends pre-votes if the leader has expired. May wait for the disk. */
+  void handleElectionTimeout() {
+    JraftInternals.handleElectionTimeout(node);
   }
 }

@@ -1,6 +1,7 @@
 package com.sowatch.replication.raft;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.sowatch.replication.internal.JraftInternals;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Method;
 import java.util.Map;
@@ -23,6 +24,7 @@ public final class JraftRuntime {
         .forEach(System.getProperties()::putIfAbsent);
     try {
       loadNodeClass();
+      MethodHandles.lookup().ensureInitialized(JraftInternals.class);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("cannot load JRaft", e);
     }

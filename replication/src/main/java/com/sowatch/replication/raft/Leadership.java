@@ -39,6 +39,11 @@ final class Leadership {
     this.stepDown = stepDown;
   }
 
+  /** Returns an entry that is replicated and never applied, since its sequence number is -1. */
+  static Task createIgnoredTask(long term) {
+    return new Task(ByteBuffer.allocate(Long.BYTES).putLong(0, -1), _ -> {}, term);
+  }
+
   long getTerm() {
     return term;
   }

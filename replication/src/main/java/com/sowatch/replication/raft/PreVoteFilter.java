@@ -4,66 +4,49 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.sowatch.replication.Replica;
 import java.time.Duration;
-import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Suppresses the pre-votes that would depose a briefly paused leader or split a vote. Raft
- * tolerates any lost message, so this affects only when elections happen. Thread-safe.
+ * Suppresses the pre-votes that would depose a live leader, overtake its successor or split a vote.
+ * Raft tolerates any lost message, so this affects only when elections happen. Thread-safe.
  */
 final class PreVoteFilter {
-  /** A leader whose process still exists is deposed after this many election timeouts. */
-  private static final int PAUSE_TIMEOUT_FACTOR = 2;
-
-  private record Contact(int leaderId, long timeNanos) {}
-
-  private record Probe(Contact contact, boolean isListening) {}
-
   private final int selfId;
   private final long timeoutNanos;
-  private final IntPredicate isListening;
+  private final FailureDetector detector;
   private final LongSupplier clock;
-  private final Object probeLock = new Object();
-  private volatile Contact contact;
-
-  // Guarded by probeLock.
-  private @Nullable Probe probe;
+  private volatile int successorId = Replica.NO_LEADER;
 
   // Guarded by this.
   private LogId sentLogId = new LogId();
   private long sentNanos;
   private long deferredNanos;
+  private long staleSuccessorNanos;
 
-  /**
-   * Creates the filter of one replica.
-   *
-   * @param isListening returns whether a node id accepts connections; may block briefly
-   * @param clock monotonic, in nanoseconds
-   */
+  /** {@code clock} is monotonic, in nanoseconds. */
   PreVoteFilter(
-      int selfId, Duration electionTimeout, IntPredicate isListening, LongSupplier clock) {
+      int selfId, Duration electionTimeout, FailureDetector detector, LongSupplier clock) {
     this.selfId = selfId;
     this.timeoutNanos = electionTimeout.toNanos();
-    this.isListening = isListening;
+    this.detector = detector;
     this.clock = clock;
-    long expiredNanos = clock.getAsLong() - PAUSE_TIMEOUT_FACTOR * timeoutNanos;
-    contact = new Contact(Replica.NO_LEADER, expiredNanos);
+    long expiredNanos = clock.getAsLong() - timeoutNanos;
     sentNanos = expiredNanos;
     deferredNanos = expiredNanos;
+    staleSuccessorNanos = expiredNanos;
   }
 
-  void recordLeaderContact(int leaderId) {
-    contact = new Contact(leaderId, clock.getAsLong());
+  void setSuccessor(int nodeId) {
+    successorId = nodeId;
   }
 
   /** Returns whether this replica may send its own pre-vote. May block briefly. */
   boolean allowOutbound(RequestVoteRequest request) {
-    if (isLeaderPaused()) {
+    if (!detector.detectFailure()) {
       return false;
     }
     synchronized (this) {
-      if (getElapsedNanos(deferredNanos) < timeoutNanos / 2) {
+      if (getElapsedNanos(deferredNanos) < timeoutNanos / 2 || isWaitingForSuccessor()) {
         return false;
       }
       sentLogId = getLogId(request);
@@ -74,36 +57,36 @@ final class PreVoteFilter {
 
   /**
    * Returns whether JRaft may see the pre-vote of {@code candidateId}. Of two concurrent candidates
-   * with equal logs, the lower id proceeds. A replica that allows a pre-vote defers its own.
+   * with equal logs, the lower id proceeds. A replica that allows a pre-vote defers its own. May
+   * block briefly.
    */
-  synchronized boolean allowInbound(int candidateId, RequestVoteRequest request, LogId lastLogId) {
+  boolean allowInbound(int candidateId, RequestVoteRequest request, LogId lastLogId) {
+    boolean hasLeaderFailed = detector.confirmFailure();
     LogId candidateLogId = getLogId(request);
-    if (candidateId > selfId
-        && candidateLogId.equals(sentLogId)
-        && getElapsedNanos(sentNanos) < timeoutNanos / 10) {
-      return false;
-    }
-    // The interval between deferrals keeps a candidate that cannot win from blocking elections.
-    if (candidateLogId.compareTo(lastLogId) >= 0
-        && getElapsedNanos(contact.timeNanos()) >= timeoutNanos
-        && getElapsedNanos(deferredNanos) >= timeoutNanos) {
-      deferredNanos = clock.getAsLong();
-    }
-    return true;
-  }
-
-  /** The kernel accepts connections for a paused process, but not for a dead or unreachable one. */
-  private boolean isLeaderPaused() {
-    synchronized (probeLock) {
-      Contact last = contact;
-      if (getElapsedNanos(last.timeNanos()) >= PAUSE_TIMEOUT_FACTOR * timeoutNanos) {
+    synchronized (this) {
+      if (candidateId > selfId
+          && candidateLogId.equals(sentLogId)
+          && getElapsedNanos(sentNanos) < timeoutNanos / 10) {
         return false;
       }
-      if (probe == null || !probe.contact().equals(last)) {
-        probe = new Probe(last, isListening.test(last.leaderId()));
+      if (candidateLogId.compareTo(lastLogId) < 0) {
+        staleSuccessorNanos = candidateId == successorId ? clock.getAsLong() : staleSuccessorNanos;
+      } else if (hasLeaderFailed && getElapsedNanos(deferredNanos) >= timeoutNanos) {
+        // The interval between deferrals keeps a candidate that cannot win from blocking elections.
+        deferredNanos = clock.getAsLong();
       }
-      return probe.isListening();
+      return true;
     }
+  }
+
+  /** The successor has half a timeout to win, unless its log has shown that it cannot. */
+  private boolean isWaitingForSuccessor() {
+    int nodeId = successorId;
+    return nodeId != Replica.NO_LEADER
+        && nodeId != selfId
+        && nodeId != detector.getLastLeaderId()
+        && detector.getFailureAgeNanos() < timeoutNanos / 2
+        && getElapsedNanos(staleSuccessorNanos) >= timeoutNanos;
   }
 
   private long getElapsedNanos(long startNanos) {

@@ -23,6 +23,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +38,7 @@ public final class RaftReplica implements Replica {
   private final Set<Integer> initialMemberIds;
   private final JraftNode node;
   private final RecoveryGate gate = new RecoveryGate();
+  private final FailureDetector detector;
   private final PreVoteFilter preVotes;
   private final Quarantine quarantine;
   private final Snapshots snapshots;
@@ -63,17 +66,18 @@ public final class RaftReplica implements Replica {
     this.initialMemberIds = Set.copyOf(initialMemberIds);
     node = new JraftNode(groupId, host, storage);
     Duration timeout = host.settings().electionTimeout();
-    preVotes =
-        new PreVoteFilter(
-            selfId,
+    detector =
+        new FailureDetector(
             timeout,
-            nodeId -> host.transport().isListening(nodeId, timeout.dividedBy(5)),
+            nodeId -> host.transport().probePort(nodeId, timeout.dividedBy(5)),
+            node::expireLeader,
             System::nanoTime);
+    preVotes = new PreVoteFilter(selfId, timeout, detector, System::nanoTime);
     quarantine = new Quarantine(node, host.workers());
     snapshots = new Snapshots(host, node, storage.getSnapshots(), quarantine);
     applier = new ApplyAdapter(host, node, stateMachine, snapshots, quarantine);
     recovery = new Recovery(selfId, node, gate, members, this.initialMemberIds);
-    operations = new GroupOperations(selfId, node.getNode(), members, applier::getLeaderId);
+    operations = new GroupOperations(selfId, node, members, applier::getLeaderId);
     storage.setFailureHandler(failure -> quarantine.enter("storage failure", failure));
   }
 
@@ -86,15 +90,7 @@ public final class RaftReplica implements Replica {
       throw new ReplicationException(
           "cannot start group " + groupId + ": " + quarantine.getReason());
     }
-    Runnable recover =
-        () -> {
-          try {
-            recovery.runUntilRecovered(() -> !isStopped && quarantine.getReason() == null);
-          } catch (InterruptedException | RuntimeException e) {
-            quarantine.enter("the recovery failed", e);
-          }
-        };
-    host.workers().execute(recover);
+    host.workers().execute(this::runTimers);
   }
 
   /** Waits for the apply thread to end, and closes the files. */
@@ -133,6 +129,17 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
+  public long getLeaderSilenceMs() {
+    return TimeUnit.NANOSECONDS.toMillis(
+        Math.min(applier.getNanosSinceLeadership(), detector.getSilenceNanos()));
+  }
+
+  @Override
+  public void setSuccessor(int nodeId) {
+    preVotes.setSuccessor(nodeId);
+  }
+
+  @Override
   public ReplicaStatus getStatus() {
     String failure = isStopped ? "the replica is stopped" : quarantine.getReason();
     if (failure != null) {
@@ -160,14 +167,14 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
-  public CompletableFuture<Void> changeMembers(Set<Integer> memberIds) {
+  public CompletableFuture<Void> changeMembers(Set<Integer> memberIds, Duration timeout) {
     Set<Integer> newIds = new TreeSet<>(memberIds);
     return runOperation(() -> {
       if (initialMemberIds.size() == 1 && !newIds.equals(initialMemberIds)) {
         // With an emptied disk, the founder would create the group again and lead it alone.
         throw new ReplicationException("a group created with one member cannot change members");
       }
-      operations.changeMembers(newIds);
+      operations.changeMembers(newIds, timeout);
     });
   }
 
@@ -194,8 +201,8 @@ public final class RaftReplica implements Replica {
     return node.getTerm();
   }
 
-  void recordLeaderContact(int leaderId) {
-    preVotes.recordLeaderContact(leaderId);
+  void recordLeaderContact(int leaderId, long term) {
+    detector.recordContact(leaderId, term);
   }
 
   AppendEntriesRequest trimAppliedPrefix(AppendEntriesRequest request) {
@@ -236,6 +243,17 @@ public final class RaftReplica implements Replica {
       GroupOperations.checkStatus(getNode().resetPeers(detour));
     }
     GroupOperations.checkStatus(getNode().resetPeers(Peers.toConfiguration(memberIds)));
+  }
+
+  private void runTimers() {
+    BooleanSupplier isRunning = () -> !isStopped && quarantine.getReason() == null;
+    try {
+      recovery.runUntilRecovered(isRunning);
+      new ElectionTimer(node, detector, host.settings().electionTimeout())
+          .runUntilStopped(isRunning);
+    } catch (InterruptedException | RuntimeException e) {
+      quarantine.enter("the recovery or the election timer failed", e);
+    }
   }
 
   private CompletableFuture<Void> runOperation(BlockingAction action) {

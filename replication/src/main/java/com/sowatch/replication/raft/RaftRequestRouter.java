@@ -63,7 +63,7 @@ public final class RaftRequestRouter {
     RaftReplica replica = findReplica(request.getGroupId(), senderId);
     replica.getGate().checkTermKnown();
     if (request.getTerm() >= replica.getTerm()) {
-      replica.recordLeaderContact(senderId);
+      replica.recordLeaderContact(senderId, request.getTerm());
     }
     AppendEntriesRequest trimmed = replica.trimAppliedPrefix(request);
     Supplier<CompletableFuture<byte[]>> handler =

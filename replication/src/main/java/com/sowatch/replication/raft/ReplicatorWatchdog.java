@@ -4,7 +4,6 @@ import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.core.Replicator;
 import com.alipay.sofa.jraft.util.ThreadId;
 import com.sowatch.replication.internal.JraftInternals;
-import java.util.Collection;
 
 /**
  * Resumes a leader's replicator that nothing else would run again.
@@ -19,17 +18,14 @@ final class ReplicatorWatchdog {
   /** Probes {@code nodeId} if its replicator is waiting for no response, timer or new entry. */
   static void resumeIfStalled(ReplicatorGroup replicators, int nodeId) {
     ThreadId lock = replicators.getReplicator(Peers.toPeer(nodeId));
-    Object replicator = lock == null ? null : lock.lock();
+    var replicator = (Replicator) (lock == null ? null : lock.lock());
     if (replicator == null) {
       return;
     }
-    if (JraftInternals.readField(replicator, "state") == Replicator.State.Replicate
-        || !((Collection<?>) JraftInternals.readField(replicator, "inflights")).isEmpty()
-        || JraftInternals.readField(replicator, "blockTimer") != null) {
+    if (JraftInternals.isStalled(replicator)) {
+      JraftInternals.sendProbe(replicator);
+    } else {
       lock.unlock();
-      return;
     }
-    JraftInternals.invokeMethod(replicator, "setState", Replicator.State.Probe);
-    JraftInternals.invokeMethod(replicator, "sendProbeRequest"); // Releases the lock.
   }
 }

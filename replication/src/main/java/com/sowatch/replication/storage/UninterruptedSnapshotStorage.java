@@ -27,8 +27,7 @@ class UninterruptedSnapshotStorage extends LocalSnapshotStorage {
   public @Nullable SnapshotCopier startToCopyFrom(String uri, SnapshotCopierOptions options) {
     SnapshotCopier copier = super.startToCopyFrom(uri, options);
     if (copier != null) {
-      var download = (Future<?>) JraftInternals.readField(copier, "future");
-      JraftInternals.writeField(copier, "future", ignoreCancellation(download));
+      JraftInternals.replaceDownloadFuture(copier, download -> ignoreCancellation(download));
     }
     return copier;
   }

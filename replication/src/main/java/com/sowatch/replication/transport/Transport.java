@@ -22,6 +22,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,14 @@ public final class Transport implements AutoCloseable {
     void onResponse(byte[] response);
 
     void onFailure(ReplicationException failure);
+  }
+
+  /** The outcome of a TCP connection attempt. */
+  public enum ProbeResult {
+    ACCEPTED,
+    /** The node's kernel or a router answered that nothing listens. */
+    REFUSED,
+    TIMED_OUT
   }
 
   private record LinkKey(int nodeId, Lane lane) {}
@@ -137,17 +146,19 @@ public final class Transport implements AutoCloseable {
     return result;
   }
 
-  /** Returns whether {@code nodeId} accepts a TCP connection. Blocks for up to {@code timeout}. */
-  public boolean isListening(int nodeId, Duration timeout) {
+  /** Opens and closes a TCP connection to {@code nodeId}. Blocks for up to {@code timeout}. */
+  public ProbeResult probePort(int nodeId, Duration timeout) {
     InetSocketAddress address = settings.resolver().resolveAddress(nodeId);
     if (address == null) {
-      return false;
+      return ProbeResult.REFUSED;
     }
     try (var socket = new Socket()) {
       socket.connect(address, Math.toIntExact(timeout.toMillis()));
-      return true;
+      return ProbeResult.ACCEPTED;
+    } catch (SocketTimeoutException e) {
+      return ProbeResult.TIMED_OUT;
     } catch (IOException e) {
-      return false;
+      return ProbeResult.REFUSED;
     }
   }
 

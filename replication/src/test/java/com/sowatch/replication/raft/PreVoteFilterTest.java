@@ -4,35 +4,99 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.sowatch.replication.transport.Transport.ProbeResult;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PreVoteFilterTest {
+  private static final Duration TIMEOUT = Duration.ofMillis(500);
   private static final LogId LOG_ID = new LogId(7, 1);
   private static final RequestVoteRequest REQUEST = createRequest(7);
 
   private long nowMs;
-  private boolean isLeaderListening;
+  private ProbeResult probeResult = ProbeResult.REFUSED;
+  private final List<Long> expiredTerms = new ArrayList<>();
+  private final FailureDetector detector =
+      new FailureDetector(TIMEOUT, _ -> probeResult, expiredTerms::add, () -> nowMs * 1_000_000);
   private final PreVoteFilter filter =
-      new PreVoteFilter(2, Duration.ofMillis(500), _ -> isLeaderListening, () -> nowMs * 1_000_000);
+      new PreVoteFilter(2, TIMEOUT, detector, () -> nowMs * 1_000_000);
+
+  @ParameterizedTest
+  @CsvSource({"REFUSED, 200", "TIMED_OUT, 200", "ACCEPTED, 1000"})
+  void silentLeaderIsDeposedSoonerIfItsPortIsClosed(ProbeResult result, long expectedMs) {
+    probeResult = result;
+    detector.recordContact(9, 4);
+
+    nowMs = expectedMs - 1;
+    assertThat(filter.allowOutbound(REQUEST)).isFalse();
+    nowMs = expectedMs;
+    assertThat(filter.allowOutbound(REQUEST)).isTrue();
+    assertThat(filter.allowOutbound(REQUEST)).isTrue();
+    assertThat(expiredTerms).containsExactly(4L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REFUSED, true", "TIMED_OUT, false"})
+  void onlyRefusalOverridesAcceptedProbe(ProbeResult result, boolean isDeposed) {
+    detector.recordContact(9, 4);
+    nowMs = 200;
+    probeResult = ProbeResult.ACCEPTED;
+    filter.allowOutbound(REQUEST);
+
+    probeResult = result;
+
+    assertThat(filter.allowOutbound(REQUEST)).isEqualTo(isDeposed);
+  }
 
   @Test
-  void deadLeaderIsDeposedAfterOneTimeout() {
-    filter.recordLeaderContact(9);
-    nowMs = 500;
+  void contactEndsDetectedFailure() {
+    detector.recordContact(9, 4);
+    nowMs = 200;
+    filter.allowOutbound(REQUEST);
+
+    detector.recordContact(9, 4);
+
+    assertThat(filter.allowOutbound(REQUEST)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 200", "9, 200", "3, 450"})
+  void followerWaitsOnlyForSuccessorThatIsAnotherFollower(int successorId, long expectedMs) {
+    filter.setSuccessor(successorId);
+    detector.recordContact(9, 4);
+
+    while (!filter.allowOutbound(REQUEST)) {
+      nowMs++;
+    }
+
+    assertThat(nowMs).isEqualTo(expectedMs);
+  }
+
+  @Test
+  void successorWithWorseLogIsNotAwaited() {
+    filter.setSuccessor(3);
+    detector.recordContact(9, 4);
+    nowMs = 200;
+
+    filter.allowInbound(3, createRequest(6), LOG_ID);
 
     assertThat(filter.allowOutbound(REQUEST)).isTrue();
   }
 
-  @Test
-  void pausedLeaderIsDeposedAfterTwoTimeouts() {
-    isLeaderListening = true;
-    filter.recordLeaderContact(9);
+  @ParameterizedTest
+  @CsvSource({"REFUSED, 1", "ACCEPTED, 0"})
+  void inboundPreVoteMakesVoterProbeEarly(ProbeResult result, int expectedCount) {
+    probeResult = result;
+    detector.recordContact(9, 4);
+    nowMs = 100;
 
-    nowMs = 999;
-    assertThat(filter.allowOutbound(REQUEST)).isFalse();
-    nowMs = 1_000;
-    assertThat(filter.allowOutbound(REQUEST)).isTrue();
+    filter.allowInbound(3, REQUEST, LOG_ID);
+
+    assertThat(expiredTerms).hasSize(expectedCount);
   }
 
   @Test

@@ -6,9 +6,12 @@ import com.alipay.sofa.jraft.core.Replicator;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.util.ThreadId;
 import com.sowatch.replication.Replica;
-import com.sowatch.replication.internal.JraftInternals;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Set;
+import org.apache.commons.lang3.function.Failable;
+import org.apache.commons.lang3.reflect.FieldUtils;
+import org.apache.commons.lang3.reflect.MethodUtils;
 
 /** Produces situations that the public API reaches only through a race or a full queue. */
 public final class RaftReplicas {
@@ -25,22 +28,31 @@ public final class RaftReplicas {
    * Returns false if {@code leader} no longer leads.
    */
   public static boolean discardSnapshotOffer(Replica leader, int nodeId, long nextIndex) {
-    var replicators =
-        (ReplicatorGroup)
-            JraftInternals.readField(((RaftReplica) leader).getNode(), "replicatorGroup");
-    ThreadId lock = replicators.getReplicator(Peers.toPeer(nodeId));
+    ThreadId lock = getReplicators(leader).getReplicator(Peers.toPeer(nodeId));
     Object replicator = lock == null ? null : lock.lock();
     if (replicator == null) {
       return false;
     }
     try {
-      JraftInternals.invokeMethod(replicator, "setState", Replicator.State.Snapshot);
-      JraftInternals.invokeMethod(replicator, "resetInflights");
-      JraftInternals.writeField(replicator, "nextIndex", nextIndex);
+      MethodUtils.invokeMethod(replicator, true, "setState", Replicator.State.Snapshot);
+      MethodUtils.invokeMethod(replicator, true, "resetInflights");
+      FieldUtils.writeField(replicator, "nextIndex", nextIndex, true);
       return true;
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot change JRaft's replicator", e);
     } finally {
       lock.unlock();
     }
+  }
+
+  /** Replicates to {@code nodeId} before a change of members begins to wait for that node. */
+  public static void addReplicator(Replica leader, int nodeId) {
+    getReplicators(leader).addReplicator(Peers.toPeer(nodeId));
+  }
+
+  /** Starts a change of members without checking that they are reachable. */
+  public static void changeMembersUnchecked(Replica leader, Set<Integer> memberIds) {
+    ((RaftReplica) leader).getNode().changePeers(Peers.toConfiguration(memberIds), _ -> {});
   }
 
   /** Commits {@code entry} as if the proposals before it had been dropped. */
@@ -52,5 +64,11 @@ public final class RaftReplicas {
     while (node.getLastAppliedLogIndex() < index) {
       Thread.sleep(Duration.ofMillis(10));
     }
+  }
+
+  private static ReplicatorGroup getReplicators(Replica leader) {
+    NodeImpl node = ((RaftReplica) leader).getNode();
+    return (ReplicatorGroup)
+        Failable.get(() -> FieldUtils.readField(node, "replicatorGroup", true));
   }
 }

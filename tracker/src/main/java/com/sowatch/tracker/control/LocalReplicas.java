@@ -20,10 +20,12 @@ import org.slf4j.LoggerFactory;
 
 /** Runs the replicas that the layout gives this node, and changes their groups on request. */
 final class LocalReplicas {
+  private static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(1);
+
   static final NodeRpc.Method<GroupCommand, Boolean> TRANSFER_LEADERSHIP =
       defineCommand("group.transfer", Duration.ofSeconds(7));
   static final NodeRpc.Method<GroupCommand, Boolean> CHANGE_MEMBERS =
-      defineCommand("group.change", Duration.ofMinutes(2));
+      defineCommand("group.change", CHANGE_TIMEOUT.plusSeconds(5));
   static final NodeRpc.Method<GroupCommand, Boolean> FORCE_RECOVERY =
       defineCommand("group.recover", Duration.ofSeconds(10));
 
@@ -50,7 +52,7 @@ final class LocalReplicas {
     this.controlServer = controlServer;
     registerCommand(
         rpc, TRANSFER_LEADERSHIP, (group, ids) -> group.transferLeadership(ids.first()));
-    registerCommand(rpc, CHANGE_MEMBERS, Replica::changeMembers);
+    registerCommand(rpc, CHANGE_MEMBERS, (group, ids) -> group.changeMembers(ids, CHANGE_TIMEOUT));
     registerCommand(rpc, FORCE_RECOVERY, Replica::forceRecovery);
   }
 

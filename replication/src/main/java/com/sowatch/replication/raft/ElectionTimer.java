@@ -1,0 +1,36 @@
+package com.sowatch.replication.raft;
+
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Starts an election as soon as the leader has failed. JRaft's own timer looks only once per
+ * election timeout.
+ */
+final class ElectionTimer {
+  private final JraftNode node;
+  private final FailureDetector detector;
+  private final long minRetryNanos;
+
+  ElectionTimer(JraftNode node, FailureDetector detector, Duration electionTimeout) {
+    this.node = node;
+    this.detector = detector;
+    this.minRetryNanos = electionTimeout.toNanos() / 10;
+  }
+
+  /** Blocks until {@code isRunning} is false. */
+  void runUntilStopped(BooleanSupplier isRunning) throws InterruptedException {
+    while (isRunning.getAsBoolean()) {
+      if (node.isFollower() && detector.detectFailure()) {
+        node.handleElectionTimeout();
+      }
+      long delayNanos = detector.getRemainingDelayNanos();
+      TimeUnit.NANOSECONDS.sleep(
+          delayNanos > 0
+              ? delayNanos
+              : ThreadLocalRandom.current().nextLong(minRetryNanos, 2 * minRetryNanos));
+    }
+  }
+}
