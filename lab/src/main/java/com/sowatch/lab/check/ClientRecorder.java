@@ -201,6 +201,7 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
     if (acknowledgement.holdingsSequence() < link.getAcknowledgedSequence()) {
       recordLoss(link, link.findSequenceLoss(acknowledgement.holdingsSequence(), nowMs), nowMs);
       link.resetHoldings();
+      link.audit = null;
     }
     if (acknowledgement.holdingsSequence() == update.sequence()) {
       List<Holding> changes = link.listChanges(update);
@@ -223,6 +224,9 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
       if (refusal.reason() == RefusalReason.ECHO_REQUIRED) {
         audit.echo = refusal.stamp();
         sendAuditRequest(audit, nowMs);
+      } else if (refusal.reason() == RefusalReason.OVERLOADED
+          && audit.isWithheldExchangeReadOnly()) {
+        transmit(audit.tracker, audit.withheldExchange, nowMs);
       }
       // After any other refusal, the client's next retransmission repeats the request.
       return refusal.reason() == RefusalReason.NOT_LEADER
@@ -237,7 +241,8 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
     }
     link.audit = null;
     measurements.add(Metric.AUDITS, nowMs, 1);
-    String loss = audit.expected.findHoldingsLoss(audit.stored, nowMs);
+    String loss =
+        audit.expected.findHoldingsLoss(audit.stored, acknowledgement.holdingsSequence(), nowMs);
     if (loss != null) {
       recordLoss(link, loss, nowMs);
       link.resetHoldings();

@@ -109,6 +109,9 @@ final class ShardLink {
   void onUpdateAcknowledged(HoldingsUpdate update, List<Holding> changes) {
     acknowledgedSequence = update.sequence();
     acknowledgedSentMs = firstSentMs;
+    if (audit != null) {
+      audit.expected.acknowledgedSentMs = firstSentMs;
+    }
     if (changes.size() == 1 && changes.getFirst().scope() == recentScope) {
       recentItems = changes.getFirst().items();
     } else if (!changes.isEmpty()) {
@@ -138,14 +141,20 @@ final class ShardLink {
         .formatted(acknowledgedSequence, acknowledgedSentMs, storedSequence);
   }
 
-  /** Returns what is wrong with the holdings that an audit returned, or null. */
-  @Nullable String findHoldingsLoss(List<Holding> stored, long nowMs) {
-    if (stored.isEmpty() && mayBeExpired(nowMs)) {
-      return null;
-    }
+  /**
+   * Returns what is wrong with the holdings that an audit returned, or null.
+   *
+   * @param storedSequence that of the last page; 0 if the shard had no record by then
+   */
+  @Nullable String findHoldingsLoss(List<Holding> stored, long storedSequence, long nowMs) {
+    // The record can expire between two pages. The earlier pages must still be right.
+    int lastReadScope = stored.isEmpty() ? -1 : stored.getLast().scope();
+    int lastCheckedScope =
+        storedSequence == 0 && mayBeExpired(nowMs) ? lastReadScope : Integer.MAX_VALUE;
     List<Holding> acknowledged = listAcknowledged();
     Stream<Holding> absent =
         acknowledged.stream()
+            .filter(holding -> holding.scope() <= lastCheckedScope)
             .filter(holding -> !containsScope(stored, holding.scope()))
             .map(holding -> new Holding(holding.scope(), RangeSet.EMPTY));
     return Stream.concat(stored.stream(), absent)
