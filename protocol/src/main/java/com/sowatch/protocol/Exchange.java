@@ -1,15 +1,20 @@
 package com.sowatch.protocol;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The only message from a viewer or a server to a shard. It states the sender's current condition,
- * so a lost one is made good by the next. A retransmission is an equal exchange.
+ * so a lost one is made good by the next. A retransmission differs at most in {@code isRetry}.
  *
  * @param incarnation random for each start of the sender's process
  * @param sequence increases with each distinct exchange of an incarnation, across all shards
  * @param routingVersion the version of the sender's route to this shard
  * @param auditFirstScope for {@link Purpose#AUDIT}, the lowest scope to return
+ * @param isRetry whether the sender's previous datagram to this shard got no reply. The share of
+ *     such exchanges shows a tracker the loss in front of its socket
  */
 public record Exchange(
     int shardId,
@@ -21,7 +26,9 @@ public record Exchange(
     @Nullable Offer offer,
     @Nullable Demand demand,
     Usage usage,
-    int auditFirstScope) {
+    int auditFirstScope,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        boolean isRetry) {
   public Exchange {
     Arguments.checkRange("shardId", shardId, 0, Limits.MAX_SHARD_COUNT - 1);
     Arguments.checkRange("sequence", sequence, 1, Long.MAX_VALUE);
@@ -29,5 +36,47 @@ public record Exchange(
     if (purpose.isListRequest() && demand == null) {
       throw new IllegalArgumentException("purpose " + purpose + " requires a demand");
     }
+  }
+
+  public Exchange(
+      int shardId,
+      long incarnation,
+      long sequence,
+      Purpose purpose,
+      Stamp echo,
+      long routingVersion,
+      @Nullable Offer offer,
+      @Nullable Demand demand,
+      Usage usage,
+      int auditFirstScope) {
+    this(
+        shardId,
+        incarnation,
+        sequence,
+        purpose,
+        echo,
+        routingVersion,
+        offer,
+        demand,
+        usage,
+        auditFirstScope,
+        false);
+  }
+
+  public Exchange withRetry(boolean newIsRetry) {
+    return newIsRetry == isRetry
+        ? this
+        : new Exchange(
+            shardId,
+            incarnation,
+            sequence,
+            purpose,
+            echo,
+            routingVersion,
+            offer,
+            demand,
+            usage,
+            auditFirstScope,
+            newIsRetry);
   }
 }

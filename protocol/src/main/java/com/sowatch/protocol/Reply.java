@@ -1,5 +1,8 @@
 package com.sowatch.protocol;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param route for this shard, a newer route or a leader hint; for another shard, a redirect of the
  *     viewer's swarm
+ * @param paceMs the client sends this shard nothing but a leave notice for this long; 0 unless the
+ *     tracker is overloaded
  */
 public record Reply(
     int shardId,
@@ -16,12 +21,25 @@ public record Reply(
     @Nullable Acknowledgement acknowledgement,
     @Nullable SourceList list,
     @Nullable Refusal refusal,
-    @Nullable Route route) {
+    @Nullable Route route,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT) int paceMs) {
   public Reply {
+    Arguments.checkRange("paceMs", paceMs, 0, 65_535);
     if (acknowledgement == null && (refusal == null || list != null)) {
       throw new IllegalArgumentException(
           "a reply without acknowledgement must have a refusal and no list");
     }
+  }
+
+  public Reply(
+      int shardId,
+      long incarnation,
+      long sequence,
+      @Nullable Acknowledgement acknowledgement,
+      @Nullable SourceList list,
+      @Nullable Refusal refusal,
+      @Nullable Route route) {
+    this(shardId, incarnation, sequence, acknowledgement, list, refusal, route, 0);
   }
 
   /** Returns a reply that says that nothing in {@code exchange} was applied. */
@@ -34,5 +52,10 @@ public record Reply(
         null,
         refusal,
         route);
+  }
+
+  public Reply withPace(int newPaceMs) {
+    return new Reply(
+        shardId, incarnation, sequence, acknowledgement, list, refusal, route, newPaceMs);
   }
 }

@@ -34,4 +34,9 @@ public final class Timing {
   public static final int HOLDINGS_RETENTION_MS = 330_000;
 
   private Timing() {}
+
+  /** Returns a duration that has passed on every clock when {@code durationMs} has on this one. */
+  public static long discountDrift(long durationMs) {
+    return durationMs * 15 / 16;
+  }
 }

@@ -205,7 +205,8 @@ final class Generator implements HostRuntime, AutoCloseable {
             reply.acknowledgement(),
             reply.list(),
             reply.refusal(),
-            routes.intern(reply.route()));
+            routes.intern(reply.route()),
+            reply.paceMs());
   }
 
   /** The time is read after the datagrams, so that no reply seems to precede its cause. */
