@@ -1,0 +1,26 @@
+package com.sowatch.cli.stored;
+
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
+/** The data that release 0.1 stored. The README.md beside the archive lists its content. */
+public final class ReleasedData {
+  static final Path ARCHIVE = Path.of("src/test/resources/released-0.1/data.zip");
+
+  private ReleasedData() {}
+
+  public static void extractTo(Path directory) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE);
+        Stream<Path> entries = Files.walk(archive.getPath("/"))) {
+      for (Path entry : entries.filter(Files::isRegularFile).toList()) {
+        Path target = directory.resolve(entry.getRoot().relativize(entry).toString());
+        Files.createDirectories(target.getParent());
+        Files.copy(entry, target);
+      }
+    }
+  }
+}
