@@ -2,10 +2,12 @@ package com.sowatch.cli.lab;
 
 import com.sowatch.cli.OutputOptions;
 import com.sowatch.lab.report.Report;
+import com.sowatch.lab.report.RunDescription;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -18,6 +20,12 @@ final class ReportOptions {
       paramLabel = "FILE",
       description = "The JSON report to write. An HTML page is written beside it.")
   Path file;
+
+  @Option(
+      names = "--reference",
+      paramLabel = "FILE",
+      description = "The report of this run with --without-faults, to judge the server share by.")
+  @Nullable Path referenceFile;
 
   @Mixin final OutputOptions output = new OutputOptions();
 
@@ -35,8 +43,18 @@ final class ReportOptions {
     }
   }
 
+  /** Fails now, and not after {@code run}, if its report cannot be published. */
+  void checkFiles(RunDescription run) throws IOException {
+    checkWritable(file);
+    if (referenceFile != null) {
+      Report.readReport(referenceFile).checkReferenceOf(run);
+    }
+  }
+
   /** Writes the files, prints the summary, and returns the exit status. */
-  int publishReport(Report report) throws IOException {
+  int publishReport(Report measured) throws IOException {
+    Report report =
+        referenceFile == null ? measured : measured.withReference(Report.readReport(referenceFile));
     Path page = report.writeFiles(file);
     output.printResult(report.json(), report.formatSummary() + "Wrote " + file + " and " + page);
     return report.isClean() ? 0 : 1;

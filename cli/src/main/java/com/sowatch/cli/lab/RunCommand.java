@@ -69,8 +69,8 @@ final class RunCommand implements Callable<Integer> {
     }
     clusterOptions.checkApplicable(mode);
     Scenario scenario = scenarioOptions.loadScenario();
-    ReportOptions.checkWritable(reportOptions.file);
     RunDescription run = scenarioOptions.describeRun(scenario, mode.toString(), policy, 1);
+    reportOptions.checkFiles(run);
     var progress = new ProgressPrinter(spec.commandLine().getErr(), scenario);
     return reportOptions.publishReport(
         switch (mode) {

@@ -3,6 +3,7 @@ package com.sowatch.cli.lab;
 import com.sowatch.lab.baseline.Policy;
 import com.sowatch.lab.cluster.ProcessFaultSchedule;
 import com.sowatch.lab.report.RunDescription;
+import com.sowatch.lab.scenario.FaultPeriod;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.ScenarioLoader;
 import com.sowatch.protocol.Arguments;
@@ -49,6 +50,11 @@ final class ScenarioOptions {
       description = "Add tracker, source and map faults that are drawn from the seed.")
   boolean hasRandomFaults;
 
+  @Option(
+      names = "--without-faults",
+      description = "Leave out tracker and network faults, to make a report for --reference.")
+  boolean isWithoutFaults;
+
   Scenario loadScenario() throws IOException {
     Scenario scenario = ScenarioLoader.loadScenario(file).withScale(scale);
     if (durationSeconds != null) {
@@ -59,7 +65,13 @@ final class ScenarioOptions {
       Arguments.checkRange("--tracker-count", trackerCount, 1, 1_000);
       scenario = scenario.withTrackerCount(trackerCount);
     }
-    return hasRandomFaults ? ProcessFaultSchedule.addFaults(scenario, seed) : scenario;
+    if (hasRandomFaults) {
+      scenario = ProcessFaultSchedule.addFaults(scenario, seed);
+    }
+    return isWithoutFaults
+        ? scenario.withTimeline(
+            scenario.timeline().stream().filter(event -> !FaultPeriod.isFault(event)).toList())
+        : scenario;
   }
 
   RunDescription describeRun(Scenario scenario, String mode, Policy policy, int hostCount) {
@@ -72,6 +84,9 @@ final class ScenarioOptions {
     }
     if (hasRandomFaults) {
       overrides.add("--random-faults");
+    }
+    if (isWithoutFaults) {
+      overrides.add("--without-faults");
     }
     return RunDescription.describeRun(scenario, mode, policy.getName(), seed, hostCount, overrides);
   }

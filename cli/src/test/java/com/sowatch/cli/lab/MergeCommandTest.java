@@ -160,7 +160,7 @@ class MergeCommandTest {
         130 + host % 100);
     var run =
         new RunDescription(
-            "test", "cluster", "sowatch", 1, 1, 3, 3, hostCount, 0, 12, List.of(), false,
+            "test", "cluster", "sowatch", 1, 1, 3, 3, hostCount, 0, 12, List.of(), false, List.of(),
             List.of());
     Path file = directory.resolve(runId + "-" + host);
     new HostResult(runId, run, host, recorder.finish(), Map.of(), List.of(), List.of())

@@ -31,6 +31,8 @@ public enum Metric {
   LIST_REQUESTS,
   REFUSED_LIST_REQUESTS,
   DEFERRED_LIST_REQUESTS,
+  /** Sent by servers, and by viewers that no event brought or restarted; with retransmissions. */
+  RESIDENT_EXCHANGES,
   // In cluster mode, datagrams at the generators' sockets, retransmissions included.
   SENT_EXCHANGES,
   ACKNOWLEDGED_EXCHANGES,

@@ -152,7 +152,7 @@ public final class Arrivals {
           scenario.getStartMs(join) + random.nextLong(join.over().toMillis() + 1),
           nowMs ->
               startViewer(
-                  ViewerPlan.Kind.FIRST_START,
+                  ViewerPlan.Kind.JOIN_EVENT,
                   joinProfiles.apply(random),
                   population.sampleSession(nowMs, title, join.piece(), random),
                   nowMs));

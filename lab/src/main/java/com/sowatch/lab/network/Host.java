@@ -1,6 +1,7 @@
 package com.sowatch.lab.network;
 
 import com.sowatch.lab.check.ClientRecorder;
+import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.diagnostics.Outcome;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
@@ -25,6 +26,9 @@ abstract sealed class Host extends Alarm implements TrackerTransport
 
   /** Until then, the process is paused: every event for it waits. */
   long pauseEndMs;
+
+  /** Whether its exchanges count in {@link Metric#RESIDENT_EXCHANGES}. */
+  boolean isResident = true;
 
   private HostIdentity identity;
   private int addressIndex;
@@ -130,6 +134,9 @@ abstract sealed class Host extends Alarm implements TrackerTransport
   /** Takes an exchange from the host's logic. */
   @Override
   public void send(Endpoint tracker, Exchange exchange) {
+    if (isResident) {
+      group.recorder.getMeasurements().add(Metric.RESIDENT_EXCHANGES, group.getNowMs(), 1);
+    }
     getRecorder().sendExchange(tracker, exchange, group.getNowMs());
   }
 

@@ -198,6 +198,7 @@ public final class HostGroup {
   void startViewer(ViewerPlan plan, long nowMs) {
     if (nowMs < plan.session().endMs()) {
       var viewer = new ViewerHost(this, plan, nowMs);
+      viewer.isResident = plan.kind() == ViewerPlan.Kind.FIRST_START;
       viewer.listIndex = viewers.size();
       viewers.add(viewer);
       addHost(viewer);

@@ -20,6 +20,8 @@ public record ViewerPlan(
   /** Why the process starts. */
   public enum Kind {
     FIRST_START,
+    /** A {@code join} event brings it. */
+    JOIN_EVENT,
     RESTART,
     /** It is not scored, and leaves if its join is shed. */
     JOIN_STORM

@@ -30,9 +30,18 @@ record Figure(String label, String pointer, DoubleFunction<String> formatter) {
           new Figure("Fetch time p90", "/fetch_p90_ms", Figure::formatMs),
           new Figure("Fetch time p99", "/fetch_p99_ms", Figure::formatMs),
           new Figure("Fetch time p99.9", "/fetch_p999_ms", Figure::formatMs),
+          new Figure(
+              "Send rate over normal, worst 5 s",
+              "/stability/send_rate_ratio",
+              Figure::formatNumber),
+          new Figure(
+              "Server share rise after faults",
+              "/stability/server_share_rise",
+              Figure::formatShare),
           new Figure("Lists", "/list_count", Figure::formatCount),
           new Figure("List requests refused", "/refused_share", Figure::formatShare),
           new Figure("List latency p99", "/list_p99_ms", Figure::formatMs),
+          new Figure("List latency p99, worst 5 s", "/list_p99_ms_worst_5s", Figure::formatMs),
           new Figure("List latency p99.9", "/list_p999_ms", Figure::formatMs),
           new Figure("Viewers per tracker core", "/viewers_per_tracker_core", Figure::formatCount),
           new Figure("Generator lag p99", "/generator/lag_p99_ms", Figure::formatMs),

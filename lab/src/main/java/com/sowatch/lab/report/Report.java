@@ -22,11 +22,6 @@ import tools.jackson.databind.node.ObjectNode;
 public record Report(JsonNode json) {
   private static final String FORMAT = "sowatch-lab-report/1";
 
-  // The gate.
-  private static final double MAX_LATE_SHARE = 0.0001;
-  private static final double MAX_WORST_LATE_SHARE = 0.005;
-  private static final double MAX_REFUSED_SHARE = 0.001;
-
   /** Scores a run whose checks are complete. */
   public static Report createReport(RunDescription run, RunResult result) {
     Measurements measurements = result.measurements();
@@ -55,13 +50,43 @@ public record Report(JsonNode json) {
       voidReasons.add("no piece was due while scoring");
     }
     json.putPOJO("void_reasons", voidReasons);
-    List<String> misses = listGateMisses(json, run);
-    json.putObject("gate")
-        .put("is_met", misses.isEmpty() && voidReasons.isEmpty())
-        .putPOJO("misses", misses);
+    // Gate replaces both. They are added here so that they precede the long series.
+    json.putObject("stability");
+    json.putObject("gate");
     new TreeMap<>(result.extras()).forEach(json::putPOJO);
     Scores.putSeries(json.putObject("series"), measurements);
-    return new Report(Json.MAPPER.readTree(Json.toBytes(json)));
+    var tree = (ObjectNode) Json.MAPPER.readTree(Json.toBytes(json));
+    Gate.putVerdict(tree, run, null);
+    return new Report(tree);
+  }
+
+  /**
+   * Returns this report with its server share judged against {@code reference}, a run of the same
+   * workload without faults.
+   */
+  public Report withReference(Report reference) {
+    RunDescription run = Json.MAPPER.treeToValue(json.path("run"), RunDescription.class);
+    reference.checkReferenceOf(run);
+    ObjectNode copy = ((ObjectNode) json).deepCopy();
+    Gate.putVerdict(copy, run, reference.json.path("series"));
+    return new Report(copy);
+  }
+
+  /** Throws {@link IllegalArgumentException} unless this is {@code run} without its faults. */
+  public void checkReferenceOf(RunDescription run) {
+    JsonNode expected = Json.MAPPER.readTree(Json.toBytes(run));
+    for (String key :
+        List.of("scenario", "policy", "scale", "seed", "warm_up_seconds", "scored_seconds")) {
+      if (!expected.path(key).equals(json.path("run").path(key))) {
+        throw new IllegalArgumentException(
+            "the reference's %s is %s; expected %s"
+                .formatted(key, json.path("run").path(key), expected.path(key)));
+      }
+    }
+    if (!json.at("/run/faults").isArray() || !json.at("/run/faults").isEmpty() || !isClean()) {
+      throw new IllegalArgumentException(
+          "the reference has faults or violations, or is void; run it with --without-faults");
+    }
   }
 
   /** Reads what {@link #writeFiles} wrote. */
@@ -163,31 +188,5 @@ public record Report(JsonNode json) {
       case "bytes" -> "Processes, pieces and transfers were real, on shaped links.";
       default -> "The logic was the product's; time, the network and replication were modelled.";
     };
-  }
-
-  private static List<String> listGateMisses(JsonNode json, RunDescription run) {
-    List<String> misses = new ArrayList<>();
-    json.path("violations")
-        .forEachEntry((promise, count) -> {
-          if (count.asLong() > 0) {
-            misses.add("violations." + promise + " is " + count.asLong());
-          }
-        });
-    JsonNode gated = json.has("gated_viewers") ? json.path("gated_viewers") : json;
-    checkLimit(gated, "late_share", MAX_LATE_SHARE, misses);
-    checkLimit(gated, "late_share_worst_10s", MAX_WORST_LATE_SHARE, misses);
-    if (!run.isOverload()) {
-      checkLimit(json, "refused_share", MAX_REFUSED_SHARE, misses);
-    }
-    return misses;
-  }
-
-  private static void checkLimit(JsonNode parent, String key, double limit, List<String> misses) {
-    double share = parent.path(key).asDouble(0);
-    if (share > limit) {
-      misses.add(
-          "%s is %s; the limit is %s"
-              .formatted(key, Figure.formatShare(share), Figure.formatShare(limit)));
-    }
   }
 }

@@ -1,6 +1,7 @@
 package com.sowatch.lab.report;
 
 import com.sowatch.lab.scenario.ArrivalEvent;
+import com.sowatch.lab.scenario.FaultPeriod;
 import com.sowatch.lab.scenario.Scenario;
 import java.util.List;
 
@@ -24,7 +25,8 @@ public record RunDescription(
     double scoredSeconds,
     List<String> overrides,
     boolean isOverload,
-    List<Event> events) {
+    List<Event> events,
+    List<FaultPeriod> faults) {
   /** A timeline event, at {@code second} of scoring. */
   public record Event(double second, String label) {}
 
@@ -43,7 +45,8 @@ public record RunDescription(
         scoredSeconds,
         overrides,
         isOverload,
-        events);
+        events,
+        faults);
   }
 
   /** Describes a run of {@code scenario}, to which {@code overrides} have been applied. */
@@ -71,6 +74,7 @@ public record RunDescription(
         scenario.timeline().stream()
             .filter(event -> scenario.getStartMs(event) < scenario.getEndMs())
             .map(event -> new Event(event.at().toMillis() / 1e3, event.getLabel()))
-            .toList());
+            .toList(),
+        FaultPeriod.listFaults(scenario));
   }
 }

@@ -50,6 +50,11 @@ final class Scores {
     var listLatency = new Histogram(2);
     measurements.getListLatencies().forEach(listLatency::add);
     putPercentiles(report, "list", listLatency);
+    measurements.getListLatencies().stream()
+        .filter(interval -> interval.getTotalCount() > 0)
+        .mapToLong(interval -> interval.getValueAtPercentile(99))
+        .max()
+        .ifPresent(ms -> report.put("list_p99_ms_worst_5s", ms));
     putPercentiles(report, "fetch", measurements.getHistogram(Measurements.FETCH_TIME));
     report.put("deferred_count", measurements.getTotal(Metric.DEFERRED_LIST_REQUESTS));
     ObjectNode refusals = report.putObject("refusals");

@@ -19,6 +19,10 @@ public record TrackerTarget(String text) {
     }
   }
 
+  boolean isIndex() {
+    return Character.isDigit(text.charAt(0));
+  }
+
   /**
    * Returns the targets' indexes.
    *

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The tracker cluster.
  *
+ * @param zones tracker {@code index} is in zone {@code index % zones}
  * @param roundTrip between any client and any tracker
  * @param admissionLimit each tracker's limit, as a multiple of the mean tracker's steady load
  * @param serverPrice null for the product's default
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record Trackers(
     @Range(min = 1, max = 1_000) int count,
     @Range(min = 1, max = 4_096) int shards,
+    @Default("1") @Range(min = 1, max = 1_000) int zones,
     @Range(max = 10) Duration roundTrip,
     @Range(min = 0.01) @Nullable Double admissionLimit,
     @Range(max = 1_000) @Nullable Double serverPrice,
@@ -39,6 +41,6 @@ public record Trackers(
 
   Trackers withCount(int newCount) {
     return new Trackers(
-        newCount, shards, roundTrip, admissionLimit, serverPrice, splitHotTitles, timing);
+        newCount, shards, zones, roundTrip, admissionLimit, serverPrice, splitHotTitles, timing);
   }
 }

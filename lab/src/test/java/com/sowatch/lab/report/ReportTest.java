@@ -142,7 +142,8 @@ class ReportTest {
             30,
             List.of(),
             isOverload,
-            List.of(new RunDescription.Event(10, scenario)));
+            List.of(new RunDescription.Event(10, scenario)),
+            List.of());
     return Report.createReport(run, new RunResult(measurements, Map.of(), List.of()));
   }
 

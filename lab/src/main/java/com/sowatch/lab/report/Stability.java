@@ -1,0 +1,112 @@
+package com.sowatch.lab.report;
+
+import com.sowatch.lab.check.Metric;
+import com.sowatch.lab.scenario.FaultPeriod;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Scores how a run returns to normal after faults. Sending every viewer to servers makes no piece
+ * late, so lateness alone would hide a collapse.
+ */
+final class Stability {
+  private static final int RATE_WINDOW_SECONDS = 5;
+  private static final int SHARE_WINDOW_SECONDS = 10;
+  private static final int RECOVERY_SECONDS = 30;
+
+  private final JsonNode series;
+  private final List<FaultPeriod> faults;
+  private final int secondCount;
+
+  /** The seconds before the first event that changes the load, which define the normal level. */
+  private final int normalSecondCount;
+
+  Stability(RunDescription run, JsonNode series) {
+    this.series = series;
+    faults = run.faults();
+    secondCount = series.path(Metric.PLAYED_BYTES.getKey()).size();
+    normalSecondCount =
+        run.events().stream()
+            .filter(event -> event.second() >= 0 && !event.label().equals("publish_title"))
+            .mapToInt(event -> (int) event.second())
+            .min()
+            .orElse(secondCount);
+  }
+
+  /**
+   * Adds the figures that the run allows.
+   *
+   * @param referenceSeries those of the same run without its faults, if known. Otherwise the effect
+   *     of every other event on the server share counts against the faults
+   */
+  void putScores(ObjectNode parent, @Nullable JsonNode referenceSeries) {
+    long normalCount = sumSeries(series, Metric.RESIDENT_EXCHANGES, 0, normalSecondCount);
+    if (normalSecondCount >= RATE_WINDOW_SECONDS && normalCount > 0) {
+      double normalRate = (double) normalCount / normalSecondCount;
+      IntStream.rangeClosed(0, secondCount - RATE_WINDOW_SECONDS)
+          .mapToLong(
+              start -> sumSeries(series, Metric.RESIDENT_EXCHANGES, start, RATE_WINDOW_SECONDS))
+          .max()
+          .ifPresent(
+              count -> parent.put("send_rate_ratio", count / normalRate / RATE_WINDOW_SECONDS));
+    }
+    if (referenceSeries != null || normalSecondCount >= SHARE_WINDOW_SECONDS) {
+      double normalShare = computeServerShare(series, 0, normalSecondCount);
+      IntStream.rangeClosed(0, secondCount - SHARE_WINDOW_SECONDS)
+          .filter(start ->
+              IntStream.range(start, start + SHARE_WINDOW_SECONDS).allMatch(this::isRecoveryDue))
+          .mapToDouble(start ->
+              computeServerShare(series, start, SHARE_WINDOW_SECONDS)
+                  - (referenceSeries == null
+                      ? normalShare
+                      : computeServerShare(referenceSeries, start, SHARE_WINDOW_SECONDS)))
+          .filter(Double::isFinite)
+          .max()
+          .ifPresent(rise -> parent.put("server_share_rise", rise));
+    }
+    long requestCount = sumSeconds(Metric.LIST_REQUESTS, this::hasQuorum);
+    if (requestCount > 0) {
+      long refusedCount = sumSeconds(Metric.REFUSED_LIST_REQUESTS, this::hasQuorum);
+      parent.put("refused_share", (double) refusedCount / requestCount);
+    }
+  }
+
+  private boolean isRecoveryDue(int second) {
+    return faults.stream().anyMatch(fault -> fault.startSecond() <= second)
+        && faults.stream().noneMatch(fault -> isRecovering(fault, second));
+  }
+
+  private boolean hasQuorum(int second) {
+    return faults.stream().noneMatch(fault -> !fault.hasQuorum() && isRecovering(fault, second));
+  }
+
+  private static boolean isRecovering(FaultPeriod fault, int second) {
+    double recoveryStartSecond = fault.hasQuorum() ? fault.startSecond() : fault.endSecond();
+    return fault.startSecond() < second + 1 && second < recoveryStartSecond + RECOVERY_SECONDS;
+  }
+
+  private long sumSeconds(Metric metric, IntPredicate isIncluded) {
+    return IntStream.range(0, secondCount)
+        .filter(isIncluded)
+        .mapToLong(second -> sumSeries(series, metric, second, 1))
+        .sum();
+  }
+
+  private static double computeServerShare(JsonNode series, int start, int length) {
+    double serverBytes =
+        sumSeries(series, Metric.LOCAL_SERVER_BYTES, start, length)
+            + sumSeries(series, Metric.CROSS_ISP_SERVER_BYTES, start, length);
+    return serverBytes / sumSeries(series, Metric.PLAYED_BYTES, start, length);
+  }
+
+  private static long sumSeries(JsonNode series, Metric metric, int start, int length) {
+    JsonNode values = series.path(metric.getKey());
+    return IntStream.range(start, start + length)
+        .mapToLong(second -> values.path(second).asLong(0))
+        .sum();
+  }
+}
