@@ -1,5 +1,6 @@
 package com.sowatch.core;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import java.util.Set;
 
 /**
@@ -12,7 +13,7 @@ import java.util.Set;
  */
 public record ShardPolicy(
     double serverPrice,
-    Set<Long> excludedSourceIds,
+    @JsonFormat(shape = JsonFormat.Shape.STRING) Set<Long> excludedSourceIds,
     Set<Integer> withdrawnTitleIds,
     Set<String> serverOnlyIsps,
     Set<String> drainedGroupNames) {

@@ -62,11 +62,15 @@ public final class ServerIndex {
   }
 
   public void relocateServers() {
-    List<Member> servers =
-        sitesByGroup.values().stream().flatMap(site -> site.servers.stream()).toList();
+    List<Member> servers = streamServers().toList();
     sitesByGroup.clear();
     version++;
     servers.forEach(this::addServer);
+  }
+
+  /** Returns the servers that have offered slots in this term, live or not. */
+  public Stream<Member> streamServers() {
+    return sitesByGroup.values().stream().flatMap(site -> site.servers.stream());
   }
 
   /** Returns two holders of the swarm's title from each site, live or not. */

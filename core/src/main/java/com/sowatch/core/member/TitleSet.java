@@ -73,6 +73,24 @@ public final class TitleSet {
         .filter(holding -> !holding.items().isEmpty());
   }
 
+  public int countTitles() {
+    int count = 0;
+    for (int index = 0; index < words.length; index++) {
+      count += index % BLOCK_WORD_COUNT == 0 ? 0 : Long.bitCount(words[index]);
+    }
+    return count;
+  }
+
+  /** Returns a bitmap that is indexed by title id, in the form of {@link BitSet#toLongArray}. */
+  public long[] toBitmap() {
+    long[] bitmap = new long[bitmapIndexes.length * BITMAP_WORD_COUNT];
+    for (int blockIndex = 0; blockIndex < words.length; blockIndex += BLOCK_WORD_COUNT) {
+      int scope = (int) words[blockIndex];
+      System.arraycopy(words, blockIndex + 1, bitmap, scope * BITMAP_WORD_COUNT, BITMAP_WORD_COUNT);
+    }
+    return bitmap;
+  }
+
   int getEncodedLength() {
     return words.length * Long.BYTES;
   }

@@ -1,5 +1,6 @@
 package com.sowatch.core.ranking;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import java.util.List;
 
 /**
@@ -11,7 +12,7 @@ public record Explanation(
     long mapVersion, String viewerGroup, int freeRangeCount, List<Candidate> candidates) {
   /** A source with its map cost and its score, in which lower is better. */
   public record Candidate(
-      long sourceId,
+      @JsonFormat(shape = JsonFormat.Shape.STRING) long sourceId,
       boolean isServer,
       String group,
       float cost,

@@ -1,5 +1,6 @@
 package com.sowatch.core.routing;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.sowatch.protocol.Arguments;
 import java.util.List;
 
@@ -12,7 +13,8 @@ public record TitleSplit(List<Partition> partitions) {
   /**
    * The viewers from {@code firstKey} up to the next partition's, and the shard that hosts them.
    */
-  public record Partition(long firstKey, int shardId) {}
+  public record Partition(
+      @JsonFormat(shape = JsonFormat.Shape.STRING) long firstKey, int shardId) {}
 
   public TitleSplit {
     partitions = List.copyOf(partitions);

@@ -65,7 +65,9 @@ public final class PolicyRoutes {
         "excluded-sources/{id}",
         "excluded_source_ids",
         call ->
-            Routes.parseNumber("id", call.getPathParameter("id"), Long.MIN_VALUE, Long.MAX_VALUE));
+            Long.toString(
+                Routes.parseNumber(
+                    "id", call.getPathParameter("id"), Long.MIN_VALUE, Long.MAX_VALUE)));
     addSetRoutes(
         http,
         "withdrawn-titles/{name}",

@@ -1,5 +1,6 @@
 package com.sowatch.tracker.map;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,7 +9,12 @@ import org.jspecify.annotations.Nullable;
  * request idempotent.
  */
 public record VersionInfo(
-    long version, long id, long parentId, long requestId, long timeMs, String description) {
+    long version,
+    @JsonFormat(shape = JsonFormat.Shape.STRING) long id,
+    @JsonFormat(shape = JsonFormat.Shape.STRING) long parentId,
+    @JsonFormat(shape = JsonFormat.Shape.STRING) long requestId,
+    long timeMs,
+    String description) {
   static final VersionInfo EMPTY = new VersionInfo(0, 0, 0, 0, 0, "no map");
 
   /** Returns "version-id", which is the value in the control table and the cost map's tag. */
