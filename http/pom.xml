@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>com.sowatch</groupId>
-      <artifactId>sowatch-protocol</artifactId>
+      <artifactId>sowatch-source</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
@@ -25,6 +25,10 @@
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
     </dependency>
     <!-- The JDK cannot build a certificate. -->
     <dependency>

@@ -1,18 +1,30 @@
 package com.sowatch.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.sowatch.protocol.Json;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpsExchange;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.net.URLDecoder;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -22,46 +34,71 @@ import tools.jackson.databind.DeserializationFeature;
 
 /** One request and its response. The response is sent by exactly one of the methods for it. */
 public final class HttpCall {
+  /** The length of a body that ends when the handler returns. */
+  public static final long UNKNOWN_LENGTH = -1;
+
   private static final int MAX_JSON_BYTES = 1 << 20;
 
-  private final HttpExchange exchange;
-  private final Map<String, String> pathParameters;
-  private final Duration clientTimeout;
+  private final HttpConnection connection;
+  private final HttpRequest request;
+  private final InetSocketAddress remoteAddress;
+  private final boolean isSecure;
+  private final RequestBody requestBody;
+  private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
+  private String rawQuery = "";
+  private Map<String, String> pathParameters = Map.of();
+  private volatile @Nullable ResponseBody responseBody;
+  private volatile @Nullable Thread cancellableThread;
 
-  HttpCall(HttpExchange exchange, Map<String, String> pathParameters, Duration clientTimeout) {
-    this.exchange = exchange;
-    this.pathParameters = pathParameters;
-    this.clientTimeout = clientTimeout;
+  HttpCall(HttpConnection connection, HttpRequest request) {
+    this.connection = connection;
+    this.request = request;
+    remoteAddress = (InetSocketAddress) connection.channel.remoteAddress();
+    isSecure = connection.channel.pipeline().first() instanceof SslHandler;
+    requestBody = new RequestBody(connection);
   }
 
   public String getMethod() {
-    return exchange.getRequestMethod();
+    return request.method().name();
   }
 
-  /** Returns the first value of a request header, or null. */
+  /** Returns a request header, with the values of several lines joined by commas, or null. */
   public @Nullable String findRequestHeader(String name) {
-    return exchange.getRequestHeaders().getFirst(name);
+    List<String> values = request.headers().getAll(name);
+    return values.isEmpty() ? null : String.join(", ", values);
   }
 
   public InputStream getRequestBody() {
-    return exchange.getRequestBody();
+    return requestBody;
   }
 
   public InetSocketAddress getRemoteAddress() {
-    return exchange.getRemoteAddress();
+    return remoteAddress;
   }
 
   public boolean isSecure() {
-    return exchange instanceof HttpsExchange;
+    return isSecure;
+  }
+
+  /**
+   * Interrupts the current thread as soon as the client closes the connection, or its own half. By
+   * default a handler runs on, because an interrupt would also abort its writes to files.
+   */
+  public void interruptOnDisconnect() {
+    cancellableThread = Thread.currentThread();
+    if (!connection.channel.isActive()) {
+      Thread.currentThread().interrupt();
+    }
+    connection.resumeInput();
   }
 
   public void setResponseHeader(String name, String value) {
-    exchange.getResponseHeaders().set(name, value);
+    responseHeaders.set(name, value);
   }
 
   /** Returns the stream for the body that {@link #sendHeaders} has announced. */
   public OutputStream getResponseBody() {
-    return exchange.getResponseBody();
+    return requireNonNull(responseBody, "sendHeaders has not been called");
   }
 
   /** Returns the decoded segment that {@code {name}} in the route's pattern matched. */
@@ -91,8 +128,7 @@ public final class HttpCall {
 
   /** Returns the encoded name of each parameter, followed by its value if it has one. */
   private List<String[]> splitQuery() {
-    String query = requireNonNullElse(exchange.getRequestURI().getRawQuery(), "");
-    return Arrays.stream(query.split("&"))
+    return Arrays.stream(rawQuery.split("&"))
         .filter(pair -> !pair.isEmpty())
         .map(pair -> pair.split("=", 2))
         .toList();
@@ -100,14 +136,14 @@ public final class HttpCall {
 
   /** Returns the unverified text after {@code Authorization: Bearer}, or null. */
   public @Nullable String findBearerCredential() {
-    String header = exchange.getRequestHeaders().getFirst("Authorization");
+    String header = findRequestHeader("Authorization");
     String[] parts = header == null ? new String[0] : header.strip().split(" +", 2);
     return parts.length == 2 && parts[0].equalsIgnoreCase("Bearer") ? parts[1] : null;
   }
 
   /** Parses a request body of up to 1 MiB. */
   public <T> T readJson(Class<T> type) throws IOException {
-    byte[] body = exchange.getRequestBody().readNBytes(MAX_JSON_BYTES + 1);
+    byte[] body = requestBody.readNBytes(MAX_JSON_BYTES + 1);
     if (body.length > MAX_JSON_BYTES) {
       throw new HttpError(413, "the request body exceeds " + MAX_JSON_BYTES + " bytes");
     }
@@ -126,10 +162,29 @@ public final class HttpCall {
     }
   }
 
-  /** As {@link HttpExchange#sendResponseHeaders}, which can block on the client, with a timeout. */
-  public void sendHeaders(int status, long bodyLength) throws IOException {
-    IdleWatchdog.runActionWithTimeout(
-        clientTimeout, () -> exchange.sendResponseHeaders(status, bodyLength));
+  /**
+   * Starts the response. The handler must then write {@code bodyLength} bytes, except for a {@code
+   * HEAD} request or status 304, where it may write none.
+   */
+  public synchronized void sendHeaders(int status, long bodyLength) throws IOException {
+    if (isResponseStarted()) {
+      throw new IOException("the response has already started");
+    }
+    var head =
+        new DefaultHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), responseHeaders.copy());
+    boolean isKeepAlive = request.decoderResult().isSuccess() && HttpUtil.isKeepAlive(request);
+    boolean hasBody = status != 204 && status != 304 && !request.method().equals(HttpMethod.HEAD);
+    if (bodyLength != UNKNOWN_LENGTH) {
+      HttpUtil.setContentLength(head, bodyLength);
+    } else if (request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+      isKeepAlive = false;
+    } else if (hasBody) {
+      HttpUtil.setTransferEncodingChunked(head, true);
+    }
+    HttpUtil.setKeepAlive(head.headers(), request.protocolVersion(), isKeepAlive);
+    responseBody =
+        new ResponseBody(connection, head, hasBody ? bodyLength : UNKNOWN_LENGTH, isKeepAlive);
   }
 
   public void sendJson(Object body) throws IOException {
@@ -141,9 +196,9 @@ public final class HttpCall {
   }
 
   public void sendBytes(int status, String contentType, byte[] body) throws IOException {
-    exchange.getResponseHeaders().set("Content-Type", contentType);
-    sendHeaders(status, body.length == 0 ? -1 : body.length);
-    exchange.getResponseBody().write(body);
+    setResponseHeader("Content-Type", contentType);
+    sendHeaders(status, body.length);
+    getResponseBody().write(body);
   }
 
   /**
@@ -151,8 +206,71 @@ public final class HttpCall {
    * the connection is closed, so the client cannot mistake a part for the whole.
    */
   public OutputStream startStream(String contentType) throws IOException {
-    exchange.getResponseHeaders().set("Content-Type", contentType);
-    sendHeaders(200, 0);
-    return exchange.getResponseBody();
+    setResponseHeader("Content-Type", contentType);
+    sendHeaders(200, UNKNOWN_LENGTH);
+    return getResponseBody();
+  }
+
+  /** Validates the request, and returns the encoded path of its target. */
+  String parseRawPath() throws HttpError {
+    if (request.decoderResult().isFailure()) {
+      // The decoder's message quotes the input.
+      throw switch (request.decoderResult().cause()) {
+        case TooLongHttpLineException _ -> new HttpError(414, "the request line is too long");
+        case TooLongHttpHeaderException _ -> new HttpError(431, "the headers are too long");
+        default -> new HttpError(400, "the request is not valid HTTP/1.1");
+      };
+    }
+    // Some players do not percent-encode UTF-8.
+    String target = new String(request.uri().getBytes(ISO_8859_1), UTF_8);
+    if (!target.startsWith("/")) {
+      URI absoluteTarget = URI.create(target);
+      if (absoluteTarget.getRawAuthority() == null) {
+        throw new HttpError(400, "the request target is neither a path nor a URL");
+      }
+      // RFC 9112 section 3.2.2.
+      request.headers().set(HttpHeaderNames.HOST, absoluteTarget.getRawAuthority());
+      rawQuery = requireNonNullElse(absoluteTarget.getRawQuery(), "");
+      return absoluteTarget.getRawPath().isEmpty() ? "/" : absoluteTarget.getRawPath();
+    }
+    var parts = new QueryStringDecoder(target);
+    rawQuery = parts.rawQuery();
+    return parts.rawPath();
+  }
+
+  void setPathParameters(Map<String, String> parameters) {
+    pathParameters = parameters;
+  }
+
+  RequestBody getRequestBuffer() {
+    return requestBody;
+  }
+
+  boolean isCancellable() {
+    return cancellableThread != null;
+  }
+
+  boolean isResponseStarted() {
+    return responseBody != null;
+  }
+
+  void finishResponse() throws IOException {
+    ResponseBody body = responseBody;
+    if (body == null) {
+      throw new IOException("the handler sent no response");
+    }
+    body.finishBody();
+  }
+
+  void closeConnection() {
+    connection.closeChannel();
+  }
+
+  void onDisconnect() {
+    requestBody.abortInput();
+    Thread thread = cancellableThread;
+    if (thread != null) {
+      thread.interrupt();
+    }
   }
 }

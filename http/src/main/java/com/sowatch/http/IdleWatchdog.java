@@ -11,9 +11,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Idle timeouts for the streams of the JDK's HTTP client and server, which have none but close the
- * connection on an interrupt. The server's {@code maxReqTime} and {@code maxRspTime} limit the
- * total time of every request in the JVM, so they would end map uploads and update streams.
+ * Idle timeouts for the streams of the JDK's HTTP client, which has none but closes the connection
+ * on an interrupt.
  */
 public final class IdleWatchdog {
   /** Four times the keep-alive interval of an ALTO update stream. */
@@ -38,12 +37,6 @@ public final class IdleWatchdog {
     T runCall() throws IOException;
   }
 
-  /** A {@link BlockingCall} without a result. */
-  @FunctionalInterface
-  interface BlockingAction {
-    void runAction() throws IOException;
-  }
-
   /** Runs {@code call}. Inside another such call, only the outer timeout applies. */
   public static <T> T runWithTimeout(Duration timeout, BlockingCall<T> call) throws IOException {
     if (hasDeadline()) {
@@ -62,15 +55,6 @@ public final class IdleWatchdog {
     }
   }
 
-  static void runActionWithTimeout(Duration timeout, BlockingAction action) throws IOException {
-    runWithTimeout(
-        timeout,
-        () -> {
-          action.runAction();
-          return action;
-        });
-  }
-
   /** Returns a stream in which each read waits for at most {@code timeout}. */
   public static InputStream guardInput(InputStream input, Duration timeout) {
     return new FilterInputStream(input) {
@@ -87,12 +71,12 @@ public final class IdleWatchdog {
   }
 
   /** Interrupts the current thread after {@code timeout}, unless it clears the deadline first. */
-  static void setDeadline(Duration timeout) {
+  private static void setDeadline(Duration timeout) {
     DEADLINES_NS.put(Thread.currentThread(), System.nanoTime() + timeout.toNanos());
   }
 
   /** Also clears the interrupt of a deadline that has expired. */
-  static void clearDeadline() {
+  private static void clearDeadline() {
     if (DEADLINES_NS.remove(Thread.currentThread()) == null) {
       Thread.interrupted();
     }

@@ -1,6 +1,6 @@
 package com.sowatch.http;
 
-import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
@@ -25,11 +25,13 @@ import org.jspecify.annotations.Nullable;
  * @param keyFile the unencrypted private key
  */
 public record TlsFiles(Path certificateFile, Path keyFile) {
-  public SSLContext createServerContext() throws IOException {
+  /** BoringSSL, because handshakes are most of the cost of a join; see journal/http-server.md. */
+  SslContext createServerContext() throws IOException {
     try (InputStream certificates = Files.newInputStream(certificateFile);
         InputStream key = Files.newInputStream(keyFile)) {
-      var builder = SslContextBuilder.forServer(certificates, key).sslProvider(SslProvider.JDK);
-      return ((JdkSslContext) builder.build()).context();
+      return SslContextBuilder.forServer(certificates, key)
+          .sslProvider(SslProvider.OPENSSL)
+          .build();
     } catch (IllegalArgumentException e) {
       throw new IOException(certificateFile + " and " + keyFile + ": " + e.getMessage(), e);
     }

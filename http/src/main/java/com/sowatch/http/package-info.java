@@ -1,2 +1,2 @@
-/** A blocking HTTP server for administrative traffic, and its TLS. */
+/** An HTTP server on Netty whose handlers block, and its TLS. */
 package com.sowatch.http;

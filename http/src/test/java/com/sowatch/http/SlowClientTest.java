@@ -1,9 +1,11 @@
 package com.sowatch.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sowatch.http.HttpService.ClientLimits;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -12,19 +14,23 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class SlowClientTest {
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(100);
+  private static final int MAX_CONNECTION_COUNT = 200;
 
   private HttpService service;
 
@@ -37,8 +43,7 @@ class SlowClientTest {
   @ValueSource(
       strings = {
         "POST /read HTTP/1.1\r\nHost: a",
-        "POST /read HTTP/1.1\r\nContent-Length: 9\r\n\r\n1",
-        "POST /unknown HTTP/1.1\r\nContent-Length: 9\r\n\r\n1"
+        "POST /read HTTP/1.1\r\nContent-Length: 9\r\n\r\n1"
       })
   void incompleteRequestIsDisconnectedWithoutResponse(String request) throws IOException {
     startService(null, SHORT_TIMEOUT);
@@ -47,11 +52,12 @@ class SlowClientTest {
     }
   }
 
-  @Test
-  void incompleteRequestIsDisconnectedAfterEmptyResponse() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"/empty, 204", "/unknown, 404"})
+  void incompleteRequestIsDisconnectedAfterItsResponse(String path, int status) throws IOException {
     startService(null, Duration.ofSeconds(1));
-    try (Socket socket = sendRequest("POST /empty HTTP/1.1\r\nContent-Length: 9\r\n\r\n1")) {
-      assertThat(readUntilClosed(socket)).contains("204");
+    try (Socket socket = sendRequest("POST " + path + " HTTP/1.1\r\nContent-Length: 9\r\n\r\n1")) {
+      assertThat(readUntilClosed(socket)).startsWith("HTTP/1.1 " + status);
     }
   }
 
@@ -107,11 +113,11 @@ class SlowClientTest {
           Thread.sleep(1_500);
           events.write("event".getBytes(US_ASCII));
         });
-    int byteCount = 30 * TimedBodies.BLOCK_BYTES;
+    int byteCount = 30 * HttpConnection.BLOCK_BYTES;
     try (Socket stream = sendRequest("GET /events HTTP/1.0\r\n\r\n");
         Socket upload =
             sendRequest("POST /read HTTP/1.0\r\nContent-Length: " + byteCount + "\r\n\r\n")) {
-      sendBlocks(upload, 30, TimedBodies.BLOCK_BYTES, 50);
+      sendBlocks(upload, 30, HttpConnection.BLOCK_BYTES, 50);
 
       assertThat(readUntilClosed(upload)).endsWith("\r\n" + byteCount);
       assertThat(readUntilClosed(stream)).endsWith("\r\nevent");
@@ -122,7 +128,7 @@ class SlowClientTest {
   @ValueSource(strings = {"/empty", "/unknown"})
   void abortedRequestsDoNotUseUpTheConnectionLimit(String path) throws IOException {
     startService(null, IdleWatchdog.DEFAULT_TIMEOUT);
-    for (int i = 0; i <= HttpService.MAX_CONNECTION_COUNT; i++) {
+    for (int i = 0; i <= MAX_CONNECTION_COUNT; i++) {
       try (Socket socket = sendRequest("POST " + path + " HTTP/1.1\r\nContent-Length: 9\r\n\r\n")) {
         socket.shutdownOutput();
         readUntilClosed(socket);
@@ -133,15 +139,109 @@ class SlowClientTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "POST /read HTTP/1.1\r\nHost: a",
+        "POST /read HTTP/1.1\r\nContent-Length: 9\r\n\r\n1",
+        "POST /unknown HTTP/1.1\r\nContent-Length: 9\r\n\r\n1",
+        "POST /empty HTTP/1.1\r\n\r\n"
+      })
+  void stalledConnectionsLockNobodyOut(String request) throws Exception {
+    startService(null, IdleWatchdog.DEFAULT_TIMEOUT);
+    var started = new CountDownLatch(1);
+    var released = new CountDownLatch(1);
+    service.addRoute(
+        "GET",
+        "/busy",
+        Access.PUBLIC,
+        call -> {
+          started.countDown();
+          released.await();
+          call.sendJson("done");
+        });
+    List<Socket> stalledSockets = new ArrayList<>();
+    try (Socket busy = sendRequest("GET /busy HTTP/1.0\r\n\r\n")) {
+      started.await();
+      while (stalledSockets.size() < 5_000) {
+        stalledSockets.add(sendRequest(request));
+      }
+      // This times out unless the limit has closed the oldest.
+      readUntilClosed(stalledSockets.getFirst());
+
+      try (Socket socket = sendRequest("POST /read HTTP/1.0\r\n\r\n")) {
+        assertThat(readUntilClosed(socket)).contains("200 OK");
+      }
+      released.countDown();
+      assertThat(readUntilClosed(busy)).endsWith("\"done\"");
+    } finally {
+      for (Socket socket : stalledSockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void disconnectInterruptsAHandlerThatAskedForIt() throws Exception {
+    startService(null, IdleWatchdog.DEFAULT_TIMEOUT);
+    var started = new CountDownLatch(1);
+    var interrupted = new CountDownLatch(1);
+    service.addRoute(
+        "GET",
+        "/blocked",
+        Access.PUBLIC,
+        call -> {
+          call.interruptOnDisconnect();
+          started.countDown();
+          try {
+            Thread.sleep(Duration.ofHours(1));
+          } catch (InterruptedException e) {
+            interrupted.countDown();
+          }
+        });
+
+    try (Socket _ = sendRequest("GET /blocked HTTP/1.1\r\n\r\n")) {
+      started.await();
+    }
+
+    assertThat(interrupted.await(30, SECONDS)).isTrue();
+  }
+
+  @Test
+  void pipelinedRequestsAreAnsweredInOrderAfterAHalfClose() throws IOException {
+    startService(null, IdleWatchdog.DEFAULT_TIMEOUT);
+    try (Socket socket =
+        sendRequest(
+            "POST /unknown HTTP/1.1\r\nContent-Length: 2\r\n\r\nab"
+                + "POST /read HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n3\r\nabc\r\n0\r\n\r\n"
+                + "POST http://a/empty HTTP/1.1\r\n\r\n")) {
+      socket.shutdownOutput();
+
+      assertThat(readUntilClosed(socket)).containsSubsequence("404", "200 OK", "\r\n\r\n3", "204");
+    }
+  }
+
+  @Test
+  void malformedRequestGetsAnErrorAndIsDisconnected() throws IOException {
+    startService(null, IdleWatchdog.DEFAULT_TIMEOUT);
+    try (Socket garbage = sendRequest("not http\r\n\r\n");
+        Socket length = sendRequest("POST /read HTTP/1.1\r\nContent-Length: x\r\n\r\n")) {
+      assertThat(readUntilClosed(garbage)).startsWith("HTTP/1.1 400");
+      assertThat(readUntilClosed(length)).startsWith("HTTP/1.1 400");
+    }
+  }
+
   private void startService(@Nullable TlsFiles tls, Duration timeout) throws IOException {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    service = new HttpService(address, tls, _ -> null, timeout);
+    service =
+        new HttpService(address, tls, _ -> null, new ClientLimits(timeout, MAX_CONNECTION_COUNT));
     service.addRoute(
         "POST",
         "/read",
         Access.PUBLIC,
         call -> call.sendJson(call.getRequestBody().readAllBytes().length));
-    service.addRoute("POST", "/empty", Access.PUBLIC, call -> call.sendHeaders(204, -1));
+    service.addRoute("POST", "/empty", Access.PUBLIC, call -> call.sendHeaders(204, 0));
     service.start();
   }
 

@@ -7,6 +7,7 @@ import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
+import com.sowatch.http.HttpService.ClientLimits;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.source.http.ByteRange;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SeekableByteChannel;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +29,11 @@ final class PlayerGateway implements AutoCloseable {
   private static final int BUFFER_BYTES = 128 * 1_024;
 
   /** A paused player stops reading, and expects its connection to be open when it resumes. */
-  private static final Duration PLAYER_TIMEOUT = Duration.ofDays(365);
+  private static final ClientLimits PLAYER_LIMITS = new ClientLimits(Duration.ofDays(365), 1_024);
+
+  /** Any other name that resolves to loopback may be a web page's, by DNS rebinding. */
+  private static final Pattern HOST_PATTERN =
+      Pattern.compile("(?i)(localhost|127\\.0\\.0\\.1|\\[::1])(:[0-9]+)?");
 
   private final OpenTitle title;
   private final HttpService http;
@@ -39,7 +45,7 @@ final class PlayerGateway implements AutoCloseable {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
             null,
             _ -> null,
-            PLAYER_TIMEOUT);
+            PLAYER_LIMITS);
     for (String method : List.of("GET", "HEAD")) {
       http.addRoute(method, "/", Access.PUBLIC, this::sendTitle);
       http.addRoute(method, "/{name}", Access.PUBLIC, this::sendNamedTitle);
@@ -59,7 +65,15 @@ final class PlayerGateway implements AutoCloseable {
     http.close();
   }
 
+  private static void checkHost(HttpCall call) throws HttpError {
+    String host = call.findRequestHeader("Host");
+    if (host != null && !HOST_PATTERN.matcher(host).matches()) {
+      throw new HttpError(421, "the Host header is not localhost, 127.0.0.1 or [::1]");
+    }
+  }
+
   private void sendNamedTitle(HttpCall call) throws IOException {
+    checkHost(call);
     if (!call.getPathParameter("name").equals(title.getName())) {
       throw new HttpError(404, "this viewer is watching another title");
     }
@@ -67,6 +81,8 @@ final class PlayerGateway implements AutoCloseable {
   }
 
   private void sendTitle(HttpCall call) throws IOException {
+    checkHost(call);
+    call.interruptOnDisconnect();
     boolean isHead = call.getMethod().equals("HEAD");
     String rangeHeader = call.findRequestHeader("Range");
     ByteRange range = ByteRange.parseHeader(rangeHeader, title.getTitle().byteCount());
@@ -78,10 +94,12 @@ final class PlayerGateway implements AutoCloseable {
       range.writeHeaders(call::setResponseHeader);
       call.setResponseHeader("Content-Type", findContentType());
       call.setResponseHeader("Cache-Control", "no-store");
-      call.sendHeaders(range.status(), remainingBytes == 0 ? -1 : remainingBytes);
+      call.sendHeaders(range.status(), range.length());
       while (remainingBytes > 0) {
         call.getResponseBody().write(buffer.array(), 0, buffer.position());
         remainingBytes -= buffer.position();
+        // The next read may wait for a piece.
+        call.getResponseBody().flush();
         readChunk(channel, buffer, remainingBytes);
       }
     } catch (TitleWithdrawnException e) {

@@ -10,17 +10,17 @@ import java.util.Set;
  * Bounds a server's connections. At the limit it closes the one that has been idle longest, so
  * connections that send nothing cannot lock viewers out. Thread-safe.
  */
-final class ConnectionLimiter {
+public final class ConnectionLimiter {
   private final Set<Channel> channels = new HashSet<>();
   private final Set<Channel> idleChannels = new LinkedHashSet<>();
   private final int maxConnectionCount;
   private boolean isClosed;
 
-  ConnectionLimiter(int maxConnectionCount) {
+  public ConnectionLimiter(int maxConnectionCount) {
     this.maxConnectionCount = maxConnectionCount;
   }
 
-  synchronized void addConnection(Channel channel) {
+  public synchronized void addConnection(Channel channel) {
     channels.add(channel);
     idleChannels.add(channel);
     if (isClosed || channels.size() > maxConnectionCount) {
@@ -31,19 +31,19 @@ final class ConnectionLimiter {
     }
   }
 
-  synchronized void removeConnection(Channel channel) {
+  public synchronized void removeConnection(Channel channel) {
     channels.remove(channel);
     idleChannels.remove(channel);
   }
 
-  synchronized void setIdle(Channel channel, boolean isIdle) {
+  public synchronized void setIdle(Channel channel, boolean isIdle) {
     idleChannels.remove(channel);
     if (isIdle && channels.contains(channel)) {
       idleChannels.add(channel);
     }
   }
 
-  synchronized void closeConnections() {
+  public synchronized void closeConnections() {
     isClosed = true;
     for (Channel channel : List.copyOf(channels)) {
       var unused = channel.close();

@@ -38,7 +38,7 @@ record ReplicaRoutes(
           if (AdminRoutes.getNumber(call, "after") < replica.getActive().getVersion()) {
             sendUpdate.handleCall(call);
           } else {
-            call.sendHeaders(204, -1);
+            call.sendHeaders(204, 0);
           }
         });
   }

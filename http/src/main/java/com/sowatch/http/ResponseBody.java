@@ -1,0 +1,119 @@
+package com.sowatch.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes a response from a handler to the event loop, a block at a time. A writer fills one block
+ * while the previous one is sent. A response below one block is a single write, and never waits.
+ */
+final class ResponseBody extends OutputStream {
+  private final HttpConnection connection;
+  private final long expectedByteCount;
+  private final boolean isKeepAlive;
+  private @Nullable HttpResponse unsentHead;
+  private @Nullable ChannelFuture lastWrite;
+  private byte[] block = new byte[0];
+  private int blockByteCount;
+  private long byteCount;
+
+  /** {@code expectedByteCount} may be {@link HttpCall#UNKNOWN_LENGTH}. */
+  ResponseBody(
+      HttpConnection connection, HttpResponse head, long expectedByteCount, boolean isKeepAlive) {
+    this.connection = connection;
+    this.expectedByteCount = expectedByteCount;
+    this.isKeepAlive = isKeepAlive;
+    unsentHead = head;
+  }
+
+  @Override
+  public void write(int value) throws IOException {
+    write(new byte[] {(byte) value}, 0, 1);
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int count) throws IOException {
+    Objects.checkFromIndexSize(offset, count, bytes.length);
+    byteCount += count;
+    if (expectedByteCount != HttpCall.UNKNOWN_LENGTH && byteCount > expectedByteCount) {
+      throw describeWrongLength();
+    }
+    for (int copiedCount = 0; copiedCount < count; ) {
+      int length = Math.min(count - copiedCount, HttpConnection.BLOCK_BYTES - blockByteCount);
+      if (blockByteCount + length > block.length) {
+        int capacity = Math.max(blockByteCount + length, 2 * block.length);
+        block = Arrays.copyOf(block, Math.min(capacity, HttpConnection.BLOCK_BYTES));
+      }
+      System.arraycopy(bytes, offset + copiedCount, block, blockByteCount, length);
+      blockByteCount += length;
+      copiedCount += length;
+      if (blockByteCount == HttpConnection.BLOCK_BYTES) {
+        flush();
+      }
+    }
+  }
+
+  @Override
+  public void flush() throws IOException {
+    awaitLastWrite();
+    if (unsentHead != null) {
+      var _ = connection.channel.write(unsentHead);
+      unsentHead = null;
+    }
+    lastWrite = connection.channel.writeAndFlush(new DefaultHttpContent(takeBlock()));
+  }
+
+  /** Sends the rest. {@link #close} has no effect, so that a handler that throws cannot do so. */
+  void finishBody() throws IOException {
+    if (byteCount < expectedByteCount) {
+      throw describeWrongLength();
+    }
+    awaitLastWrite();
+    HttpResponse head = unsentHead;
+    LastHttpContent lastPart =
+        head == null
+            ? new DefaultLastHttpContent(takeBlock())
+            : new DefaultFullHttpResponse(
+                head.protocolVersion(),
+                head.status(),
+                takeBlock(),
+                head.headers(),
+                EmptyHttpHeaders.INSTANCE);
+    connection.finishCall(lastPart, isKeepAlive);
+  }
+
+  private ByteBuf takeBlock() {
+    ByteBuf content = Unpooled.wrappedBuffer(block, 0, blockByteCount);
+    block = new byte[0];
+    blockByteCount = 0;
+    return content;
+  }
+
+  private void awaitLastWrite() throws IOException {
+    ChannelFuture write = lastWrite;
+    if (write != null && !write.isDone()) {
+      connection.awaitClient(() -> write.await(connection.timeout.toNanos(), TimeUnit.NANOSECONDS));
+    }
+    if (!connection.channel.isActive() || (write != null && !write.isSuccess())) {
+      throw new IOException("the connection is closed");
+    }
+  }
+
+  private IOException describeWrongLength() {
+    return new IOException(
+        "the response body has " + byteCount + " bytes; expected " + expectedByteCount);
+  }
+}
