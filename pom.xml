@@ -22,6 +22,7 @@
     <module>client</module>
     <module>server</module>
     <module>tracker</module>
+    <module>launcher</module>
     <module>lab</module>
     <module>cli</module>
   </modules>
@@ -95,6 +96,11 @@
       <dependency>
         <groupId>com.sowatch</groupId>
         <artifactId>sowatch-tracker</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.sowatch</groupId>
+        <artifactId>sowatch-launcher</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -16,7 +16,17 @@
   <dependencies>
     <dependency>
       <groupId>com.sowatch</groupId>
+      <artifactId>sowatch-launcher</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.sowatch</groupId>
+      <artifactId>sowatch-client</artifactId>
+    </dependency>
+    <!-- Only `sowatch lab` needs it, so it has an archive of its own. -->
+    <dependency>
+      <groupId>com.sowatch</groupId>
       <artifactId>sowatch-lab</artifactId>
+      <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -56,6 +66,7 @@
                 <root>${project.parent.basedir}/client/src/main/java</root>
                 <root>${project.parent.basedir}/server/src/main/java</root>
                 <root>${project.parent.basedir}/tracker/src/main/java</root>
+                <root>${project.parent.basedir}/launcher/src/main/java</root>
                 <root>${project.parent.basedir}/lab/src/main/java</root>
                 <root>${project.parent.basedir}/cli/src/main/java</root>
               </compileSourceRoots>
@@ -138,6 +149,11 @@
           <plugin>
             <artifactId>maven-assembly-plugin</artifactId>
             <version>3.7.1</version>
+            <configuration>
+              <appendAssemblyId>false</appendAssemblyId>
+              <attach>false</attach>
+              <tarLongFileMode>posix</tarLongFileMode>
+            </configuration>
             <executions>
               <execution>
                 <phase>package</phase>
@@ -149,9 +165,19 @@
                     <descriptor>src/assembly/distribution.xml</descriptor>
                   </descriptors>
                   <finalName>sowatch-${project.version}</finalName>
-                  <appendAssemblyId>false</appendAssemblyId>
-                  <attach>false</attach>
-                  <tarLongFileMode>posix</tarLongFileMode>
+                </configuration>
+              </execution>
+              <execution>
+                <id>lab-archive</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>single</goal>
+                </goals>
+                <configuration>
+                  <descriptors>
+                    <descriptor>src/assembly/lab.xml</descriptor>
+                  </descriptors>
+                  <finalName>lab-sowatch-${project.version}</finalName>
                 </configuration>
               </execution>
             </executions>

@@ -16,15 +16,11 @@
   <dependencies>
     <dependency>
       <groupId>com.sowatch</groupId>
-      <artifactId>sowatch-tracker</artifactId>
+      <artifactId>sowatch-launcher</artifactId>
     </dependency>
     <dependency>
       <groupId>com.sowatch</groupId>
       <artifactId>sowatch-client</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.sowatch</groupId>
-      <artifactId>sowatch-server</artifactId>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>

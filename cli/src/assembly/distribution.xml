@@ -15,6 +15,7 @@
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>README.md</include>
+        <include>CHANGELOG.md</include>
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
@@ -25,6 +26,10 @@
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
+      <excludes>
+        <exclude>com.sowatch:sowatch-lab</exclude>
+        <exclude>org.hdrhistogram:HdrHistogram</exclude>
+      </excludes>
     </dependencySet>
   </dependencySets>
 </assembly>

@@ -1,6 +1,5 @@
 package com.sowatch.lab.cluster;
 
-import com.google.common.base.Splitter;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.ClusterStatus;
 import com.sowatch.lab.launcher.CpuSet;
@@ -32,8 +31,8 @@ public record LocalFleet(LocalCluster cluster, List<CpuSet> cpuSets) implements 
 
   private static final double HEAP_MB_PER_VIEWER = 0.008;
 
-  /** bin/sowatch sets it to the JVM options that it gives a tracker. */
-  private static final String TRACKER_OPTIONS_PROPERTY = "sowatch.tracker.javaOptions";
+  /** bin/sowatch sets it to the file of JVM options that it gives a tracker. */
+  private static final String ARGUMENT_FILE_PROPERTY = "sowatch.tracker.argumentFile";
 
   /**
    * Page faults inside a collection made its pause last 100 to 500 ms, and 3 s on a shared CPU.
@@ -60,10 +59,10 @@ public record LocalFleet(LocalCluster cluster, List<CpuSet> cpuSets) implements 
     List<String> options = new ArrayList<>();
     double peakViewerCount = scenario.getPeakViewerCount() / trackers.count();
     options.add("-Xmx" + (BASE_HEAP_MB + Math.round(HEAP_MB_PER_VIEWER * peakViewerCount)) + "m");
-    options.addAll(
-        Splitter.on(' ')
-            .omitEmptyStrings()
-            .splitToList(System.getProperty(TRACKER_OPTIONS_PROPERTY, "")));
+    String argumentFile = System.getProperty(ARGUMENT_FILE_PROPERTY);
+    if (argumentFile != null) {
+      options.add("@" + argumentFile);
+    }
     int cpuCount = Runtime.getRuntime().availableProcessors();
     if (!cpuSets.isEmpty()) {
       // Rejects wrong lists before the slow start.
