@@ -26,7 +26,8 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 JOIN, HEARTBEAT = 0, 4
-NOT_LEADER, WRONG_SHARD, ECHO_REQUIRED, TITLE_WITHDRAWN, INVALID = 0, 1, 2, 8, 9
+NOT_LEADER, WRONG_SHARD, ECHO_REQUIRED = 0, 1, 2
+FINAL_REFUSALS = {8: "TITLE_WITHDRAWN", 9: "INVALID", 10: "NOT_GRANTED"}
 EXPIRY_NOTICE_TEMPLATE = 3
 ZERO_STAMP = bytes(24)
 RETRANSMIT_SECONDS = 0.5
@@ -138,10 +139,11 @@ def find_home_route(title_id: int, trackers: dict[str, Any]) -> Route:
 class TrackerSession:
     """One incarnation of a viewer that uploads nothing."""
 
-    def __init__(self, credential: str, route: Route) -> None:
+    def __init__(self, credential: str, access_pass: str, route: Route) -> None:
         decoded = base64.urlsafe_b64decode(credential.removeprefix("sowatch1.") + "==")
         self.token, session_key = decoded[:-32], decoded[-32:]
         self.cipher = AESGCM(session_key[:16])
+        self.access_pass = base64.urlsafe_b64decode(access_pass + "==")
         self.route = route
         self.incarnation = secrets.randbits(63)
         self.sequence = 0
@@ -149,19 +151,20 @@ class TrackerSession:
 
     def encode_exchange(self, purpose: int, demand: bytes, piece_count: int) -> bytes:
         self.sequence += 1
-        header = struct.pack(">4H", 63, 1, 1, 0)
+        header = struct.pack(">4H", 64, 1, 1, 0)
         identity = struct.pack(">Hqq", self.route.shard_id, self.incarnation, self.sequence)
         fields = struct.pack(
-            ">B24sqiHHi", purpose, self.echo, self.route.version, 0, piece_count, 0, 0
+            ">B24sqiHHi?", purpose, self.echo, self.route.version, 0, piece_count, 0, 0, False
         )
-        # No offer, the demand if any, no leases and no failures.
+        # No offer, the demand if any, no leases, no failures, and the access pass.
         groups = bytes([32, 0, 23, 1 if demand else 0]) + demand + bytes([12, 0, 9, 0])
+        groups += bytes([34, 1]) + self.access_pass
         # No padding: with its header, nonce and tag, the datagram has the minimum length.
         return header + identity + fields + groups
 
     def send_exchange(self, plaintext: bytes) -> Reply | None:
         """Returns the reply, or None if no replica answers within 2 s."""
-        header, nonce = b"\x01\x01" + self.token, os.urandom(12)
+        header, nonce = b"\x02\x01" + self.token, os.urandom(12)
         datagram = header + nonce + self.cipher.encrypt(nonce, plaintext, header)
         replicas = self.route.replicas
         family = socket.AF_INET6 if ":" in replicas[0][0] else socket.AF_INET
@@ -196,10 +199,8 @@ class TrackerSession:
             elif reply.route and reply.route.version >= self.route.version:
                 self.route = reply.route
             if refusal := reply.refusal:
-                if refusal.reason in (TITLE_WITHDRAWN, INVALID):
-                    raise ProtocolError(
-                        f"the tracker refused the join with reason {refusal.reason}"
-                    )
+                if refusal.reason in FINAL_REFUSALS:
+                    raise ProtocolError(f"the join was refused: {FINAL_REFUSALS[refusal.reason]}")
                 if refusal.reason == ECHO_REQUIRED:
                     self.echo = refusal.stamp
                 time.sleep(refusal.retry_after_ms / 1000)
@@ -242,7 +243,8 @@ def fetch_piece(account_url: str, title_name: str, piece_index: int) -> tuple[in
     if not 0 <= piece_index < len(piece_digests):
         raise ProtocolError(f"piece_index must be from 0 to {len(piece_digests) - 1}")
 
-    session = TrackerSession(credential, find_home_route(title_id, descriptor["trackers"]))
+    route = find_home_route(title_id, descriptor["trackers"])
+    session = TrackerSession(credential, descriptor["access_pass"], route)
     assignment = session.join_title(title_id, piece_index)
     host, port = assignment.endpoint
     authority = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"

@@ -67,6 +67,8 @@
       <validValue name="NO_SOURCE">7</validValue>
       <validValue name="TITLE_WITHDRAWN">8</validValue>
       <validValue name="INVALID">9</validValue>
+      <validValue name="NOT_GRANTED">10</validValue>
+      <validValue name="NO_QUORUM">11</validValue>
     </enum>
   </types>
 
@@ -81,6 +83,7 @@
     <field id="8" name="pieceCount" type="uint16"/>
     <field id="9" name="latePieceCount" type="uint16"/>
     <field id="10" name="directKibibytes" type="int32"/>
+    <field id="11" name="isRetry" type="BooleanCode"/>
     <group id="20" name="offer">
       <field id="21" name="port" type="uint16"/>
       <field id="22" name="budget" type="uint16"/>
@@ -109,12 +112,21 @@
       <field id="71" name="sourceId" type="int64"/>
       <field id="72" name="kind" type="FailureCode"/>
     </group>
+    <group id="80" name="accessPass">
+      <field id="81" name="keyId" type="uint16"/>
+      <field id="82" name="viewerId" type="int64"/>
+      <field id="83" name="titleId" type="int32"/>
+      <field id="84" name="expiryEpochSecond" type="uint32"/>
+      <field id="85" name="macHigh" type="int64"/>
+      <field id="86" name="macLow" type="int64"/>
+    </group>
   </sbe:message>
 
   <sbe:message name="Reply" id="2">
     <field id="1" name="shardId" type="uint16"/>
     <field id="2" name="incarnation" type="int64"/>
     <field id="3" name="sequence" type="int64"/>
+    <field id="4" name="paceMs" type="uint16"/>
     <group id="10" name="acknowledgement">
       <field id="11" name="stamp" type="Stamp"/>
       <field id="12" name="isEchoFresh" type="BooleanCode"/>

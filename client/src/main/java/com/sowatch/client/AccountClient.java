@@ -20,11 +20,22 @@ public interface AccountClient {
   CredentialGrant fetchCredential(@Nullable Credential previous) throws IOException;
 
   /**
-   * Returns a descriptor whose access pass is valid for as long as {@code credential}.
+   * Returns a descriptor with a new access pass. The viewer uses a pass for at most an hour.
    *
    * @throws TitleWithdrawnException if the title is withdrawn, which also stops its playback
    */
   TitleDescriptor fetchDescriptor(String titleName, Credential credential) throws IOException;
+
+  /**
+   * Returns a new descriptor of the same encode as {@code previous}, which a newer one may have
+   * replaced under its name.
+   *
+   * @throws TitleWithdrawnException as {@link #fetchDescriptor} does
+   */
+  default TitleDescriptor renewDescriptor(TitleDescriptor previous, Credential credential)
+      throws IOException {
+    return fetchDescriptor(previous.name(), credential);
+  }
 
   /** Returns the client for exchanges over HTTPS. It is asked for once, and only if UDP fails. */
   default HttpClient getHttpClient() {

@@ -4,39 +4,35 @@ import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.TitleDescriptor;
+import java.io.IOException;
 import java.nio.channels.SeekableByteChannel;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The title that a {@link Viewer} is watching. Thread-safe. */
 public final class OpenTitle implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(OpenTitle.class);
 
   private final ViewerSession session;
   private final Manifest manifest;
   private final Duration readTimeout;
-  private volatile TitleDescriptor descriptor;
+  private final TitleGrant grant;
   private volatile boolean isOpen = true;
-  private volatile boolean isWithdrawn;
 
-  OpenTitle(
-      ViewerSession session, TitleDescriptor descriptor, Manifest manifest, Duration readTimeout) {
+  OpenTitle(ViewerSession session, TitleGrant grant, Manifest manifest, Duration readTimeout) {
     this.session = session;
-    this.descriptor = descriptor;
+    this.grant = grant;
     this.manifest = manifest;
     this.readTimeout = readTimeout;
   }
 
   public String getName() {
-    return descriptor.name();
+    return getDescriptor().name();
   }
 
   /** Returns the id, the length and the piece layout. */
   public Title getTitle() {
-    return descriptor.title();
+    return getDescriptor().title();
   }
 
   /**
@@ -66,19 +62,21 @@ public final class OpenTitle implements AutoCloseable {
   @Override
   public void close() {
     isOpen = false;
+    grant.close();
     session.closeTitle(this);
   }
 
-  void closeAsWithdrawn() {
-    LOGGER.warn("Playback stops, because title {} is withdrawn", getTitle().id());
-    isWithdrawn = true;
-    close();
+  void checkNotWithdrawn() throws TitleWithdrawnException {
+    grant.checkNotWithdrawn();
   }
 
-  void checkNotWithdrawn() throws TitleWithdrawnException {
-    if (isWithdrawn) {
-      throw new TitleWithdrawnException("title \"" + getName() + "\" is withdrawn");
-    }
+  /** Call before any of the title's bytes go to the application. */
+  void awaitAccess() throws IOException {
+    grant.awaitAccess(readTimeout);
+  }
+
+  TitleGrant getGrant() {
+    return grant;
   }
 
   Manifest getManifest() {
@@ -90,11 +88,7 @@ public final class OpenTitle implements AutoCloseable {
   }
 
   TitleDescriptor getDescriptor() {
-    return descriptor;
-  }
-
-  void setDescriptor(TitleDescriptor newDescriptor) {
-    descriptor = newDescriptor;
+    return grant.getDescriptor();
   }
 
   CompletableFuture<Optional<byte[]>> requestPiece(int piece) {

@@ -44,6 +44,8 @@ final class TitleChannel implements SeekableByteChannel {
       loadedBytes = loadPiece(piece);
       loadedPiece = piece;
     }
+    openTitle.awaitAccess();
+    checkOpen();
     int offset = (int) (position % title.pieceBytes());
     int length = Math.min(destination.remaining(), loadedBytes.length - offset);
     destination.put(loadedBytes, offset, length);

@@ -12,6 +12,7 @@ import com.sowatch.source.http.PieceServer;
 import com.sowatch.source.http.UploadAdmission;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.IoThreads;
+import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -39,7 +40,7 @@ public final class Viewer implements AutoCloseable {
   private final ViewerBuilder options;
   private final CloseStack resources;
   private final StatisticsRecorder recorder;
-  private final CredentialKeeper credentials;
+  private final CredentialRenewer credentials;
   private final ViewerAgent.Start start;
   private final ViewerSession session;
   private final UploadAdmission admission;
@@ -53,7 +54,12 @@ public final class Viewer implements AutoCloseable {
     recorder = new StatisticsRecorder(options.listener);
     StateDirectory state = resources.push(StateDirectory.open(options.stateDirectory));
     PieceCache cache = new PieceCache(state.getCacheDirectory());
-    credentials = new CredentialKeeper(options.account, state, cache);
+    credentials =
+        new CredentialRenewer(
+            options.account,
+            state,
+            cache,
+            new ElapsedClock(MonotonicClock::readMs, options.wallClockMs));
     long incarnation = new SecureRandom().nextLong();
     start = new ViewerAgent.Start(incarnation, credentials.isRestart(), state.readMapVersion());
     IoThreads threads =
@@ -95,12 +101,14 @@ public final class Viewer implements AutoCloseable {
     if (isClosed) {
       throw new IllegalStateException("the viewer is closed");
     }
-    TitleDescriptor descriptor = options.account.fetchDescriptor(name, credentials.getCredential());
+    var grant = new TitleGrant(options.account, credentials, name);
+    TitleDescriptor descriptor = grant.getDescriptor();
     closeTitle();
     var title =
-        new OpenTitle(session, descriptor, session.loadManifest(descriptor), options.readTimeout);
+        new OpenTitle(session, grant, session.loadManifest(descriptor), options.readTimeout);
     session.joinTitle(title, buildSettings(descriptor), start);
     openTitle = title;
+    grant.startRenewals(() -> session.applyGrant(title), title::close);
     return title;
   }
 
@@ -154,12 +162,12 @@ public final class Viewer implements AutoCloseable {
         true);
   }
 
-  private void applyCredential(Credential credential, boolean isNewPeerId) throws IOException {
+  private void applyCredential(Credential credential, boolean isNewPeerId) {
     admission.setSessionKey(credential.sessionKey());
     session.applyCredential(credential, isNewPeerId);
     OpenTitle title = openTitle;
     if (title != null && title.isOpen()) {
-      session.refreshDescriptor(title);
+      title.getGrant().requestImmediateRenewal();
     }
   }
 }

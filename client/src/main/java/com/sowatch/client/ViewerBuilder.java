@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The options of a {@link Viewer}. */
@@ -24,6 +25,8 @@ public final class ViewerBuilder {
   @Nullable IoThreads threads;
   ViewerListener listener = new ViewerListener() {};
   ViewerInterceptor interceptor = new ViewerInterceptor() {};
+
+  LongSupplier wallClockMs = System::currentTimeMillis;
 
   ViewerBuilder(AccountClient account, Path stateDirectory) {
     this.account = account;

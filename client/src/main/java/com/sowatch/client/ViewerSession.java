@@ -54,7 +54,7 @@ final class ViewerSession
   private final ViewerBuilder options;
   private final StateDirectory state;
   private final PieceCache cache;
-  private final CredentialKeeper credentials;
+  private final CredentialRenewer credentials;
   private final ViewerListener listener;
   private final EventLoop eventLoop;
   private final AgentDriver driver;
@@ -65,7 +65,7 @@ final class ViewerSession
   private final FallbackTransport transport;
   private final TrackerTransport agentTransport;
   private final LogThrottle damageThrottle = new LogThrottle();
-  private final LogThrottle descriptorThrottle = new LogThrottle();
+
   private final SilenceTimer silenceTimer = new SilenceTimer(new SplittableRandom());
 
   /** Null until the first descriptor names the trackers. */
@@ -73,13 +73,17 @@ final class ViewerSession
 
   private @Nullable Playing playing;
   private int loadPercent;
+  private long highestSentSequence;
+
+  /** Exchanges from this one on carry the pass of the playing title. */
+  private long firstTitleSequence;
 
   ViewerSession(
       ViewerBuilder options,
       IoThreads threads,
       StateDirectory state,
       PieceCache cache,
-      CredentialKeeper credentials,
+      CredentialRenewer credentials,
       ViewerListener listener)
       throws IOException {
     this.options = options;
@@ -134,7 +138,8 @@ final class ViewerSession
             new ViewerAgent(settings, start, descriptor.trackers(), inventory, this, random, nowMs);
         agent.setLoadPercent(loadPercent);
       }
-      useDescriptor(descriptor);
+      useGrant(title.getGrant());
+      firstTitleSequence = highestSentSequence + 1;
       int capacity =
           Numbers.clamp(options.cacheBytes / cache.findMaxPieceBytes(), 1, Integer.MAX_VALUE);
       inventory.setCapacity(capacity);
@@ -149,6 +154,7 @@ final class ViewerSession
       if (playing != null && playing.title() == title) {
         playing.reads().stop(new ClosedChannelException(), nowMs);
         playing = null;
+        transport.setAccessPass(null);
       }
     });
   }
@@ -218,23 +224,11 @@ final class ViewerSession
     });
   }
 
-  /** Fetches and adopts the title's current descriptor. Blocks, so not for the event loop. */
-  void refreshDescriptor(OpenTitle title) throws IOException {
-    TitleDescriptor descriptor;
-    try {
-      descriptor = options.account.fetchDescriptor(title.getName(), credentials.getCredential());
-    } catch (TitleWithdrawnException e) {
-      title.closeAsWithdrawn();
-      return;
-    }
-    if (!descriptor.title().equals(title.getTitle())
-        || !descriptor.matchesManifest(title.getManifest())) {
-      throw new IOException("the descriptor of title " + title.getTitle().id() + " has changed");
-    }
-    title.setDescriptor(descriptor);
+  /** Adopts the renewed descriptor of {@code title}. */
+  void applyGrant(OpenTitle title) {
     driver.postEvent(ignored -> {
       if (playing != null && playing.title() == title) {
-        useDescriptor(descriptor);
+        useGrant(title.getGrant());
       }
     });
   }
@@ -257,19 +251,23 @@ final class ViewerSession
     if (silenceTimer.recordExchange(MonotonicClock.readMs())) {
       credentials.requestRenewal();
     }
+    highestSentSequence = Math.max(highestSentSequence, exchange.sequence());
     agentTransport.send(tracker, exchange);
   }
 
   @Override
   public void onReply(Reply reply) {
     silenceTimer.recordReply();
+    if (playing != null && reply.sequence() >= firstTitleSequence) {
+      playing.title().getGrant().recordReply(reply);
+    }
     options.interceptor.interceptReply(
         reply, passed -> driver.postEvent(nowMs -> getAgent().onReply(passed, nowMs)));
   }
 
   @Override
   public void onCredentialRejected() {
-    credentials.requestRenewal();
+    credentials.recordRejection();
   }
 
   /** Blocks the event loop for one sync in each map version; the list is not used if it fails. */
@@ -290,20 +288,7 @@ final class ViewerSession
 
   @Override
   public void requestDescriptor() {
-    OpenTitle title = Objects.requireNonNull(playing).title();
-    DaemonThreads.start(
-        "sowatch-descriptor",
-        () -> {
-          try {
-            refreshDescriptor(title);
-          } catch (IOException e) {
-            if (descriptorThrottle.tryAcquire()) {
-              LOGGER.warn(
-                  "Servers have failed, and the descriptor is unavailable: {}", e.getMessage());
-            }
-            credentials.requestRenewal(); // All of them refuse a credential whose key was removed.
-          }
-        });
+    Objects.requireNonNull(playing).title().getGrant().requestRenewal();
   }
 
   @Override
@@ -358,7 +343,7 @@ final class ViewerSession
   @Override
   public void onTitleWithdrawn(int titleId) {
     if (playing != null && playing.title().getTitle().id() == titleId) {
-      playing.title().closeAsWithdrawn();
+      playing.title().getGrant().recordWithdrawal();
     }
   }
 
@@ -386,7 +371,9 @@ final class ViewerSession
     });
   }
 
-  private void useDescriptor(TitleDescriptor descriptor) {
+  private void useGrant(TitleGrant grant) {
+    TitleDescriptor descriptor = grant.getDescriptor();
+    transport.setAccessPass(grant.getPass());
     transport.setUrls(descriptor.exchangeUrls());
     getAgent().applyDescriptor(descriptor.trackers(), descriptor.servers());
   }

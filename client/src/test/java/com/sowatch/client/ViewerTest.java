@@ -9,37 +9,10 @@ import com.sowatch.client.logic.Transfer;
 import com.sowatch.client.storage.PieceCache;
 import com.sowatch.client.storage.StateDirectory;
 import com.sowatch.protocol.Endpoint;
-import com.sowatch.protocol.Exchange;
-import com.sowatch.protocol.Role;
 import com.sowatch.protocol.ServerAddress;
-import com.sowatch.protocol.Ticket;
-import com.sowatch.protocol.Title;
-import com.sowatch.protocol.TrackerDirectory;
-import com.sowatch.protocol.auth.Credential;
-import com.sowatch.protocol.auth.KeyRing;
-import com.sowatch.protocol.auth.RejectedException;
-import com.sowatch.protocol.auth.TicketSigner;
-import com.sowatch.protocol.auth.TicketText;
-import com.sowatch.protocol.content.CredentialGrant;
-import com.sowatch.protocol.content.Manifest;
-import com.sowatch.protocol.content.TitleDescriptor;
-import com.sowatch.protocol.wire.TrackerCodec;
-import com.sowatch.source.http.ByteRange;
-import com.sowatch.source.http.PieceProtocol;
-import com.sowatch.source.runtime.CloseStack;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.net.DatagramPacket;
-import java.net.DatagramSocket;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ClosedChannelException;
@@ -47,67 +20,19 @@ import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A viewer whose tracker never answers, on the direct path to mock servers that misbehave. */
 @Timeout(60)
-class ViewerTest implements AccountClient, ViewerListener {
-  private static final int PIECE_BYTES = 3_000_000;
-
-  private enum Behavior {
-    HONEST,
-    DISCONNECT_HALFWAY,
-    STALL_HALFWAY,
-    CORRUPT,
-    CORRUPT_THEN_DISCONNECT,
-    WRONG_LENGTH,
-    WRONG_MANIFEST
-  }
-
-  private final KeyRing keyRing = KeyRing.generate();
-  private final byte[] content = new byte[PIECE_BYTES];
-  private final List<TransferReport> transfers = new CopyOnWriteArrayList<>();
-  private final List<ServerAddress> servers = new ArrayList<>();
-  private final CloseStack resources = new CloseStack();
-  private final AtomicInteger descriptorCount = new AtomicInteger();
-  private final List<Credential> credentials = new CopyOnWriteArrayList<>();
-  private final Semaphore credentialPermits = new Semaphore(1_000);
-  @TempDir private Path stateDirectory;
-  private Manifest manifest;
-  private DatagramSocket silentTracker;
-  private volatile boolean isWithdrawn;
-  private volatile long peerId = 1;
-  private long validitySeconds = 3_600;
-
-  @BeforeEach
-  void createTitle() throws IOException {
-    new Random(1).nextBytes(content);
-    manifest = createManifest(content);
-    silentTracker = resources.push(new DatagramSocket(0, InetAddress.getLoopbackAddress()));
-  }
-
-  @AfterEach
-  void closeResources() {
-    resources.close();
-  }
-
+class ViewerTest extends ViewerFixture {
   @ParameterizedTest
   @CsvSource({
     "DISCONNECT_HALFWAY, FAILED VERIFIED, 3000000",
@@ -248,58 +173,6 @@ class ViewerTest implements AccountClient, ViewerListener {
   }
 
   @Test
-  void renewsCredentialAndDescriptor() throws Exception {
-    startServer(Behavior.HONEST);
-    validitySeconds = 1;
-    Viewer viewer = startViewer();
-    String firstCredential = Files.readString(stateDirectory.resolve("credential"));
-    viewer.openTitle("title");
-
-    while (descriptorCount.get() < 3) {
-      Thread.sleep(10);
-    }
-
-    assertThat(Files.readString(stateDirectory.resolve("credential")))
-        .isNotEqualTo(firstCredential);
-  }
-
-  @Test
-  void ticketSurvivesOneCredentialRenewal() throws Exception {
-    startServer(Behavior.HONEST);
-    validitySeconds = 1;
-    credentialPermits.drainPermits();
-    credentialPermits.release();
-    readTitle(startViewer());
-    Exchange exchange = receiveOffer();
-
-    renewCredential();
-    assertThat(fetchFromViewer(exchange, credentials.get(0))).isEqualTo(200);
-    assertThat(fetchFromViewer(exchange, credentials.get(1))).isEqualTo(200);
-
-    renewCredential();
-    assertThat(fetchFromViewer(exchange, credentials.get(0))).isEqualTo(403);
-    assertThat(fetchFromViewer(exchange, credentials.get(2))).isEqualTo(200);
-  }
-
-  @Test
-  void runningViewerAdoptsANewPeerIdWithoutStoringIt() throws Exception {
-    startServer(Behavior.HONEST);
-    validitySeconds = 1;
-    credentialPermits.drainPermits();
-    credentialPermits.release();
-    Viewer viewer = startViewer();
-    readTitle(viewer);
-
-    peerId = 2;
-    renewCredential();
-
-    assertThat(viewer.getPeerId()).isEqualTo(2);
-    assertThat(fetchFromViewer(receiveOffer(), credentials.get(1))).isEqualTo(200);
-    assertThat(Files.readString(stateDirectory.resolve("credential")))
-        .contains(credentials.get(0).toText());
-  }
-
-  @Test
   void offersCarryTheLoad() throws Exception {
     startServer(Behavior.HONEST);
     Viewer viewer = startViewer();
@@ -312,17 +185,6 @@ class ViewerTest implements AccountClient, ViewerListener {
       // The pending exchange is retransmitted unchanged before a new one replaces it.
     }
     assertThatThrownBy(() -> viewer.setLoadPercent(101)).hasMessageContaining("loadPercent is 101");
-  }
-
-  @Test
-  void withdrawalSeenAtARenewalEndsABlockedRead() throws IOException {
-    startServer(Behavior.STALL_HALFWAY);
-    validitySeconds = 1;
-    SeekableByteChannel channel = startViewer().openTitle("title").openChannel();
-    isWithdrawn = true;
-
-    assertThatThrownBy(() -> channel.read(ByteBuffer.allocate(1)))
-        .isInstanceOf(TitleWithdrawnException.class);
   }
 
   /** A change of format must keep this passing. */
@@ -359,151 +221,5 @@ class ViewerTest implements AccountClient, ViewerListener {
     assertThatThrownBy(this::startViewer).hasMessageContaining("sowatch-viewer-state/2");
     Files.delete(stateDirectory.resolve("format"));
     assertThatThrownBy(this::startViewer).hasMessageContaining("neither empty nor");
-  }
-
-  @Override
-  public CredentialGrant fetchCredential(Credential previous) throws IOException {
-    try {
-      credentialPermits.acquire();
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException();
-    }
-    Instant expiry = previous == null ? Instant.now() : previous.token().getExpiry();
-    Credential credential =
-        keyRing.issueCredential(Role.VIEWER, peerId, expiry.plusSeconds(validitySeconds), null);
-    credentials.add(credential);
-    return new CredentialGrant(credential, validitySeconds);
-  }
-
-  @Override
-  public TitleDescriptor fetchDescriptor(String titleName, Credential credential)
-      throws IOException {
-    descriptorCount.incrementAndGet();
-    if (isWithdrawn) {
-      throw new TitleWithdrawnException("withdrawn");
-    }
-    Endpoint tracker =
-        Endpoint.fromAddress(silentTracker.getLocalAddress(), silentTracker.getLocalPort());
-    return new TitleDescriptor(
-        titleName,
-        new Title(5, PIECE_BYTES, PIECE_BYTES, 4_000),
-        manifest.getDigest(),
-        new TrackerDirectory(1, List.of(List.of(tracker))),
-        List.of(),
-        servers,
-        "pass");
-  }
-
-  @Override
-  public void onTransferEnded(TransferReport transfer) {
-    transfers.add(transfer);
-  }
-
-  /** Returns once the viewer has applied the credential, which it does before the descriptor. */
-  private void renewCredential() throws InterruptedException {
-    int previousCount = descriptorCount.get();
-    credentialPermits.release();
-    while (descriptorCount.get() == previousCount) {
-      Thread.sleep(10);
-    }
-  }
-
-  private Exchange receiveOffer() throws IOException, RejectedException {
-    silentTracker.setSoTimeout(30_000);
-    Exchange exchange;
-    do {
-      var packet = new DatagramPacket(new byte[1_400], 1_400);
-      silentTracker.receive(packet);
-      ByteBuffer datagram = ByteBuffer.wrap(packet.getData(), 0, packet.getLength());
-      exchange = new TrackerCodec(keyRing).openExchange(datagram, 0).getExchange();
-    } while (exchange.offer() == null);
-    return exchange;
-  }
-
-  /** Returns the status of a request whose ticket is signed for {@code sourceCredential}. */
-  private static int fetchFromViewer(Exchange exchange, Credential sourceCredential)
-      throws IOException, InterruptedException {
-    long expiryMs = exchange.offer().clockMs() + 60_000;
-    Ticket ticket =
-        new TicketSigner()
-            .signTicket(
-                sourceCredential.sessionKey(),
-                new Ticket(1, 2, 5, exchange.incarnation(), expiryMs, 0, 0));
-    URI uri = URI.create("http://127.0.0.1:" + exchange.offer().port() + "/v1/titles/5/pieces/0");
-    HttpRequest request =
-        HttpRequest.newBuilder(uri)
-            .header("Authorization", PieceProtocol.TICKET_PREFIX + TicketText.formatTicket(ticket))
-            .build();
-    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
-    }
-  }
-
-  private static Manifest createManifest(byte[] bytes) {
-    return Manifest.fromHashes(
-        bytes.length, bytes.length, Manifest.hashBytes(ByteBuffer.wrap(bytes)));
-  }
-
-  private ViewerBuilder createBuilder() {
-    return Viewer.createBuilder(this, stateDirectory).setListener(this);
-  }
-
-  private Viewer startViewer() throws IOException {
-    return resources.push(createBuilder().start());
-  }
-
-  private static byte[] readTitle(Viewer viewer) throws IOException {
-    return Channels.newInputStream(viewer.openTitle("title").openChannel()).readAllBytes();
-  }
-
-  private long countFetchedPiecesAfterRestart() throws IOException {
-    try (Viewer viewer = startViewer()) {
-      assertThat(readTitle(viewer)).isEqualTo(content);
-      return viewer.getStatistics().pieceCount();
-    }
-  }
-
-  private void startServer(Behavior behavior) throws IOException {
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    resources.<AutoCloseable>push(() -> server.stop(0));
-    server.createContext("/v1/titles/5/manifest", exchange -> sendManifest(exchange, behavior));
-    server.createContext("/v1/titles/5/pieces/0", exchange -> sendPiece(exchange, behavior));
-    server.start();
-    servers.add(new ServerAddress(servers.size(), Endpoint.fromSocketAddress(server.getAddress())));
-  }
-
-  private void sendManifest(HttpExchange exchange, Behavior behavior) throws IOException {
-    Manifest sent =
-        behavior == Behavior.WRONG_MANIFEST ? createManifest(new byte[PIECE_BYTES]) : manifest;
-    exchange.sendResponseHeaders(200, sent.getEncoding().remaining());
-    Channels.newChannel(exchange.getResponseBody()).write(sent.getEncoding());
-    exchange.close();
-  }
-
-  private void sendPiece(HttpExchange exchange, Behavior behavior) throws IOException {
-    ByteRange range =
-        ByteRange.parseHeader(exchange.getRequestHeaders().getFirst("Range"), PIECE_BYTES);
-    byte[] body =
-        Arrays.copyOfRange(
-            content,
-            (int) range.offset(),
-            PIECE_BYTES + (behavior == Behavior.WRONG_LENGTH ? 1 : 0));
-    if (behavior == Behavior.CORRUPT || behavior == Behavior.CORRUPT_THEN_DISCONNECT) {
-      body[0] ^= 1;
-    }
-    boolean isDisconnected =
-        behavior == Behavior.DISCONNECT_HALFWAY || behavior == Behavior.CORRUPT_THEN_DISCONNECT;
-    boolean isPartial = isDisconnected || behavior == Behavior.STALL_HALFWAY;
-    exchange.sendResponseHeaders(range.status(), body.length);
-    exchange.getResponseBody().write(body, 0, isPartial ? body.length / 2 : body.length);
-    exchange.getResponseBody().flush();
-    if (isDisconnected) {
-      throw new IOException("this makes the mock server close the connection");
-    }
-    if (!isPartial) {
-      exchange.close();
-    }
   }
 }

@@ -21,5 +21,9 @@ public enum RefusalReason {
   /** The operator has withdrawn the title. */
   TITLE_WITHDRAWN,
   /** The exchange contradicts the sender's role or exceeds a limit. */
-  INVALID
+  INVALID,
+  /** The exchange has a demand, and no valid access pass of its sender for that title. */
+  NOT_GRANTED,
+  /** This replica has known no leader for longer than an election takes. */
+  NO_QUORUM
 }

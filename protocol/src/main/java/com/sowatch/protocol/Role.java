@@ -4,5 +4,7 @@ package com.sowatch.protocol;
 public enum Role {
   VIEWER,
   SERVER,
-  OPERATOR
+  OPERATOR,
+  /** The account service: it reads the catalogue, and sends no exchanges. */
+  ACCOUNT
 }

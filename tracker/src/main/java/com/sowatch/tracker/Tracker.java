@@ -6,7 +6,6 @@ import com.sowatch.admin.AdminClient;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Endpoint;
-import com.sowatch.protocol.wire.ExchangeJson;
 import com.sowatch.replication.ClusterIdentity;
 import com.sowatch.replication.HostSettings;
 import com.sowatch.replication.ReplicationHost;
@@ -20,6 +19,7 @@ import com.sowatch.tracker.control.RepeatingTask;
 import com.sowatch.tracker.map.ControlMapCluster;
 import com.sowatch.tracker.map.MapService;
 import com.sowatch.tracker.shard.DataPlane;
+import com.sowatch.tracker.shard.ExchangeHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -94,7 +94,7 @@ public final class Tracker implements AutoCloseable {
     MapService maps = openMaps(plane, dataPlane);
     plane.start();
 
-    startExchangeListener(dataPlane.createExchangeHandler(host.getMessenger()));
+    startExchangeListener((ExchangeHandler) dataPlane.createExchangeHandler(host.getMessenger()));
 
     TrackerConfig.Admin admin = config.admin();
     HttpService http =
@@ -138,12 +138,12 @@ public final class Tracker implements AutoCloseable {
         });
   }
 
-  private void startExchangeListener(HttpService.Handler handler) throws IOException {
+  private void startExchangeListener(ExchangeHandler handler) throws IOException {
     TrackerConfig.ExchangeListener listener = config.exchange();
     if (listener != null) {
       HttpService http =
           addPart(new HttpService(listener.address().toSocketAddress(), listener.tls(), _ -> null));
-      http.addRoute("POST", ExchangeJson.PATH, Access.PUBLIC, handler);
+      handler.addRoutes(http);
       http.start();
     }
   }

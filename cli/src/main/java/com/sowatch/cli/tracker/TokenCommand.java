@@ -48,6 +48,10 @@ public final class TokenCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (role == Role.ACCOUNT) {
+      throw new IllegalArgumentException(
+          "the account service needs no credential; give it the output of `keys account`");
+    }
     if (peerId == null && role != Role.OPERATOR) {
       throw new IllegalArgumentException("--id is required for a server or a viewer");
     }

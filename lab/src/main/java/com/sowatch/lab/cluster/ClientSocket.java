@@ -3,12 +3,15 @@ package com.sowatch.lab.cluster;
 import com.sowatch.lab.network.HostIdentity;
 import com.sowatch.lab.workload.Geography;
 import com.sowatch.lab.workload.PeerIds;
+import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
+import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.auth.PassSigner;
 import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.auth.SessionKey;
 import com.sowatch.protocol.auth.SessionKeyDeriver;
@@ -46,6 +49,7 @@ final class ClientSocket implements AutoCloseable {
   private final UdpSocket socket;
   private final ClientCodec codec = new ClientCodec(Ciphers.createConfigured());
   private final SessionKeyDeriver deriver;
+  private final PassSigner passSigner;
   private final RecentKeys recentKeys = new RecentKeys();
   private final int keyId;
   private final long expiryEpochSecond;
@@ -63,6 +67,7 @@ final class ClientSocket implements AutoCloseable {
     this.geography = geography;
     this.handler = handler;
     deriver = keyRing.createDeriver();
+    passSigner = keyRing.deriveAccessKeys().createSigner();
     keyId = keyRing.getActiveKeyId();
     expiryEpochSecond = Instant.now().plus(TOKEN_VALIDITY).getEpochSecond();
     socket = UdpSocket.bind(loop, new InetSocketAddress(localAddress, 0), UdpSocket.Capacity.LARGE);
@@ -78,8 +83,13 @@ final class ClientSocket implements AutoCloseable {
       Token token = createToken(sender.peerId(), sender.address());
       SessionKey key = deriver.deriveKey(token);
       recentKeys.putKey(sender.peerId(), key);
+      Demand demand = exchange.demand();
+      AccessPass pass =
+          demand == null
+              ? null
+              : passSigner.signPass(sender.peerId(), demand.titleId(), expiryEpochSecond);
       return codec.sealExchange(
-          new Credential(token, key), exchange, DepartureQueue.LENGTH_MULTIPLE);
+          new Credential(token, key), pass, exchange, DepartureQueue.LENGTH_MULTIPLE);
     } catch (RejectedException e) {
       throw new IllegalStateException("the key ring lacks its active key " + keyId, e);
     }

@@ -12,8 +12,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The master secrets, which only trackers and the account service hold. The active key issues, and
- * every key verifies. Immutable.
+ * The master secrets, which only trackers hold. The active key issues, and every key verifies.
+ * Immutable.
  *
  * <p>To rotate without dropping a client: {@link #addKey} and distribute the ring; {@link
  * #activateKey} and distribute it; once the old key's tokens have expired, {@link #removeKey}.
@@ -22,11 +22,13 @@ public final class KeyRing {
   private static final String FORMAT = "sowatch-key-ring/1";
 
   private final SecretSet master;
-  private final SecretSet sessionSecrets;
+  private final SecretSet clusterSecrets;
+  private final SecretSet accountSecrets;
 
   private KeyRing(SecretSet master) {
     this.master = master;
-    sessionSecrets = master.deriveSet("sowatch/1 session");
+    clusterSecrets = master.deriveSet("sowatch/1 session");
+    accountSecrets = master.deriveSet("sowatch/1 account");
   }
 
   /** Returns a ring with one random key, whose id is 1. */
@@ -82,10 +84,7 @@ public final class KeyRing {
    */
   public Credential issueCredential(
       Role role, long peerId, Instant expiry, @Nullable Endpoint attestedAddress) {
-    var token =
-        new Token(master.activeKeyId(), role, peerId, expiry.getEpochSecond(), attestedAddress);
-    Hmac hmac = new Hmac().setKey(sessionSecrets.getActiveSecret());
-    return new Credential(token, SessionKeyDeriver.deriveKey(hmac, token));
+    return createDeriver().issueCredential(role, peerId, expiry, attestedAddress);
   }
 
   /**
@@ -93,23 +92,17 @@ public final class KeyRing {
    * The caller checks the role.
    */
   public Credential verifyCredential(String text, Instant now) throws RejectedException {
-    Credential credential;
-    try {
-      credential = Credential.parse(text);
-    } catch (IllegalArgumentException e) {
-      throw RejectedException.fromParseFailure(e);
-    }
-    Token token = credential.token();
-    if (!createDeriver().deriveKey(token).matches(credential.sessionKey())) {
-      throw new RejectedException(RejectionCause.FORGED, "session key does not match the token");
-    }
-    token.checkExpiry(now.getEpochSecond());
-    return credential;
+    return createDeriver().verifyCredential(text, now);
   }
 
   /** Returns a deriver for one thread. */
   public SessionKeyDeriver createDeriver() {
-    return new SessionKeyDeriver(sessionSecrets);
+    return new SessionKeyDeriver(accountSecrets, clusterSecrets);
+  }
+
+  /** Returns the keys that the account service gets in place of this ring. */
+  public AccountKeys deriveAccountKeys() {
+    return new AccountKeys(accountSecrets, deriveAccessKeys());
   }
 
   /** Returns the keys that servers get in place of this ring. */

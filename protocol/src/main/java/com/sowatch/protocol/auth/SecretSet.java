@@ -4,6 +4,8 @@ import com.sowatch.protocol.Arguments;
 import java.io.IOException;
 import java.io.StringReader;
 import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
@@ -12,12 +14,13 @@ import java.util.TreeMap;
 
 /**
  * Secrets by key id, one of them active. The text form is a properties file with the keys {@code
- * format}, {@code active} and {@code key.ID}.
+ * format}, {@code active} and {@code key.ID}; a file of several sets has each set's name in place
+ * of {@code key}.
  */
 record SecretSet(SortedMap<Integer, byte[]> secrets, int activeKeyId) {
   static final int MAX_KEY_ID = 65_535;
   static final int SECRET_BYTES = Hmac.OUTPUT_BYTES;
-  private static final String KEY_PREFIX = "key.";
+  private static final List<String> SINGLE_SET_NAMES = List.of("key");
 
   SecretSet {
     secrets.forEach((keyId, secret) -> {
@@ -51,15 +54,27 @@ record SecretSet(SortedMap<Integer, byte[]> secrets, int activeKeyId) {
   }
 
   String toText(String format) {
-    StringBuilder text = new StringBuilder("format=" + format + "\nactive=" + activeKeyId + "\n");
-    for (Map.Entry<Integer, byte[]> entry : secrets.entrySet()) {
-      text.append(KEY_PREFIX + entry.getKey() + "=" + TextForm.encodeBytes(entry.getValue()));
-      text.append('\n');
+    return formatSets(format, SINGLE_SET_NAMES, List.of(this));
+  }
+
+  /** Writes sets that have the same active key. */
+  static String formatSets(String format, List<String> setNames, List<SecretSet> sets) {
+    StringBuilder text =
+        new StringBuilder("format=" + format + "\nactive=" + sets.get(0).activeKeyId + "\n");
+    for (int i = 0; i < sets.size(); i++) {
+      for (Map.Entry<Integer, byte[]> entry : sets.get(i).secrets.entrySet()) {
+        text.append(setNames.get(i) + "." + entry.getKey() + "=");
+        text.append(TextForm.encodeBytes(entry.getValue())).append('\n');
+      }
     }
     return text.toString();
   }
 
   static SecretSet parse(String text, String expectedFormat) {
+    return parseSets(text, expectedFormat, SINGLE_SET_NAMES).get(0);
+  }
+
+  static List<SecretSet> parseSets(String text, String expectedFormat, List<String> setNames) {
     Properties properties = new Properties();
     try {
       properties.load(new StringReader(text));
@@ -70,17 +85,22 @@ record SecretSet(SortedMap<Integer, byte[]> secrets, int activeKeyId) {
     if (!format.equals(expectedFormat)) {
       throw new IllegalArgumentException("format is " + format + "; expected " + expectedFormat);
     }
-    SortedMap<Integer, byte[]> secrets = new TreeMap<>();
+    Map<String, SortedMap<Integer, byte[]>> sets = new LinkedHashMap<>();
+    setNames.forEach(setName -> sets.put(setName, new TreeMap<>()));
     for (String name : properties.stringPropertyNames()) {
-      if (name.startsWith(KEY_PREFIX)) {
-        int keyId = parseKeyId("the suffix of " + KEY_PREFIX, name.substring(KEY_PREFIX.length()));
+      String[] parts = name.split("\\.", 2);
+      SortedMap<Integer, byte[]> secrets = sets.get(parts[0]);
+      if (secrets != null && parts.length == 2) {
+        int keyId = parseKeyId("the suffix of " + parts[0] + ".", parts[1]);
         secrets.put(keyId, TextForm.decodeBytes(name, properties.getProperty(name).strip()));
       } else if (!name.equals("format") && !name.equals("active")) {
         // The name may be part of a secret that was wrapped onto a new line.
-        throw new IllegalArgumentException("a property is not format, active or key.ID");
+        throw new IllegalArgumentException(
+            "a property is not format, active or " + String.join(".ID, ", setNames) + ".ID");
       }
     }
-    return new SecretSet(secrets, parseKeyId("active", properties.getProperty("active", "")));
+    int activeKeyId = parseKeyId("active", properties.getProperty("active", ""));
+    return sets.values().stream().map(secrets -> new SecretSet(secrets, activeKeyId)).toList();
   }
 
   private static int parseKeyId(String name, String text) {

@@ -13,22 +13,52 @@ import org.jspecify.annotations.Nullable;
  *
  * @param expiryEpochSecond the first second in which the token is invalid
  * @param attestedAddress replaces the address that trackers see; its port is set to 0
+ * @param usesAccountSecret whether {@link AccountKeys} derive the session key; never so for a
+ *     server or an operator
  */
 public record Token(
-    int keyId, Role role, long peerId, long expiryEpochSecond, @Nullable Endpoint attestedAddress) {
+    int keyId,
+    Role role,
+    long peerId,
+    long expiryEpochSecond,
+    @Nullable Endpoint attestedAddress,
+    boolean usesAccountSecret) {
   static final long MAX_EPOCH_SECOND = 0xffff_ffffL;
 
   private static final int FIXED_BYTES = 16;
   private static final int ADDRESS_BYTES = 16;
   static final int MAX_BYTES = FIXED_BYTES + ADDRESS_BYTES;
-  private static final Role[] ROLES_BY_CODE = {Role.VIEWER, Role.SERVER, Role.OPERATOR};
+  private static final Role[] ROLES_BY_CODE = {
+    Role.VIEWER, Role.SERVER, Role.OPERATOR, Role.VIEWER, Role.ACCOUNT
+  };
+  private static final int FIRST_ACCOUNT_CODE = 3;
 
   public Token {
     Arguments.checkRange("keyId", keyId, 1, SecretSet.MAX_KEY_ID);
     Arguments.checkRange("expiryEpochSecond", expiryEpochSecond, 0, MAX_EPOCH_SECOND);
+    if (role != Role.VIEWER && usesAccountSecret != (role == Role.ACCOUNT)) {
+      throw new IllegalArgumentException(
+          "usesAccountSecret is " + usesAccountSecret + " for the role " + role);
+    }
     if (attestedAddress != null && attestedAddress.port() != 0) {
       attestedAddress = attestedAddress.withPort(0);
     }
+  }
+
+  /** Uses the account secret wherever the role allows it. */
+  public Token(
+      int keyId,
+      Role role,
+      long peerId,
+      long expiryEpochSecond,
+      @Nullable Endpoint attestedAddress) {
+    this(
+        keyId,
+        role,
+        peerId,
+        expiryEpochSecond,
+        attestedAddress,
+        role == Role.VIEWER || role == Role.ACCOUNT);
   }
 
   public Instant getExpiry() {
@@ -54,9 +84,10 @@ public record Token(
   public void encode(ByteBuffer buffer) {
     int roleCode =
         switch (role) {
-          case VIEWER -> 0;
+          case VIEWER -> usesAccountSecret ? FIRST_ACCOUNT_CODE : 0;
           case SERVER -> 1;
           case OPERATOR -> 2;
+          case ACCOUNT -> FIRST_ACCOUNT_CODE + 1;
         };
     buffer.putLong(peerId).putInt((int) expiryEpochSecond).putShort((short) keyId);
     buffer.put((byte) roleCode).put((byte) (getEncodedLength() - FIXED_BYTES));
@@ -80,6 +111,12 @@ public record Token(
       Arguments.checkRange("address length", addressLength, 0, buffer.remaining());
       address = new Endpoint(buffer.getLong(), buffer.getLong(), 0);
     }
-    return new Token(keyId, ROLES_BY_CODE[roleCode], peerId, expiryEpochSecond, address);
+    return new Token(
+        keyId,
+        ROLES_BY_CODE[roleCode],
+        peerId,
+        expiryEpochSecond,
+        address,
+        roleCode >= FIRST_ACCOUNT_CODE);
   }
 }

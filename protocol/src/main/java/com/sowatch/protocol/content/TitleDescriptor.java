@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
  * @param manifestDigest the root of trust for every byte of the title
  * @param exchangeUrls where trackers take exchanges over HTTPS, if UDP is blocked; may be empty
  * @param servers servers that hold the title and its manifest, in several clusters, best first
- * @param accessPass admits this viewer on the servers' direct path; a secret
+ * @param accessPass the text of the {@code AccessPass} that grants this viewer the title; a secret
  */
 public record TitleDescriptor(
     String name,

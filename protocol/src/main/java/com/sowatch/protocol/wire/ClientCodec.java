@@ -3,12 +3,14 @@ package com.sowatch.protocol.wire;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.auth.RejectionCause;
 import com.sowatch.protocol.auth.SessionKey;
 import java.nio.ByteBuffer;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Seals exchanges and opens replies. It keeps nothing about an identity, so one codec serves any
@@ -32,14 +34,16 @@ public final class ClientCodec {
   }
 
   /** Returns the datagram, in a buffer that the next call overwrites. */
-  public ByteBuffer sealExchange(Credential credential, Exchange exchange) {
-    return sealExchange(credential, exchange, 1);
+  public ByteBuffer sealExchange(
+      Credential credential, @Nullable AccessPass pass, Exchange exchange) {
+    return sealExchange(credential, pass, exchange, 1);
   }
 
   /** Also pads the datagram to a multiple of {@code lengthMultiple}, or to the maximum length. */
-  public ByteBuffer sealExchange(Credential credential, Exchange exchange, int lengthMultiple) {
+  public ByteBuffer sealExchange(
+      Credential credential, @Nullable AccessPass pass, Exchange exchange, int lengthMultiple) {
     credential.token().encode(cipher.startHeader(Datagrams.TO_TRACKER));
-    int length = exchangeFormat.encodeExchange(exchange, cipher.startPlaintext());
+    int length = exchangeFormat.encodeExchange(exchange, pass, cipher.startPlaintext());
     int minLength =
         Math.max(cipher.getUnpaddedLength(length), Datagrams.getMinRequestLength(exchange));
     int paddedLength = Numbers.ceilDiv(minLength, lengthMultiple) * lengthMultiple;

@@ -11,6 +11,7 @@ import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.Usage;
+import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.sbe.ExchangeDecoder;
 import com.sowatch.protocol.sbe.ExchangeEncoder;
 import com.sowatch.protocol.sbe.FailureCode;
@@ -38,7 +39,7 @@ final class ExchangeFormat {
   private final ByteBuffer scratch = ByteBuffer.allocate(Limits.MAX_HOLDINGS_BYTES);
 
   /** Returns the number of bytes written. */
-  int encodeExchange(Exchange exchange, MutableDirectBuffer buffer) {
+  int encodeExchange(Exchange exchange, @Nullable AccessPass pass, MutableDirectBuffer buffer) {
     Usage usage = exchange.usage();
     encoder
         .wrapAndApplyHeader(buffer, 0, headerEncoder)
@@ -50,7 +51,8 @@ final class ExchangeFormat {
         .auditFirstScope(exchange.auditFirstScope())
         .pieceCount(usage.pieceCount())
         .latePieceCount(usage.latePieceCount())
-        .directKibibytes(usage.directKibibytes());
+        .directKibibytes(usage.directKibibytes())
+        .isRetry(Fields.encodeBoolean(exchange.isRetry()));
     Fields.encodeStamp(encoder.echo(), exchange.echo());
     encodeOffer(exchange.offer());
     encodeDemand(exchange.demand());
@@ -62,6 +64,7 @@ final class ExchangeFormat {
     for (SourceFailure failure : usage.failures()) {
       failures.next().sourceId(failure.sourceId()).kind(FAILURE_KINDS.encodeValue(failure.kind()));
     }
+    encodeAccessPass(pass);
     return encoder.limit();
   }
 
@@ -81,7 +84,38 @@ final class ExchangeFormat {
         decodeOffer(),
         decodeDemand(),
         decodeUsage(),
-        decoder.auditFirstScope());
+        decoder.auditFirstScope(),
+        Fields.decodeBoolean(decoder.isRetry()));
+  }
+
+  /** Returns the pass that follows the exchange that {@link #decodeExchange} has just read. */
+  @Nullable AccessPass decodeAccessPass() {
+    var group = decoder.accessPass();
+    if (!Fields.isPresent("access pass count", group.count())) {
+      return null;
+    }
+    group.next();
+    return new AccessPass(
+        group.keyId(),
+        group.viewerId(),
+        group.titleId(),
+        group.expiryEpochSecond(),
+        group.macHigh(),
+        group.macLow());
+  }
+
+  private void encodeAccessPass(@Nullable AccessPass pass) {
+    var group = encoder.accessPassCount(pass == null ? 0 : 1);
+    if (pass != null) {
+      group
+          .next()
+          .keyId(pass.keyId())
+          .viewerId(pass.viewerId())
+          .titleId(pass.titleId())
+          .expiryEpochSecond(pass.expiryEpochSecond())
+          .macHigh(pass.macHigh())
+          .macLow(pass.macLow());
+    }
   }
 
   private void encodeOffer(@Nullable Offer offer) {

@@ -17,11 +17,13 @@ import com.sowatch.protocol.Route;
 import com.sowatch.protocol.ServiceRequests;
 import com.sowatch.protocol.SourceList;
 import com.sowatch.protocol.Ticket;
+import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.TicketText;
 import java.net.URI;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -42,8 +44,11 @@ import tools.jackson.databind.ser.std.ToStringSerializer;
  * because many parsers would round a number. Decoders throw {@link IllegalArgumentException}.
  */
 public final class ExchangeJson {
-  /** The path to which an exchange is posted. */
+  /** The path to which an exchange without an access pass is posted. */
   public static final String PATH = "/v1/exchange";
+
+  /** Followed by an access pass, it precedes {@link #PATH}. */
+  public static final String PASS_PATH_PREFIX = "/passes/";
 
   /** Well above the largest legal message, even with indentation. */
   public static final int MAX_BYTES = 65_536;
@@ -58,6 +63,12 @@ public final class ExchangeJson {
       throw new IllegalArgumentException(
           "exchange URL is " + url + "; expected https://HOST:PORT, or http on loopback");
     }
+  }
+
+  /** Returns the base URL that presents {@code pass}, or none, to the listener of {@code url}. */
+  public static String resolveBaseUrl(URI url, @Nullable AccessPass pass) {
+    String origin = url.getScheme() + "://" + url.getRawAuthority();
+    return pass == null ? origin : origin + PASS_PATH_PREFIX + pass.toText();
   }
 
   public static byte[] encodeExchange(Exchange exchange) {

@@ -45,7 +45,8 @@ final class ReplyFormat {
         .wrapAndApplyHeader(buffer, 0, headerEncoder)
         .shardId(reply.shardId())
         .incarnation(reply.incarnation())
-        .sequence(reply.sequence());
+        .sequence(reply.sequence())
+        .paceMs(reply.paceMs());
     encodeAcknowledgement(reply.acknowledgement());
     encodeList(reply.list());
     encodeRefusal(reply.refusal());
@@ -74,7 +75,8 @@ final class ReplyFormat {
         decodeAcknowledgement(),
         decodeList(),
         decodeRefusal(),
-        decodeRoute());
+        decodeRoute(),
+        decoder.paceMs());
   }
 
   private void encodeAcknowledgement(@Nullable Acknowledgement acknowledgement) {

@@ -3,6 +3,7 @@ package com.sowatch.protocol.wire;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectedException;
@@ -52,9 +53,11 @@ public final class TrackerCodec {
     Credential credential = loadCredential(datagram);
     DirectBuffer plaintext = cipher.openDatagram(credential.sessionKey());
     credential.token().checkExpiry(nowEpochSecond);
+    AccessPass pass;
     Exchange exchange;
     try {
       exchange = exchangeFormat.decodeExchange(plaintext);
+      pass = exchangeFormat.decodeAccessPass();
       Arguments.checkRange(
           "padded length",
           datagram.remaining(),
@@ -63,7 +66,7 @@ public final class TrackerCodec {
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       throw RejectedException.fromParseFailure(e);
     }
-    return AuthorizedExchange.authorize(credential, exchange);
+    return AuthorizedExchange.authorize(credential, pass, exchange);
   }
 
   /** Returns the datagram, in a buffer that the next sealing overwrites. */

@@ -13,6 +13,7 @@ import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Usage;
+import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectedException;
@@ -40,6 +41,8 @@ class CodecTest {
   private static final Credential ATTESTED_VIEWER =
       RING.issueCredential(Role.VIEWER, 6, EXPIRY, new Endpoint(1, 2, 0));
 
+  private static final AccessPass PASS = new AccessPass(65_535, -5, 7, 0xffff_ffffL, -1, 2);
+
   private final ClientCodec client = new ClientCodec();
   private final TrackerCodec tracker = new TrackerCodec(RING);
   private final DatagramCipher rawCipher = new DatagramCipher(NonceSequence.startAtRandom());
@@ -51,9 +54,11 @@ class CodecTest {
     Exchange original = new MessageGenerator(seed, false).generateExchange();
     Credential credential = isAttested ? ATTESTED_VIEWER : VIEWER;
 
-    var opened = tracker.openExchange(client.sealExchange(credential, original), NOW_SECOND);
+    AccessPass pass = seed % 2 == 0 ? PASS : null;
+    var opened = tracker.openExchange(client.sealExchange(credential, pass, original), NOW_SECOND);
 
     assertThat(opened.getExchange()).isEqualTo(original);
+    assertThat(opened.getAccessPass()).isEqualTo(pass);
     assertThat(opened.getCredential()).isEqualTo(credential);
   }
 
@@ -61,9 +66,9 @@ class CodecTest {
   void paddedExchangeHasTheNextMultipleOrTheMaximumLength(
       @ForAll long seed, @ForAll boolean isLargest) throws Exception {
     Exchange original = new MessageGenerator(seed, isLargest).generateExchange();
-    int length = client.sealExchange(ATTESTED_VIEWER, original).remaining();
+    int length = client.sealExchange(ATTESTED_VIEWER, null, original).remaining();
 
-    ByteBuffer datagram = client.sealExchange(ATTESTED_VIEWER, original, 512);
+    ByteBuffer datagram = client.sealExchange(ATTESTED_VIEWER, null, original, 512);
 
     assertThat(datagram.remaining())
         .isIn(512, 1_024, Datagrams.MAX_BYTES)
@@ -86,7 +91,7 @@ class CodecTest {
     var generator = new MessageGenerator(3, true);
     List<Integer> lengths =
         List.of(
-            client.sealExchange(ATTESTED_VIEWER, generator.generateExchange()).remaining(),
+            client.sealExchange(ATTESTED_VIEWER, PASS, generator.generateExchange()).remaining(),
             sealReply(generator.generateReply(false, Limits.MAX_LIST_SIZE)).remaining(),
             sealReply(generator.generateReply(true, 0)).remaining());
 
@@ -103,7 +108,7 @@ class CodecTest {
             new MessageGenerator(4, true).generateReply(purpose == Purpose.AUDIT, slotCount);
 
         assertThat(sealReply(largest).remaining())
-            .isLessThanOrEqualTo(3 * client.sealExchange(VIEWER, smallest).remaining());
+            .isLessThanOrEqualTo(3 * client.sealExchange(VIEWER, null, smallest).remaining());
       }
     }
   }
@@ -118,7 +123,7 @@ class CodecTest {
   @Test
   void everyFlippedBitAndEveryTruncationIsRejected() {
     assertTamperingIsRejected(
-        client.sealExchange(ATTESTED_VIEWER, createExchange(Purpose.JOIN, 1)),
+        client.sealExchange(ATTESTED_VIEWER, null, createExchange(Purpose.JOIN, 1)),
         datagram -> tracker.openExchange(datagram, NOW_SECOND));
     assertTamperingIsRejected(
         sealReply(reply), datagram -> client.openReply(VIEWER.sessionKey(), datagram));
@@ -126,7 +131,7 @@ class CodecTest {
 
   @Test
   void reflectedDatagramIsRejectedEvenWithItsDirectionChanged() {
-    ByteBuffer request = client.sealExchange(VIEWER, exchange);
+    ByteBuffer request = client.sealExchange(VIEWER, null, exchange);
 
     assertRejected(RejectionCause.MALFORMED, () -> client.openReply(VIEWER.sessionKey(), request));
     request.put(1, Datagrams.TO_CLIENT);
@@ -150,15 +155,16 @@ class CodecTest {
     expectedCauses.forEach((credential, cause) ->
         assertRejected(
             cause,
-            () -> tracker.openExchange(client.sealExchange(credential, exchange), NOW_SECOND)));
-    ByteBuffer laterVersion = client.sealExchange(VIEWER, exchange).put(0, (byte) 2);
+            () ->
+                tracker.openExchange(client.sealExchange(credential, null, exchange), NOW_SECOND)));
+    ByteBuffer laterVersion = client.sealExchange(VIEWER, null, exchange).put(0, (byte) 3);
     assertRejected(
         RejectionCause.UNKNOWN_VERSION, () -> tracker.openExchange(laterVersion, NOW_SECOND));
   }
 
   @Test
   void onlyAnAuthenticExpiredRequestIsReportedAsExpired() {
-    ByteBuffer request = client.sealExchange(VIEWER, createExchange(Purpose.HEARTBEAT, 0));
+    ByteBuffer request = client.sealExchange(VIEWER, null, createExchange(Purpose.HEARTBEAT, 0));
     assertRejected(RejectionCause.EXPIRED, () -> tracker.openExchange(request, NOW_SECOND + 1));
 
     ByteBuffer notice = tracker.sealExpiryNotice(request);
@@ -217,7 +223,7 @@ class CodecTest {
       try {
         if (isRequest) {
           Exchange decoded = tracker.openExchange(datagram, NOW_SECOND).getExchange();
-          assertThat(tracker.openExchange(client.sealExchange(VIEWER, decoded), NOW_SECOND))
+          assertThat(tracker.openExchange(client.sealExchange(VIEWER, null, decoded), NOW_SECOND))
               .returns(decoded, AuthorizedExchange::getExchange);
         } else {
           client.openReply(VIEWER.sessionKey(), datagram);
@@ -273,7 +279,7 @@ class CodecTest {
     UnsafeBuffer buffer = new UnsafeBuffer(new byte[Datagrams.MAX_BYTES]);
     int length =
         message instanceof Exchange request
-            ? new ExchangeFormat().encodeExchange(request, buffer)
+            ? new ExchangeFormat().encodeExchange(request, null, buffer)
             : new ReplyFormat().encodeReply((Reply) message, buffer);
     return Arrays.copyOf(buffer.byteArray(), length);
   }

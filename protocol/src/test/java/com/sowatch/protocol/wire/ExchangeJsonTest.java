@@ -92,7 +92,7 @@ class ExchangeJsonTest {
         rejectedCount++;
         continue;
       }
-      assertThat(codec.sealExchange(credential, exchange).remaining())
+      assertThat(codec.sealExchange(credential, null, exchange).remaining())
           .isLessThan(Datagrams.MAX_BYTES);
     }
     assertThat(rejectedCount).isBetween(2_000, 2_990);

@@ -13,6 +13,7 @@ import com.sowatch.protocol.SourceList;
 import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectedException;
@@ -74,7 +75,9 @@ class TestVectorsTest {
 
     assertThat(new ExchangeFormat().decodeExchange(new UnsafeBuffer(getBytes("request_plaintext"))))
         .isEqualTo(exchange);
-    assertThat(new ClientCodec(new NonceSequence(0, 1)).sealExchange(credential, exchange))
+    assertThat(
+            new ClientCodec(new NonceSequence(0, 1))
+                .sealExchange(credential, AccessPass.parse(vectors.get("access_pass")), exchange))
         .isEqualTo(getBytes("request"));
     assertThat(new TrackerCodec(ring).openExchange(getBytes("request"), 0).getExchange())
         .isEqualTo(exchange);

@@ -9,12 +9,14 @@ import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Role;
+import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.auth.Token;
 import com.sowatch.protocol.content.CredentialGrant;
 import com.sowatch.protocol.content.TitleDescriptor;
+import com.sowatch.protocol.wire.ExchangeJson;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.source.storage.ReloadingSecret;
@@ -120,20 +122,27 @@ public final class AccountService implements AutoCloseable {
         attested != null ? attested.toSocketAddress() : call.getRemoteAddress();
     TitleLocation location = locations.locateTitle(name, address.getAddress());
     CatalogueEntry entry = location.entry();
-    String accessPass =
+    long expiryEpochSecond =
+        Math.min(
+            viewer.expiryEpochSecond(),
+            Instant.now().plus(AccessPass.MAX_VALIDITY).getEpochSecond());
+    AccessPass pass =
         keyRing
             .readValue()
             .deriveAccessKeys()
-            .issuePass(viewer.peerId(), entry.title().id(), viewer.getExpiry());
+            .createSigner()
+            .signPass(viewer.peerId(), entry.title().id(), expiryEpochSecond);
     var descriptor =
         new TitleDescriptor(
             entry.name(),
             entry.title(),
             entry.manifestDigest(),
             location.directory(),
-            config.exchangeUrls(),
+            config.exchangeUrls().stream()
+                .map(url -> URI.create(ExchangeJson.resolveBaseUrl(url, pass)))
+                .toList(),
             location.servers(),
-            accessPass);
+            pass.toText());
     sendSecret(call, descriptor.toJson());
   }
 

@@ -6,6 +6,7 @@ import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Usage;
+import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.source.TrackerTransport;
 import io.netty.channel.EventLoop;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +48,7 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
   private final Set<Endpoint> probeTargets = new LinkedHashSet<>();
 
   private volatile Credential credential;
+  private @Nullable AccessPass accessPass;
   private int unansweredCount;
   private long silentSinceMs;
   private long nextProbeMs;
@@ -83,6 +86,12 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
     udp.setCredential(renewed);
   }
 
+  /** Sets the pass that goes with every exchange; null while no title is open. */
+  public void setAccessPass(@Nullable AccessPass pass) {
+    accessPass = pass;
+    udp.setAccessPass(pass);
+  }
+
   @Override
   public void send(Endpoint tracker, Exchange exchange) {
     long nowMs = clockMs.getAsLong();
@@ -96,7 +105,7 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
     }
     boolean isSilent =
         unansweredCount >= MIN_UNANSWERED_COUNT && nowMs - silentSinceMs >= MIN_SILENCE_MS;
-    if (!isSilent || !https.trySend(credential, exchange)) {
+    if (!isSilent || !https.trySend(credential, accessPass, exchange)) {
       unansweredCount = Math.min(unansweredCount + 1, MIN_UNANSWERED_COUNT);
       udp.send(tracker, exchange);
     } else if (!isUsingHttps) {

@@ -3,6 +3,7 @@ package com.sowatch.source.net;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.wire.ExchangeJson;
 import io.netty.channel.EventLoop;
@@ -68,7 +69,7 @@ final class HttpsTransport implements AutoCloseable {
   }
 
   /** Returns false if it has no URL, is backing off, or has this exchange or too many pending. */
-  boolean trySend(Credential credential, Exchange exchange) {
+  boolean trySend(Credential credential, @Nullable AccessPass pass, Exchange exchange) {
     if (urls.isEmpty()
         || clockMs.getAsLong() < notBeforeMs
         || pendingBySequence.size() >= MAX_PENDING_COUNT
@@ -76,8 +77,10 @@ final class HttpsTransport implements AutoCloseable {
       return false;
     }
     int attemptIndex = urlIndex;
+    URI url = urls.get(urlIndex % urls.size());
     HttpRequest request =
-        HttpRequest.newBuilder(urls.get(urlIndex % urls.size()).resolve(ExchangeJson.PATH))
+        HttpRequest.newBuilder(
+                URI.create(ExchangeJson.resolveBaseUrl(url, pass) + ExchangeJson.PATH))
             .version(HttpClient.Version.HTTP_1_1)
             .header("Authorization", "Bearer " + credential.toText())
             .header("Content-Type", "application/json")
@@ -103,7 +106,7 @@ final class HttpsTransport implements AutoCloseable {
               if (failure == null) {
                 failureCount = 0;
               } else if (attemptIndex == urlIndex) {
-                recordFailure(request.uri(), failure);
+                recordFailure(url, failure);
               }
             },
             loop);
@@ -148,7 +151,7 @@ final class HttpsTransport implements AutoCloseable {
       notBeforeMs = clockMs.getAsLong() + backoffMs;
     }
     if (failureThrottle.tryAcquire()) {
-      LOGGER.warn("An exchange with {} failed: {}", url, failure);
+      LOGGER.warn("An exchange with {} failed: {}", url.getRawAuthority(), failure);
     }
   }
 }

@@ -2,6 +2,7 @@ package com.sowatch.source.net;
 
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.auth.RejectionCause;
@@ -11,6 +12,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One viewer's or server's UDP socket. Call {@link #send} on the event loop. For many identities on
@@ -22,6 +24,7 @@ public final class UdpTrackerTransport implements TrackerTransport, AutoCloseabl
   private final ClientCodec codec = new ClientCodec();
   private final RejectionLog rejections = new RejectionLog();
   private volatile Credential credential;
+  private volatile @Nullable AccessPass accessPass;
 
   /**
    * Binds a socket, from any thread.
@@ -43,9 +46,14 @@ public final class UdpTrackerTransport implements TrackerTransport, AutoCloseabl
     credential = renewed;
   }
 
+  /** Sets the pass that goes with every exchange, from any thread. */
+  public void setAccessPass(@Nullable AccessPass pass) {
+    accessPass = pass;
+  }
+
   @Override
   public void send(Endpoint tracker, Exchange exchange) {
-    socket.write(codec.sealExchange(credential, exchange), tracker.toSocketAddress());
+    socket.write(codec.sealExchange(credential, accessPass, exchange), tracker.toSocketAddress());
     socket.flush();
   }
 

@@ -8,6 +8,7 @@ import com.sowatch.protocol.Json;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Route;
+import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.wire.AuthorizedExchange;
 import com.sowatch.protocol.wire.ExchangeJson;
@@ -33,7 +34,8 @@ final class ExchangeForwarder {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_ATTEMPT_COUNT = 3;
 
-  private record ForwardedExchange(String credential, Endpoint origin, String exchange) {}
+  private record ForwardedExchange(
+      String credential, @Nullable String accessPass, Endpoint origin, String exchange) {}
 
   private final DataPlane dataPlane;
   private final NodeState node;
@@ -53,10 +55,12 @@ final class ExchangeForwarder {
     if (dataPlane.getLedShardIds().contains(exchange.shardId())) {
       return awaitReply(dataPlane.submitExchange(request, origin));
     }
+    AccessPass pass = request.getAccessPass();
     byte[] message =
         Json.toBytes(
             new ForwardedExchange(
                 request.getCredential().toText(),
+                pass == null ? null : pass.toText(),
                 origin,
                 new String(ExchangeJson.encodeExchange(exchange), UTF_8)));
     Set<Integer> triedNodeIds = new HashSet<>();
@@ -85,6 +89,7 @@ final class ExchangeForwarder {
       AuthorizedExchange request =
           AuthorizedExchange.authorize(
               node.keyRing.verifyCredential(forwarded.credential(), Instant.now()),
+              forwarded.accessPass() == null ? null : AccessPass.parse(forwarded.accessPass()),
               ExchangeJson.decodeExchange(forwarded.exchange().getBytes(UTF_8)));
       return dataPlane
           .submitExchange(request, forwarded.origin())

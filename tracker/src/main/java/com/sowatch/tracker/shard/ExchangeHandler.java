@@ -1,11 +1,13 @@
 package com.sowatch.tracker.shard;
 
+import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.auth.RejectionCause;
@@ -13,9 +15,10 @@ import com.sowatch.protocol.wire.AuthorizedExchange;
 import com.sowatch.protocol.wire.ExchangeJson;
 import java.io.IOException;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /** Answers an exchange that is posted as JSON with a bearer credential. */
-final class ExchangeHandler implements HttpService.Handler {
+public final class ExchangeHandler implements HttpService.Handler {
   private final NodeState node;
   private final ExchangeForwarder forwarder;
 
@@ -24,11 +27,25 @@ final class ExchangeHandler implements HttpService.Handler {
     this.forwarder = forwarder;
   }
 
+  public void addRoutes(HttpService http) {
+    http.addRoute("POST", ExchangeJson.PATH, Access.PUBLIC, this);
+    http.addRoute(
+        "POST",
+        ExchangeJson.PASS_PATH_PREFIX + "{pass}" + ExchangeJson.PATH,
+        Access.PUBLIC,
+        call -> handleCall(call, AccessPass.parse(call.getPathParameter("pass"))));
+  }
+
   @Override
   public void handleCall(HttpCall call) throws IOException, InterruptedException {
+    handleCall(call, null);
+  }
+
+  private void handleCall(HttpCall call, @Nullable AccessPass pass)
+      throws IOException, InterruptedException {
     AuthorizedExchange request;
     try {
-      request = AuthorizedExchange.authorize(verifyCredential(call), readExchange(call));
+      request = AuthorizedExchange.authorize(verifyCredential(call), pass, readExchange(call));
     } catch (RejectedException e) {
       node.metrics.getRejections().recordRejection(e, call.getRemoteAddress());
       if (e.getRejectionCause() == RejectionCause.WRONG_ROLE) {

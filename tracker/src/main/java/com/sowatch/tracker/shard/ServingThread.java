@@ -82,6 +82,7 @@ final class ServingThread implements UdpSocket.Receiver {
 
   private KeyRing keyRing;
   private TrackerCodec codec;
+  private GrantChecker grants;
   private long lastCycleMs = MonotonicClock.readMs();
   private boolean isCycleScheduled;
   private boolean isIdleTimerRunning;
@@ -101,6 +102,7 @@ final class ServingThread implements UdpSocket.Receiver {
     this.socket = socket;
     keyRing = node.keyRing;
     codec = new TrackerCodec(keyRing, Ciphers.createConfigured());
+    grants = new GrantChecker(keyRing);
     meter = new LoadMeter(node.metrics.addBusyCounter(), lastCycleMs);
     saturation = new SaturationDetector(meter, new SplittableRandom());
     received =
@@ -185,7 +187,7 @@ final class ServingThread implements UdpSocket.Receiver {
     execute(() -> {
       callPermits.release();
       meter.recordIdleTime(MonotonicClock.readMs());
-      handleExchange(sender, exchange);
+      handleExchange(sender, request);
       requestCycle(0);
       meter.recordBusyTime(MonotonicClock.readMs());
     });
@@ -294,7 +296,8 @@ final class ServingThread implements UdpSocket.Receiver {
   private void handleDatagram(ByteBuffer datagram, Endpoint origin) {
     AuthorizedExchange request;
     try {
-      request = getCodec().openExchange(datagram, System.currentTimeMillis() / 1_000);
+      adoptKeyRing();
+      request = codec.openExchange(datagram, System.currentTimeMillis() / 1_000);
     } catch (RejectedException e) {
       node.metrics.getRejections().recordRejection(e, origin.toSocketAddress());
       if (e.getRejectionCause() == RejectionCause.EXPIRED) {
@@ -303,12 +306,20 @@ final class ServingThread implements UdpSocket.Receiver {
       return;
     }
     var sender = new DatagramSender(request.getCredential(), origin, datagram.remaining());
-    handleExchange(sender, request.getExchange());
+    handleExchange(sender, request);
   }
 
-  private void handleExchange(ClientSender sender, Exchange exchange) {
+  private void handleExchange(ClientSender sender, AuthorizedExchange request) {
+    Exchange exchange = request.getExchange();
     node.metrics.exchanges.incrementCount(exchange.purpose());
-    Reply refusal = dispatchExchange(sender, exchange, MonotonicClock.readMs());
+    adoptKeyRing();
+    Refusal denial =
+        grants.findRefusal(
+            request, node.policy.withdrawnTitleIds(), System.currentTimeMillis() / 1_000);
+    Reply refusal =
+        denial != null
+            ? Reply.refuse(exchange, denial, null)
+            : dispatchExchange(sender, exchange, MonotonicClock.readMs());
     if (refusal == null) {
       meter.recordAdmission(exchange.purpose());
     } else {
@@ -378,12 +389,12 @@ final class ServingThread implements UdpSocket.Receiver {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private TrackerCodec getCodec() {
+  private void adoptKeyRing() {
     if (keyRing != node.keyRing) {
       keyRing = node.keyRing;
+      grants = new GrantChecker(keyRing);
       codec = new TrackerCodec(keyRing, Ciphers.createConfigured());
     }
-    return codec;
   }
 
   /** Runs a cycle now if one is due within {@code maxAdvanceMs}, else schedules it. */

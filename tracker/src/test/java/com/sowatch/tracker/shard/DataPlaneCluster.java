@@ -2,16 +2,15 @@ package com.sowatch.tracker.shard;
 
 import com.sowatch.core.ShardObserver;
 import com.sowatch.core.routing.RoutingTable;
-import com.sowatch.http.Access;
 import com.sowatch.http.HttpService;
 import com.sowatch.http.TlsFiles;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.Usage;
+import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
-import com.sowatch.protocol.wire.ExchangeJson;
 import com.sowatch.replication.ClusterIdentity;
 import com.sowatch.replication.HostSettings;
 import com.sowatch.replication.ReplicationHost;
@@ -85,11 +84,7 @@ final class DataPlaneCluster implements ShardObserver, AutoCloseable {
       DataPlane dataPlane = DataPlane.start(nodeId, settings, keyRing, _ -> this);
       ReplicationHost host = ReplicationHost.start(hostSettings);
       HttpService http = new HttpService(ANY_LOOPBACK_PORT, tls, _ -> null);
-      http.addRoute(
-          "POST",
-          ExchangeJson.PATH,
-          Access.PUBLIC,
-          dataPlane.createExchangeHandler(host.getMessenger()));
+      ((ExchangeHandler) dataPlane.createExchangeHandler(host.getMessenger())).addRoutes(http);
       http.start();
       nodes.put(nodeId, new Node(nodeId, host, dataPlane, http));
     }
@@ -135,6 +130,13 @@ final class DataPlaneCluster implements ShardObserver, AutoCloseable {
 
   Credential issueCredential(Role role, long peerId) {
     return keyRing.issueCredential(role, peerId, Instant.now().plusSeconds(3_600), null);
+  }
+
+  AccessPass issuePass(long viewerId, int titleId) {
+    return keyRing
+        .deriveAccessKeys()
+        .createSigner()
+        .signPass(viewerId, titleId, Instant.now().getEpochSecond() + 3_600);
   }
 
   /** Makes the leading shard throw in the middle of the next exchange. */

@@ -230,6 +230,7 @@ class DataPlaneTest {
 
   private TestClient startClient(Credential credential) throws IOException {
     TestClient client = new TestClient(credential);
+    client.setAccessPass(cluster.issuePass(credential.token().peerId(), TestClient.TITLE_ID));
     resources.add(client);
     return client;
   }

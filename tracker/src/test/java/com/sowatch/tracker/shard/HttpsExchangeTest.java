@@ -10,10 +10,14 @@ import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.Refusal;
+import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Usage;
+import com.sowatch.protocol.auth.AccessPass;
+import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.TicketSigner;
 import com.sowatch.protocol.wire.Datagrams;
@@ -71,7 +75,11 @@ class HttpsExchangeTest {
         byte[] join = ExchangeJson.encodeExchange(createExchange(Purpose.JOIN, 1));
 
         var response =
-            postExchange(node, cluster.issueCredential(Role.VIEWER, viewerId++).toText(), join);
+            postExchange(
+                node,
+                cluster.issueCredential(Role.VIEWER, viewerId).toText(),
+                cluster.issuePass(viewerId++, TestClient.TITLE_ID),
+                join);
 
         assertThat(response.statusCode()).isEqualTo(200);
         Assignment assignment =
@@ -80,6 +88,54 @@ class HttpsExchangeTest {
         assertThat(
                 new TicketSigner().isAuthentic(peer.credential.sessionKey(), assignment.ticket()))
             .isTrue();
+      }
+    }
+  }
+
+  @Test
+  void demandNeedsTheSendersOwnUnexpiredPassForItsTitle() throws Exception {
+    Credential credential = cluster.issueCredential(Role.VIEWER, 40);
+    int titleId = TestClient.TITLE_ID;
+    long nowSecond = Instant.now().getEpochSecond();
+    AccessPass other = cluster.issuePass(40, titleId + 1);
+    List<AccessPass> passes =
+        Arrays.asList(
+            null,
+            other,
+            cluster.issuePass(41, titleId),
+            new AccessPass(
+                other.keyId(),
+                40,
+                titleId,
+                other.expiryEpochSecond(),
+                other.macHigh(),
+                other.macLow()),
+            cluster.keyRing.deriveAccessKeys().createSigner().signPass(40, titleId, nowSecond),
+            KeyRing.generate()
+                .deriveAccessKeys()
+                .createSigner()
+                .signPass(40, titleId, nowSecond + 999));
+    long sequence = 0;
+    try (TestClient viewer = new TestClient(credential)) {
+      for (AccessPass pass : passes) {
+        viewer.setAccessPass(pass);
+        for (Purpose purpose :
+            List.of(Purpose.JOIN, Purpose.REFRESH, Purpose.REPAIR, Purpose.HEARTBEAT)) {
+          for (boolean isFallback : List.of(false, true)) {
+            var demand = new Demand(titleId, 0, 1, 1, 0, false, isFallback);
+            var exchange =
+                new Exchange(0, 1, ++sequence, purpose, Stamp.NONE, 1, null, demand, Usage.NONE, 0);
+            Reply expected =
+                Reply.refuse(exchange, new Refusal(RefusalReason.NOT_GRANTED, 2_000), null);
+
+            assertThat(viewer.callTracker(cluster.waitForLeader().getEndpoint(), exchange))
+                .isEqualTo(expected);
+            byte[] body = ExchangeJson.encodeExchange(exchange);
+            var response =
+                postExchange(cluster.getFollowers().getFirst(), credential.toText(), pass, body);
+            assertThat(ExchangeJson.decodeReply(response.body())).isEqualTo(expected);
+          }
+        }
       }
     }
   }
@@ -100,6 +156,8 @@ class HttpsExchangeTest {
                 .toText(),
             401,
             cluster.issueCredential(Role.OPERATOR, 20).toText(),
+            403,
+            cluster.issueCredential(Role.ACCOUNT, 20).toText(),
             403,
             cluster.issueCredential(Role.SERVER, 20).toText(),
             403);
@@ -190,8 +248,14 @@ class HttpsExchangeTest {
 
   private static HttpResponse<byte[]> postExchange(Node node, String credential, byte[] body)
       throws Exception {
+    return postExchange(node, credential, null, body);
+  }
+
+  private static HttpResponse<byte[]> postExchange(
+      Node node, String credential, AccessPass pass, byte[] body) throws Exception {
     return httpClient.send(
-        HttpRequest.newBuilder(node.getUrl().resolve(ExchangeJson.PATH))
+        HttpRequest.newBuilder(
+                URI.create(ExchangeJson.resolveBaseUrl(node.getUrl(), pass) + ExchangeJson.PATH))
             .header("Authorization", "Bearer " + credential)
             .POST(HttpRequest.BodyPublishers.ofByteArray(body))
             .build(),

@@ -12,6 +12,7 @@ import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Usage;
+import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.source.net.ReplyListener;
 import com.sowatch.source.net.UdpTrackerTransport;
@@ -53,6 +54,10 @@ final class TestClient implements ReplyListener, AutoCloseable {
   Exchange createExchange(Purpose purpose, @Nullable Offer offer) {
     Demand demand = purpose.isListRequest() ? DEMAND : null;
     return new Exchange(0, 1, ++sequence, purpose, stamp, 1, offer, demand, Usage.NONE, 0);
+  }
+
+  void setAccessPass(@Nullable AccessPass pass) {
+    transport.setAccessPass(pass);
   }
 
   void send(Endpoint tracker, Exchange exchange) {

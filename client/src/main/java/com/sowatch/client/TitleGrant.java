@@ -1,0 +1,238 @@
+package com.sowatch.client;
+
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.auth.AccessPass;
+import com.sowatch.protocol.content.TitleDescriptor;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A viewer's right to one open title. It renews the descriptor, and with it the access pass, and
+ * holds back reads that the grant does not cover. Trackers' replies show that the title is not
+ * withdrawn; without them, it asks the account service. Thread-safe.
+ */
+final class TitleGrant extends RenewalTask {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TitleGrant.class);
+
+  private static final int MIN_CHECK_INTERVAL_MS = 30_000;
+  private static final int MAX_CHECK_INTERVAL_MS = 40_000;
+
+  /** A running process checks more often, so a longer gap means that it was paused or suspended. */
+  private static final int MAX_CHECK_GAP_MS = 50_000;
+
+  /** How long reads wait for the first check after such a gap; within a piece's deadline. */
+  private static final int HOLD_MS = 2_000;
+
+  private static final int MIN_REQUEST_SPACING_MS = 5_000;
+
+  private final AccountClient account;
+  private final CredentialRenewer credentials;
+  private final long checkIntervalMs =
+      MIN_CHECK_INTERVAL_MS + drawJitterMs(MAX_CHECK_INTERVAL_MS - MIN_CHECK_INTERVAL_MS);
+  private volatile TitleDescriptor descriptor;
+  private volatile AccessPass pass;
+  private volatile boolean isWithdrawn;
+  private Runnable descriptorListener = () -> {};
+  private Runnable withdrawalListener = () -> {};
+  private long fetchedMs;
+  private long expiryMs;
+  private long dueMs;
+
+  /** The latest confirmation that the title is not withdrawn, or attempt to get one. */
+  private long checkedMs;
+
+  private long holdEndMs = Long.MIN_VALUE;
+  private long requestCount;
+  private @Nullable String lastFailure;
+
+  /** Fetches the title's descriptor. */
+  TitleGrant(AccountClient account, CredentialRenewer credentials, String name) throws IOException {
+    super("the grant of title \"" + name + "\"", credentials.clockMs);
+    this.account = account;
+    this.credentials = credentials;
+    CredentialRenewer.TimedCredential credential = credentials.getUnexpiredCredential();
+    long requestMs = clockMs.getAsLong();
+    descriptor = account.fetchDescriptor(name, credential.credential());
+    pass = parsePass(descriptor);
+    scheduleRenewal(credential, requestMs);
+  }
+
+  TitleDescriptor getDescriptor() {
+    return descriptor;
+  }
+
+  AccessPass getPass() {
+    return pass;
+  }
+
+  /** The listeners must not block. */
+  synchronized void startRenewals(Runnable onRenewed, Runnable onWithdrawn) {
+    descriptorListener = onRenewed;
+    withdrawalListener = onWithdrawn;
+    startThread();
+    if (isWithdrawn) {
+      onWithdrawn.run();
+    }
+  }
+
+  /** Renews at once, for a new credential. */
+  synchronized void requestImmediateRenewal() {
+    requestCount++;
+    dueMs = Long.MIN_VALUE;
+    notifyAll();
+  }
+
+  /** Renews as soon as the descriptor is a few seconds old. */
+  synchronized void requestRenewal() {
+    dueMs = Math.min(dueMs, fetchedMs + MIN_REQUEST_SPACING_MS);
+    notifyAll();
+  }
+
+  /** Handles the reply to an exchange that carried the pass. */
+  synchronized void recordReply(Reply reply) {
+    RefusalReason reason = reply.refusal() == null ? null : reply.refusal().reason();
+    long nowMs = clockMs.getAsLong();
+    if (reason == RefusalReason.TITLE_WITHDRAWN) {
+      recordWithdrawal();
+    } else if (reason == RefusalReason.NOT_GRANTED) {
+      requestRenewal();
+    } else if (reason != RefusalReason.NOT_LEADER && !detectGap(nowMs)) {
+      // A non-leader may be cut off from the cluster, and after a gap the reply may predate it.
+      checkedMs = nowMs;
+    }
+  }
+
+  synchronized void recordWithdrawal() {
+    if (!isWithdrawn) {
+      LOGGER.warn("Playback stops, because title {} is withdrawn", descriptor.title().id());
+      isWithdrawn = true;
+      withdrawalListener.run();
+    }
+  }
+
+  void checkNotWithdrawn() throws TitleWithdrawnException {
+    if (isWithdrawn) {
+      throw new TitleWithdrawnException("title \"" + descriptor.name() + "\" is withdrawn");
+    }
+  }
+
+  /** Returns once the title's bytes may be delivered, or the grant is closed. */
+  synchronized void awaitAccess(Duration timeout) throws IOException {
+    long startNs = System.nanoTime();
+    while (!isClosed()) {
+      long nowMs = clockMs.getAsLong();
+      detectGap(nowMs);
+      if (nowMs < expiryMs && nowMs >= holdEndMs) {
+        break;
+      }
+      if (nowMs >= expiryMs
+          && Duration.ofNanos(System.nanoTime() - startNs).compareTo(timeout) >= 0) {
+        throw new IOException(
+            "the grant of title \"%s\" has expired, and its renewal failed: %s"
+                .formatted(descriptor.name(), lastFailure == null ? "timed out" : lastFailure));
+      }
+      try {
+        wait(MAX_WAIT_MS / 10);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("interrupted while waiting for the title's grant");
+      }
+    }
+    checkNotWithdrawn();
+  }
+
+  @Override
+  long getDueMs() {
+    detectGap(clockMs.getAsLong());
+    return Math.min(dueMs, checkedMs + checkIntervalMs);
+  }
+
+  @Override
+  long getExpiryMs() {
+    return expiryMs;
+  }
+
+  @Override
+  void renew() throws IOException {
+    try {
+      renewDescriptor();
+    } catch (TitleWithdrawnException e) {
+      recordWithdrawal();
+    } catch (IOException e) {
+      synchronized (this) {
+        lastFailure = e.getMessage();
+      }
+      credentials.requestRenewal(); // Its key may have been removed.
+      throw e;
+    } finally {
+      synchronized (this) {
+        checkedMs = clockMs.getAsLong();
+        holdEndMs = Long.MIN_VALUE;
+        notifyAll();
+      }
+    }
+  }
+
+  private void renewDescriptor() throws IOException {
+    long servedRequestCount;
+    synchronized (this) {
+      checkedMs = clockMs.getAsLong();
+      servedRequestCount = requestCount;
+    }
+    CredentialRenewer.TimedCredential credential = credentials.getUnexpiredCredential();
+    long requestMs = clockMs.getAsLong();
+    TitleDescriptor renewed = account.renewDescriptor(descriptor, credential.credential());
+    if (!renewed.title().equals(descriptor.title())
+        || !renewed.manifestDigest().equals(descriptor.manifestDigest())) {
+      throw new IOException("the descriptor of title " + descriptor.title().id() + " has changed");
+    }
+    synchronized (this) {
+      pass = parsePass(renewed);
+      descriptor = renewed;
+      lastFailure = null;
+      scheduleRenewal(credential, requestMs);
+      if (requestCount != servedRequestCount) {
+        dueMs = Long.MIN_VALUE;
+      }
+    }
+    descriptorListener.run();
+  }
+
+  /** The pass's expiry is read against the credential's, so the device's date does not matter. */
+  private void scheduleRenewal(CredentialRenewer.TimedCredential credential, long requestMs) {
+    long differenceSeconds =
+        pass.expiryEpochSecond() - credential.credential().token().expiryEpochSecond();
+    expiryMs =
+        Math.min(
+            credential.expiryMs() + differenceSeconds * 1_000,
+            requestMs + AccessPass.MAX_VALIDITY.toMillis());
+    fetchedMs = requestMs;
+    checkedMs = Math.max(checkedMs, requestMs);
+    dueMs = requestMs + Math.max(MIN_REQUEST_SPACING_MS, (expiryMs - requestMs) / 2);
+  }
+
+  /** Starts a check and holds reads if there was none for too long. Returns whether so. */
+  private boolean detectGap(long nowMs) {
+    if (nowMs - checkedMs <= MAX_CHECK_GAP_MS) {
+      return false;
+    }
+    checkedMs = nowMs;
+    holdEndMs = nowMs + HOLD_MS;
+    dueMs = Long.MIN_VALUE;
+    notifyAll();
+    return true;
+  }
+
+  private static AccessPass parsePass(TitleDescriptor descriptor) throws IOException {
+    try {
+      return AccessPass.parse(descriptor.accessPass());
+    } catch (IllegalArgumentException e) {
+      throw new IOException("invalid descriptor: " + e.getMessage(), e);
+    }
+  }
+}

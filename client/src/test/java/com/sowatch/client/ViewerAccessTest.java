@@ -1,0 +1,142 @@
+package com.sowatch.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.RefusalReason;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.file.Files;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Credentials, grants and withdrawals. */
+@Timeout(60)
+class ViewerAccessTest extends ViewerFixture {
+  @Test
+  void renewsCredentialAndDescriptor() throws Exception {
+    startServer(Behavior.HONEST);
+    validitySeconds = 1;
+    Viewer viewer = startViewer();
+    String firstCredential = Files.readString(stateDirectory.resolve("credential"));
+    viewer.openTitle("title");
+
+    while (descriptorCount.get() < 3) {
+      Thread.sleep(10);
+    }
+
+    assertThat(Files.readString(stateDirectory.resolve("credential")))
+        .isNotEqualTo(firstCredential);
+  }
+
+  @Test
+  void ticketSurvivesOneCredentialRenewal() throws Exception {
+    startServer(Behavior.HONEST);
+
+    readTitle(startViewer());
+    Exchange exchange = receiveOffer();
+
+    renewCredential();
+    assertThat(fetchFromViewer(exchange, credentials.get(0))).isEqualTo(200);
+    assertThat(fetchFromViewer(exchange, credentials.get(1))).isEqualTo(200);
+
+    renewCredential();
+    assertThat(fetchFromViewer(exchange, credentials.get(0))).isEqualTo(403);
+    assertThat(fetchFromViewer(exchange, credentials.get(2))).isEqualTo(200);
+  }
+
+  @Test
+  void runningViewerAdoptsANewPeerIdWithoutStoringIt() throws Exception {
+    startServer(Behavior.HONEST);
+
+    Viewer viewer = startViewer();
+    readTitle(viewer);
+
+    peerId = 2;
+    renewCredential();
+
+    assertThat(viewer.getPeerId()).isEqualTo(2);
+    assertThat(fetchFromViewer(receiveOffer(), credentials.get(1))).isEqualTo(200);
+    assertThat(Files.readString(stateDirectory.resolve("credential")))
+        .contains(credentials.get(0).toText());
+  }
+
+  @Test
+  void withdrawalSeenAtARenewalEndsABlockedRead() throws IOException {
+    startServer(Behavior.STALL_HALFWAY);
+    validitySeconds = 1;
+    SeekableByteChannel channel = startViewer().openTitle("title").openChannel();
+    isWithdrawn = true;
+
+    assertThatThrownBy(() -> channel.read(ByteBuffer.allocate(1)))
+        .isInstanceOf(TitleWithdrawnException.class);
+  }
+
+  @Test
+  void trackerEndsPlaybackFromTheCacheOfAWithdrawnTitle() throws Exception {
+    SeekableByteChannel channel = openCachedTitle(startViewer());
+
+    assertThat(refuseIdleExchange(RefusalReason.TITLE_WITHDRAWN).titleId()).isEqualTo(5);
+
+    await().until(() -> !channel.isOpen());
+    assertThatThrownBy(() -> readFirstByte(channel)).isInstanceOf(TitleWithdrawnException.class);
+  }
+
+  @Test
+  void accountServiceEndsPlaybackFromTheCacheWhileTrackersAreSilent() throws Exception {
+    SeekableByteChannel channel = openCachedTitle(startViewer());
+
+    isWithdrawn = true;
+    suspendedMs.addAndGet(41_000);
+
+    await().until(() -> !channel.isOpen());
+    assertThatThrownBy(() -> readFirstByte(channel)).isInstanceOf(TitleWithdrawnException.class);
+  }
+
+  @Test
+  void firstReadAfterASuspensionLearnsOfAWithdrawal() throws Exception {
+    SeekableByteChannel channel = openCachedTitle(startViewer());
+
+    isWithdrawn = true;
+    suspendedMs.addAndGet(61_000);
+
+    assertThatThrownBy(() -> readFirstByte(channel)).isInstanceOf(TitleWithdrawnException.class);
+  }
+
+  @Test
+  void isolatedViewerPlaysItsCacheForAtMostAnHourAndResumesWithANewGrant() throws Exception {
+    validitySeconds = 7 * 86_400;
+    SeekableByteChannel channel =
+        openCachedTitle(
+            resources.push(createBuilder().setReadTimeout(Duration.ofSeconds(3)).start()));
+    isAccountReachable = false;
+
+    suspendedMs.addAndGet(3_400_000);
+    assertThat(readFirstByte(channel)).isEqualTo(content[0]);
+    suspendedMs.addAndGet(200_000);
+    assertThatThrownBy(() -> readFirstByte(channel))
+        .hasMessageContaining("has expired")
+        .hasMessageContaining("cannot connect");
+
+    isAccountReachable = true;
+    await().ignoreExceptions().until(() -> readFirstByte(channel) == content[0]);
+  }
+
+  @Test
+  void expiredCredentialIsRenewedBeforeTheFirstReadOrOpenAfterASuspension() throws Exception {
+    Viewer viewer = startViewer();
+    SeekableByteChannel channel = openCachedTitle(viewer);
+
+    suspendedMs.addAndGet(2 * 3_600_000);
+    readFirstByte(channel);
+    assertThat(descriptorCredential).isEqualTo(credentials.get(1));
+
+    suspendedMs.addAndGet(2 * 3_600_000);
+    viewer.openTitle("title");
+    assertThat(credentials).hasSize(3);
+  }
+}

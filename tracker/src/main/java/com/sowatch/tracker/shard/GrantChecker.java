@@ -1,0 +1,55 @@
+package com.sowatch.tracker.shard;
+
+import com.sowatch.protocol.Demand;
+import com.sowatch.protocol.Refusal;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.auth.AccessPass;
+import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.auth.PassSigner;
+import com.sowatch.protocol.auth.RejectedException;
+import com.sowatch.protocol.wire.AuthorizedExchange;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps from the shards every demand that the account service has not granted. Lists, tickets,
+ * lease renewals and range extensions all answer a demand. Not thread-safe.
+ */
+final class GrantChecker {
+  /** The viewer needs a new descriptor first, or has to close the title. */
+  private static final int RETRY_MS = 2_000;
+
+  private static final Refusal NOT_GRANTED = new Refusal(RefusalReason.NOT_GRANTED, RETRY_MS);
+  private static final Refusal WITHDRAWN = new Refusal(RefusalReason.TITLE_WITHDRAWN, RETRY_MS);
+
+  private final PassSigner signer;
+
+  GrantChecker(KeyRing keyRing) {
+    signer = keyRing.deriveAccessKeys().createSigner();
+  }
+
+  /**
+   * Call before any other check. Every other reply then tells a viewer, also one that plays from
+   * its cache and has no demand, that the title of its pass is not withdrawn.
+   */
+  @Nullable Refusal findRefusal(
+      AuthorizedExchange request, Set<Integer> withdrawnTitleIds, long nowEpochSecond) {
+    AccessPass pass = request.getAccessPass();
+    if (pass != null && withdrawnTitleIds.contains(pass.titleId())) {
+      return WITHDRAWN;
+    }
+    Demand demand = request.getExchange().demand();
+    if (demand == null) {
+      return null;
+    }
+    if (pass == null || pass.viewerId() != request.getCredential().token().peerId()) {
+      return NOT_GRANTED;
+    }
+    try {
+      signer.verifyPass(pass, demand.titleId(), nowEpochSecond);
+      return null;
+    } catch (RejectedException _) {
+      return NOT_GRANTED;
+    }
+  }
+}
