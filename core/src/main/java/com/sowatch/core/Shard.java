@@ -16,6 +16,7 @@ import com.sowatch.core.ranking.Explanation;
 import com.sowatch.core.ranking.ListService;
 import com.sowatch.core.ranking.Ranker;
 import com.sowatch.core.ranking.RankingInspector;
+import com.sowatch.core.ranking.ServerInspector;
 import com.sowatch.core.reputation.UsageProcessor;
 import com.sowatch.core.routing.LocalityKey;
 import com.sowatch.core.routing.RoutingTable;
@@ -53,11 +54,10 @@ import org.jspecify.annotations.Nullable;
  * rolled back.
  */
 public final class Shard {
-  /** After the interval, covers two retransmissions. Then the source has missed a heartbeat. */
-  private static final int HEARTBEAT_GRACE_MS = 1_500;
-
+  /** By then, every live source has reached a new leader. */
   private static final int WARM_UP_MS =
-      HeartbeatScheduler.VIEWER_INTERVAL_MS + HeartbeatScheduler.JITTER_MS + HEARTBEAT_GRACE_MS;
+      HeartbeatScheduler.computeOverdueMs(
+          HeartbeatScheduler.VIEWER_INTERVAL_MS + HeartbeatScheduler.JITTER_MS);
 
   /** A longer gap between calls means that the process was paused. */
   private static final int PAUSE_THRESHOLD_MS = 1_000;
@@ -76,6 +76,7 @@ public final class Shard {
   private final SessionGuard guard;
   private final UsageProcessor usageProcessor;
   private final RankingInspector inspector;
+  private final ServerInspector serverInspector;
   private final ListService listService;
   private final HeartbeatScheduler scheduler;
   private RoutingTable routing;
@@ -114,6 +115,7 @@ public final class Shard {
     Ranker ranker = new Ranker(locator, servers, swarms);
     scheduler = new HeartbeatScheduler(ranker, random);
     inspector = new RankingInspector(locator, servers, swarms, ranker);
+    serverInspector = new ServerInspector(locator, servers, ranker);
     listService =
         new ListService(
             table,
@@ -133,13 +135,19 @@ public final class Shard {
     prefetcher.prefetchMembers(peerIds, count);
   }
 
+  /** Handles one exchange without pacing its sender. */
+  public @Nullable Reply handleExchange(Sender sender, Exchange exchange, long nowMs) {
+    return handleExchange(sender, exchange, 0, nowMs);
+  }
+
   /**
    * Handles one exchange.
    *
+   * @param paceMs the {@link Reply#paceMs} of an acknowledgement
    * @return a refusal to send at once; or null, if the reply is in the next batch or the sender has
    *     superseded the exchange
    */
-  public @Nullable Reply handleExchange(Sender sender, Exchange exchange, long nowMs) {
+  public @Nullable Reply handleExchange(Sender sender, Exchange exchange, int paceMs, long nowMs) {
     detectPause(nowMs);
     Member member = members.getOrAddMember(sender.getPeerId(), nowMs);
     if (!isValid(member, sender, exchange)) {
@@ -170,12 +178,12 @@ public final class Shard {
               List.of(),
               page,
               false);
-      queueReply(sender, exchange, acknowledgement, ListService.Answer.NONE, null);
+      queueReply(sender, exchange, acknowledgement, ListService.Answer.NONE, null, paceMs);
       return null;
     }
     Reply redirect = redirectJoin(sender, exchange);
     if (redirect == null) {
-      applyExchange(member, sender, exchange, stamp, isEchoFresh, findRedirect(sender, exchange));
+      applyExchange(member, sender, exchange, stamp, isEchoFresh, paceMs);
     }
     return redirect;
   }
@@ -236,6 +244,15 @@ public final class Shard {
         listService.getCommittedMapVersion());
   }
 
+  /** Returns whether this leader knows a viewer, peer or server with that id. */
+  public boolean hasMember(long peerId) {
+    return members.findMember(peerId) != null;
+  }
+
+  public ServerInspector getServerInspector() {
+    return serverInspector;
+  }
+
   /** Ranks the sources of a piece for a viewer at {@code address}, without reserving any. */
   public Explanation explain(Endpoint address, int titleId, int piece, long nowMs) {
     return inspector.explain(address, titleId, piece, nowMs);
@@ -290,7 +307,8 @@ public final class Shard {
       Exchange exchange,
       Stamp stamp,
       boolean isEchoFresh,
-      @Nullable Route redirect) {
+      int paceMs) {
+    Route redirect = findRedirect(sender, exchange);
     long nowMs = stamp.timeMs();
     boolean isRetransmission =
         member.session.incarnation == exchange.incarnation()
@@ -306,10 +324,12 @@ public final class Shard {
     if (exchange.offer() != null) {
       members.applyUpdate(member, exchange.offer().update());
       if (isEchoFresh) {
+        member.supply.overdueMs =
+            nowMs + HeartbeatScheduler.computeOverdueMs(Math.max(intervalMs, paceMs));
+        long stampExpiryMs = exchange.echo().timeMs() + Timing.STAMP_VALIDITY_MS;
+        // Lost heartbeats must not leave a shard without servers. An overdue one is ranked last.
         long listableUntilMs =
-            Math.min(
-                exchange.echo().timeMs() + Timing.STAMP_VALIDITY_MS,
-                nowMs + intervalMs + HEARTBEAT_GRACE_MS);
+            member.isServer ? stampExpiryMs : Math.min(stampExpiryMs, member.supply.overdueMs);
         acceptOffer(member, exchange.offer(), listableUntilMs, nowMs);
       }
     }
@@ -348,7 +368,7 @@ public final class Shard {
         redirect == null && exchange.routingVersion() < routing.directory().routingVersion()
             ? routing.directory().getRoute(shardId)
             : redirect;
-    queueReply(sender, exchange, acknowledgement, answer, route);
+    queueReply(sender, exchange, acknowledgement, answer, route, paceMs);
   }
 
   private void updateSession(Member member, Sender sender, Exchange exchange, Stamp stamp) {
@@ -401,7 +421,8 @@ public final class Shard {
       Exchange exchange,
       Acknowledgement acknowledgement,
       ListService.Answer answer,
-      @Nullable Route route) {
+      @Nullable Route route,
+      int paceMs) {
     if (replies.isEmpty()) {
       batchOpenedMs = acknowledgement.stamp().timeMs();
     }
@@ -413,7 +434,8 @@ public final class Shard {
             acknowledgement,
             answer.list(),
             answer.refusal(),
-            route);
+            route,
+            paceMs);
     replies.add(
         new Batch.AddressedReply(recipient, reply, authenticator.sealReply(recipient, reply)));
   }

@@ -16,16 +16,44 @@ class ShardLivenessTest {
   private final ShardFixture fixture = new ShardFixture();
 
   @Test
-  void peerThatMissesAHeartbeatIsReplacedInLists() {
+  void peerIsReplacedInListsAfterTwoLostHeartbeatsButNotAfterOne() {
     ScriptedClient peer = fixture.addPeer(0, 5, 0, 50);
     long serverId = fixture.addServer(0, 5).peerId;
     ScriptedClient viewer = fixture.addViewer(0);
     viewer.requestList(Purpose.JOIN, 5);
     fixture.sources.remove(peer);
 
-    fixture.advanceTime(7_000);
+    fixture.advanceTime(7_900);
+    assertThat(viewer.requestList(Purpose.HEARTBEAT, 6).acknowledgement().extensions()).hasSize(1);
+    fixture.advanceTime(1_000);
     assertThat(ScriptedClient.getSourceIds(viewer.requestList(Purpose.HEARTBEAT, 6)))
         .containsExactly(serverId);
+  }
+
+  @Test
+  void overdueServerIsRankedLastAndListedUntilItsStampExpires() {
+    ScriptedClient near = fixture.addServer(0, 5);
+    ScriptedClient far = fixture.addServer(5, 1);
+    fixture.sources.remove(near);
+
+    fixture.advanceTime(Timing.STAMP_VALIDITY_MS - 100);
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(far.peerId);
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(near.peerId);
+    fixture.advanceTime(100);
+    assertThat(fixture.findSourceId(0, 5)).isZero();
+  }
+
+  @Test
+  void pacedPeerStaysListedUntilItsTimeToReturn() {
+    ScriptedClient peer = fixture.addPeer(0, 5, 0, 50);
+    fixture.sources.clear();
+
+    fixture.shard.handleExchange(
+        peer.sender, peer.buildExchange(Purpose.HEARTBEAT, null), 13_000, fixture.nowMs);
+    assertThat(fixture.shard.sealBatch().replies().getFirst().reply().paceMs()).isEqualTo(13_000);
+
+    fixture.advanceTime(14_000);
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(peer.peerId);
   }
 
   @Test

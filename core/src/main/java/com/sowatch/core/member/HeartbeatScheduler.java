@@ -30,6 +30,14 @@ public final class HeartbeatScheduler {
     this.random = random;
   }
 
+  /**
+   * Returns the silence after which a source is overdue: one lost heartbeat, which the source
+   * repeats after three quarters of {@code intervalMs}, does not suffice.
+   */
+  public static int computeOverdueMs(int intervalMs) {
+    return intervalMs + intervalMs * 3 / 4 + 2 * JITTER_MS;
+  }
+
   /** A server talks to every shard, so its interval grows with their number. */
   public int chooseIntervalMs(Member member, int shardCount) {
     int meanMs = member.isServer ? Math.clamp(shardCount * 160L, 1_000, 4_000) : VIEWER_INTERVAL_MS;

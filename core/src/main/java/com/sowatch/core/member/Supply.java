@@ -3,6 +3,10 @@ package com.sowatch.core.member;
 /** What a source offered this leader in its latest exchange with a fresh echo. */
 public final class Supply {
   public long listableUntilMs = Member.NEVER;
+
+  /** When the source will have missed a heartbeat and its repetition. */
+  public long overdueMs = Member.NEVER;
+
   public int port;
   public int budget;
   public int leaseLimit;

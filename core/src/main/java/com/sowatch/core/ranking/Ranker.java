@@ -273,7 +273,10 @@ public final class Ranker implements HolderIndex.Visitor {
   }
 
   private float scoreServerInSite(Member server) {
-    boolean isFailing = server.isBackedOff(nowMs) || viewer.isAvoiding(server, nowMs);
+    boolean isFailing =
+        nowMs >= server.supply.overdueMs
+            || server.isBackedOff(nowMs)
+            || viewer.isAvoiding(server, nowMs);
     // The small utilization term spreads leases over a site's equal servers.
     float utilization = (float) server.account.leaseCount / Math.max(1, server.supply.budget);
     return scoreLoad(server) + 0.01f * utilization + (isFailing ? FAILURE_PENALTY : 0);
