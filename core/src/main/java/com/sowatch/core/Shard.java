@@ -8,6 +8,7 @@ import com.sowatch.core.index.SwarmRegistry;
 import com.sowatch.core.lease.Assigner;
 import com.sowatch.core.lease.ClaimBroker;
 import com.sowatch.core.lease.LeaseLedger;
+import com.sowatch.core.member.ClockReading;
 import com.sowatch.core.member.HeartbeatScheduler;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.member.MemberRegistry;
@@ -127,6 +128,11 @@ public final class Shard {
     lastActiveMs = nowMs;
   }
 
+  /** Spares sources the extra exchange that it takes to echo a new leader. */
+  public void inheritStamps(List<ClockReading> readings) {
+    guard.inheritStamps(readings);
+  }
+
   /**
    * Makes the coming exchanges of the first {@code count} of {@code peerIds} faster. It changes
    * nothing, so the ids need not be authenticated.
@@ -158,8 +164,8 @@ public final class Shard {
       return null;
     }
     Stamp stamp = guard.issueStamp(member, sender, nowMs);
-    boolean isEchoFresh = guard.isEchoFresh(exchange.echo(), stamp);
-    if (isAudit ? !isEchoFresh : SessionGuard.isEchoRequired(member, exchange, isEchoFresh)) {
+    long echoMs = guard.findEchoMs(member, exchange, stamp);
+    if (isAudit ? echoMs == Member.NEVER : SessionGuard.isEchoRequired(member, exchange, echoMs)) {
       return Reply.refuse(exchange, new Refusal(RefusalReason.ECHO_REQUIRED, 0, stamp), null);
     }
     if (!SessionGuard.tryChargeExchange(member, sender.getRole(), nowMs)) {
@@ -183,7 +189,7 @@ public final class Shard {
     }
     Reply redirect = redirectJoin(sender, exchange);
     if (redirect == null) {
-      applyExchange(member, sender, exchange, stamp, isEchoFresh, paceMs);
+      applyExchange(member, sender, exchange, stamp, echoMs, paceMs);
     }
     return redirect;
   }
@@ -302,14 +308,10 @@ public final class Shard {
   }
 
   private void applyExchange(
-      Member member,
-      Sender sender,
-      Exchange exchange,
-      Stamp stamp,
-      boolean isEchoFresh,
-      int paceMs) {
+      Member member, Sender sender, Exchange exchange, Stamp stamp, long echoMs, int paceMs) {
     Route redirect = findRedirect(sender, exchange);
     long nowMs = stamp.timeMs();
+    boolean isEchoFresh = echoMs != Member.NEVER;
     boolean isRetransmission =
         member.session.incarnation == exchange.incarnation()
             && member.session.lastSequence == exchange.sequence();
@@ -317,16 +319,13 @@ public final class Shard {
     updateSession(member, sender, exchange, stamp);
     int intervalMs = scheduler.chooseIntervalMs(member, routing.directory().getShardCount());
     member.supply.listableUntilMs = Member.NEVER;
-    if (isEchoFresh) {
-      member.session.lastEchoedStampMs =
-          Math.max(member.session.lastEchoedStampMs, exchange.echo().timeMs());
-    }
+    member.session.lastEchoedStampMs = Math.max(member.session.lastEchoedStampMs, echoMs);
     if (exchange.offer() != null) {
       members.applyUpdate(member, exchange.offer().update());
       if (isEchoFresh) {
         member.supply.overdueMs =
             nowMs + HeartbeatScheduler.computeOverdueMs(Math.max(intervalMs, paceMs));
-        long stampExpiryMs = exchange.echo().timeMs() + Timing.STAMP_VALIDITY_MS;
+        long stampExpiryMs = echoMs + Timing.STAMP_VALIDITY_MS;
         // Lost heartbeats must not leave a shard without servers. An overdue one is ranked last.
         long listableUntilMs =
             member.isServer ? stampExpiryMs : Math.min(stampExpiryMs, member.supply.overdueMs);

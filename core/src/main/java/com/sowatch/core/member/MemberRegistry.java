@@ -208,7 +208,9 @@ public final class MemberRegistry {
     TitleSet titles = previousTitles == null ? new TitleSet() : previousTitles;
     server.record.titles = titles;
     update.holdings().forEach(titles::replaceHolding);
-    servers.addTitles(server);
+    if (!update.holdings().isEmpty()) {
+      servers.addTitles(server);
+    }
     if (previousTitles == null) {
       titles.encode(startRecord(server, titles.getEncodedLength()));
       return;

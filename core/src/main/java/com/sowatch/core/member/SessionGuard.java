@@ -6,6 +6,7 @@ import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Timing;
+import java.util.List;
 
 /**
  * Decides whether an exchange is current: neither a replay nor from a replaced process, and within
@@ -19,6 +20,7 @@ public final class SessionGuard {
   private final long term;
   private final long startedMs;
   private final Authenticator authenticator;
+  private List<ClockReading> inheritedClocks = List.of();
 
   public SessionGuard(long term, Authenticator authenticator, long nowMs) {
     this.term = term;
@@ -35,13 +37,41 @@ public final class SessionGuard {
             : authenticator.computeCookie(sender));
   }
 
-  /** Returns whether {@code echo} is a valid stamp that this leader sent to this address. */
-  public boolean isEchoFresh(Stamp echo, Stamp current) {
-    return echo.term() == term
-        && echo.cookie() == current.cookie()
-        && echo.timeMs() >= startedMs
-        && echo.timeMs() <= current.timeMs()
-        && current.timeMs() - echo.timeMs() < Timing.STAMP_VALIDITY_MS;
+  /** Also accepts the stamps of the terms that {@code readings} describe. */
+  public void inheritStamps(List<ClockReading> readings) {
+    inheritedClocks = List.copyOf(readings);
+  }
+
+  /**
+   * Returns the earliest time at which {@code exchange} can have been sent; or {@link
+   * Member#NEVER}, if it echoes no valid stamp that was sent to this address.
+   */
+  public long findEchoMs(Member member, Exchange exchange, Stamp current) {
+    Stamp echo = exchange.echo();
+    long echoMs = Member.NEVER;
+    if (echo.term() == term) {
+      boolean isPlausible = echo.timeMs() >= startedMs && echo.timeMs() <= current.timeMs();
+      echoMs = isPlausible ? echo.timeMs() : Member.NEVER;
+    } else if (isOrderedAfterRecord(member, exchange)) {
+      for (ClockReading reading : inheritedClocks) {
+        echoMs = reading.term() == echo.term() ? reading.toEarliestLocalMs(echo.timeMs()) : echoMs;
+      }
+    }
+    return echo.cookie() == current.cookie() && echoMs > current.timeMs() - Timing.STAMP_VALIDITY_MS
+        ? echoMs
+        : Member.NEVER;
+  }
+
+  /**
+   * A new leader has no exchange's sequence. But a source renumbers its holdings with each lower
+   * offer, so the record shows whether an earlier leader has confirmed one since this offer.
+   */
+  private static boolean isOrderedAfterRecord(Member member, Exchange exchange) {
+    long storedSequence = member.getHoldingsSequence(exchange.incarnation());
+    return exchange.offer() != null
+        && member.session.incarnation == exchange.incarnation()
+        && storedSequence > 0
+        && exchange.offer().update().sequence() >= storedSequence;
   }
 
   /** Returns whether the sender has since sent a later exchange, or a copy from another address. */
@@ -56,10 +86,10 @@ public final class SessionGuard {
    * Incarnations have no order. A process proves that it is the later one by echoing a stamp that
    * was issued after any that the known process echoed.
    */
-  public static boolean isEchoRequired(Member member, Exchange exchange, boolean isEchoFresh) {
+  public static boolean isEchoRequired(Member member, Exchange exchange, long echoMs) {
     return member.session.hasIncarnation
         && member.session.incarnation != exchange.incarnation()
-        && !(isEchoFresh && exchange.echo().timeMs() > member.session.lastEchoedStampMs);
+        && echoMs <= member.session.lastEchoedStampMs;
   }
 
   /** Charges one exchange by the generic cell rate algorithm; returns false if over the rate. */
