@@ -3,7 +3,7 @@ package com.sowatch.cli;
 import static java.util.Objects.requireNonNull;
 
 import com.sowatch.cli.demo.DemoCommand;
-import com.sowatch.cli.lab.LabCommand;
+import com.sowatch.cli.lab.MissingLabCommand;
 import com.sowatch.cli.map.MapCommand;
 import com.sowatch.cli.media.AccountCommand;
 import com.sowatch.cli.media.PublishCommand;
@@ -60,7 +60,7 @@ public final class Main {
           PolicyCommand.class,
           TitleCommand.class,
           MapCommand.class,
-          LabCommand.class,
+          MissingLabCommand.chooseLabCommand(),
           PublishCommand.class,
           ServerCommand.class,
           AccountCommand.class,
