@@ -29,5 +29,8 @@ public final class Limits {
 
   public static final int MAX_FAILURE_COUNT = 8;
 
+  /** The most servers that trackers put in a descriptor, which is no datagram. */
+  public static final int MAX_DESCRIPTOR_SERVER_COUNT = 512;
+
   private Limits() {}
 }

@@ -111,6 +111,15 @@ public final class UploadGate {
     return slots.size();
   }
 
+  /**
+   * Returns the load to report to trackers. It is 100 while direct requests are being refused, so
+   * that descriptors name the servers with a free slot first.
+   */
+  public int getLoadPercent(long nowMs) {
+    boolean isRefusing = refusalCount > 0 && Math.floorDiv(nowMs, 1_000) <= refusalSecond + 1L;
+    return isRefusing ? 100 : getDirectLoadPercent();
+  }
+
   /** Returns the share of the slots that direct uploads occupy, which no shard knows about. */
   public int getDirectLoadPercent() {
     return (int) (100 * slots.stream().filter(Slot::isDirect).count() / Math.max(1, slotCount));

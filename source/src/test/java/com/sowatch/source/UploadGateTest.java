@@ -63,6 +63,18 @@ class UploadGateTest {
   }
 
   @Test
+  void loadIsFullWhileLeasedUploadsCauseDirectRefusals() {
+    admitLease(first, 1);
+    admitLease(second, 2);
+    assertThat(gate.getLoadPercent(0)).isZero();
+
+    gate.admitDirect(third, 0);
+
+    assertThat(gate.getLoadPercent(1_999)).isEqualTo(100);
+    assertThat(gate.getLoadPercent(2_000)).isZero();
+  }
+
+  @Test
   void leaseOccupiesOneSlot() {
     admitLease(first, 1);
     admitLease(second, 1);

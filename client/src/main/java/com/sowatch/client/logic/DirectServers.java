@@ -4,7 +4,6 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.ServerAddress;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +37,8 @@ final class DirectServers {
   private List<ServerAddress> servers = List.of();
   private int index;
   private long nextRequestMs = Long.MIN_VALUE;
+  private @Nullable SearchSchedule schedule;
+  private int searchCount;
 
   /** The servers that were recently unreachable, whether listed or direct. */
   private List<Failure> failures = List.of();
@@ -48,6 +49,9 @@ final class DirectServers {
       servers = newServers;
       // A search goes on, since the account service does not know what this viewer cannot reach.
       index = failures.isEmpty() ? 0 : index % servers.size();
+      if (schedule != null) {
+        schedule.setServers(servers);
+      }
     }
   }
 
@@ -70,11 +74,25 @@ final class DirectServers {
         && servers.stream().anyMatch(server -> !wasUnreachable(server.endpoint(), nowMs));
   }
 
-  /** Returns all servers, beginning with the current one. */
-  List<ServerAddress> listServers() {
-    List<ServerAddress> rotated = new ArrayList<>(servers);
-    Collections.rotate(rotated, -index);
-    return rotated;
+  /** Returns the index of the current server in the descriptor. */
+  int getIndex() {
+    return index;
+  }
+
+  /** Returns the schedule of all running searches. Call {@link #endSearch} afterwards. */
+  SearchSchedule beginSearch(long firstRequestMs) {
+    if (schedule == null) {
+      schedule = new SearchSchedule(firstRequestMs);
+      schedule.setServers(servers);
+    }
+    searchCount++;
+    return schedule;
+  }
+
+  void endSearch() {
+    if (--searchCount == 0) {
+      schedule = null;
+    }
   }
 
   /** Takes the failure of any server, listed or direct. */

@@ -17,7 +17,7 @@ class ServerSearchTest extends ClusterFixture {
   private static final int STARVATION_MS = 10_000;
 
   @ParameterizedTest
-  @ValueSource(ints = {5, 20, 100})
+  @ValueSource(ints = {5, 20, 100, 511})
   void findsServerAfterSilentOnes(int silentCount) {
     addOtherServers(silentCount).forEach(other -> other.isCrashed = true);
 
@@ -93,18 +93,53 @@ class ServerSearchTest extends ClusterFixture {
     assertPieceArrivesWithin(65 * 50 + 2_200);
   }
 
-  @Test
-  void overloadedServersAreAskedOnceASecondInAll() {
-    addOtherServers(64).forEach(other -> other.isOverloaded = true);
+  @ParameterizedTest
+  @ValueSource(ints = {64, 200})
+  void overloadedServersGetAtMostElevenRequestsASecondForAllPieces(int otherCount) {
+    addOtherServers(otherCount).forEach(other -> other.isOverloaded = true);
     server.isOverloaded = true;
     cluster.runFor(30_000);
     viewer.startedTransfers.clear();
 
+    cluster.runFor(28_000);
+
+    assertThat(viewer.startedTransfers).hasSizeBetween(28, 11 * 28);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30_000, 32_000, 34_000, 36_000})
+  void findsServerWhoseOverloadEndsAmongOverloadedOnes(int overloadMs) {
+    addOtherServers(63).forEach(other -> other.isOverloaded = true);
+    server.isOverloaded = true;
+    cluster.runFor(overloadMs);
+
+    server.isOverloaded = false;
+
+    assertPieceArrivesWithin(STARVATION_MS);
+  }
+
+  @Test
+  void findsFormerlyOverloadedServerThatADescriptorMovesToTheFront() {
+    addOtherServers(100).forEach(other -> other.isOverloaded = true);
+    server.isOverloaded = true;
     cluster.runFor(30_000);
 
-    assertThat(viewer.startedTransfers)
-        .filteredOn(transfer -> transfer.getPiece() == 0)
-        .hasSizeBetween(29, 31);
+    server.isOverloaded = false;
+    Collections.rotate(cluster.servers, 1);
+
+    assertPieceArrivesWithin(STARVATION_MS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 12_000})
+  void findsFreeSlotInLongestDescriptor(int fullMs) {
+    addOtherServers(511).forEach(other -> other.gate.setSlotCount(0));
+    server.gate.setSlotCount(0);
+    cluster.runFor(fullMs);
+
+    server.gate.setSlotCount(1);
+
+    assertPieceArrivesWithin(STARVATION_MS + (fullMs == 0 ? Timing.PIECE_DEADLINE_MS : 0));
   }
 
   @Test
@@ -129,8 +164,10 @@ class ServerSearchTest extends ClusterFixture {
 
     cluster.runFor(10_000);
 
+    // Each viewer asks each of the 10 servers once in 7 s, and each server invites 100 retries a
+    // second.
     int requestCount = crowd.stream().mapToInt(other -> other.startedTransfers.size()).sum();
-    assertThat(requestCount / 10).isBetween(300, 300 + 10 * 100);
+    assertThat(requestCount / 10).isBetween(300, 300 * 10 / 7 + 10 * 100);
   }
 
   @Test

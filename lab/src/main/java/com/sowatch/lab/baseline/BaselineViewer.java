@@ -150,7 +150,7 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
       applyDescriptor(
           world
               .servers()
-              .findServers(
+              .findNearestServers(
                   title.id(),
                   getLocation(),
                   Long.hashCode(context.start().incarnation()),

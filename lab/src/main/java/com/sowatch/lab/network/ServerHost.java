@@ -100,7 +100,7 @@ final class ServerHost extends Host {
   @Override
   void onAlarm(long nowMs) {
     if (agent != null) {
-      agent.setLoadPercent(uplink.getDirectLoadPercent(nowMs));
+      agent.setLoadPercent(uplink.getLoadPercent(nowMs));
     }
     poll(nowMs);
   }

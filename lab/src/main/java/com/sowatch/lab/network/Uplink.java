@@ -46,9 +46,9 @@ final class Uplink extends Alarm {
     gate = new UploadGate(incarnation, slotCount);
   }
 
-  int getDirectLoadPercent(long nowMs) {
+  int getLoadPercent(long nowMs) {
     removeFinishedUploads(nowMs);
-    return gate.getDirectLoadPercent();
+    return gate.getLoadPercent(host.getLocalTime(nowMs));
   }
 
   /**

@@ -18,6 +18,7 @@ import com.sowatch.lab.workload.ViewerProfile.Behaviour;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
@@ -99,7 +100,11 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     nextChangeMs = session.findNextChangeMs(nowMs);
     if (step.title().id() != titleId) {
       titleId = step.title().id();
-      applyDescriptor(nowMs);
+      logic.applyDescriptor(
+          group
+              .world
+              .servers()
+              .findNearestServers(titleId, profile.location(), group.random.nextInt(), nowMs));
     }
     // The logic first cancels its transfers, which belong to the previous playback.
     int piece = step.getPieceAt(nowMs);
@@ -344,7 +349,12 @@ final class ViewerHost extends Host implements ViewerEnvironment {
         group
             .world
             .servers()
-            .findServers(titleId, profile.location(), group.random.nextInt(), nowMs));
+            .findServers(
+                titleId,
+                profile.location(),
+                group.random.nextInt(),
+                Limits.MAX_DESCRIPTOR_SERVER_COUNT,
+                nowMs));
   }
 
   private void failDownload(Download download, FailureKind failure, long nowMs) {

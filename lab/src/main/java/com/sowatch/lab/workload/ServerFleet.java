@@ -24,7 +24,7 @@ public final class ServerFleet {
   /** Trackers put a failed server last in descriptors after about this long. */
   private static final int FAILURE_DETECTION_MS = 4_000;
 
-  private static final int DESCRIPTOR_SERVER_COUNT = 6;
+  private static final int NEAREST_SERVER_COUNT = 6;
 
   private record Outage(long detectedMs, long endMs, BitSet clusterIndexes) {}
 
@@ -102,32 +102,51 @@ public final class ServerFleet {
   }
 
   /**
-   * Returns a descriptor's servers: one of each of the nearest clusters that hold the title, live
-   * ones first.
-   *
-   * @param machineSeed chooses the machine in each cluster
+   * Returns the first servers of a descriptor. A viewer keeps only these until it searches, which
+   * saves memory and makes its search no easier.
    */
-  public List<ServerAddress> findServers(int titleId, int location, int machineSeed, long nowMs) {
+  public List<ServerAddress> findNearestServers(
+      int titleId, int location, int machineSeed, long nowMs) {
+    return findServers(titleId, location, machineSeed, NEAREST_SERVER_COUNT, nowMs);
+  }
+
+  /**
+   * Returns a descriptor's servers, as a shard orders them: live ones first, and among those one of
+   * each cluster, nearest first, before the next of each. Unlike a shard, it ignores their load.
+   *
+   * @param machineSeed chooses the first machine of each cluster
+   */
+  public List<ServerAddress> findServers(
+      int titleId, int location, int machineSeed, int maxCount, long nowMs) {
     List<BitSet> placement = placements.floorEntry(nowMs).getValue();
     List<ServerAddress> servers = new ArrayList<>();
     for (boolean isDown : new boolean[] {false, true}) {
-      for (int index : clusterOrders[location]) {
-        if (servers.size() == DESCRIPTOR_SERVER_COUNT) {
-          break;
-        }
-        if (placement.get(index).get(titleId) && isKnownToBeDown(index, nowMs) == isDown) {
-          List<ServerAddress> machines = clusters.get(index).machines();
-          ServerAddress machine = machines.get(Math.floorMod(machineSeed, machines.size()));
-          int addressIndex = countAddressChanges(index, nowMs - FAILURE_DETECTION_MS);
-          servers.add(
-              addressIndex == 0
-                  ? machine
-                  : new ServerAddress(
-                      machine.serverId(), geography.getEndpoint(machine.serverId(), addressIndex)));
+      int previousCount = -1;
+      for (int round = 0; previousCount < servers.size(); round++) {
+        previousCount = servers.size();
+        for (int index : clusterOrders[location]) {
+          if (servers.size() == maxCount) {
+            return List.copyOf(servers);
+          }
+          if (placement.get(index).get(titleId)
+              && round < clusters.get(index).machines().size()
+              && isKnownToBeDown(index, nowMs) == isDown) {
+            servers.add(findAddress(index, (long) machineSeed + round, nowMs));
+          }
         }
       }
     }
     return List.copyOf(servers);
+  }
+
+  private ServerAddress findAddress(int clusterIndex, long machineIndex, long nowMs) {
+    List<ServerAddress> machines = clusters.get(clusterIndex).machines();
+    ServerAddress machine = machines.get(Math.floorMod(machineIndex, machines.size()));
+    int addressIndex = countAddressChanges(clusterIndex, nowMs - FAILURE_DETECTION_MS);
+    return addressIndex == 0
+        ? machine
+        : new ServerAddress(
+            machine.serverId(), geography.getEndpoint(machine.serverId(), addressIndex));
   }
 
   /** Returns how often the cluster's machines have changed their addresses by {@code timeMs}. */

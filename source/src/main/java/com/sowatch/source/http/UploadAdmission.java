@@ -57,7 +57,7 @@ public final class UploadAdmission {
   }
 
   public synchronized int getDirectLoadPercent() {
-    return gate.getDirectLoadPercent();
+    return gate.getLoadPercent(MonotonicClock.readMs());
   }
 
   public synchronized UploadStatistics getStatistics() {

@@ -1,0 +1,175 @@
+package com.sowatch.client.logic;
+
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.ServerAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which server a viewer's searches ask next, and when. All of the viewer's pieces share one
+ * schedule, so their number does not multiply the requests. See journal/server-search.md.
+ */
+final class SearchSchedule {
+  /** The interval between checks, and between the first requests while one is unanswered. */
+  private static final int CHECK_SPACING_MS = 250;
+
+  /** One pass over a descriptor takes at most this long, whatever its length. */
+  private static final int PASS_MS = 7_000;
+
+  /**
+   * Overloaded servers take part in each pass only among this many first ones, which bounds the
+   * load of a crowd. Trackers move a server that stops refusing to the front of the descriptor.
+   */
+  private static final int MAX_OVERLOADED_INDEX = 64;
+
+  private static final int BACKOFF_STEP_MS = 25;
+  private static final int MAX_BACKOFF_MS = 1_000;
+
+  // Values of Candidate.requestedMs that precede every request.
+  private static final long ANSWERED = Long.MIN_VALUE;
+  private static final long NOT_REQUESTED = ANSWERED + 1;
+
+  private static final class Candidate {
+    long requestedMs = NOT_REQUESTED;
+    boolean isOpen;
+    boolean isOverloaded;
+  }
+
+  private final Map<Endpoint, Candidate> candidatesByEndpoint = new HashMap<>();
+  private List<ServerAddress> servers = List.of();
+
+  /** One for each of {@code servers}. */
+  private final List<Candidate> candidates = new ArrayList<>();
+
+  private int openCount;
+  private int requestCount;
+  private long lastRequestMs;
+
+  /** The latest request to an overloaded server. */
+  private long lastBackoffRequestMs;
+
+  /** The latest request to an overloaded server from {@link #MAX_OVERLOADED_INDEX} on. */
+  private long lastTrailingRequestMs;
+
+  private long nextPollMs;
+
+  SearchSchedule(long firstRequestMs) {
+    lastRequestMs = firstRequestMs;
+    lastBackoffRequestMs = firstRequestMs;
+    lastTrailingRequestMs = firstRequestMs;
+  }
+
+  /** Keeps what is known about earlier servers, since a later descriptor may name them again. */
+  void setServers(List<ServerAddress> newServers) {
+    servers = newServers;
+    candidates.clear();
+    newServers.forEach(server -> candidates.add(getCandidate(server.endpoint())));
+  }
+
+  boolean hasRequested() {
+    return requestCount > 0;
+  }
+
+  /** Returns when to call {@link #takeServer} again. */
+  long getNextPollMs() {
+    return nextPollMs;
+  }
+
+  /**
+   * Returns the least recently requested server that is due, and counts its request as open; or
+   * null.
+   *
+   * @param firstIndex where to begin among the servers that have not been requested
+   * @param hasOtherTransfer whether a transfer outside the search may still deliver the piece
+   */
+  @Nullable ServerAddress takeServer(int firstIndex, boolean hasOtherTransfer, long nowMs) {
+    int minSpacingMs =
+        Math.max(1, Math.min(RequestPace.MIN_SPACING_MS, PASS_MS / Math.max(1, servers.size())));
+    // The direct attempt counts as the first request.
+    int overlapSpacingMs =
+        Math.min(CHECK_SPACING_MS, RequestPace.MAX_SPACING_MS / (requestCount + 1));
+    nextPollMs =
+        lastRequestMs
+            + Math.max(minSpacingMs, openCount > 0 || hasOtherTransfer ? overlapSpacingMs : 0);
+    if (nowMs < nextPollMs) {
+      return null;
+    }
+    nextPollMs = nowMs + CHECK_SPACING_MS;
+    int index = findDueIndex(firstIndex, nowMs);
+    if (index < 0) {
+      return null;
+    }
+    Candidate candidate = candidates.get(index);
+    if (candidate.isOverloaded) {
+      lastBackoffRequestMs = nowMs;
+      lastTrailingRequestMs = index < MAX_OVERLOADED_INDEX ? lastTrailingRequestMs : nowMs;
+    }
+    candidate.isOpen = true;
+    candidate.requestedMs = nowMs;
+    openCount++;
+    requestCount++;
+    lastRequestMs = nowMs;
+    nextPollMs = nowMs + minSpacingMs;
+    return servers.get(index);
+  }
+
+  /** Records a request that was refused, timed out or was cancelled. */
+  void recordFailure(Transfer request, boolean isOverloaded) {
+    closeRequest(request, request.startedMs).isOverloaded = isOverloaded;
+  }
+
+  /** The server is asked first for the other pieces. */
+  void recordAnswer(Transfer request) {
+    closeRequest(request, ANSWERED).isOverloaded = false;
+  }
+
+  private Candidate closeRequest(Transfer request, long requestedMs) {
+    Candidate candidate = getCandidate(request.getSource().getEndpoint());
+    openCount -= candidate.isOpen ? 1 : 0;
+    candidate.isOpen = false;
+    candidate.requestedMs = requestedMs;
+    return candidate;
+  }
+
+  /** Returns -1 if no server is due. Lowers {@code nextPollMs} to when another one is. */
+  private int findDueIndex(int firstIndex, long nowMs) {
+    int backoffMs = Math.min(BACKOFF_STEP_MS * (requestCount + 1), MAX_BACKOFF_MS);
+    // A pass over overloaded servers leaves every other request to those that are only full.
+    boolean prefersFull = lastBackoffRequestMs == lastRequestMs;
+    int bestIndex = -1;
+    long bestRank = Long.MAX_VALUE;
+    for (int i = 0; i < candidates.size(); i++) {
+      int index = (firstIndex + i) % candidates.size();
+      Candidate candidate = candidates.get(index);
+      if (candidate.isOpen) {
+        continue;
+      }
+      long dueMs = computeDueMs(candidate, index, backoffMs);
+      long rank =
+          candidate.requestedMs + (candidate.isOverloaded && prefersFull ? Integer.MAX_VALUE : 0);
+      if (nowMs < dueMs) {
+        nextPollMs = Math.min(nextPollMs, dueMs);
+      } else if (rank < bestRank) {
+        bestIndex = index;
+        bestRank = rank;
+      }
+    }
+    return bestIndex;
+  }
+
+  private long computeDueMs(Candidate candidate, int index, int backoffMs) {
+    if (!candidate.isOverloaded) {
+      return candidate.requestedMs + backoffMs;
+    }
+    return index < MAX_OVERLOADED_INDEX
+        ? Math.min(lastBackoffRequestMs + backoffMs, candidate.requestedMs + PASS_MS)
+        : lastTrailingRequestMs + backoffMs;
+  }
+
+  private Candidate getCandidate(Endpoint endpoint) {
+    return candidatesByEndpoint.computeIfAbsent(endpoint, ignored -> new Candidate());
+  }
+}

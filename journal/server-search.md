@@ -1,0 +1,39 @@
+# Starving beside a free slot
+
+## Problem
+`server-shortage` at scale 0.01, seed 1, had 116 `live_source` violations. The examples all name one server. Its four slots were leased, so no shard could
+assign it, and idle, because a server's transfer takes a tenth of a piece's duration. Only the direct path could use them, and no starving viewer asked there.
+
+There were four causes, and only the first shows in that run:
+
+1. The simulator's descriptors named the 6 nearest clusters. A shard's named one server of every site and 64 spares, so the model was the stricter one.
+2. A search asked at most 20 servers a second, which is 18 s for those 364. The checker allows 10 s.
+3. A descriptor named at most three of a site's ten machines, and always the same ones. It preferred a server whose slots were all in use under leases, since `load_percent` counted only direct uploads.
+4. Servers that had answered 429 were asked once a second in all, so a viewer noticed the end of one's overload after up to *n* seconds.
+
+## Options
+| Option | Verdict |
+|---|---|
+| Only lengthen the simulator's descriptors | Hides 2 to 4. `ServerSearchTest` has cases that fail for each of 2 and 4 |
+| A `NO_SOURCE` refusal names idle servers | Needs a tracker, and the promise holds without one |
+| Ask every server every 7 s, overloaded or not | 73 requests a second from each waiting viewer, and nothing that a server could say would slow them. With 2M waiting and 300 servers left, each would get 285,000 a second. Not built |
+| That pace for servers that invite it, and 11 a second for overloaded ones; trackers sort refusing servers last | **Chosen** |
+
+A viewer's pieces used to search separately, up to three at once. They now share one schedule, in which the earliest piece goes first. That pays for part of the faster pace: the worst
+case for overloaded servers went from 3 to 11 requests a second, and for full ones from 60 to 73.
+
+The first version took due servers strictly in order of their last request. A pass over 64 overloaded servers then delayed a merely full one by 3 s, which an existing test caught.
+The two kinds now alternate.
+
+## Result
+`server-shortage`, scale 0.01, seed 1, with the new search and the simulator's complete descriptors:
+
+| | Violations | Late pieces | Transfers refused | Transfers |
+|---|---|---|---|---|
+| Before | 116 | 0.87% | 42% | 1.36M |
+| After | 0 | 0 | 16% | 0.93M |
+
+The faster search sends fewer requests, because it ends sooner. 93% of list requests are still refused: the servers' slots are leased and mostly idle.
+
+What remains is bounded by physics, not by the pace: if no tracker answers, and more than 64 of a title's servers have each answered 429, the others are retried once a second in all.
+Each of them is then refusing over 100 requests a second, so a slot that frees there is taken within 10 ms.
