@@ -94,7 +94,7 @@ public final class Tracker implements AutoCloseable {
     MapService maps = openMaps(plane, dataPlane);
     plane.start();
 
-    startExchangeListener((ExchangeHandler) dataPlane.createExchangeHandler(host.getMessenger()));
+    startExchangeListener(dataPlane.createExchangeHandler(host.getMessenger()));
 
     TrackerConfig.Admin admin = config.admin();
     HttpService http =

@@ -152,7 +152,11 @@ class SourceLifecycleTest extends ClusterFixture {
         .allMatch(exchange -> requireNonNull(exchange.offer()).leaseLimit() == 0);
 
     cluster.getShard(TITLE, 1).isReachable = true;
-    cluster.runFor(4_000);
+    server.sentExchanges.clear();
+    int shardId = cluster.directory.findShard(TITLE.id(), 1);
+    cluster.runUntil(
+        () -> server.sentExchanges.stream().anyMatch(exchange -> exchange.shardId() == shardId));
+    cluster.runFor(2_000);
     viewer.play(TITLE, 0);
 
     assertAssignedSource(viewer.fetchPieces(2), server);

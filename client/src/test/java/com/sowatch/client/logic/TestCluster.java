@@ -3,14 +3,19 @@ package com.sowatch.client.logic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.alto.SyntheticNetwork;
-import com.sowatch.alto.Topology;
 import com.sowatch.core.Authenticator;
-import com.sowatch.core.Batch;
 import com.sowatch.core.Sender;
-import com.sowatch.core.Shard;
 import com.sowatch.core.ShardObserver;
+import com.sowatch.core.ShardStatistics;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.routing.TitleSplit;
+import com.sowatch.core.runtime.ClientTransport;
+import com.sowatch.core.runtime.NodeContext;
+import com.sowatch.core.runtime.ReceivedDatagram;
+import com.sowatch.core.runtime.RuntimeObserver;
+import com.sowatch.core.runtime.Scheduler;
+import com.sowatch.core.runtime.ShardLog;
+import com.sowatch.core.runtime.ShardRuntime;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
@@ -24,14 +29,18 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Real shards and agents on a simulated clock and network. Every run checks the promises. */
+/**
+ * Real shard runtimes and agents on a simulated clock and network. Every run checks the promises.
+ */
 final class TestCluster {
-  private static final int TICK_MS = 100;
   private static final SyntheticNetwork NETWORK =
       new SyntheticNetwork(new int[] {2}, 2, new SyntheticNetwork.TierCosts(1, 2, 4, 10), 0, 1);
 
@@ -49,51 +58,85 @@ final class TestCluster {
     }
   }
 
-  /** A Raft group, reduced to its table and its leader. */
-  final class TestShard {
+  private record TestDatagram(TestNode sender, Exchange exchange, long receivedMs)
+      implements ReceivedDatagram {
+    @Override
+    public long getClaimedPeerId() {
+      return sender.getPeerId();
+    }
+
+    @Override
+    public long getReceivedMs() {
+      return receivedMs;
+    }
+  }
+
+  /** A tracker that leads one shard, on a log that commits at once. */
+  final class TestShard implements Scheduler, ShardLog, ClientTransport<TestDatagram> {
     private final int shardId;
     private final ShardTable table = new ShardTable();
-    private long term = 1;
-    Shard leader;
+    private final ShardRuntime<TestDatagram> runtime =
+        new ShardRuntime<>(context, this, this, 1, RuntimeObserver.NONE, new Random(1));
+    private long term;
     boolean isReachable = true;
 
     TestShard(int shardId) {
       this.shardId = shardId;
-      leader = createLeader();
+      electLeader();
     }
 
     void electLeader() {
-      term++;
-      leader = createLeader();
+      runtime.startLeadership(
+          runtime.createLeader(
+              shardId, ++term, table, this, new NullAuthenticator(), ShardObserver.NONE, random));
     }
 
-    private Shard createLeader() {
-      return new Shard(
-          shardId,
-          term,
-          table,
-          topology,
-          routing,
-          new NullAuthenticator(),
-          ShardObserver.NONE,
-          random,
-          nowMs);
+    @Override
+    public long readMs() {
+      return nowMs;
     }
 
-    private void handleExchange(TestNode sender, Exchange exchange) {
-      Reply refusal = isReachable ? leader.handleExchange(sender, exchange, nowMs) : null;
-      if (refusal != null) {
-        sendReply(sender, refusal);
+    @Override
+    public void scheduleTask(Runnable task, long delayMs) {
+      scheduleEvent(nowMs + delayMs, task);
+    }
+
+    @Override
+    public void proposeRecords(byte[] records, Consumer<Boolean> callback) {
+      table.apply(records);
+      scheduleTask(() -> callback.accept(true), 0);
+    }
+
+    @Override
+    public void stepDown(RuntimeException failure) {
+      throw failure;
+    }
+
+    @Override
+    public void openDatagram(TestDatagram datagram) {
+      runtime.handleExchange(datagram.sender(), datagram.exchange());
+    }
+
+    @Override
+    public void sendReply(Sender recipient, Reply reply, byte @Nullable [] sealed) {
+      checker.onReplySent(reply, nowMs);
+      sendDatagram(() -> ((TestNode) recipient).receiveReply(reply));
+    }
+
+    @Override
+    public void setReading(boolean isReading) {}
+
+    private void receiveExchange(TestNode sender, Exchange exchange) {
+      if (isReachable) {
+        runtime.addDatagram(new TestDatagram(sender, exchange, nowMs));
+        runtime.finishRead(true);
       }
-      commitBatch();
     }
 
-    private void commitBatch() {
-      Batch batch = leader.sealBatch();
-      if (batch != null) {
-        table.apply(batch.records());
-        batch.replies().forEach(reply -> sendReply((TestNode) reply.recipient(), reply.reply()));
-      }
+    /** Also makes the leader apply the context, which it otherwise does at its next cycle. */
+    private ShardStatistics getStatistics() {
+      return Objects.requireNonNull(runtime.findLeader(shardId))
+          .callShard((shard, _) -> shard.getStatistics());
     }
   }
 
@@ -111,8 +154,7 @@ final class TestCluster {
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::timeMs).thenComparingLong(Event::order));
   private long eventCount;
-  private Topology topology = NETWORK.createTopology(1);
-  private RoutingTable routing;
+  private final NodeContext context = new NodeContext(1, _ -> null);
 
   TestCluster(int shardCount, long seed) {
     random = new Random(seed);
@@ -122,11 +164,11 @@ final class TestCluster {
             IntStream.range(0, shardCount)
                 .mapToObj(shardId -> List.of(Endpoint.fromIpv4(shardId, 1)))
                 .toList());
-    routing = new RoutingTable(directory, Map.of());
+    context.routing = new RoutingTable(directory, Map.of());
+    publishMap(1);
     for (int shardId = 0; shardId < shardCount; shardId++) {
       shards.add(new TestShard(shardId));
     }
-    tickShards();
   }
 
   /** Adds a server that holds every title, and lets it register. */
@@ -160,17 +202,18 @@ final class TestCluster {
   /** Routes {@code title} to the shard of the given rank. */
   void moveTitle(Title title, int rank) {
     var partition = new TitleSplit.Partition(0, directory.findShard(title.id(), rank));
-    routing = new RoutingTable(directory, Map.of(title.id(), new TitleSplit(List.of(partition))));
-    shards.forEach(shard -> shard.leader.setRouting(routing));
+    context.routing =
+        new RoutingTable(directory, Map.of(title.id(), new TitleSplit(List.of(partition))));
+    shards.forEach(TestShard::getStatistics);
   }
 
   void publishMap(long version) {
-    topology = NETWORK.createTopology(version);
-    shards.forEach(shard -> shard.leader.setTopology(topology));
+    context.topology = NETWORK.createTopology(version);
+    shards.forEach(TestShard::getStatistics);
   }
 
   int countLeases() {
-    return shards.stream().mapToInt(shard -> shard.leader.getStatistics().leaseCount()).sum();
+    return shards.stream().mapToInt(shard -> shard.getStatistics().leaseCount()).sum();
   }
 
   void runFor(long durationMs) {
@@ -197,12 +240,7 @@ final class TestCluster {
 
   void sendExchange(TestNode sender, Exchange exchange) {
     checker.onExchangeSent(sender, exchange, nowMs);
-    sendDatagram(() -> shards.get(exchange.shardId()).handleExchange(sender, exchange));
-  }
-
-  private void sendReply(TestNode recipient, Reply reply) {
-    checker.onReplySent(reply, nowMs);
-    sendDatagram(() -> recipient.receiveReply(reply));
+    sendDatagram(() -> shards.get(exchange.shardId()).receiveExchange(sender, exchange));
   }
 
   private void sendDatagram(Runnable delivery) {
@@ -212,13 +250,5 @@ final class TestCluster {
     if (random.nextDouble() < duplicationProbability) {
       scheduleEvent(nowMs + random.nextInt(60_000), delivery);
     }
-  }
-
-  private void tickShards() {
-    for (TestShard shard : shards) {
-      shard.leader.tick(nowMs);
-      shard.commitBatch();
-    }
-    scheduleEvent(nowMs + TICK_MS, this::tickShards);
   }
 }

@@ -8,9 +8,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The tracker cluster.
  *
- * @param zones tracker {@code index} is in zone {@code index % zones}
+ * @param zones tracker i is in zone i modulo this number
  * @param roundTrip between any client and any tracker
  * @param admissionLimit each tracker's limit, as a multiple of the mean tracker's steady load
+ * @param packetLimit the datagrams a second that reach each tracker from the end of the warm-up, as
+ *     a multiple of the busiest tracker's steady load
+ * @param cpuLimit likewise the exchanges that a simulated serving thread can handle, as a multiple
+ *     of the busiest thread's steady load; replaces {@link Timing#exchangeMicroseconds}
+ * @param limitRamp the time in which those two limits fall to their values
  * @param serverPrice null for the product's default
  * @param timing applies to simulated trackers only
  */
@@ -20,9 +25,14 @@ public record Trackers(
     @Default("1") @Range(min = 1, max = 1_000) int zones,
     @Range(max = 10) Duration roundTrip,
     @Range(min = 0.01) @Nullable Double admissionLimit,
+    @Range(min = 0.01) @Nullable Double packetLimit,
+    @Range(min = 0.01) @Nullable Double cpuLimit,
+    @Default("0s") Duration limitRamp,
     @Range(max = 1_000) @Nullable Double serverPrice,
     @Default("true") boolean splitHotTitles,
     @Default("{}") Timing timing) {
+  private static final double RAMP_START_LIMIT = 1.25;
+
   /**
    * How long simulated trackers take.
    *
@@ -31,16 +41,38 @@ public record Trackers(
    * @param catchUpTime before a restarted replica votes and counts toward commits
    * @param routingDelay the longest time for a routing table to reach a leader
    * @param mapDelay the longest time for a map version to reach a leader
+   * @param exchangeMicroseconds a serving thread's time for one acknowledged exchange
    */
   public record Timing(
       @Default("5ms") @Range(max = 60) Duration commitDelay,
       @Default("600ms") @Range(min = 0.02, max = 60) Duration electionTimeout,
       @Default("5s") Duration catchUpTime,
       @Default("200ms") Duration routingDelay,
-      @Default("2s") Duration mapDelay) {}
+      @Default("2s") Duration mapDelay,
+      @Default("16") @Range(max = 1_000_000) double exchangeMicroseconds) {}
+
+  /** Returns the value of {@code limit} at {@code elapsedMs} after the end of the warm-up. */
+  public double applyLimitRamp(double limit, long elapsedMs) {
+    if (elapsedMs >= limitRamp.toMillis() || limit >= RAMP_START_LIMIT) {
+      return limit;
+    }
+    // The load over the limit grows evenly.
+    double progress = (double) elapsedMs / limitRamp.toMillis();
+    return 1 / ((1 - progress) / RAMP_START_LIMIT + progress / limit);
+  }
 
   Trackers withCount(int newCount) {
     return new Trackers(
-        newCount, shards, zones, roundTrip, admissionLimit, serverPrice, splitHotTitles, timing);
+        newCount,
+        shards,
+        zones,
+        roundTrip,
+        admissionLimit,
+        packetLimit,
+        cpuLimit,
+        limitRamp,
+        serverPrice,
+        splitHotTitles,
+        timing);
   }
 }

@@ -26,7 +26,7 @@ final class ControlPlane {
   private final World world;
   private final Trackers settings;
   private final List<TrackerNode> nodes;
-  private final List<SimulatedShard> shards;
+  private final List<ReplicaGroup> shards;
   private final TimerWheel wheel;
   private final RandomGenerator random;
   private final SplitPlanner planner = new SplitPlanner();
@@ -35,7 +35,7 @@ final class ControlPlane {
   ControlPlane(
       World world,
       List<TrackerNode> nodes,
-      List<SimulatedShard> shards,
+      List<ReplicaGroup> shards,
       RoutingTable routing,
       TimerWheel wheel) {
     this.world = world;
@@ -45,7 +45,6 @@ final class ControlPlane {
     this.wheel = wheel;
     settings = world.scenario().trackers();
     random = world.seeds().createRandom("control", 0);
-    nodes.forEach(node -> node.topology = world.getMap(0));
     for (MapUpdate update : world.mapUpdates()) {
       wheel.schedule(update.timeMs(), this::distributeMap);
     }
@@ -58,10 +57,10 @@ final class ControlPlane {
   /** Call once a second. */
   void runRound(long nowMs) {
     List<ShardLoad> loads = new ArrayList<>();
-    for (SimulatedShard shard : shards) {
-      if (shard.load != null) {
-        loads.add(shard.load);
-        shard.load = null;
+    for (ReplicaGroup shard : shards) {
+      Leadership leader = shard.findCommittingLeader(nowMs);
+      if (leader != null) {
+        loads.add(leader.takeLoad());
       }
     }
     if (!hasQuorum(nowMs)) {
@@ -70,23 +69,21 @@ final class ControlPlane {
     Map<Integer, TitleSplit> splits =
         settings.splitHotTitles() ? planner.planSplits(routing, loads, nowMs) : Map.of();
     long version = routing.directory().routingVersion() + (splits.equals(routing.splits()) ? 0 : 1);
-    TrackerNode self =
-        nodes.stream().filter(node -> node.isConnected(nowMs)).findFirst().orElseThrow();
-    var endpoints = shards.stream().map(shard -> shard.listEndpoints(self, nowMs)).toList();
+    var endpoints = shards.stream().map(shard -> shard.listEndpoints(nowMs)).toList();
     var next = new RoutingTable(new TrackerDirectory(version, endpoints), splits);
     if (!next.equals(routing)) {
       routing = next;
     }
     RoutingTable published = routing;
     for (TrackerNode node : nodes) {
-      if (node.routing.directory().routingVersion() < version) {
+      if (node.getRouting().directory().routingVersion() < version) {
         sendUpdate(
             node,
             settings.timing().routingDelay(),
             nowMs,
             target -> {
-              if (target.routing.directory().routingVersion() < version) {
-                target.routing = published;
+              if (target.getRouting().directory().routingVersion() < version) {
+                target.context.routing = published;
               }
             });
       }
@@ -98,14 +95,14 @@ final class ControlPlane {
   private void distributeMap(long nowMs) {
     var map = world.getMap(nowMs);
     for (TrackerNode node : nodes) {
-      if (hasQuorum(nowMs) && node.topology.getVersion() < map.getVersion()) {
+      if (hasQuorum(nowMs) && node.context.topology.getVersion() < map.getVersion()) {
         sendUpdate(
             node,
             settings.timing().mapDelay(),
             nowMs,
             target -> {
-              if (target.topology.getVersion() < map.getVersion()) {
-                target.topology = map;
+              if (target.context.topology.getVersion() < map.getVersion()) {
+                target.context.topology = map;
               }
             });
       }

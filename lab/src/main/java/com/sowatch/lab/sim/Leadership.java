@@ -1,21 +1,22 @@
 package com.sowatch.lab.sim;
 
 import com.sowatch.core.Authenticator;
-import com.sowatch.core.Batch;
 import com.sowatch.core.Sender;
-import com.sowatch.core.Shard;
 import com.sowatch.core.ShardObserver;
-import com.sowatch.core.ShardPolicy;
+import com.sowatch.core.routing.ShardLoad;
+import com.sowatch.core.runtime.ShardLeader;
+import com.sowatch.core.runtime.ShardLog;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Hashing;
 import com.sowatch.protocol.Ticket;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** One node's belief that it leads a shard: the production {@link Shard} and its proposals. */
-final class Leadership {
+/** One node's belief that it leads a shard, as the log under a production {@link ShardLeader}. */
+final class Leadership implements ShardLog {
   /** Simulated hosts forge nothing, so a cookie is a hash and a ticket has no MAC. */
   private static final Authenticator AUTHENTICATOR =
       new Authenticator() {
@@ -30,68 +31,89 @@ final class Leadership {
         }
       };
 
-  /** A sealed batch, and whether it was sent while followers could receive it. */
-  private record Proposal(Batch batch, long commitMs, boolean isSent) {}
+  /** An entry, and whether it was sent while followers could receive it. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Proposal(
+      byte[] records, Consumer<Boolean> callback, long commitMs, boolean isSent) {}
 
   final TrackerNode node;
-  final Shard shard;
 
   /** Since when the node has been executing without a quorum. */
   long isolatedSinceMs = Long.MAX_VALUE;
 
-  private final int generation;
+  private final int shardId;
+  private final ShardTable table;
+  private final SimulatedThread thread;
+  private final ShardLeader leader;
   private final Queue<Proposal> proposals = new ArrayDeque<>();
+  private boolean hasQuorum;
 
-  Leadership(
-      int shardId,
-      long term,
-      TrackerNode node,
-      ShardTable table,
-      ShardPolicy policy,
-      RandomGenerator random,
-      long nowMs) {
+  Leadership(int shardId, long term, TrackerNode node, ShardTable table, long seed) {
+    this.shardId = shardId;
     this.node = node;
-    generation = node.generation;
-    shard =
-        new Shard(
+    this.table = table;
+    thread = node.getThread(shardId);
+    leader =
+        thread.runtime.createLeader(
             shardId,
             term,
             table,
-            node.topology,
-            node.routing,
+            this,
             AUTHENTICATOR,
             ShardObserver.NONE,
-            random,
-            node.clock.toLocalTime(nowMs));
-    shard.setPolicy(policy);
+            new SplittableRandom(seed));
+    thread.execute(() -> thread.runtime.startLeadership(leader));
   }
 
   boolean isProcessAlive() {
-    return node.isRunning && node.generation == generation;
+    return thread.isProcessAlive();
   }
 
-  void proposeBatch(boolean hasQuorum, long nowMs) {
-    shard.setTopology(node.topology);
-    shard.setRouting(node.routing);
-    shard.tick(node.clock.toLocalTime(nowMs));
-    Batch batch = shard.sealBatch();
-    if (batch != null) {
-      proposals.add(new Proposal(batch, nowMs + node.getCommitDelayMs(nowMs), hasQuorum));
+  /** Call between windows. At most one leadership of a shard has a quorum, and owns the table. */
+  void setQuorum(boolean newHasQuorum, long nowMs) {
+    if (newHasQuorum && !hasQuorum) {
+      node.wheel.schedule(nowMs, this::commitProposals);
     }
+    hasQuorum = newHasQuorum;
   }
 
-  /** Commits, in order, the batches whose replication ends by {@code nowMs}. */
-  void commitBatches(long nowMs, Consumer<Batch> consumer) {
-    while (!proposals.isEmpty() && proposals.element().commitMs() <= nowMs) {
-      consumer.accept(proposals.remove().batch());
-    }
+  /** Call between windows. */
+  ShardLoad takeLoad() {
+    return leader.callShard((shard, nowMs) -> shard.takeLoad(nowMs));
+  }
+
+  void endTerm() {
+    hasQuorum = false;
+    thread.execute(() -> thread.runtime.stopLeadership(shardId));
   }
 
   /** A successor commits whichever prefix of the proposals reached it. Nobody sends the replies. */
-  void handOverProposals(ShardTable table, RandomGenerator random) {
+  void handOverProposals(ShardTable successorTable, RandomGenerator random) {
     int survivorCount =
         random.nextInt((int) proposals.stream().takeWhile(Proposal::isSent).count() + 1);
-    proposals.stream().limit(survivorCount).forEach(entry -> table.apply(entry.batch().records()));
+    proposals.stream().limit(survivorCount).forEach(entry -> successorTable.apply(entry.records()));
     proposals.clear();
+  }
+
+  @Override
+  public void proposeRecords(byte[] records, Consumer<Boolean> callback) {
+    long nowMs = thread.getRunTimeMs();
+    long commitMs = nowMs + node.getCommitDelayMs(nowMs);
+    proposals.add(new Proposal(records, callback, commitMs, hasQuorum));
+    node.wheel.schedule(commitMs, this::commitProposals);
+  }
+
+  /** A tracker survives a bug in a shard. A simulation reports it. */
+  @Override
+  public void stepDown(RuntimeException failure) {
+    throw failure;
+  }
+
+  private void commitProposals(long nowMs) {
+    while (hasQuorum && !proposals.isEmpty() && proposals.element().commitMs() <= nowMs) {
+      Proposal proposal = proposals.remove();
+      table.apply(proposal.records());
+      thread.execute(() -> proposal.callback().accept(true));
+    }
   }
 }

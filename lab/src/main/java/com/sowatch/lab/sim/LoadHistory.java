@@ -16,29 +16,39 @@ final class LoadHistory {
   private static final int WINDOW_SECONDS = 10;
 
   private final Scenario scenario;
-  private final List<SimulatedShard> shards;
+  private final List<TrackerNode> nodes;
+  private final List<ReplicaGroup> shards;
 
   // Cumulative counts at each whole second of the run.
   private final List<long[]> shardCounts = new ArrayList<>();
   private final List<long[]> trackerCounts = new ArrayList<>();
+  private final List<long[]> threadCounts = new ArrayList<>();
+  private final List<Long> dropCounts = new ArrayList<>();
 
   private final List<Map<String, Object>> splitChanges = new ArrayList<>();
   private Map<Integer, Integer> partitionCounts = Map.of();
 
-  LoadHistory(Scenario scenario, List<SimulatedShard> shards) {
+  LoadHistory(Scenario scenario, List<TrackerNode> nodes, List<ReplicaGroup> shards) {
+    this.nodes = nodes;
     this.scenario = scenario;
     this.shards = shards;
   }
 
   void recordSecond(RoutingTable routing, long nowMs) {
     long[] byShard = new long[shards.size()];
-    long[] byTracker = new long[scenario.trackers().count()];
-    for (int shardId = 0; shardId < byShard.length; shardId++) {
-      for (int tracker = 0; tracker < byTracker.length; tracker++) {
-        byShard[shardId] += shards.get(shardId).exchangeCounts[tracker];
-        byTracker[tracker] += shards.get(shardId).exchangeCounts[tracker];
+    long[] byTracker = new long[nodes.size()];
+    long[] byThread = new long[nodes.size() * TrackerNode.THREAD_COUNT];
+    for (TrackerNode node : nodes) {
+      for (int shardId = 0; shardId < byShard.length; shardId++) {
+        long count = node.exchangeCounts[shardId];
+        byShard[shardId] += count;
+        byTracker[node.index] += count;
+        byThread[node.index * TrackerNode.THREAD_COUNT + shardId % TrackerNode.THREAD_COUNT] +=
+            count;
       }
     }
+    threadCounts.add(byThread);
+    dropCounts.add(nodes.stream().mapToLong(node -> node.dropCount).sum());
     shardCounts.add(byShard);
     trackerCounts.add(byTracker);
 
@@ -55,15 +65,27 @@ final class LoadHistory {
 
   /** Returns a tracker's mean exchanges per second over the last {@code periodMs}. */
   double getTrackerRate(int tracker, long periodMs) {
-    int end = trackerCounts.size() - 1;
+    return getRate(trackerCounts, tracker, periodMs);
+  }
+
+  /** Returns the same for the busiest serving thread of any tracker. */
+  double getBusiestThreadRate(long periodMs) {
+    return IntStream.range(0, threadCounts.getLast().length)
+        .mapToDouble(thread -> getRate(threadCounts, thread, periodMs))
+        .max()
+        .orElseThrow();
+  }
+
+  private static double getRate(List<long[]> counts, int index, long periodMs) {
+    int end = counts.size() - 1;
     int start = Math.max(0, end - (int) Math.ceilDiv(periodMs, 1_000));
-    return (double) (trackerCounts.get(end)[tracker] - trackerCounts.get(start)[tracker])
-        / Math.max(1, end - start);
+    return (double) (counts.get(end)[index] - counts.get(start)[index]) / Math.max(1, end - start);
   }
 
   Map<String, Object> describeLoad() {
     int firstSecond = (int) (scenario.getWarmUpMs() / 1_000);
     List<List<Long>> series = new ArrayList<>();
+    List<Long> dropSeries = new ArrayList<>();
     double maxImbalance = 0;
     for (int start = firstSecond; start + WINDOW_SECONDS < shardCounts.size(); start++) {
       long[] before = shardCounts.get(start);
@@ -77,6 +99,8 @@ final class LoadHistory {
       }
       if ((start - firstSecond) % WINDOW_SECONDS == 0) {
         series.add(Arrays.stream(counts).mapToObj(count -> count / WINDOW_SECONDS).toList());
+        dropSeries.add(
+            (dropCounts.get(start + WINDOW_SECONDS) - dropCounts.get(start)) / WINDOW_SECONDS);
       }
     }
     Map<String, Object> description = new LinkedHashMap<>();
@@ -85,7 +109,8 @@ final class LoadHistory {
           "busiest_shard_over_mean_worst_10s", DiagnosticsReport.roundValue(maxImbalance));
     }
     description.put("exchanges_per_second_by_shard_each_10s", series);
-    description.put("terms", shards.stream().map(shard -> shard.replicas.getTerm()).toList());
+    description.put("dropped_exchanges_per_second_each_10s", dropSeries);
+    description.put("terms", shards.stream().map(ReplicaGroup::getTerm).toList());
     description.put("splits", splitChanges);
     return description;
   }

@@ -1,8 +1,9 @@
 package com.sowatch.lab.sim;
 
-import com.sowatch.core.ShardPolicy;
+import com.sowatch.core.runtime.NodeContext;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.lab.scenario.Trackers;
+import com.sowatch.protocol.Endpoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaGroup {
   /** The preferred replica takes the leadership back after it has been healthy for this long. */
   private static final int REBALANCE_DELAY_MS = 15_000;
+
+  /** As in {@code replication}, a leader without a quorum lasts this many election timeouts. */
+  private static final int STEP_DOWN_TIMEOUT_FACTOR = 6;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -34,7 +38,6 @@ final class ReplicaGroup {
 
   private final int shardId;
   private final Trackers.Timing timing;
-  private final ShardPolicy policy;
   private final RandomGenerator random;
   private final List<Replica> replicas;
   private ShardTable table = new ShardTable();
@@ -47,16 +50,6 @@ final class ReplicaGroup {
     this.shardId = shardId;
     this.random = random;
     timing = settings.timing();
-    ShardPolicy defaults = ShardPolicy.DEFAULT;
-    policy =
-        settings.serverPrice() == null
-            ? defaults
-            : new ShardPolicy(
-                settings.serverPrice(),
-                defaults.excludedSourceIds(),
-                defaults.withdrawnTitleIds(),
-                defaults.serverOnlyIsps(),
-                defaults.drainedGroupNames());
     replicas = nodes.stream().map(Replica::new).toList();
   }
 
@@ -64,8 +57,27 @@ final class ReplicaGroup {
     return term;
   }
 
-  ShardTable getTable() {
-    return table;
+  /** Returns the replicas' endpoints, the committing leader's first. */
+  List<Endpoint> listEndpoints(long nowMs) {
+    Leadership committing = findCommittingLeader(nowMs);
+    List<Endpoint> endpoints = new ArrayList<>();
+    for (Replica replica : replicas) {
+      boolean isLeader = committing != null && replica.node == committing.node;
+      endpoints.add(isLeader ? 0 : endpoints.size(), TrackerNode.getEndpoint(replica.node.index));
+    }
+    return endpoints;
+  }
+
+  /** Returns what {@code node} would tell a client; see {@link NodeContext.LeaderHints}. */
+  @Nullable Endpoint findLeaderEndpoint(TrackerNode node) {
+    long nowMs = node.wheel.getNowMs();
+    Leadership committing = findCommittingLeader(nowMs);
+    if (committing != null && node.isConnected(nowMs)) {
+      return TrackerNode.getEndpoint(committing.node.index);
+    }
+    return replicas.stream().anyMatch(replica -> replica.node == node)
+        ? TrackerNode.getEndpoint(node.index)
+        : null;
   }
 
   /** Returns the leader of the latest term, if it can commit. */
@@ -79,7 +91,7 @@ final class ReplicaGroup {
   }
 
   /** Returns the node's working state if it believes that it leads, rightly or not. */
-  @Nullable Leadership findLeadership(TrackerNode node) {
+  private @Nullable Leadership findLeadership(TrackerNode node) {
     for (Replica replica : replicas) {
       if (replica.node == node) {
         return replica.leadership;
@@ -88,7 +100,7 @@ final class ReplicaGroup {
     return null;
   }
 
-  /** Advances recoveries and elections. Call once in each window. */
+  /** Advances recoveries and elections. Call before each window. */
   void updateRoles(long nowMs) {
     for (Replica replica : replicas) {
       updateRecovery(replica, nowMs);
@@ -113,6 +125,9 @@ final class ReplicaGroup {
       List<Replica> voters = new ArrayList<>(replicas);
       voters.removeIf(replica -> !canVote(replica, nowMs));
       startTerm(voters.get(random.nextInt(voters.size())), nowMs);
+    }
+    if (leader != null) {
+      leader.setQuorum(leader == findCommittingLeader(nowMs), nowMs);
     }
   }
 
@@ -141,7 +156,6 @@ final class ReplicaGroup {
         canVote(replica, nowMs) ? Math.min(replica.healthySinceMs, nowMs) : NEVER;
   }
 
-  /** A leader without a quorum steps down after it has run for one election timeout. */
   private void updateLeadership(Replica replica, @Nullable Leadership committing, long nowMs) {
     Leadership leadership = replica.leadership;
     if (leadership == null) {
@@ -150,19 +164,23 @@ final class ReplicaGroup {
     boolean isIsolated = leadership != committing && replica.node.isActive(nowMs);
     leadership.isolatedSinceMs = isIsolated ? Math.min(leadership.isolatedSinceMs, nowMs) : NEVER;
     // A connected node hears of a later term with the next heartbeat.
+    long timeoutMs = timing.electionTimeout().toMillis();
     long stepDownMs =
-        timing.electionTimeout().toMillis()
-            / (leadership != leader && replica.node.isConnected(nowMs) ? 10 : 1);
+        leadership != leader && replica.node.isConnected(nowMs)
+            ? timeoutMs / 10
+            : timeoutMs * STEP_DOWN_TIMEOUT_FACTOR;
     if (!leadership.isProcessAlive() || nowMs - stepDownMs >= leadership.isolatedSinceMs) {
+      leadership.endTerm();
       replica.leadership = null;
     }
   }
 
   private void startTerm(Replica winner, long nowMs) {
     if (leader != null) {
+      leader.setQuorum(false, nowMs);
       leader.handOverProposals(table, random);
     }
-    leader = new Leadership(shardId, ++term, winner.node, table, policy, random, nowMs);
+    leader = new Leadership(shardId, ++term, winner.node, table, random.nextLong());
     winner.leadership = leader;
     electionMs = NEVER;
   }

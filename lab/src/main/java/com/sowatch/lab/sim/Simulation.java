@@ -27,7 +27,7 @@ import java.util.stream.Collectors;
 
 /**
  * Runs a scenario in virtual time, as a conservative parallel simulation. In each window, every
- * host group and every shard runs as one task, and receives what the others sent in the previous
+ * host group and every tracker runs as one task, and receives what the others sent in the previous
  * window. The division into tasks depends on the scenario alone, so the result does not depend on
  * the number of threads.
  */
@@ -146,7 +146,7 @@ public final class Simulation {
   private void runWindow(long startMs, long endMs) {
     transfers.swapQueues();
     trackers.beginWindow(startMs);
-    // Shards are the longest tasks, so they start first.
+    // Trackers are the longest tasks, so they start first.
     int trackerTaskCount = trackers.getTaskCount();
     runner.runTasks(
         trackerTaskCount + groups.length,

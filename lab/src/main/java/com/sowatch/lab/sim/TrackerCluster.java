@@ -9,26 +9,26 @@ import com.sowatch.lab.network.ViewerLogic;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.TimelineEvent;
 import com.sowatch.lab.scenario.TrackerEvent;
+import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
-import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.TrackerDirectory;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/** The product's trackers: one task for each shard, and faults and control between windows. */
+/** The product's trackers: one task for each, and faults, elections and control between windows. */
 final class TrackerCluster implements TrackerService {
   private static final int REPLICA_COUNT = 3;
   private static final int BUSIEST_PERIOD_MS = 5_000;
 
   private final Scenario scenario;
-  private final List<TrackerNode> nodes;
-  private final List<SimulatedShard> shards = new ArrayList<>();
+  private final List<TrackerNode> nodes = new ArrayList<>();
+  private final List<ReplicaGroup> shards = new ArrayList<>();
   private final List<DatagramModel> groupDatagrams;
   private final Mailbox<Datagram.Inbound> exchanges;
   private final Mailbox<Datagram.Outbound> replies;
@@ -36,7 +36,6 @@ final class TrackerCluster implements TrackerService {
   private final ControlPlane control;
   private final LoadHistory history;
   private List<Integer> previousTargets = List.of();
-  private boolean isAdmissionLimited;
 
   /** Creates the trackers. {@code faultListener} gets the time of each tracker event. */
   TrackerCluster(World world, int groupCount, LongConsumer faultListener) {
@@ -49,15 +48,27 @@ final class TrackerCluster implements TrackerService {
             .map(members -> members.stream().map(TrackerNode::getEndpoint).toList())
             .toList();
     var routing = new RoutingTable(new TrackerDirectory(1, endpoints), Map.of());
-    nodes =
-        IntStream.range(0, scenario.trackers().count())
-            .mapToObj(index -> new TrackerNode(world, index, routing))
-            .toList();
-    exchanges = new Mailbox<>(groupCount, shardCount);
-    replies = new Mailbox<>(shardCount, groupCount);
+    int nodeCount = scenario.trackers().count();
+    exchanges = new Mailbox<>(groupCount, nodeCount);
+    replies = new Mailbox<>(nodeCount, groupCount);
+    for (int i = 0; i < nodeCount; i++) {
+      int index = i;
+      nodes.add(
+          new TrackerNode(
+              world,
+              index,
+              routing,
+              shardId -> shards.get(shardId).findLeaderEndpoint(nodes.get(index)),
+              reply ->
+                  replies.send(index, PeerIds.findHostGroup(reply.peerId(), groupCount), reply)));
+    }
     for (List<Integer> members : placement) {
-      List<TrackerNode> memberNodes = members.stream().map(nodes::get).toList();
-      shards.add(new SimulatedShard(world, shards.size(), nodes, memberNodes, replies, groupCount));
+      shards.add(
+          new ReplicaGroup(
+              shards.size(),
+              members.stream().map(nodes::get).toList(),
+              scenario.trackers(),
+              world.seeds().createRandom("shard", shards.size())));
     }
     groupDatagrams =
         IntStream.range(0, groupCount)
@@ -65,8 +76,8 @@ final class TrackerCluster implements TrackerService {
                 new DatagramModel(scenario, world.seeds().createRandom("datagrams", index)))
             .toList();
     control = new ControlPlane(world, nodes, shards, routing, wheel);
-    history = new LoadHistory(scenario, shards);
-    wheel.schedule(scenario.getWarmUpMs(), this::limitAdmission);
+    history = new LoadHistory(scenario, nodes, shards);
+    wheel.schedule(scenario.getWarmUpMs(), _ -> startLimits());
     for (TimelineEvent event : scenario.timeline()) {
       if (event instanceof TrackerEvent trackerEvent) {
         wheel.schedule(
@@ -86,7 +97,7 @@ final class TrackerCluster implements TrackerService {
 
   @Override
   public int getTaskCount() {
-    return shards.size();
+    return nodes.size();
   }
 
   @Override
@@ -98,24 +109,16 @@ final class TrackerCluster implements TrackerService {
       history.recordSecond(control.getRouting(), nowMs);
     }
     wheel.runUntil(nowMs + 1);
-    if (isAdmissionLimited) {
-      // A tracker's shards share its controller, so it runs here. The order rotates for fairness.
-      int firstShardId = (int) (nowMs / Simulation.WINDOW_MS % shards.size());
-      for (int i = 0; i < shards.size(); i++) {
-        int shardId = (firstShardId + i) % shards.size();
-        SimulatedShard shard = shards.get(shardId);
-        exchanges.receive(
-            shardId,
-            datagram -> shard.receiveExchange(datagram, admitExchange(shard, datagram, nowMs)));
-      }
+    for (ReplicaGroup shard : shards) {
+      shard.updateRoles(nowMs);
     }
   }
 
   @Override
-  public void runTask(int shardId, long startMs, long endMs) {
-    SimulatedShard shard = shards.get(shardId);
-    exchanges.receive(shardId, datagram -> shard.receiveExchange(datagram, null));
-    shard.runWindow(startMs, endMs);
+  public void runTask(int nodeIndex, long startMs, long endMs) {
+    TrackerNode node = nodes.get(nodeIndex);
+    exchanges.receive(nodeIndex, node::receiveExchange);
+    node.wheel.runUntil(endMs);
   }
 
   @Override
@@ -147,9 +150,8 @@ final class TrackerCluster implements TrackerService {
       if (delayMs != DatagramModel.LOST) {
         exchanges.send(
             groupIndex,
-            exchange.shardId(),
-            new Datagram.Inbound(
-                sender, TrackerNode.findIndex(tracker), exchange, nowMs + delayMs));
+            TrackerNode.findIndex(tracker),
+            new Datagram.Inbound(sender, exchange, nowMs + delayMs));
       }
     }
   }
@@ -169,28 +171,20 @@ final class TrackerCluster implements TrackerService {
         .toList();
   }
 
-  private void limitAdmission(long nowMs) {
-    Double limit = scenario.trackers().admissionLimit();
-    double steadyRate =
+  private void startLimits() {
+    long periodMs = scenario.getSteadyLoadPeriodMs();
+    DoubleSummaryStatistics rates =
         nodes.stream()
-            .mapToDouble(
-                node -> history.getTrackerRate(node.index, scenario.getSteadyLoadPeriodMs()))
-            .average()
-            .orElseThrow();
-    if (limit != null) {
-      isAdmissionLimited = true;
-      nodes.forEach(node -> node.limitAdmission(Math.max(1, limit * steadyRate), nowMs));
+            .mapToDouble(node -> history.getTrackerRate(node.index, periodMs))
+            .summaryStatistics();
+    double threadRate = history.getBusiestThreadRate(periodMs);
+    Double admissionLimit = scenario.trackers().admissionLimit();
+    for (TrackerNode node : nodes) {
+      node.limits.setSteadyRates(rates.getMax(), threadRate);
+      if (admissionLimit != null) {
+        node.limitAdmission(Math.max(1, admissionLimit * rates.getAverage()));
+      }
     }
-  }
-
-  private @Nullable Refusal admitExchange(
-      SimulatedShard shard, Datagram.Inbound datagram, long nowMs) {
-    TrackerNode node = nodes.get(datagram.nodeIndex());
-    return node.admission == null
-            || !node.isActive(nowMs)
-            || shard.replicas.findLeadership(node) == null
-        ? null
-        : node.admission.admitExchange(datagram.exchange().purpose(), nowMs);
   }
 
   private void applyEvent(TrackerEvent event, long nowMs) {

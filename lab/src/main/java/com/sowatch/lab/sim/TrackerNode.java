@@ -2,25 +2,47 @@ package com.sowatch.lab.sim;
 
 import com.sowatch.alto.MapTopology;
 import com.sowatch.alto.Topology;
-import com.sowatch.core.AdmissionController;
+import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.routing.RoutingTable;
+import com.sowatch.core.runtime.NodeContext;
+import com.sowatch.lab.network.DatagramModel;
 import com.sowatch.lab.network.HostClock;
+import com.sowatch.lab.network.TimerWheel;
 import com.sowatch.lab.scenario.TrackerEvent;
 import com.sowatch.lab.scenario.TrackerEvent.Traffic;
 import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Reply;
+import com.sowatch.tracker.shard.DataPlaneSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** A simulated tracker process. It changes only between windows; shards read it during them. */
+/**
+ * A simulated tracker, which is one task of each window. Its faults and its roles change only
+ * between windows, so other trackers may read them.
+ */
 final class TrackerNode {
+  static final int THREAD_COUNT = DataPlaneSettings.DEFAULT_THREAD_COUNT;
+
   /** In 198.18.0.0/15, which is reserved for benchmarks. */
   private static final int ADDRESS = 0xc612_0001;
 
   private static final int FIRST_PORT = 7_000;
 
   final int index;
-  HostClock clock;
+  final TimerWheel wheel = new TimerWheel();
+  final CapacityLimits limits;
+
+  /** By shard, the exchanges that have reached the socket. */
+  final long[] exchangeCounts;
+
+  /** The exchanges that the packet limit or a full receive buffer has dropped. */
+  long dropCount;
+
   boolean isRunning = true;
 
   /** Counts restarts. */
@@ -29,12 +51,15 @@ final class TrackerNode {
   /** Counts restarts with an empty or an old disk. */
   int diskGeneration;
 
-  Topology topology = MapTopology.EMPTY;
-  RoutingTable routing;
-  @Nullable AdmissionController admission;
+  NodeContext context;
 
   private final World world;
   private final RandomGenerator random;
+  private final DatagramModel datagrams;
+  private final NodeContext.LeaderHints hints;
+  private final Consumer<Datagram.Outbound> network;
+  private final List<SimulatedThread> threads = new ArrayList<>();
+  private @Nullable Double admissionLimit;
   private long pauseEndMs;
   private long trackerPartitionEndMs;
   private long exchangePartitionEndMs;
@@ -42,12 +67,21 @@ final class TrackerNode {
   private long slowDiskEndMs;
   private long slowCommitDelayMs;
 
-  TrackerNode(World world, int index, RoutingTable routing) {
+  TrackerNode(
+      World world,
+      int index,
+      RoutingTable routing,
+      NodeContext.LeaderHints hints,
+      Consumer<Datagram.Outbound> network) {
     this.world = world;
     this.index = index;
-    this.routing = routing;
+    this.hints = hints;
+    this.network = network;
     random = world.seeds().createRandom("tracker", index);
-    clock = HostClock.createRandom(world.scenario().network().clockDrift(), random);
+    datagrams = new DatagramModel(world.scenario(), random);
+    limits = new CapacityLimits(world.scenario());
+    exchangeCounts = new long[world.scenario().trackers().shards()];
+    context = startProcess(routing, world.getMap(0));
   }
 
   static Endpoint getEndpoint(int index) {
@@ -56,6 +90,14 @@ final class TrackerNode {
 
   static int findIndex(Endpoint endpoint) {
     return endpoint.port() - FIRST_PORT;
+  }
+
+  SimulatedThread getThread(int shardId) {
+    return threads.get(shardId % THREAD_COUNT);
+  }
+
+  RoutingTable getRouting() {
+    return Objects.requireNonNull(context.routing);
   }
 
   /** Returns whether the process is executing. */
@@ -68,12 +110,8 @@ final class TrackerNode {
     return isActive(nowMs) && nowMs >= trackerPartitionEndMs;
   }
 
-  boolean canReceiveExchanges(long nowMs) {
-    return isRunning && nowMs >= exchangePartitionEndMs;
-  }
-
-  boolean canSendReplies(long nowMs) {
-    return nowMs >= replyPartitionEndMs;
+  long getPauseEndMs() {
+    return pauseEndMs;
   }
 
   long getCommitDelayMs(long nowMs) {
@@ -82,21 +120,35 @@ final class TrackerNode {
         : world.scenario().trackers().timing().commitDelay().toMillis();
   }
 
-  void limitAdmission(double exchangesPerSecond, long nowMs) {
-    admission = new AdmissionController(exchangesPerSecond, random, nowMs);
+  void limitAdmission(double exchangesPerSecond) {
+    admissionLimit = exchangesPerSecond;
+    context.limitAdmission(exchangesPerSecond, random, getThread(0).readMs());
+  }
+
+  /** Schedules the arrival of {@code datagram}. */
+  void receiveExchange(Datagram.Inbound datagram) {
+    wheel.schedule(datagram.arrivalMs(), nowMs -> onArrival(datagram, nowMs));
+  }
+
+  void sendReply(long peerId, Reply reply, long nowMs) {
+    if (nowMs >= replyPartitionEndMs) {
+      sendCopy(peerId, reply, datagrams.sampleDelayMs(nowMs), nowMs);
+      sendCopy(peerId, reply, datagrams.sampleDuplicateDelayMs(nowMs), nowMs);
+    }
   }
 
   void applyEvent(TrackerEvent event, long nowMs) {
     switch (event) {
       case TrackerEvent.KillTracker _, TrackerEvent.FillTrackerDisk _ -> isRunning = false;
       case TrackerEvent.RestartTracker restart -> {
+        boolean isIntact = restart.disk() == TrackerEvent.Disk.INTACT;
         isRunning = true;
         pauseEndMs = 0;
         generation++;
-        clock = HostClock.createRandom(world.scenario().network().clockDrift(), random);
-        if (restart.disk() != TrackerEvent.Disk.INTACT) {
-          diskGeneration++;
-          topology = MapTopology.EMPTY;
+        diskGeneration += isIntact ? 0 : 1;
+        context = startProcess(getRouting(), isIntact ? context.topology : MapTopology.EMPTY);
+        if (admissionLimit != null) {
+          limitAdmission(admissionLimit);
         }
       }
       case TrackerEvent.PauseTracker pause ->
@@ -107,6 +159,48 @@ final class TrackerNode {
         slowDiskEndMs = nowMs + disk.duration().toMillis();
         slowCommitDelayMs = disk.commitDelay().toMillis();
       }
+    }
+  }
+
+  private NodeContext startProcess(RoutingTable routing, Topology topology) {
+    var newContext = new NodeContext(DataPlaneSettings.DEFAULT_BATCH_INTERVAL_MS, hints);
+    newContext.routing = routing;
+    newContext.topology = topology;
+    newContext.policy = createPolicy(world.scenario().trackers().serverPrice());
+    HostClock clock = HostClock.createRandom(world.scenario().network().clockDrift(), random);
+    threads.clear();
+    while (threads.size() < THREAD_COUNT) {
+      threads.add(new SimulatedThread(this, newContext, clock, random));
+    }
+    return newContext;
+  }
+
+  private static ShardPolicy createPolicy(@Nullable Double serverPrice) {
+    ShardPolicy defaults = ShardPolicy.DEFAULT;
+    return serverPrice == null
+        ? defaults
+        : new ShardPolicy(
+            serverPrice,
+            defaults.excludedSourceIds(),
+            defaults.withdrawnTitleIds(),
+            defaults.serverOnlyIsps(),
+            defaults.drainedGroupNames());
+  }
+
+  private void onArrival(Datagram.Inbound datagram, long nowMs) {
+    if (isRunning && nowMs >= exchangePartitionEndMs) {
+      int shardId = datagram.exchange().shardId();
+      if (limits.tryPassPacket(nowMs) && getThread(shardId).receiveDatagram(datagram)) {
+        exchangeCounts[shardId]++;
+      } else {
+        dropCount++;
+      }
+    }
+  }
+
+  private void sendCopy(long peerId, Reply reply, int delayMs, long nowMs) {
+    if (delayMs != DatagramModel.LOST) {
+      network.accept(new Datagram.Outbound(peerId, reply, nowMs, nowMs + delayMs));
     }
   }
 

@@ -4,7 +4,8 @@ import com.sowatch.alto.Topology;
 import com.sowatch.core.ShardObserver;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.routing.RoutingTable;
-import com.sowatch.http.HttpService;
+import com.sowatch.core.runtime.ShardFunction;
+import com.sowatch.core.runtime.ThreadLoad;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Timing;
@@ -99,11 +100,10 @@ public final class DataPlane implements AutoCloseable {
    * those of {@link ReplicationHost#startGroup}.
    */
   public Replica startShard(ReplicationHost host, int shardId, Set<Integer> initialMemberIds) {
-    if (node.routing == null) {
+    if (node.context.routing == null) {
       throw new IllegalStateException("shard " + shardId + " was started before setRouting");
     }
-    var shard =
-        new ShardReplica(shardId, nodeId, node, getThread(shardId), observers.apply(shardId));
+    var shard = new ShardReplica(shardId, nodeId, getThread(shardId), observers.apply(shardId));
     Replica replica = host.startGroup(getGroupId(shardId), initialMemberIds, shard);
     shard.setReplica(replica);
     node.replicas.put(shardId, shard);
@@ -118,8 +118,8 @@ public final class DataPlane implements AutoCloseable {
   }
 
   public synchronized void setRouting(RoutingTable routing) {
-    boolean isFirst = node.routing == null;
-    node.routing = routing;
+    boolean isFirst = node.context.routing == null;
+    node.context.routing = routing;
     if (isFirst) {
       threads.forEach(ServingThread::startReceiving);
     }
@@ -132,11 +132,11 @@ public final class DataPlane implements AutoCloseable {
 
   /** Shards switch within 100 ms, and only to a higher version. */
   public void setTopology(Topology topology) {
-    node.topology = topology;
+    node.context.topology = topology;
   }
 
   public void setPolicy(ShardPolicy policy) {
-    node.policy = policy;
+    node.context.policy = policy;
   }
 
   public void setKeyRing(KeyRing keyRing) {
@@ -145,7 +145,15 @@ public final class DataPlane implements AutoCloseable {
 
   /** Returns the shards that this node leads, in ascending order. */
   public List<Integer> getLedShardIds() {
-    return threads.stream().flatMap(thread -> thread.getLedShardIds().stream()).sorted().toList();
+    return threads.stream()
+        .flatMap(thread -> thread.runtime.getLedShardIds().stream())
+        .sorted()
+        .toList();
+  }
+
+  /** Returns the load of each serving thread. */
+  public List<ThreadLoad> getLoads() {
+    return threads.stream().map(thread -> thread.runtime.getLoad()).toList();
   }
 
   /**
@@ -171,7 +179,7 @@ public final class DataPlane implements AutoCloseable {
    * Answers the exchanges that other nodes forward, and returns the handler of posted ones. Call
    * once.
    */
-  public HttpService.Handler createExchangeHandler(Messenger messenger) {
+  public ExchangeHandler createExchangeHandler(Messenger messenger) {
     return new ExchangeHandler(node, new ExchangeForwarder(this, node, messenger));
   }
 

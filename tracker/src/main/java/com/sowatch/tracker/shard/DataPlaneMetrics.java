@@ -1,5 +1,6 @@
 package com.sowatch.tracker.shard;
 
+import com.sowatch.core.runtime.RuntimeObserver;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
@@ -79,11 +80,31 @@ public final class DataPlaneMetrics {
     return busyCounters.stream().mapToLong(LongAdder::sum).toArray();
   }
 
-  /** Returns the counter of the next serving thread's busy milliseconds. */
-  LongAdder addBusyCounter() {
-    var counter = new LongAdder();
-    busyCounters.add(counter);
-    return counter;
+  /** Returns the observer of the next serving thread. */
+  RuntimeObserver addThread() {
+    var busyMs = new LongAdder();
+    busyCounters.add(busyMs);
+    return new RuntimeObserver() {
+      @Override
+      public void onBusy(int durationMs) {
+        busyMs.add(durationMs);
+      }
+
+      @Override
+      public void onDatagramDiscarded() {
+        drops.incrementCount(DropCause.SATURATED);
+      }
+
+      @Override
+      public void onRepliesSent(int replyCount, long latencyMs) {
+        recordBatch(replyCount, latencyMs);
+      }
+
+      @Override
+      public void onRepliesDiscarded(int replyCount) {
+        drops.addCount(DropCause.UNCOMMITTED, replyCount);
+      }
+    };
   }
 
   void recordReply(Reply reply) {
@@ -95,7 +116,7 @@ public final class DataPlaneMetrics {
     }
   }
 
-  void recordBatch(int replyCount, long latencyMs) {
+  private void recordBatch(int replyCount, long latencyMs) {
     int bucket = 0;
     while (bucket < LATENCY_BOUNDS_MS.size() && latencyMs > LATENCY_BOUNDS_MS.get(bucket)) {
       bucket++;

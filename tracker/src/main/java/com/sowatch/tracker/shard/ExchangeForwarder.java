@@ -64,7 +64,7 @@ final class ExchangeForwarder {
                 origin,
                 new String(ExchangeJson.encodeExchange(exchange), UTF_8)));
     Set<Integer> triedNodeIds = new HashSet<>();
-    Reply reply = node.refuseAsNonLeader(exchange);
+    Reply reply = node.context.refuseAsNonLeader(exchange);
     boolean isOutcomeUnknown = false;
     while (isNotLeader(reply) && triedNodeIds.size() < MAX_ATTEMPT_COUNT) {
       Integer nodeId = findUntriedNode(reply.route(), triedNodeIds);

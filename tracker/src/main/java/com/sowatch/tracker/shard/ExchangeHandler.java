@@ -18,7 +18,7 @@ import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** Answers an exchange that is posted as JSON with a bearer credential. */
-public final class ExchangeHandler implements HttpService.Handler {
+public final class ExchangeHandler {
   private final NodeState node;
   private final ExchangeForwarder forwarder;
 
@@ -28,7 +28,7 @@ public final class ExchangeHandler implements HttpService.Handler {
   }
 
   public void addRoutes(HttpService http) {
-    http.addRoute("POST", ExchangeJson.PATH, Access.PUBLIC, this);
+    http.addRoute("POST", ExchangeJson.PATH, Access.PUBLIC, this::handleCall);
     http.addRoute(
         "POST",
         ExchangeJson.PASS_PATH_PREFIX + "{pass}" + ExchangeJson.PATH,
@@ -36,8 +36,7 @@ public final class ExchangeHandler implements HttpService.Handler {
         call -> handleCall(call, AccessPass.parse(call.getPathParameter("pass"))));
   }
 
-  @Override
-  public void handleCall(HttpCall call) throws IOException, InterruptedException {
+  private void handleCall(HttpCall call) throws IOException, InterruptedException {
     handleCall(call, null);
   }
 

@@ -1,12 +1,15 @@
 package com.sowatch.tracker.shard;
 
-import com.sowatch.core.AdmissionController;
-import com.sowatch.core.Batch;
+import com.sowatch.core.Sender;
+import com.sowatch.core.runtime.ClientTransport;
+import com.sowatch.core.runtime.ReceivedDatagram;
+import com.sowatch.core.runtime.Scheduler;
+import com.sowatch.core.runtime.ShardFunction;
+import com.sowatch.core.runtime.ShardLeader;
+import com.sowatch.core.runtime.ShardRuntime;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
-import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Refusal;
-import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectedException;
@@ -24,13 +27,8 @@ import com.sowatch.tracker.shard.DataPlaneMetrics.DropCause;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
@@ -40,25 +38,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One event loop with its own port, and the shards that it leads. A datagram is read, opened,
- * handled and answered on this thread; other threads see only whole batches.
- *
- * <p>A reply waits for its batch anyway, so the thread does not wake for each datagram. It drains
- * the socket, proposes a batch, and leaves the socket unread until the next batch is due.
+ * The event loop, the socket and the codec under one {@link ShardRuntime}. A datagram is read,
+ * opened, handled and answered on this thread; other threads see only whole batches.
  */
-final class ServingThread implements UdpSocket.Receiver {
+final class ServingThread
+    implements UdpSocket.Receiver, Scheduler, ClientTransport<ServingThread.Request> {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServingThread.class);
-
-  private static final int IDLE_CYCLE_MS = 100;
-
-  /** A timer that fires later than this has waited for a processor. */
-  private static final int TIMER_TOLERANCE_MS = 2;
-
-  /**
-   * The socket is read again, and commits are handled, after this many groups of datagrams. A full
-   * read is longer, so an empty queue implies an empty socket.
-   */
-  private static final int MAX_GROUP_COUNT_PER_READ = 4;
 
   private static final int MAX_WAITING_CALL_COUNT = 4_096;
 
@@ -68,32 +53,30 @@ final class ServingThread implements UdpSocket.Receiver {
   private static final int MIN_RECEIVE_BUFFER_BYTES = 4 << 20;
   private static final LogThrottle BUFFER_WARNING_THROTTLE = new LogThrottle();
 
+  /** The parts are allocated together, so they share cache lines when the request is opened. */
+  record Request(ByteBuffer datagram, Endpoint origin, long receivedMs)
+      implements ReceivedDatagram {
+    @Override
+    public long getClaimedPeerId() {
+      return TrackerCodec.readClaimedPeerId(datagram);
+    }
+
+    @Override
+    public long getReceivedMs() {
+      return receivedMs;
+    }
+  }
+
+  final ShardRuntime<Request> runtime;
   private final NodeState node;
   private final EventLoop loop;
   private final UdpSocket socket;
-  private final int readPauseMs;
-  private final LoadMeter meter;
-  private final SaturationDetector saturation;
   private final Semaphore callPermits = new Semaphore(MAX_WAITING_CALL_COUNT);
-  private final DatagramQueue received;
-
-  /** Changed only on the loop. */
-  private final Map<Integer, ShardLeader> leaders = new ConcurrentHashMap<>();
-
   private KeyRing keyRing;
   private TrackerCodec codec;
   private GrantChecker grants;
-  private long lastCycleMs = MonotonicClock.readMs();
-  private boolean isCycleScheduled;
-  private boolean isIdleTimerRunning;
-  private boolean isReadPaused;
-  private boolean isQueueTaskScheduled;
   private int readCount;
-
-  /** The queue holds more of a burst than the receive buffer, so reading goes before handling. */
-  private boolean isReadUnfinished;
-
-  private long dropsCountedMs = lastCycleMs;
+  private long dropsCountedMs = MonotonicClock.readMs();
   private int countedDrops;
 
   ServingThread(NodeState node, EventLoop loop, UdpSocket socket) {
@@ -103,16 +86,15 @@ final class ServingThread implements UdpSocket.Receiver {
     keyRing = node.keyRing;
     codec = new TrackerCodec(keyRing, Ciphers.createConfigured());
     grants = new GrantChecker(keyRing);
-    meter = new LoadMeter(node.metrics.addBusyCounter(), lastCycleMs);
-    saturation = new SaturationDetector(meter, new SplittableRandom());
-    received =
-        new DatagramQueue(
-            this::prefetchMembers,
-            this::handleDatagram,
-            () -> node.metrics.drops.incrementCount(DropCause.SATURATED));
     int bufferBytes = socket.getReceiveBufferBytes();
-    readPauseMs =
-        Math.clamp(bufferBytes / RECEIVED_BYTES_PER_MS, 1, node.settings.batchIntervalMs());
+    runtime =
+        new ShardRuntime<>(
+            node.context,
+            this,
+            this,
+            bufferBytes / RECEIVED_BYTES_PER_MS,
+            node.metrics.addThread(),
+            new SplittableRandom());
     if (bufferBytes < MIN_RECEIVE_BUFFER_BYTES && BUFFER_WARNING_THROTTLE.tryAcquire()) {
       LOGGER.info(
           "The UDP receive buffer has {} bytes; for heavy load, set net.core.rmem_max to 16777216",
@@ -135,27 +117,8 @@ final class ServingThread implements UdpSocket.Receiver {
     socket.startReceiving(this);
   }
 
-  void startLeadership(ShardLeader leader) {
-    execute(() -> {
-      leaders.put(leader.shardId, leader);
-      runCycle(MonotonicClock.readMs());
-      if (!isIdleTimerRunning) {
-        runIdleTimer();
-      }
-    });
-  }
-
   void stopLeadership(int shardId) {
-    execute(() -> {
-      ShardLeader leader = leaders.remove(shardId);
-      if (leader != null) {
-        leader.endTerm();
-      }
-    });
-  }
-
-  Set<Integer> getLedShardIds() {
-    return leaders.keySet();
+    execute(() -> runtime.stopLeadership(shardId));
   }
 
   <T> CompletableFuture<T> callShard(int shardId, ShardFunction<T> function) {
@@ -166,7 +129,7 @@ final class ServingThread implements UdpSocket.Receiver {
     return CompletableFuture.supplyAsync(
         () -> {
           callPermits.release();
-          ShardLeader leader = findLeader(shardId);
+          ShardLeader leader = runtime.findLeader(shardId);
           if (leader == null) {
             throw new ShardUnavailableException("this tracker does not lead shard " + shardId);
           }
@@ -179,85 +142,66 @@ final class ServingThread implements UdpSocket.Receiver {
       AuthorizedExchange request, Endpoint origin, CompletableFuture<Reply> future) {
     Exchange exchange = request.getExchange();
     FutureSender sender = new FutureSender(request.getCredential(), origin, future);
+    node.metrics.exchanges.incrementCount(exchange.purpose());
     if (!callPermits.tryAcquire()) {
-      node.metrics.exchanges.incrementCount(exchange.purpose());
-      sendReply(sender, refuseAsOverloaded(exchange), null);
+      sendReply(
+          sender, ShardRuntime.refuseAsOverloaded(exchange, ThreadLocalRandom.current()), null);
       return;
     }
     execute(() -> {
       callPermits.release();
-      meter.recordIdleTime(MonotonicClock.readMs());
-      handleExchange(sender, request);
-      requestCycle(0);
-      meter.recordBusyTime(MonotonicClock.readMs());
+      adoptKeyRing();
+      if (checkGrant(sender, request)) {
+        runtime.submitExchange(sender, exchange);
+      }
     });
+  }
+
+  @Override
+  public long readMs() {
+    return MonotonicClock.readMs();
   }
 
   // Called on the loop.
 
   @Override
   public void onDatagram(ByteBuffer datagram, InetSocketAddress origin) {
-    long nowMs = MonotonicClock.readMs();
-    meter.startBacklog(nowMs);
     readCount++;
-    received.addDatagram(datagram, Endpoint.fromSocketAddress(origin), nowMs);
+    // An oversized datagram is truncated to a length that the codec rejects.
+    byte[] copy = new byte[Math.min(datagram.remaining(), Datagrams.MAX_BYTES + 1)];
+    datagram.get(datagram.position(), copy);
+    runtime.addDatagram(
+        new Request(ByteBuffer.wrap(copy), Endpoint.fromSocketAddress(origin), readMs()));
   }
 
   @Override
   public void onReadComplete() {
-    isReadUnfinished =
-        readCount >= UdpSocket.Capacity.LARGE.getMaxReadCount() && !received.isFull();
+    boolean isSocketEmpty = readCount < UdpSocket.Capacity.LARGE.getMaxReadCount();
     readCount = 0;
-    serveQueue();
+    runtime.finishRead(isSocketEmpty);
+    countSocketDrops();
   }
 
-  private void serveQueue() {
-    for (int i = 0; i < MAX_GROUP_COUNT_PER_READ && !isReadUnfinished && !received.isEmpty(); i++) {
-      received.handleGroup(MonotonicClock.readMs());
-      meter.recordBusyTime(MonotonicClock.readMs());
-    }
-    socket.flush();
-    boolean isDrained = received.isEmpty();
-    if (isDrained) {
-      // Before a pause, this is the last chance to fill the batch.
-      requestCycle(readPauseMs);
-    } else if (meter.getBacklogMs() >= node.settings.batchIntervalMs()) {
-      // A shorter backlog is one batch, which a cycle here would split into two.
-      requestCycle(0);
-    }
-    long nowMs = MonotonicClock.readMs();
-    meter.recordBusyTime(nowMs);
-    if (isDrained) {
-      meter.endBacklog();
-      if (!isReadPaused) {
-        pauseReading(nowMs);
+  @Override
+  public void openDatagram(Request received) {
+    ByteBuffer datagram = received.datagram();
+    Endpoint origin = received.origin();
+    AuthorizedExchange request;
+    try {
+      adoptKeyRing();
+      request = codec.openExchange(datagram, System.currentTimeMillis() / 1_000);
+    } catch (RejectedException e) {
+      node.metrics.getRejections().recordRejection(e, origin.toSocketAddress());
+      if (e.getRejectionCause() == RejectionCause.EXPIRED) {
+        writeDatagram(codec.sealExpiryNotice(datagram), origin.toSocketAddress());
       }
-    } else if (!isQueueTaskScheduled) {
-      // No further datagram may arrive. Unlike a plain task, a scheduled one lets a read go first.
-      isQueueTaskScheduled = true;
-      scheduleTask(
-          () -> {
-            isQueueTaskScheduled = false;
-            if (!received.isEmpty()) {
-              serveQueue();
-            }
-            isReadUnfinished = false;
-          },
-          0);
+      return;
     }
-  }
-
-  void sendReplies(List<Batch.AddressedReply> replies) {
-    meter.recordIdleTime(MonotonicClock.readMs());
-    for (Batch.AddressedReply addressed : replies) {
-      Refusal refusal = addressed.reply().refusal();
-      if (refusal != null && refusal.reason() == RefusalReason.NO_SOURCE) {
-        meter.recordShortage();
-      }
-      sendReply((ClientSender) addressed.recipient(), addressed.reply(), addressed.datagram());
+    var sender = new DatagramSender(request.getCredential(), origin, datagram.remaining());
+    node.metrics.exchanges.incrementCount(request.getExchange().purpose());
+    if (checkGrant(sender, request)) {
+      runtime.handleExchange(sender, request.getExchange());
     }
-    socket.flush();
-    meter.recordBusyTime(MonotonicClock.readMs());
   }
 
   /** Returns null for a recipient that is not answered with a datagram. */
@@ -271,103 +215,16 @@ final class ServingThread implements UdpSocket.Receiver {
     return datagram;
   }
 
-  /** All threads of a node resume together, so replication handles their batches in one wake-up. */
-  private void pauseReading(long nowMs) {
-    long resumeMs = nowMs + readPauseMs - nowMs % readPauseMs;
-    isReadPaused = true;
-    socket.setReading(false);
-    scheduleTask(
-        () -> {
-          long resumedMs = MonotonicClock.readMs();
-          meter.recordIdleTime(Math.min(resumedMs, resumeMs + TIMER_TOLERANCE_MS));
-          meter.recordBusyTime(resumedMs);
-          isReadPaused = false;
-          socket.setReading(true);
-        },
-        resumeMs - nowMs);
-  }
-
-  private void prefetchMembers(long[] peerIds, int count) {
-    for (ShardLeader leader : leaders.values()) {
-      leader.prefetchMembers(peerIds, count);
-    }
-  }
-
-  private void handleDatagram(ByteBuffer datagram, Endpoint origin) {
-    AuthorizedExchange request;
-    try {
-      adoptKeyRing();
-      request = codec.openExchange(datagram, System.currentTimeMillis() / 1_000);
-    } catch (RejectedException e) {
-      node.metrics.getRejections().recordRejection(e, origin.toSocketAddress());
-      if (e.getRejectionCause() == RejectionCause.EXPIRED) {
-        writeDatagram(codec.sealExpiryNotice(datagram), origin.toSocketAddress());
-      }
-      return;
-    }
-    var sender = new DatagramSender(request.getCredential(), origin, datagram.remaining());
-    handleExchange(sender, request);
-  }
-
-  private void handleExchange(ClientSender sender, AuthorizedExchange request) {
-    Exchange exchange = request.getExchange();
-    node.metrics.exchanges.incrementCount(exchange.purpose());
-    adoptKeyRing();
-    Refusal denial =
-        grants.findRefusal(
-            request, node.policy.withdrawnTitleIds(), System.currentTimeMillis() / 1_000);
-    Reply refusal =
-        denial != null
-            ? Reply.refuse(exchange, denial, null)
-            : dispatchExchange(sender, exchange, MonotonicClock.readMs());
-    if (refusal == null) {
-      meter.recordAdmission(exchange.purpose());
-    } else {
-      meter.recordRefusal();
-      sendReply(sender, refusal, sealReply(sender, refusal));
-    }
-  }
-
-  private @Nullable Reply dispatchExchange(ClientSender sender, Exchange exchange, long nowMs) {
-    ShardLeader leader = findLeader(exchange.shardId());
-    if (leader == null || leader.isStalled(nowMs)) {
-      // A hint costs as much as a refusal, and would bring the join back at once.
-      Refusal refusal =
-          exchange.purpose() == Purpose.JOIN ? saturation.findMisdirectedJoinRefusal() : null;
-      return refusal == null
-          ? node.refuseAsNonLeader(exchange)
-          : Reply.refuse(exchange, refusal, null);
-    }
-    // Every join of a split title comes to its home shard first. A redirect costs as much as a
-    // refusal and adds no member, so it is not shed.
-    Reply redirect = leader.redirectJoin(sender, exchange);
-    if (redirect != null) {
-      return redirect;
-    }
-    if (leader.isBacklogged(nowMs)) {
-      return refuseAsOverloaded(exchange);
-    }
-    Refusal refusal = saturation.findRefusal(exchange.purpose(), sender.getPeerId());
-    if (refusal == null) {
-      refusal = node.admitExchange(exchange.purpose(), nowMs);
-    }
-    return refusal == null
-        ? leader.handleExchange(sender, exchange, nowMs)
-        : Reply.refuse(exchange, refusal, null);
-  }
-
-  private static Reply refuseAsOverloaded(Exchange exchange) {
-    Refusal refusal =
-        AdmissionController.createRefusal(exchange.purpose(), ThreadLocalRandom.current());
-    return Reply.refuse(exchange, refusal, null);
-  }
-
-  private void sendReply(ClientSender recipient, Reply reply, byte @Nullable [] sealed) {
+  @Override
+  public void sendReply(Sender recipient, Reply reply, byte @Nullable [] sealed) {
     node.metrics.recordReply(reply);
-    switch (recipient) {
+    switch ((ClientSender) recipient) {
       case FutureSender sender -> sender.completeReply(reply);
       case DatagramSender sender -> {
-        ByteBuffer datagram = ByteBuffer.wrap(Objects.requireNonNull(sealed));
+        ByteBuffer datagram =
+            sealed == null
+                ? codec.sealReply(sender.getPeerId(), sender.getSessionKey(), reply)
+                : ByteBuffer.wrap(sealed);
         if (datagram.remaining() > Datagrams.MAX_AMPLIFICATION * sender.requestLength) {
           node.metrics.drops.incrementCount(DropCause.OVERSIZED);
         } else {
@@ -377,15 +234,42 @@ final class ServingThread implements UdpSocket.Receiver {
     }
   }
 
+  @Override
+  public void flush() {
+    socket.flush();
+  }
+
+  @Override
+  public void setReading(boolean isReading) {
+    socket.setReading(isReading);
+  }
+
+  /** Unlike a plain task, one that is scheduled without a delay lets a read go first. */
+  @Override
+  public void scheduleTask(Runnable task, long delayMs) {
+    loop.schedule(task, delayMs, TimeUnit.MILLISECONDS)
+        .addListener(result -> {
+          if (!result.isSuccess() && !result.isCancelled()) {
+            LOGGER.error("A timer of a serving thread failed", result.cause());
+          }
+        });
+  }
+
+  /** Returns whether the runtime may see {@code request}. If not, it has been refused. */
+  private boolean checkGrant(ClientSender sender, AuthorizedExchange request) {
+    Refusal denial =
+        grants.findRefusal(
+            request, node.context.policy.withdrawnTitleIds(), System.currentTimeMillis() / 1_000);
+    if (denial != null) {
+      sendReply(sender, Reply.refuse(request.getExchange(), denial, null), null);
+    }
+    return denial == null;
+  }
+
   private void writeDatagram(ByteBuffer datagram, InetSocketAddress recipient) {
     if (!socket.write(datagram, recipient)) {
       node.metrics.drops.incrementCount(DropCause.SEND_QUEUE_FULL);
     }
-  }
-
-  private @Nullable ShardLeader findLeader(int shardId) {
-    ShardLeader leader = leaders.get(shardId);
-    return leader != null && leader.isServing() ? leader : null;
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -397,40 +281,8 @@ final class ServingThread implements UdpSocket.Receiver {
     }
   }
 
-  /** Runs a cycle now if one is due within {@code maxAdvanceMs}, else schedules it. */
-  private void requestCycle(int maxAdvanceMs) {
-    long nowMs = MonotonicClock.readMs();
-    int intervalMs = node.settings.batchIntervalMs() * saturation.getBatchFactor();
-    long delayMs = lastCycleMs + intervalMs - nowMs;
-    if (delayMs <= maxAdvanceMs) {
-      runCycle(nowMs);
-    } else if (!isCycleScheduled) {
-      isCycleScheduled = true;
-      scheduleTask(
-          () -> {
-            isCycleScheduled = false;
-            runCycle(MonotonicClock.readMs());
-          },
-          delayMs);
-    }
-  }
-
-  private void runIdleTimer() {
-    isIdleTimerRunning = !leaders.isEmpty();
-    if (isIdleTimerRunning) {
-      long nowMs = MonotonicClock.readMs();
-      if (nowMs - lastCycleMs >= IDLE_CYCLE_MS) {
-        runCycle(nowMs);
-      }
-      scheduleTask(this::runIdleTimer, lastCycleMs + IDLE_CYCLE_MS - nowMs);
-    }
-  }
-
-  private void runCycle(long nowMs) {
-    lastCycleMs = nowMs;
-    for (ShardLeader leader : leaders.values()) {
-      leader.runCycle(nowMs);
-    }
+  private void countSocketDrops() {
+    long nowMs = readMs();
     if (nowMs - dropsCountedMs >= 1_000) {
       dropsCountedMs = nowMs;
       int drops = socket.getDropCount();
@@ -438,14 +290,5 @@ final class ServingThread implements UdpSocket.Receiver {
           DropCause.RECEIVE_BUFFER_FULL, Integer.toUnsignedLong(drops - countedDrops));
       countedDrops = drops;
     }
-  }
-
-  private void scheduleTask(Runnable task, long delayMs) {
-    loop.schedule(task, delayMs, TimeUnit.MILLISECONDS)
-        .addListener(result -> {
-          if (!result.isSuccess() && !result.isCancelled()) {
-            LOGGER.error("A timer of a serving thread failed", result.cause());
-          }
-        });
   }
 }

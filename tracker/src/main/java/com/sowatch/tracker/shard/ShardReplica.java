@@ -1,7 +1,8 @@
 package com.sowatch.tracker.shard;
 
-import com.sowatch.core.Shard;
 import com.sowatch.core.ShardObserver;
+import com.sowatch.core.runtime.ShardLeader;
+import com.sowatch.core.runtime.ShardLog;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.StateMachine;
@@ -9,9 +10,10 @@ import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.util.Objects;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +26,6 @@ final class ShardReplica implements StateMachine {
 
   final int shardId;
   private final int nodeId;
-  private final NodeState node;
   private final ServingThread thread;
   private final ShardObserver observer;
   private final ShardTable table = new ShardTable();
@@ -32,11 +33,9 @@ final class ShardReplica implements StateMachine {
   /** Incomplete while the group is starting, during which this node may already be elected. */
   private final CompletableFuture<Replica> replica = new CompletableFuture<>();
 
-  ShardReplica(
-      int shardId, int nodeId, NodeState node, ServingThread thread, ShardObserver observer) {
+  ShardReplica(int shardId, int nodeId, ServingThread thread, ShardObserver observer) {
     this.shardId = shardId;
     this.nodeId = nodeId;
-    this.node = node;
     this.thread = thread;
     this.observer = observer;
   }
@@ -70,29 +69,61 @@ final class ShardReplica implements StateMachine {
   @Override
   public void onLeaderStart(long term) {
     long startMs = MonotonicClock.readMs();
-    Shard shard =
-        new Shard(
+    ShardLeader leader =
+        thread.runtime.createLeader(
             shardId,
             term,
             table,
-            node.topology,
-            Objects.requireNonNull(node.routing),
+            new TermLog(term),
             new ShardAuthenticator(thread),
             observer,
-            new SplittableRandom(),
-            startMs);
+            new SplittableRandom());
     LOGGER.info(
         "Leading shard {} in term {}; loaded {} records in {} ms",
         shardId,
         term,
         table.getRecordCount(),
         MonotonicClock.readMs() - startMs);
-    thread.startLeadership(new ShardLeader(shardId, term, shard, replica, node, thread));
+    thread.execute(() -> thread.runtime.startLeadership(leader));
   }
 
   @Override
   public void onLeaderStop() {
     LOGGER.info("No longer leading shard {}", shardId);
     thread.stopLeadership(shardId);
+  }
+
+  private final class TermLog implements ShardLog {
+    private final long term;
+
+    TermLog(long term) {
+      this.term = term;
+    }
+
+    @Override
+    public boolean isStarted() {
+      return replica.isDone();
+    }
+
+    @Override
+    public void proposeRecords(byte[] records, Consumer<Boolean> callback) {
+      List<byte[]> entries = ShardTable.splitRecords(records, Replica.MAX_ENTRY_BYTES);
+      // Entries commit in order and without a gap, so only the outcome of the last one matters.
+      for (byte[] entry : entries.subList(0, entries.size() - 1)) {
+        replica.join().propose(entry, term, _ -> {});
+      }
+      replica
+          .join()
+          .propose(
+              entries.getLast(),
+              term,
+              isCommitted -> thread.execute(() -> callback.accept(isCommitted)));
+    }
+
+    @Override
+    public void stepDown(RuntimeException failure) {
+      LOGGER.error("Shard {} failed in term {}; giving up leadership", shardId, term, failure);
+      replica.join().stepDown(term);
+    }
   }
 }

@@ -84,7 +84,7 @@ final class DataPlaneCluster implements ShardObserver, AutoCloseable {
       DataPlane dataPlane = DataPlane.start(nodeId, settings, keyRing, _ -> this);
       ReplicationHost host = ReplicationHost.start(hostSettings);
       HttpService http = new HttpService(ANY_LOOPBACK_PORT, tls, _ -> null);
-      ((ExchangeHandler) dataPlane.createExchangeHandler(host.getMessenger())).addRoutes(http);
+      dataPlane.createExchangeHandler(host.getMessenger()).addRoutes(http);
       http.start();
       nodes.put(nodeId, new Node(nodeId, host, dataPlane, http));
     }

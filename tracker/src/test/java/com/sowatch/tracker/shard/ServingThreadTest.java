@@ -3,6 +3,7 @@ package com.sowatch.tracker.shard;
 import static com.sowatch.tracker.shard.DataPlaneCluster.ANY_LOOPBACK_PORT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.core.runtime.ShardRuntime;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectionCause;
 import com.sowatch.source.net.UdpSocket;
@@ -53,7 +54,7 @@ class ServingThreadTest {
 
   @Test
   void handlesDatagramsOnceQueueIsFull() throws Exception {
-    assertThat(countDequeuedAfterReads(DatagramQueue.CAPACITY)).isPositive();
+    assertThat(countDequeuedAfterReads(ShardRuntime.QUEUE_CAPACITY)).isPositive();
   }
 
   /** The datagrams are malformed, so each one that is handled counts as a rejection. */

@@ -1,28 +1,34 @@
-package com.sowatch.tracker.shard;
+package com.sowatch.core.runtime;
 
-import static com.sowatch.tracker.shard.DatagramQueue.CAPACITY;
-import static com.sowatch.tracker.shard.DatagramQueue.GROUP_SIZE;
-import static com.sowatch.tracker.shard.DatagramQueue.MAX_FIFO_DELAY_MS;
+import static com.sowatch.core.runtime.DatagramQueue.CAPACITY;
+import static com.sowatch.core.runtime.DatagramQueue.GROUP_SIZE;
+import static com.sowatch.core.runtime.DatagramQueue.MAX_FIFO_DELAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Timing;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class DatagramQueueTest {
-  private static final Endpoint ORIGIN = Endpoint.fromIpv4(1, 1);
+  private record TestDatagram(int index, long receivedMs) implements ReceivedDatagram {
+    @Override
+    public long getClaimedPeerId() {
+      return index;
+    }
+
+    @Override
+    public long getReceivedMs() {
+      return receivedMs;
+    }
+  }
 
   private final List<Integer> handledIndexes = new ArrayList<>();
   private int discardedCount;
-  private final DatagramQueue queue =
-      new DatagramQueue(
-          (_, _) -> {},
-          (datagram, _) -> handledIndexes.add(datagram.getInt()),
-          () -> discardedCount++);
+  private final DatagramQueue<TestDatagram> queue =
+      new DatagramQueue<>(
+          (_, _) -> {}, datagram -> handledIndexes.add(datagram.index()), () -> discardedCount++);
 
   @Test
   void keepsOrderWhileDelayIsShort() {
@@ -68,10 +74,8 @@ class DatagramQueueTest {
   }
 
   private void addDatagrams(int startIndex, int endIndex, long nowMs) {
-    // One buffer, as from a socket.
-    ByteBuffer datagram = ByteBuffer.allocate(Integer.BYTES);
     for (int index = startIndex; index < endIndex; index++) {
-      queue.addDatagram(datagram.putInt(0, index), ORIGIN, nowMs);
+      queue.addDatagram(new TestDatagram(index, nowMs));
     }
   }
 

@@ -1,6 +1,5 @@
-package com.sowatch.tracker.shard;
+package com.sowatch.core.runtime;
 
-import com.sowatch.core.AdmissionController;
 import com.sowatch.protocol.Hashing;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Refusal;

@@ -1,31 +1,22 @@
-package com.sowatch.tracker.shard;
+package com.sowatch.core.runtime;
 
 import com.sowatch.core.Batch;
+import com.sowatch.core.Sender;
 import com.sowatch.core.Shard;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.routing.RoutingTable;
-import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Reply;
-import com.sowatch.replication.Replica;
-import com.sowatch.source.runtime.MonotonicClock;
-import com.sowatch.tracker.shard.DataPlaneMetrics.DropCause;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One term of a shard's leader: it feeds exchanges to the {@link Shard}, proposes its batches, and
- * sends their replies once they commit. Confined to the serving thread.
+ * sends their replies once they commit. Confined to its runtime's thread.
  */
-final class ShardLeader {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ShardLeader.class);
-
+public final class ShardLeader {
   /** A batch that takes this long to commit means a slow disk or a lost quorum. */
   private static final int MAX_COMMIT_DELAY_MS = 1_000;
 
@@ -38,38 +29,35 @@ final class ShardLeader {
   private record PendingBatch(Batch batch, long proposedMs) {}
 
   final int shardId;
-  private final long term;
+
+  /** Since the runtime last published its load. */
+  int exchangeCount;
+
   private final Shard shard;
-  private final CompletableFuture<Replica> replica;
-  private final NodeState node;
-  private final ServingThread thread;
+  private final ShardLog log;
+  private final ShardRuntime<?> runtime;
+  private final NodeContext node;
   private final Queue<PendingBatch> pendingBatches = new ArrayDeque<>();
   private long pendingBytes;
-  private long committedMs = MonotonicClock.readMs();
+  private long committedMs;
   private int batchExchangeCount;
   private @Nullable RoutingTable appliedRouting;
   private @Nullable ShardPolicy appliedPolicy;
   private boolean isEnded;
 
-  ShardLeader(
-      int shardId,
-      long term,
-      Shard shard,
-      CompletableFuture<Replica> replica,
-      NodeState node,
-      ServingThread thread) {
+  ShardLeader(int shardId, Shard shard, ShardLog log, ShardRuntime<?> runtime, long nowMs) {
     this.shardId = shardId;
-    this.term = term;
     this.shard = shard;
-    this.replica = replica;
-    this.node = node;
-    this.thread = thread;
+    this.log = log;
+    this.runtime = runtime;
+    node = runtime.node;
+    committedMs = nowMs;
   }
 
   /** Returns whether the group has started and the routing table has the shard. */
   boolean isServing() {
     return !isEnded
-        && replica.isDone()
+        && log.isStarted()
         && appliedRouting != null
         && shardId < appliedRouting.directory().getShardCount();
   }
@@ -95,7 +83,7 @@ final class ShardLeader {
   }
 
   /** Returns a refusal to send at once, or null if any reply follows a commit. */
-  @Nullable Reply handleExchange(ClientSender sender, Exchange exchange, long nowMs) {
+  @Nullable Reply handleExchange(Sender sender, Exchange exchange, long nowMs) {
     try {
       Reply refusal = shard.handleExchange(sender, exchange, nowMs);
       if (++batchExchangeCount >= MAX_BATCH_EXCHANGE_COUNT) {
@@ -109,18 +97,18 @@ final class ShardLeader {
   }
 
   /** See {@link Shard#redirectJoin}. */
-  @Nullable Reply redirectJoin(ClientSender sender, Exchange exchange) {
+  @Nullable Reply redirectJoin(Sender sender, Exchange exchange) {
     return shard.redirectJoin(sender, exchange);
   }
 
-  /** Takes up the control plane's changes, runs the shard's timers and proposes a batch. */
+  /** Applies the control plane's changes, runs the shard's timers and proposes a batch. */
   void runCycle(long nowMs) {
     if (isEnded) {
       return;
     }
     try {
-      applyNodeState();
-      if (replica.isDone() && !isBacklogged(nowMs)) {
+      applyNodeContext();
+      if (log.isStarted() && !isBacklogged(nowMs)) {
         shard.tick(nowMs);
         proposeBatch(nowMs);
       }
@@ -129,22 +117,23 @@ final class ShardLeader {
     }
   }
 
-  <T> T callShard(ShardFunction<T> function) {
-    applyNodeState();
-    return function.apply(shard, MonotonicClock.readMs());
+  /** Runs {@code function} on the working state, which may be uncommitted. */
+  public <T> T callShard(ShardFunction<T> function) {
+    applyNodeContext();
+    return function.apply(shard, runtime.scheduler.readMs());
   }
 
   /** Discards the replies that have not committed. Their clients retransmit. */
   void endTerm() {
     isEnded = true;
     for (PendingBatch pending : pendingBatches) {
-      node.metrics.drops.addCount(DropCause.UNCOMMITTED, pending.batch().replies().size());
+      runtime.observer.onRepliesDiscarded(pending.batch().replies().size());
     }
     pendingBatches.clear();
   }
 
   @SuppressWarnings("ReferenceEquality") // Comparing by value would cost a scan in every cycle.
-  private void applyNodeState() {
+  private void applyNodeContext() {
     shard.setTopology(node.topology);
     appliedRouting = Objects.requireNonNull(node.routing);
     shard.setRouting(appliedRouting);
@@ -158,22 +147,11 @@ final class ShardLeader {
   private void proposeBatch(long nowMs) {
     batchExchangeCount = 0;
     Batch batch = shard.sealBatch();
-    if (batch == null) {
-      return;
+    if (batch != null) {
+      pendingBatches.add(new PendingBatch(batch, nowMs));
+      pendingBytes += batch.records().length;
+      log.proposeRecords(batch.records(), this::completeBatch);
     }
-    pendingBatches.add(new PendingBatch(batch, nowMs));
-    pendingBytes += batch.records().length;
-    List<byte[]> entries = ShardTable.splitRecords(batch.records(), Replica.MAX_ENTRY_BYTES);
-    // Entries commit in order and without a gap, so only the outcome of the last one matters.
-    for (byte[] entry : entries.subList(0, entries.size() - 1)) {
-      replica.join().propose(entry, term, _ -> {});
-    }
-    replica
-        .join()
-        .propose(
-            entries.getLast(),
-            term,
-            isCommitted -> thread.execute(() -> completeBatch(isCommitted)));
   }
 
   private void completeBatch(boolean isCommitted) {
@@ -181,23 +159,21 @@ final class ShardLeader {
       endTerm();
       return;
     }
-    PendingBatch pending = pendingBatches.remove();
-    Batch batch = pending.batch();
+    Batch batch = pendingBatches.remove().batch();
     pendingBytes -= batch.records().length;
-    long nowMs = MonotonicClock.readMs();
+    long nowMs = runtime.scheduler.readMs();
     committedMs = nowMs;
     if (batch.isDeliverable(nowMs)) {
-      thread.sendReplies(batch.replies());
-      node.metrics.recordBatch(batch.replies().size(), nowMs - batch.openedMs());
+      runtime.sendReplies(batch.replies());
+      runtime.observer.onRepliesSent(batch.replies().size(), nowMs - batch.openedMs());
     } else {
-      node.metrics.drops.addCount(DropCause.UNCOMMITTED, batch.replies().size());
+      runtime.observer.onRepliesDiscarded(batch.replies().size());
     }
   }
 
   /** The working state may be half changed. The next leader rebuilds it from committed records. */
   private void abandonTerm(RuntimeException failure) {
-    LOGGER.error("Shard {} failed in term {}; giving up leadership", shardId, term, failure);
     endTerm();
-    replica.join().stepDown(term);
+    log.stepDown(failure);
   }
 }

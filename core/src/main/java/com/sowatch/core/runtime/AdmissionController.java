@@ -1,4 +1,4 @@
-package com.sowatch.core;
+package com.sowatch.core.runtime;
 
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Refusal;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * on one token bucket, and each is refused below its own level, so heartbeats are shed last. Joins
  * are shed first, by a second bucket that fills more slowly. Not thread-safe.
  */
-public final class AdmissionController {
+final class AdmissionController {
   /** A join commits the tracker to a stream of heartbeats, which arrive only seconds later. */
   private static final int JOIN_COST = 2;
 
@@ -30,7 +30,7 @@ public final class AdmissionController {
   private double joinLevel = CAPACITY_SECONDS;
   private long refilledMs;
 
-  public AdmissionController(double exchangesPerSecond, RandomGenerator random, long nowMs) {
+  AdmissionController(double exchangesPerSecond, RandomGenerator random, long nowMs) {
     if (!(exchangesPerSecond > 0)) {
       throw new IllegalArgumentException(
           "exchangesPerSecond is " + exchangesPerSecond + "; expected a positive number");
@@ -41,7 +41,7 @@ public final class AdmissionController {
   }
 
   /** Returns null if the exchange is admitted, else its refusal, with a jittered retry time. */
-  public @Nullable Refusal admitExchange(Purpose purpose, long nowMs) {
+  @Nullable Refusal admitExchange(Purpose purpose, long nowMs) {
     double elapsedSeconds = (nowMs - refilledMs) / 1_000.0;
     level = Math.min(CAPACITY_SECONDS, level + elapsedSeconds);
     joinLevel = Math.min(CAPACITY_SECONDS, joinLevel + JOIN_SHARE * elapsedSeconds);
@@ -64,7 +64,7 @@ public final class AdmissionController {
   }
 
   /** Returns OVERLOADED with a jittered retry time, which is short only if a piece may be due. */
-  public static Refusal createRefusal(Purpose purpose, RandomGenerator random) {
+  static Refusal createRefusal(Purpose purpose, RandomGenerator random) {
     int minRetryMs =
         switch (purpose) {
           case JOIN -> 2_000;

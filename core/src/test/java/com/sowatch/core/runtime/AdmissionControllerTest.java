@@ -1,4 +1,4 @@
-package com.sowatch.core;
+package com.sowatch.core.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,7 +1,7 @@
-package com.sowatch.tracker.shard;
+package com.sowatch.core.runtime;
 
 import com.sowatch.protocol.Purpose;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntConsumer;
 
 /**
  * The recent load of one serving thread, as exponential averages. Confined to the thread.
@@ -27,7 +27,7 @@ final class LoadMeter {
   /** Keeps a few slow exchanges, such as the first ones of a process, from setting the cost. */
   private static final int MIN_WORK = 200;
 
-  private final LongAdder busyMs;
+  private final IntConsumer busyListener;
   private double utilization;
   private double sustainedUtilization;
   private double peakUtilization;
@@ -42,8 +42,8 @@ final class LoadMeter {
   private boolean hasBacklog;
   private long backlogMs;
 
-  LoadMeter(LongAdder busyMs, long nowMs) {
-    this.busyMs = busyMs;
+  LoadMeter(IntConsumer busyListener, long nowMs) {
+    this.busyListener = busyListener;
     recordedMs = nowMs;
   }
 
@@ -60,7 +60,7 @@ final class LoadMeter {
     if (endMs > recordedMs) {
       int stepMs = (int) Math.min(endMs - recordedMs, MAX_STEP_MS);
       updateAverages(1, stepMs);
-      busyMs.add(stepMs);
+      busyListener.accept(stepMs);
       backlogMs += hasBacklog ? stepMs : 0;
       recordedMs = endMs;
     }

@@ -1,4 +1,4 @@
-package com.sowatch.tracker.shard;
+package com.sowatch.core.runtime;
 
 import com.sowatch.core.Shard;
 

@@ -1,4 +1,4 @@
-package com.sowatch.tracker.shard;
+package com.sowatch.core.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,7 +24,7 @@ class SaturationDetectorTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final LongAdder busyMs = new LongAdder();
-  private final LoadMeter meter = new LoadMeter(busyMs, 0);
+  private final LoadMeter meter = new LoadMeter(busyMs::add, 0);
   private final SaturationDetector detector = new SaturationDetector(meter, random);
   private final Queue<Request> queue = new ArrayDeque<>();
   private final int[] memberCountsByPhase = new int[HEARTBEAT_INTERVAL_MS];

@@ -1,0 +1,23 @@
+package com.sowatch.core.runtime;
+
+import com.sowatch.core.Sender;
+import com.sowatch.protocol.Reply;
+import org.jspecify.annotations.Nullable;
+
+/** The socket of a {@link ShardRuntime}, and its codec. */
+public interface ClientTransport<D extends ReceivedDatagram> {
+  /** Authenticates {@code datagram} and passes it to {@link ShardRuntime#handleExchange}. */
+  void openDatagram(D datagram);
+
+  /**
+   * Sends {@code reply} by the next {@link #flush}.
+   *
+   * @param sealed its datagram, if the shard has already sealed it
+   */
+  void sendReply(Sender recipient, Reply reply, byte @Nullable [] sealed);
+
+  default void flush() {}
+
+  /** While reading is off, datagrams wait in the receive buffer. */
+  void setReading(boolean isReading);
+}

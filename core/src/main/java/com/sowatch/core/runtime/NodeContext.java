@@ -1,0 +1,89 @@
+package com.sowatch.core.runtime;
+
+import com.sowatch.alto.MapTopology;
+import com.sowatch.alto.Topology;
+import com.sowatch.core.ShardPolicy;
+import com.sowatch.core.routing.RoutingTable;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.Refusal;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Route;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the runtimes of one tracker share. Thread-safe. Leaders apply a change within 100 ms. */
+public final class NodeContext {
+  /** What this tracker knows about the leaders of shards. */
+  @FunctionalInterface
+  public interface LeaderHints {
+    /**
+     * Returns the leader's endpoint; this tracker's if its replica knows no leader, which tells the
+     * client to wait; or null if it has no replica.
+     */
+    @Nullable Endpoint findLeaderEndpoint(int shardId);
+  }
+
+  private static final int NOT_LEADER_RETRY_MS = 150;
+
+  public volatile Topology topology = MapTopology.EMPTY;
+  public volatile ShardPolicy policy = ShardPolicy.DEFAULT;
+  public volatile @Nullable RoutingTable routing;
+
+  final int batchIntervalMs;
+  private final LeaderHints hints;
+  private volatile @Nullable AdmissionController admission;
+
+  /** A shard proposes at most one batch in {@code batchIntervalMs}, unless it is very busy. */
+  public NodeContext(int batchIntervalMs, LeaderHints hints) {
+    this.batchIntervalMs = batchIntervalMs;
+    this.hints = hints;
+  }
+
+  /**
+   * Sets a fixed limit for the whole tracker. Shards are loaded unevenly, so a fixed share for each
+   * thread would refuse exchanges below that limit.
+   */
+  public void limitAdmission(double exchangesPerSecond, RandomGenerator random, long nowMs) {
+    admission = new AdmissionController(exchangesPerSecond, random, nowMs);
+  }
+
+  /** Returns NOT_LEADER, with the shard's route if this tracker knows one. */
+  public Reply refuseAsNonLeader(Exchange exchange) {
+    var refusal = new Refusal(RefusalReason.NOT_LEADER, NOT_LEADER_RETRY_MS);
+    return Reply.refuse(exchange, refusal, findRoute(exchange.shardId()));
+  }
+
+  @Nullable Refusal admitExchange(Purpose purpose, long nowMs) {
+    AdmissionController controller = admission;
+    if (controller == null) {
+      return null;
+    }
+    synchronized (controller) {
+      return controller.admitExchange(purpose, nowMs);
+    }
+  }
+
+  private @Nullable Route findRoute(int shardId) {
+    RoutingTable table = routing;
+    if (table == null || shardId >= table.directory().getShardCount()) {
+      return null;
+    }
+    Route route = table.directory().getRoute(shardId);
+    Endpoint hint = hints.findLeaderEndpoint(shardId);
+    if (hint == null) {
+      return route;
+    }
+    List<Endpoint> endpoints =
+        Stream.concat(Stream.of(hint), route.replicas().stream())
+            .distinct()
+            .limit(Limits.MAX_REPLICA_COUNT)
+            .toList();
+    return new Route(shardId, route.routingVersion(), route.shardCount(), endpoints);
+  }
+}

@@ -1,0 +1,10 @@
+package com.sowatch.core.runtime;
+
+/** The clock and the timers of a {@link ShardRuntime}'s thread. */
+public interface Scheduler {
+  /** Returns the time of a monotonic clock. */
+  long readMs();
+
+  /** Runs {@code task} on the thread after {@code delayMs}, and after any read that is due. */
+  void scheduleTask(Runnable task, long delayMs);
+}

@@ -1,0 +1,340 @@
+package com.sowatch.core.runtime;
+
+import com.sowatch.core.Authenticator;
+import com.sowatch.core.Batch;
+import com.sowatch.core.Sender;
+import com.sowatch.core.Shard;
+import com.sowatch.core.ShardObserver;
+import com.sowatch.core.table.ShardTable;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.Refusal;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The logic of one serving thread: its queue of datagrams, admission, and the shards that it leads.
+ * Methods are for that thread unless they say otherwise.
+ *
+ * <p>A reply waits for its batch anyway, so the thread does not wake for each datagram. It drains
+ * the socket, proposes a batch, and leaves the socket unread until the next batch is due.
+ */
+public final class ShardRuntime<D extends ReceivedDatagram> {
+  /** The most datagrams that wait in the queue. */
+  public static final int QUEUE_CAPACITY = DatagramQueue.CAPACITY;
+
+  private static final int IDLE_CYCLE_MS = 100;
+  private static final int LOAD_PERIOD_MS = 1_000;
+
+  /** A timer that fires later than this has waited for a processor. */
+  private static final int TIMER_TOLERANCE_MS = 2;
+
+  /**
+   * The socket is read again, and commits are handled, after this many groups of datagrams. A full
+   * read is longer, so an empty queue implies an empty socket.
+   */
+  private static final int MAX_GROUP_COUNT_PER_READ = 4;
+
+  final NodeContext node;
+  final Scheduler scheduler;
+  final RuntimeObserver observer;
+  private final ClientTransport<D> transport;
+  private final RandomGenerator random;
+  private final int readPauseMs;
+  private final LoadMeter meter;
+  private final SaturationDetector saturation;
+  private final DatagramQueue<D> received;
+  private final Map<Integer, ShardLeader> leaders = new ConcurrentHashMap<>();
+  private volatile ThreadLoad load = ThreadLoad.IDLE;
+  private long loadPublishedMs;
+  private long lastCycleMs;
+  private boolean isCycleScheduled;
+  private boolean isIdleTimerRunning;
+  private boolean isReadPaused;
+  private boolean isQueueTaskScheduled;
+
+  /** The queue holds more of a burst than the receive buffer, so reading goes before handling. */
+  private boolean isReadUnfinished;
+
+  /** {@code maxReadPauseMs} is how long the receive buffer lasts under the highest load. */
+  public ShardRuntime(
+      NodeContext node,
+      Scheduler scheduler,
+      ClientTransport<D> transport,
+      int maxReadPauseMs,
+      RuntimeObserver observer,
+      RandomGenerator random) {
+    this.node = node;
+    this.scheduler = scheduler;
+    this.transport = transport;
+    this.observer = observer;
+    this.random = random;
+    readPauseMs = Math.clamp(maxReadPauseMs, 1, node.batchIntervalMs);
+    lastCycleMs = scheduler.readMs();
+    meter = new LoadMeter(observer::onBusy, lastCycleMs);
+    saturation = new SaturationDetector(meter, random);
+    received =
+        new DatagramQueue<>(
+            this::prefetchMembers, transport::openDatagram, observer::onDatagramDiscarded);
+  }
+
+  /**
+   * Builds the leader of {@code term} from {@code table}, for {@link #startLeadership}. That is
+   * slow, so any thread may call it.
+   */
+  public ShardLeader createLeader(
+      int shardId,
+      long term,
+      ShardTable table,
+      ShardLog log,
+      Authenticator authenticator,
+      ShardObserver shardObserver,
+      RandomGenerator shardRandom) {
+    long nowMs = scheduler.readMs();
+    Shard shard =
+        new Shard(
+            shardId,
+            term,
+            table,
+            node.topology,
+            Objects.requireNonNull(node.routing),
+            authenticator,
+            shardObserver,
+            shardRandom,
+            nowMs);
+    return new ShardLeader(shardId, shard, log, this, nowMs);
+  }
+
+  /** Ends any earlier term of the leader's shard. */
+  public void startLeadership(ShardLeader leader) {
+    stopLeadership(leader.shardId);
+    leaders.put(leader.shardId, leader);
+    long nowMs = scheduler.readMs();
+    if (leaders.size() == 1) {
+      loadPublishedMs = nowMs;
+    }
+    runCycle(nowMs);
+    if (!isIdleTimerRunning) {
+      runIdleTimer();
+    }
+  }
+
+  public void stopLeadership(int shardId) {
+    ShardLeader leader = leaders.remove(shardId);
+    if (leader != null) {
+      leader.endTerm();
+    }
+    if (leaders.isEmpty()) {
+      load = ThreadLoad.IDLE;
+    }
+  }
+
+  /** Returns the shard's leader if it is serving here. */
+  public @Nullable ShardLeader findLeader(int shardId) {
+    ShardLeader leader = leaders.get(shardId);
+    return leader != null && leader.isServing() ? leader : null;
+  }
+
+  /** May be called from any thread. */
+  public Set<Integer> getLedShardIds() {
+    return leaders.keySet();
+  }
+
+  /** May be called from any thread. */
+  public ThreadLoad getLoad() {
+    return load;
+  }
+
+  /** Queues a datagram of the current read. */
+  public void addDatagram(D datagram) {
+    meter.startBacklog(datagram.getReceivedMs());
+    received.addDatagram(datagram);
+  }
+
+  /** Ends a read, which may have left datagrams in the socket. */
+  public void finishRead(boolean isSocketEmpty) {
+    isReadUnfinished = !isSocketEmpty && !received.isFull();
+    serveQueue();
+  }
+
+  /** Handles an authenticated exchange that did not arrive as a datagram. */
+  public void submitExchange(Sender sender, Exchange exchange) {
+    meter.recordIdleTime(scheduler.readMs());
+    handleExchange(sender, exchange);
+    requestCycle(0);
+    meter.recordBusyTime(scheduler.readMs());
+  }
+
+  /** Handles an authenticated exchange, during {@link ClientTransport#openDatagram}. */
+  public void handleExchange(Sender sender, Exchange exchange) {
+    Reply refusal = dispatchExchange(sender, exchange, scheduler.readMs());
+    if (refusal == null) {
+      meter.recordAdmission(exchange.purpose());
+    } else {
+      meter.recordRefusal();
+      transport.sendReply(sender, refusal, null);
+    }
+  }
+
+  /** Returns OVERLOADED with a jittered retry time. */
+  public static Reply refuseAsOverloaded(Exchange exchange, RandomGenerator random) {
+    return Reply.refuse(
+        exchange, AdmissionController.createRefusal(exchange.purpose(), random), null);
+  }
+
+  void sendReplies(Iterable<Batch.AddressedReply> replies) {
+    meter.recordIdleTime(scheduler.readMs());
+    for (Batch.AddressedReply addressed : replies) {
+      Refusal refusal = addressed.reply().refusal();
+      if (refusal != null && refusal.reason() == RefusalReason.NO_SOURCE) {
+        meter.recordShortage();
+      }
+      transport.sendReply(addressed.recipient(), addressed.reply(), addressed.datagram());
+    }
+    transport.flush();
+    meter.recordBusyTime(scheduler.readMs());
+  }
+
+  private void serveQueue() {
+    for (int i = 0; i < MAX_GROUP_COUNT_PER_READ && !isReadUnfinished && !received.isEmpty(); i++) {
+      received.handleGroup(scheduler.readMs());
+      meter.recordBusyTime(scheduler.readMs());
+    }
+    transport.flush();
+    boolean isDrained = received.isEmpty();
+    if (isDrained) {
+      // Before a pause, this is the last chance to fill the batch.
+      requestCycle(readPauseMs);
+    } else if (meter.getBacklogMs() >= node.batchIntervalMs) {
+      // A shorter backlog is one batch, which a cycle here would split into two.
+      requestCycle(0);
+    }
+    long nowMs = scheduler.readMs();
+    meter.recordBusyTime(nowMs);
+    if (isDrained) {
+      meter.endBacklog();
+      if (!isReadPaused) {
+        pauseReading(nowMs);
+      }
+    } else if (!isQueueTaskScheduled) {
+      // No further datagram may arrive.
+      isQueueTaskScheduled = true;
+      scheduler.scheduleTask(
+          () -> {
+            isQueueTaskScheduled = false;
+            if (!received.isEmpty()) {
+              serveQueue();
+            }
+            isReadUnfinished = false;
+          },
+          0);
+    }
+  }
+
+  /** All threads of a node resume together, so replication handles their batches in one wake-up. */
+  private void pauseReading(long nowMs) {
+    long resumeMs = nowMs + readPauseMs - Math.floorMod(nowMs, readPauseMs);
+    isReadPaused = true;
+    transport.setReading(false);
+    scheduler.scheduleTask(
+        () -> {
+          long resumedMs = scheduler.readMs();
+          meter.recordIdleTime(Math.min(resumedMs, resumeMs + TIMER_TOLERANCE_MS));
+          meter.recordBusyTime(resumedMs);
+          isReadPaused = false;
+          transport.setReading(true);
+        },
+        resumeMs - nowMs);
+  }
+
+  private void prefetchMembers(long[] peerIds, int count) {
+    for (ShardLeader leader : leaders.values()) {
+      leader.prefetchMembers(peerIds, count);
+    }
+  }
+
+  private @Nullable Reply dispatchExchange(Sender sender, Exchange exchange, long nowMs) {
+    ShardLeader leader = findLeader(exchange.shardId());
+    if (leader == null || leader.isStalled(nowMs)) {
+      // A hint costs as much as a refusal, and would bring the join back at once.
+      Refusal refusal =
+          exchange.purpose() == Purpose.JOIN ? saturation.findMisdirectedJoinRefusal() : null;
+      return refusal == null
+          ? node.refuseAsNonLeader(exchange)
+          : Reply.refuse(exchange, refusal, null);
+    }
+    leader.exchangeCount++;
+    // Every join of a split title comes to its home shard first. A redirect costs as much as a
+    // refusal and adds no member, so it is not shed.
+    Reply redirect = leader.redirectJoin(sender, exchange);
+    if (redirect != null) {
+      return redirect;
+    }
+    if (leader.isBacklogged(nowMs)) {
+      return refuseAsOverloaded(exchange, random);
+    }
+    Refusal refusal = saturation.findRefusal(exchange.purpose(), sender.getPeerId());
+    if (refusal == null) {
+      refusal = node.admitExchange(exchange.purpose(), nowMs);
+    }
+    return refusal == null
+        ? leader.handleExchange(sender, exchange, nowMs)
+        : Reply.refuse(exchange, refusal, null);
+  }
+
+  /** Runs a cycle now if one is due within {@code maxAdvanceMs}, else schedules it. */
+  private void requestCycle(int maxAdvanceMs) {
+    long nowMs = scheduler.readMs();
+    long delayMs = lastCycleMs + (long) node.batchIntervalMs * saturation.getBatchFactor() - nowMs;
+    if (delayMs <= maxAdvanceMs) {
+      runCycle(nowMs);
+    } else if (!isCycleScheduled) {
+      isCycleScheduled = true;
+      scheduler.scheduleTask(
+          () -> {
+            isCycleScheduled = false;
+            runCycle(scheduler.readMs());
+          },
+          delayMs);
+    }
+  }
+
+  private void runIdleTimer() {
+    isIdleTimerRunning = !leaders.isEmpty();
+    if (isIdleTimerRunning) {
+      long nowMs = scheduler.readMs();
+      if (nowMs - lastCycleMs >= IDLE_CYCLE_MS) {
+        runCycle(nowMs);
+      }
+      if (nowMs - loadPublishedMs >= LOAD_PERIOD_MS) {
+        publishLoad(nowMs);
+      }
+      scheduler.scheduleTask(this::runIdleTimer, lastCycleMs + IDLE_CYCLE_MS - nowMs);
+    }
+  }
+
+  private void runCycle(long nowMs) {
+    lastCycleMs = nowMs;
+    for (ShardLeader leader : leaders.values()) {
+      leader.runCycle(nowMs);
+    }
+  }
+
+  private void publishLoad(long nowMs) {
+    Map<Integer, Double> rates = new HashMap<>();
+    for (ShardLeader leader : leaders.values()) {
+      rates.put(leader.shardId, 1_000.0 * leader.exchangeCount / (nowMs - loadPublishedMs));
+      leader.exchangeCount = 0;
+    }
+    meter.recordIdleTime(nowMs);
+    load = new ThreadLoad(meter.getUtilization(), Map.copyOf(rates));
+    loadPublishedMs = nowMs;
+  }
+}

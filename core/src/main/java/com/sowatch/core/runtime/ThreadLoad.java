@@ -1,0 +1,14 @@
+package com.sowatch.core.runtime;
+
+import java.util.Map;
+
+/**
+ * About the last second of one serving thread.
+ *
+ * @param utilization the share of wall time in which it had work
+ * @param exchangesPerSecondByShardId of the shards that it leads, refused exchanges included
+ */
+public record ThreadLoad(double utilization, Map<Integer, Double> exchangesPerSecondByShardId) {
+  /** The load of a thread that leads no shard. */
+  public static final ThreadLoad IDLE = new ThreadLoad(0, Map.of());
+}

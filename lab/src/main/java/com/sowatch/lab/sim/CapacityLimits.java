@@ -1,0 +1,43 @@
+package com.sowatch.lab.sim;
+
+import com.sowatch.lab.network.PacketLimiter;
+import com.sowatch.lab.scenario.Scenario;
+import com.sowatch.lab.scenario.Trackers;
+
+/** One simulated tracker's CPU cost and packet limit. The limits start with the scoring. */
+final class CapacityLimits {
+  private final Trackers settings;
+  private final double exchangeCostMs;
+  private final long startMs;
+  private final PacketLimiter packetLimiter = new PacketLimiter();
+
+  // The steady exchanges a second of the busiest tracker and thread; 0 during the warm-up.
+  private double trackerRate;
+  private double threadRate;
+
+  CapacityLimits(Scenario scenario) {
+    settings = scenario.trackers();
+    exchangeCostMs = settings.timing().exchangeMicroseconds() / 1_000;
+    startMs = scenario.getWarmUpMs();
+  }
+
+  void setSteadyRates(double newTrackerRate, double newThreadRate) {
+    trackerRate = newTrackerRate;
+    threadRate = newThreadRate;
+  }
+
+  /** Returns a serving thread's time for one acknowledged exchange. */
+  double getExchangeCostMs(long nowMs) {
+    return settings.cpuLimit() == null || threadRate == 0
+        ? exchangeCostMs
+        : 1_000 / (threadRate * settings.applyLimitRamp(settings.cpuLimit(), nowMs - startMs));
+  }
+
+  /** Returns false if the network drops a datagram that arrives now. */
+  boolean tryPassPacket(long nowMs) {
+    return settings.packetLimit() == null
+        || trackerRate == 0
+        || packetLimiter.tryPassPacket(
+            trackerRate * settings.applyLimitRamp(settings.packetLimit(), nowMs - startMs), nowMs);
+  }
+}
