@@ -8,7 +8,7 @@ import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 
 /** An IPv6 address as two big-endian longs. IPv4 is mapped as in {@link Endpoint}. */
-public record Address(long high, long low) {
+public record Address(long high, long low) implements Comparable<Address> {
   public static Address fromIpv4(int bits) {
     return fromEndpoint(Endpoint.fromIpv4(bits, 0));
   }
@@ -31,6 +31,17 @@ public record Address(long high, long low) {
 
   public boolean isIpv4() {
     return equals(fromIpv4((int) low));
+  }
+
+  Address getSuccessor() {
+    return new Address(low == -1 ? high + 1 : high, low + 1);
+  }
+
+  @Override
+  public int compareTo(Address other) {
+    return high != other.high
+        ? Long.compareUnsigned(high, other.high)
+        : Long.compareUnsigned(low, other.low);
   }
 
   /** Returns the RFC 5952 text of all 128 bits. */

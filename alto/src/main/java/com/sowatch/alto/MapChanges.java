@@ -1,6 +1,7 @@
 package com.sowatch.alto;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -62,6 +63,12 @@ public record MapChanges(
     }
   }
 
+  private record TypedPrefix(Prefix prefix, boolean isIpv6) {
+    String formatText() {
+      return isIpv6 ? prefix.formatAsIpv6() : prefix.toString();
+    }
+  }
+
   /** Counts all changes, and lists up to {@code maxListedCount} of each kind. */
   public static MapChanges listChanges(MapDiff diff, int maxListedCount) {
     return new MapChanges(
@@ -105,8 +112,8 @@ public record MapChanges(
   private static Section<PrefixChange> comparePrefixes(
       MapDiff diff, SectionBuilder<PrefixChange> section) {
     List<Pid> oldPids = diff.getOldMaps().network().getPids();
-    Map<Prefix, String> oldNames = new HashMap<>();
-    Map<Prefix, String> newNames = new HashMap<>();
+    Map<TypedPrefix, String> oldNames = new HashMap<>();
+    Map<TypedPrefix, String> newNames = new HashMap<>();
     for (int group : diff.findRemovedGroups()) {
       indexPrefixes(oldPids.get(group), oldNames);
     }
@@ -117,21 +124,25 @@ public record MapChanges(
         indexPrefixes(oldPids.get(oldGroup), oldNames);
       }
     }
-    Set<Prefix> prefixes = new TreeSet<>();
+    Set<TypedPrefix> prefixes =
+        new TreeSet<>(Comparator.comparing(TypedPrefix::prefix).thenComparing(TypedPrefix::isIpv6));
     prefixes.addAll(oldNames.keySet());
     prefixes.addAll(newNames.keySet());
-    for (Prefix prefix : prefixes) {
+    for (TypedPrefix prefix : prefixes) {
       String oldName = oldNames.get(prefix);
       String newName = newNames.get(prefix);
       if (!Objects.equals(oldName, newName)) {
-        section.addChange(() -> new PrefixChange(prefix.toString(), oldName, newName));
+        section.addChange(() -> new PrefixChange(prefix.formatText(), oldName, newName));
       }
     }
     return section.build();
   }
 
-  private static void indexPrefixes(Pid pid, Map<Prefix, String> namesByPrefix) {
-    pid.streamPrefixes().forEach(prefix -> namesByPrefix.put(prefix, pid.name()));
+  private static void indexPrefixes(Pid pid, Map<TypedPrefix, String> namesByPrefix) {
+    pid.ipv4Prefixes()
+        .forEach(prefix -> namesByPrefix.put(new TypedPrefix(prefix, false), pid.name()));
+    pid.ipv6Prefixes()
+        .forEach(prefix -> namesByPrefix.put(new TypedPrefix(prefix, true), pid.name()));
   }
 
   private static Section<CostChange> compareCosts(

@@ -6,7 +6,9 @@ import com.google.common.hash.Hashing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** An immutable, validated list of PIDs. The index of a PID in the list is its group. */
 public final class NetworkMap {
@@ -75,6 +77,16 @@ public final class NetworkMap {
   /** Returns, for each group of this map, the group of the same name in {@code other}, or -1. */
   public int[] findGroupsIn(NetworkMap other) {
     return pids.stream().mapToInt(pid -> other.findPid(pid.name())).toArray();
+  }
+
+  /** Returns how many of this map's prefixes no PID of {@code other} has. */
+  public long countPrefixesAbsentFrom(NetworkMap other) {
+    Set<Prefix> retained =
+        other.pids.stream().flatMap(Pid::streamPrefixes).collect(Collectors.toSet());
+    return pids.stream()
+        .flatMap(Pid::streamPrefixes)
+        .filter(prefix -> !retained.contains(prefix))
+        .count();
   }
 
   /** Returns 40 hexadecimal digits that differ whenever the content does. */

@@ -1,6 +1,8 @@
 package com.sowatch.alto;
 
 import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * An address prefix. {@code length} counts bits of the IPv6 or IPv4-mapped address, so an IPv4 /24
@@ -48,6 +50,29 @@ public record Prefix(long high, long low, int length) implements Comparable<Pref
       throw AltoException.forFieldValue(field, text, "has address bits set beyond its length");
     }
     return new Prefix(address.high(), address.low(), offset + length);
+  }
+
+  /**
+   * Returns the fewest prefixes that hold exactly the addresses from {@code first} to {@code last}.
+   */
+  public static List<Prefix> coverRange(Address first, Address last) {
+    if (first.isIpv4() != last.isIpv4() || first.compareTo(last) > 0) {
+      throw AltoException.forFieldValue("end", last, "does not follow " + first);
+    }
+    List<Prefix> prefixes = new ArrayList<>();
+    for (Address start = first; ; start = prefixes.getLast().getLastAddress().getSuccessor()) {
+      int length =
+          start.low() == 0
+              ? Long.SIZE - Long.numberOfTrailingZeros(start.high())
+              : MAX_LENGTH - Long.numberOfTrailingZeros(start.low());
+      while (new Prefix(start.high(), start.low(), length).getLastAddress().compareTo(last) > 0) {
+        length++;
+      }
+      prefixes.add(new Prefix(start.high(), start.low(), length));
+      if (prefixes.getLast().getLastAddress().equals(last)) {
+        return prefixes;
+      }
+    }
   }
 
   private static boolean hasHostBits(long high, long low, int length) {

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** Longest-prefix match by binary search: nested prefixes are flattened into disjoint ranges. */
 final class PrefixTable {
-  private record Entry(Prefix prefix, int group) {}
+  private record Entry(Prefix prefix, boolean isIpv6, int group) {}
 
   private long[] startHighs = {};
   private long[] startLows = {};
@@ -21,14 +21,15 @@ final class PrefixTable {
     List<Entry> entries = sortEntries(pids);
     resizeArrays(2 * entries.size());
     Deque<Entry> enclosingEntries = new ArrayDeque<>();
-    for (Entry entry : entries) {
+    for (int index = 0; index < entries.size(); index++) {
+      Entry entry = entries.get(index);
       while (!enclosingEntries.isEmpty()
           && !enclosingEntries.getFirst().prefix().containsPrefix(entry.prefix())) {
         closeInnermostEntry(enclosingEntries);
       }
       Entry parent = enclosingEntries.peekFirst();
       if (parent != null && parent.prefix().equals(entry.prefix())) {
-        checkDuplicate(pids, parent, entry);
+        checkDuplicate(pids, entries.get(index - 1), entry);
         continue;
       }
       appendRange(entry.prefix().high(), entry.prefix().low(), entry.group());
@@ -44,17 +45,23 @@ final class PrefixTable {
     List<Entry> entries = new ArrayList<>();
     for (int index = 0; index < pids.size(); index++) {
       int group = index;
-      pids.get(group).streamPrefixes().forEach(prefix -> entries.add(new Entry(prefix, group)));
+      pids.get(group)
+          .ipv4Prefixes()
+          .forEach(prefix -> entries.add(new Entry(prefix, false, group)));
+      pids.get(group).ipv6Prefixes().forEach(prefix -> entries.add(new Entry(prefix, true, group)));
     }
     // The sort is stable, so a default prefix of the map precedes and overrides these two.
-    entries.add(new Entry(Prefix.ALL_IPV4, pids.size()));
-    entries.add(new Entry(Prefix.ALL_IPV6, pids.size()));
-    entries.sort(Comparator.comparing(Entry::prefix));
+    entries.add(new Entry(Prefix.ALL_IPV4, true, pids.size()));
+    entries.add(new Entry(Prefix.ALL_IPV6, true, pids.size()));
+    // An IPv4 prefix likewise overrides the same addresses given as IPv4-mapped IPv6.
+    entries.sort(Comparator.comparing(Entry::prefix).thenComparing(Entry::isIpv6));
     return entries;
   }
 
   private static void checkDuplicate(List<Pid> pids, Entry first, Entry second) {
-    if (first.group() != second.group() && second.group() != pids.size()) {
+    if (first.isIpv6() == second.isIpv6()
+        && first.group() != second.group()
+        && second.group() != pids.size()) {
       throw AltoException.forFieldValue(
           "network-map/" + pids.get(second.group()).name(),
           second.prefix(),
@@ -65,8 +72,8 @@ final class PrefixTable {
   private void closeInnermostEntry(Deque<Entry> enclosingEntries) {
     Address last = enclosingEntries.removeFirst().prefix().getLastAddress();
     if (last.high() != -1 || last.low() != -1) {
-      long high = last.low() == -1 ? last.high() + 1 : last.high();
-      appendRange(high, last.low() + 1, enclosingEntries.getFirst().group());
+      Address next = last.getSuccessor();
+      appendRange(next.high(), next.low(), enclosingEntries.getFirst().group());
     }
   }
 

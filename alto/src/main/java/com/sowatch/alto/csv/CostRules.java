@@ -73,7 +73,7 @@ final class CostRules {
             ? text
             : Splitter.on(':')
                 .splitToStream(text)
-                .map(part -> CsvImporter.normalizeName(part).toLowerCase(Locale.ROOT))
+                .map(part -> PrefixImporter.normalizeName(part).toLowerCase(Locale.ROOT))
                 .collect(Collectors.joining(":"));
     List<Scope> scopes =
         fullNamesByShortName.getOrDefault(name, Set.of(name)).stream()

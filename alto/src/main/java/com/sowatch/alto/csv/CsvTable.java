@@ -1,5 +1,7 @@
 package com.sowatch.alto.csv;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.CharMatcher;
 import com.sowatch.alto.AltoException;
 import de.siegmar.fastcsv.reader.CsvParseException;
@@ -12,13 +14,19 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A CSV file as spreadsheets save it: separated by commas, semicolons or tabs, with columns in any
- * order, and possibly with title rows, empty rows, repeated headers and extra columns.
+ * A CSV file as spreadsheets save it: separated by commas, semicolons, tabs or spaces, with columns
+ * in any order, and possibly with title rows, empty rows, repeated headers and extra columns.
+ * Columns that are chosen by number need no header: the data starts at the first address in the
+ * first of them.
  */
 final class CsvTable {
   private static final int MAX_TITLE_ROW_COUNT = 50;
+  private static final Pattern ADDRESS =
+      Pattern.compile("(\\d+\\.[\\d.]+|\\p{XDigit}*:\\p{XDigit}*:[\\p{XDigit}:.]*)(/\\d*)?");
   private static final Map<String, String> COLUMN_ALIASES =
       Map.of(
           "cidr", "prefix",
@@ -32,6 +40,7 @@ final class CsvTable {
   private final Path file;
   private final Charset charset;
   private final List<String> columnNames;
+  private final boolean isNumbered;
 
   private record Header(
       char separator, long lineNumber, int columnCount, List<Integer> columnIndexes) {}
@@ -42,7 +51,13 @@ final class CsvTable {
   CsvTable(Path file, Charset charset, List<String> columnNames) {
     this.file = file;
     this.charset = charset;
-    this.columnNames = columnNames;
+    this.columnNames = normalizeNames(columnNames);
+    long numberCount = columnNames.stream().filter(name -> name.matches("[1-9]\\d{0,3}")).count();
+    isNumbered = numberCount > 0;
+    checkArgument(
+        !isNumbered || numberCount == columnNames.size(),
+        "the columns are %s; choose all by header or all by number",
+        columnNames);
   }
 
   /** Reads the rows as a stream. An error names the file and the line. */
@@ -52,7 +67,7 @@ final class CsvTable {
       for (CsvRecord record : reader) {
         try {
           if (record.getStartingLineNumber() > header.lineNumber()) {
-            readRow(record, header, consumer);
+            readRow(listFields(record, header.separator()), header, consumer);
           }
         } catch (AltoException e) {
           throw e.withContext(file + ", line " + record.getStartingLineNumber());
@@ -63,45 +78,79 @@ final class CsvTable {
     }
   }
 
-  private void readRow(CsvRecord record, Header header, Consumer<Row> consumer) {
+  private void readRow(List<String> fields, Header header, Consumer<Row> consumer) {
     List<String> values =
         header.columnIndexes().stream()
-            .map(index -> index < record.getFieldCount() ? trimValue(record.getField(index)) : "")
+            .map(index -> index < fields.size() ? trimValue(fields.get(index)) : "")
             .toList();
     if (values.stream().allMatch(String::isEmpty)
-        || record.getField(0).startsWith("# ")
-        || normalizeNames(values).equals(columnNames)) {
+        || fields.getFirst().startsWith("# ")
+        || (header.separator() == ' ' && fields.getFirst().equals("#"))
+        || isHeader(values)) {
       return;
     }
     if (values.contains("")) {
-      throw AltoException.forMissingField(columnNames.get(values.indexOf("")));
+      throw AltoException.forMissingField(
+          (isNumbered ? "column " : "") + columnNames.get(values.indexOf("")));
     }
     // An unquoted decimal comma would otherwise lose its fraction silently.
-    if (record.getFields().stream()
-        .skip(header.columnCount())
-        .anyMatch(value -> !trimValue(value).isEmpty())) {
+    if (fields.stream().skip(header.columnCount()).anyMatch(value -> !trimValue(value).isEmpty())) {
       throw AltoException.forSyntax("the row has more values than the header has columns");
     }
     consumer.accept(new Row(values, header.separator()));
   }
 
+  private boolean isHeader(List<String> values) {
+    return normalizeName(values.getFirst()).equals(columnNames.getFirst())
+        && normalizeNames(values).equals(columnNames);
+  }
+
   private Header findHeader() throws IOException {
-    for (char separator : new char[] {',', ';', '\t', '|'}) {
+    for (char separator : new char[] {',', ';', '\t', '|', ' '}) {
       try (CsvReader<CsvRecord> reader = openReader(separator)) {
         for (CsvRecord record : reader.stream().limit(MAX_TITLE_ROW_COUNT).toList()) {
-          List<String> names = normalizeNames(record.getFields());
-          if (names.containsAll(columnNames)) {
-            checkUniqueColumns(names);
-            List<Integer> indexes = columnNames.stream().map(names::indexOf).toList();
-            return new Header(separator, record.getStartingLineNumber(), names.size(), indexes);
+          Header header =
+              isNumbered ? matchFirstRow(record, separator) : matchHeader(record, separator);
+          if (header != null) {
+            return header;
           }
         }
       } catch (CsvParseException e) {
         throw AltoException.forSyntax(String.valueOf(e.getMessage())).withContext(file.toString());
       }
     }
-    throw AltoException.forSyntax("no header row names the columns " + columnNames)
+    throw AltoException.forSyntax(
+            isNumbered
+                ? "no row has the columns " + columnNames + ", with an address in the first of them"
+                : "no header row names the columns " + columnNames)
         .withContext(file.toString());
+  }
+
+  private @Nullable Header matchHeader(CsvRecord record, char separator) {
+    List<String> names = normalizeNames(listFields(record, separator));
+    if (!names.containsAll(columnNames)) {
+      return null;
+    }
+    checkUniqueColumns(names);
+    List<Integer> indexes = columnNames.stream().map(names::indexOf).toList();
+    return new Header(separator, record.getStartingLineNumber(), names.size(), indexes);
+  }
+
+  private @Nullable Header matchFirstRow(CsvRecord record, char separator) {
+    List<Integer> indexes = columnNames.stream().map(name -> Integer.parseInt(name) - 1).toList();
+    int addressIndex = indexes.getFirst();
+    List<String> fields = listFields(record, separator);
+    return fields.size() > addressIndex
+            && ADDRESS.matcher(trimValue(fields.get(addressIndex))).matches()
+        ? new Header(separator, record.getStartingLineNumber() - 1, Integer.MAX_VALUE, indexes)
+        : null;
+  }
+
+  /** Several spaces in a row align columns; they do not enclose empty ones. */
+  private static List<String> listFields(CsvRecord record, char separator) {
+    return separator == ' '
+        ? record.getFields().stream().filter(field -> !field.isEmpty()).toList()
+        : record.getFields();
   }
 
   private void checkUniqueColumns(List<String> names) {
@@ -124,10 +173,12 @@ final class CsvTable {
   }
 
   private static List<String> normalizeNames(List<String> values) {
-    return values.stream()
-        .map(value -> trimValue(value).toLowerCase(Locale.ROOT))
-        .map(name -> COLUMN_ALIASES.getOrDefault(name, name))
-        .toList();
+    return values.stream().map(CsvTable::normalizeName).toList();
+  }
+
+  private static String normalizeName(String value) {
+    String name = trimValue(value).toLowerCase(Locale.ROOT);
+    return COLUMN_ALIASES.getOrDefault(name, name);
   }
 
   private static String trimValue(String value) {

@@ -123,6 +123,10 @@ public final class MapDraft {
         || dependencies.contains(VersionTag.forNetwork(network));
   }
 
+  public NetworkMap getNetworkMap() {
+    return network;
+  }
+
   /** Returns whether there are costs and they were published for the current network map. */
   public boolean hasMatchingCosts() {
     List<VersionTag> dependencies = readDependencies(costMeta);

@@ -1,0 +1,180 @@
+package com.sowatch.alto.csv;
+
+import com.google.common.base.CharMatcher;
+import com.sowatch.alto.Address;
+import com.sowatch.alto.AltoException;
+import com.sowatch.alto.NetworkMap;
+import com.sowatch.alto.Pid;
+import com.sowatch.alto.Prefix;
+import com.sowatch.protocol.Arguments;
+import java.io.IOException;
+import java.net.IDN;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a network map from one table of prefixes. PIDs are named ISP:METRO:GROUP. */
+public final class PrefixImporter {
+  /** One origin AS, or several in CAIDA's or a router's notation. */
+  private static final Pattern ORIGINS =
+      Pattern.compile("(?i)\\{?(?:AS)?(\\d{1,10})(?:[_,](?:AS)?\\d{1,10})*+}?");
+
+  private static final String UNROUTED_ORIGIN = "AS0";
+
+  private final PrefixColumns columns;
+  private final int addressColumnCount;
+  private final Map<List<String>, PrefixGroup> groupsByCells = new HashMap<>();
+  private final Map<String, PrefixGroup> groupsByName = new TreeMap<>();
+  private final Map<Prefix, PrefixGroup> groupsByIpv4Prefix = new HashMap<>();
+  private final Map<Prefix, PrefixGroup> groupsByIpv6Prefix = new HashMap<>();
+  private final Map<String, String> spellingsByScope = new HashMap<>();
+  private int unroutedRowCount;
+  private int otherOriginCount;
+
+  /** {@code notes} say what was skipped or merged. */
+  public record Result(NetworkMap network, List<String> notes) {}
+
+  private PrefixImporter(PrefixColumns columns) {
+    this.columns = columns;
+    addressColumnCount = columns.listAddressColumns().size();
+  }
+
+  /** With a null {@code maxPidCount}, nothing is folded and too many groups are an error. */
+  public static Result readPrefixes(
+      Path file, Charset charset, PrefixColumns columns, @Nullable Integer maxPidCount)
+      throws IOException {
+    if (maxPidCount != null) {
+      Arguments.checkRange("--max-groups", maxPidCount, 1, NetworkMap.MAX_PID_COUNT);
+    }
+    var importer = new PrefixImporter(columns);
+    List<String> columnNames = new ArrayList<>(columns.listAddressColumns());
+    columnNames.addAll(columns.listNameColumns());
+    new CsvTable(file, charset, columnNames)
+        .forEachRow(row -> {
+          importer.readRow(row.values());
+          if (maxPidCount == null && importer.groupsByName.size() > NetworkMap.MAX_PID_COUNT) {
+            throw AltoException.forSyntax(
+                "the groups exceed the limit of "
+                    + NetworkMap.MAX_PID_COUNT
+                    + "; fold the smallest with --max-groups");
+          }
+        });
+    if (importer.groupsByName.isEmpty()) {
+      throw AltoException.forSyntax("the table has no rows").withContext(file.toString());
+    }
+    return importer.createResult(Objects.requireNonNullElse(maxPidCount, NetworkMap.MAX_PID_COUNT));
+  }
+
+  private void readRow(List<String> values) {
+    List<Prefix> prefixes = parsePrefixes(values);
+    List<String> cells = new ArrayList<>(values.subList(addressColumnCount, values.size()));
+    Matcher origins = ORIGINS.matcher(cells.getFirst());
+    boolean isOrigin = columns.isp() != null && origins.matches();
+    if (isOrigin) {
+      cells.set(0, "AS" + Long.parseLong(origins.group(1)));
+      if (cells.getFirst().equals(UNROUTED_ORIGIN)) {
+        unroutedRowCount++;
+        return;
+      }
+    }
+    PrefixGroup group =
+        groupsByCells.computeIfAbsent(
+            cells, _ -> groupsByName.computeIfAbsent(createPidName(cells), PrefixGroup::new));
+    boolean isIpv6 = values.getFirst().contains(":");
+    for (Prefix prefix : prefixes) {
+      PrefixGroup other =
+          (isIpv6 ? groupsByIpv6Prefix : groupsByIpv4Prefix).putIfAbsent(prefix, group);
+      if (other == null) {
+        (isIpv6 ? group.ipv6Prefixes : group.ipv4Prefixes).add(prefix);
+      } else if (isOrigin && !(other.name + ":").startsWith(cells.getFirst() + ":")) {
+        otherOriginCount++;
+      } else if (!other.name.equals(group.name)) {
+        throw AltoException.forFieldValue(
+            "prefix", prefix, "is in both " + other.name + " and " + group.name);
+      }
+    }
+    NetworkMap.checkSize(0, groupsByIpv4Prefix.size() + groupsByIpv6Prefix.size());
+  }
+
+  private List<Prefix> parsePrefixes(List<String> values) {
+    String text = values.getFirst();
+    if (columns.end() != null) {
+      return Prefix.coverRange(Address.parse("prefix", text), Address.parse("end", values.get(1)));
+    }
+    return List.of(Prefix.parse(columns.length() == null ? text : text + "/" + values.get(1)));
+  }
+
+  /** Refuses two spellings of one name, which may be one location or two. */
+  private String createPidName(List<String> parts) {
+    String name = "";
+    for (String part : parts) {
+      name += (name.isEmpty() ? "" : ":") + normalizeName(part);
+      String spelling = Normalizer.normalize(part, Normalizer.Form.NFKC);
+      String other = spellingsByScope.putIfAbsent(name.toLowerCase(Locale.ROOT), spelling);
+      if (other != null && !other.equals(spelling)) {
+        throw AltoException.forFieldValue(
+            "name",
+            part,
+            "and '" + AltoException.sanitizeText(other) + "' both become " + name + "; use one");
+      }
+    }
+    Pid.checkName("isp:metro:group", name);
+    return name;
+  }
+
+  /**
+   * Converts {@code text} to the characters of a PID name: Latin letters lose their accents, spaces
+   * and punctuation become hyphens, and other scripts become Punycode.
+   */
+  static String normalizeName(String text) {
+    if (text.contains("\ufffd")) {
+      throw AltoException.forFieldValue("name", text, "is not in the encoding given by --encoding");
+    }
+    String words =
+        Normalizer.normalize(text, Normalizer.Form.NFKD)
+            .replaceAll("(?<=[A-Za-z])\\p{M}+", "")
+            .replaceAll("[^\\p{L}\\p{M}\\p{N}@_]+", "-");
+    String name = CharMatcher.is('-').trimFrom(words);
+    if (name.isEmpty()) {
+      throw AltoException.forFieldValue("name", text, "needs a letter or a digit");
+    }
+    try {
+      return IDN.toASCII(name, IDN.ALLOW_UNASSIGNED);
+    } catch (IllegalArgumentException e) {
+      throw AltoException.forFieldValue("name", text, "is too long or mixes writing directions");
+    }
+  }
+
+  private Result createResult(int maxPidCount) {
+    List<Pid> groups =
+        groupsByName.values().stream()
+            .map(PrefixGroup::createPid)
+            .filter(pid -> pid.getPrefixCount() > 0)
+            .toList();
+    List<Pid> pids = GroupFolder.foldGroups(groups, maxPidCount);
+    List<String> notes = new ArrayList<>();
+    if (unroutedRowCount > 0) {
+      notes.add("rows of AS 0, which are skipped: " + unroutedRowCount);
+    }
+    if (otherOriginCount > 0) {
+      notes.add("prefixes repeated with another AS, which keep their first: " + otherOriginCount);
+    }
+    if (pids.size() < groups.size()) {
+      long keptCount = pids.stream().filter(pid -> groupsByName.containsKey(pid.name())).count();
+      notes.add(
+          "groups folded into %s: %d"
+              .formatted(GroupFolder.FOLDED_NAME, groups.size() - keptCount));
+    }
+    return new Result(new NetworkMap(pids), notes);
+  }
+}

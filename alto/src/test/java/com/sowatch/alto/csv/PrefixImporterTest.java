@@ -1,0 +1,125 @@
+package com.sowatch.alto.csv;
+
+import static com.sowatch.alto.TestMaps.getCost;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sowatch.alto.Address;
+import com.sowatch.alto.MapPair;
+import com.sowatch.alto.NetworkMap;
+import com.sowatch.alto.Pid;
+import com.sowatch.alto.Prefix;
+import com.sowatch.alto.SyntheticNetwork.TierCosts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PrefixImporterTest {
+  private static final List<Pid> EXPECTED_PIDS =
+      List.of(
+          Pid.of("AS64500", List.of(Prefix.parse("192.0.2.0/25"), Prefix.parse("192.0.2.128/26"))),
+          Pid.of("AS64501", List.of(Prefix.parse("2001:db8::/32"))));
+
+  @TempDir Path directory;
+
+  private PrefixImporter.Result readTable(String text, PrefixColumns columns, Integer maxPidCount)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve("table"), text);
+    return PrefixImporter.readPrefixes(file, UTF_8, columns, maxPidCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          1       | 2 |   | 3   | 192.0.2.0\t25\t64500~192.0.2.128\t26\t64500_64509~2001:db8::\t32\t64501,64502
+          1       |   | 2 | 3   | 10.0.0.0\t10.0.0.9\t0\tNot routed~192.0.2.0\t192.0.2.191\t64500\tA, Inc.~2001:db8::\t2001:db8:ffff:ffff:ffff:ffff:ffff:ffff\t64501\tB
+          1       |   |   | 2   | ; IP-ASN32-DAT file~192.0.2.0/25 64500~192.0.2.0/25 64509~192.0.2.128/26 64500~2001:db8::/32    64501
+          Network |   |   | ASN | name,asn,network~"A, Inc.",AS64500,192.0.2.0/25~A,as64500,192.0.2.128/26~B,64501,2001:db8::/32
+          3       |   |   | 2   | name,asn,network~A,64500,192.0.2.0/25~A,64500,192.0.2.128/26~B,64501,2001:db8::/32
+          """)
+  void publishedTableFormatsGiveTheSameMap(
+      String prefix, String length, String end, String isp, String rows) throws IOException {
+    var columns = new PrefixColumns(prefix, length, end, isp, null, null);
+
+    assertThat(readTable(rows.replace('~', '\n'), columns, null).network().getPids())
+        .isEqualTo(EXPECTED_PIDS);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          3   | 192.0.2.9,192.0.2.1,64500   | line 1: end: '192.0.2.1' does not follow 192.0.2.9
+          3   | 192.0.2.0,2001:db8::,64500  | does not follow
+          3   | 192.0.2,192.0.2.9,64500     | line 1: prefix: '192.0.2' is not an IP address
+          4   | 192.0.2.0,192.0.2.9,64500   | column 4: the field is missing
+          3   | a,b,c                       | no row has the columns [1, 2, 3]
+          asn | 192.0.2.0,192.0.2.9,64500   | all by header or all by number
+          """)
+  void badTableIsRejected(String ispColumn, String row, String cause) {
+    assertThatThrownBy(
+            () -> readTable(row, new PrefixColumns("1", null, "2", ispColumn, null, null), null))
+        .hasMessageContaining(cause);
+  }
+
+  @Test
+  void foldingKeepsEveryPrefixAndMakesNoDistantAddressesNear() throws IOException {
+    String table =
+        """
+        10.0.0.0/8,big,north
+        11.0.0.0/9,big,south
+        12.0.0.0/24,big,east
+        12.0.1.0/24,big,west
+        10.1.0.0/24,nested,x
+        2001:db8::/32,small,x
+        """;
+    var result = readTable(table, new PrefixColumns("1", null, null, "2", "3", null), 4);
+    MapPair maps = CostImporter.assignTierCosts(result.network(), new TierCosts(1, 2, 3, 4));
+
+    assertThat(maps.network().getPids())
+        .map(pid -> pid.name() + " " + pid.getPrefixCount())
+        .containsExactly("@other 2", "big:@other 2", "big:north 1", "big:south 1");
+    assertThat(result.notes()).containsExactly("groups folded into @other: 4");
+    assertThat(getCost(maps, "@other", "@other")).isEqualTo(4);
+    assertThat(getCost(maps, "big:@other", "big:@other")).isEqualTo(3);
+    assertThat(getCost(maps, "big:north", "big:south")).isEqualTo(3);
+    assertThat(getCost(maps, "big:north", "big:north")).isEqualTo(1);
+  }
+
+  @Test
+  void tooManyGroupsNeedFolding() throws IOException {
+    String table =
+        IntStream.rangeClosed(1, NetworkMap.MAX_PID_COUNT + 1)
+            .mapToObj(asn -> "2001:db8:%x::/48 %d".formatted(asn, asn))
+            .collect(Collectors.joining("\n"));
+    var columns = new PrefixColumns("1", null, null, "2", null, null);
+
+    assertThatThrownBy(() -> readTable(table, columns, null)).hasMessageContaining("--max-groups");
+    assertThat(readTable(table, columns, 50).network().getPidCount()).isEqualTo(50);
+  }
+
+  @Test
+  void ipv4PrefixOverridesItsMappedFormInAnotherPid() throws IOException {
+    NetworkMap network =
+        readTable(
+                "::ffff:0:0/96,a\n0.0.0.0/0,b",
+                new PrefixColumns("1", null, null, "2", null, null),
+                null)
+            .network();
+    Address address = Address.parse("address", "192.0.2.1");
+
+    assertThat(network.getPidName(network.findGroup(address.high(), address.low()))).isEqualTo("b");
+  }
+}
