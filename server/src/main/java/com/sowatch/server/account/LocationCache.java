@@ -12,11 +12,13 @@ import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,9 +31,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Asks the trackers where a title is, and answers from its last result while they cannot. It also
  * locates each title of the catalogue once, so an outage does not hide one that nobody had watched.
+ * Requests for a title that is not cached share one query. Queries and waiting requests are
+ * bounded, so that demand for one title cannot use up the trackers or this service's connections.
  */
 final class LocationCache implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LocationCache.class);
+  private static final String NO_SERVER_MESSAGE = "no server has reported this title";
+  private static final String OUTAGE_MESSAGE = "the trackers cannot locate this title now";
 
   /** How long a request waits for the trackers when it has a cached answer. */
   private static final int FRESH_TIMEOUT_MS = 500;
@@ -53,6 +59,17 @@ final class LocationCache implements AutoCloseable {
   /** Below the mean rate, a burst of this many queries passes. */
   private static final int MAX_QUERY_BURST = 20;
 
+  /** An answer without servers is shared for this long. */
+  private static final int POLL_INTERVAL_MS = 200;
+
+  /** For cached titles, and as many again for the others. */
+  private static final int MAX_CONCURRENT_QUERY_COUNT = 16;
+
+  /** For a query's answer, and as many again for a server to report a title. */
+  private static final int MAX_WAITER_COUNT = 512;
+
+  private static final int MAX_WAITER_COUNT_PER_TITLE = 256;
+
   private record CachedTitle(
       CatalogueEntry entry, List<ServerAddress> servers, AtomicLong nextQueryMs) {
     boolean tryAcquireQuery(long nowMs) {
@@ -66,6 +83,13 @@ final class LocationCache implements AutoCloseable {
   private final AdminClient admin;
   private final LongSupplier clockMs;
   private final Map<String, CachedTitle> titles = new ConcurrentHashMap<>();
+  private final Map<String, CompletableFuture<TitleLocation>> lookups = new ConcurrentHashMap<>();
+  private final Semaphore refreshPermits = new Semaphore(MAX_CONCURRENT_QUERY_COUNT);
+  private final Semaphore lookupPermits = new Semaphore(MAX_CONCURRENT_QUERY_COUNT, true);
+  private final WaiterLimit lookupWaiters =
+      new WaiterLimit(MAX_WAITER_COUNT, MAX_WAITER_COUNT_PER_TITLE);
+  private final WaiterLimit serverWaiters =
+      new WaiterLimit(MAX_WAITER_COUNT, MAX_WAITER_COUNT_PER_TITLE);
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final LogThrottle throttle = new LogThrottle();
   private volatile @Nullable TrackerDirectory directory;
@@ -82,8 +106,12 @@ final class LocationCache implements AutoCloseable {
       throws IOException, InterruptedException {
     long nowMs = clockMs.getAsLong();
     CachedTitle known = titles.get(name);
-    if (known != null && nowMs >= nextAttemptMs && known.tryAcquireQuery(nowMs)) {
-      Future<TitleLocation> fresh = executor.submit(() -> fetchLocation(name, viewerAddress));
+    if (known != null
+        && nowMs >= nextAttemptMs
+        && known.tryAcquireQuery(nowMs)
+        && refreshPermits.tryAcquire()) {
+      Future<TitleLocation> fresh =
+          executor.submit(() -> fetchAndRelease(name, viewerAddress, refreshPermits));
       try {
         TitleLocation location = fresh.get(FRESH_TIMEOUT_MS, TimeUnit.MILLISECONDS);
         if (!location.servers().isEmpty()) {
@@ -97,10 +125,8 @@ final class LocationCache implements AutoCloseable {
         }
       }
     }
-    CachedTitle cached = titles.get(name);
-    return cached == null
-        ? waitForServers(name, viewerAddress)
-        : new TitleLocation(cached.entry(), Objects.requireNonNull(directory), cached.servers());
+    TitleLocation cached = findCachedLocation(name);
+    return cached == null ? waitForServers(name, viewerAddress) : cached;
   }
 
   @Override
@@ -108,17 +134,84 @@ final class LocationCache implements AutoCloseable {
     executor.shutdownNow();
   }
 
+  private @Nullable TitleLocation findCachedLocation(String name) {
+    CachedTitle cached = titles.get(name);
+    return cached == null
+        ? null
+        : new TitleLocation(cached.entry(), Objects.requireNonNull(directory), cached.servers());
+  }
+
   private TitleLocation waitForServers(String name, InetAddress viewerAddress)
       throws IOException, InterruptedException {
     long deadlineMs = clockMs.getAsLong() + SERVER_WAIT_MS;
-    do {
-      TitleLocation location = fetchLocation(name, viewerAddress);
-      if (!location.servers().isEmpty()) {
-        return location;
+    TitleLocation location;
+    try (var _ = lookupWaiters.addWaiter(name, "too many requests are waiting for the trackers")) {
+      location = awaitLookup(name, viewerAddress);
+    }
+    if (!location.servers().isEmpty()) {
+      return location;
+    }
+    try (var _ = serverWaiters.addWaiter(name, NO_SERVER_MESSAGE)) {
+      while (location.servers().isEmpty()) {
+        if (clockMs.getAsLong() >= deadlineMs) {
+          throw new HttpError(503, NO_SERVER_MESSAGE);
+        }
+        Thread.sleep(POLL_INTERVAL_MS);
+        location = Objects.requireNonNullElse(findCachedLocation(name), location);
+        // Repeated queries leave half of the permits to titles that have not been asked for yet.
+        if (location.servers().isEmpty()
+            && lookupPermits.availablePermits() > MAX_CONCURRENT_QUERY_COUNT / 2) {
+          location = awaitLookup(name, viewerAddress);
+        }
       }
-      Thread.sleep(200);
-    } while (clockMs.getAsLong() < deadlineMs);
-    throw new HttpError(503, "no server has reported this title");
+    }
+    return location;
+  }
+
+  /** Joins the title's current query, or starts one. */
+  private TitleLocation awaitLookup(String name, InetAddress viewerAddress)
+      throws HttpError, InterruptedException {
+    var created = new CompletableFuture<TitleLocation>();
+    CompletableFuture<TitleLocation> running = lookups.putIfAbsent(name, created);
+    if (running == null) {
+      executor.execute(() -> runLookup(name, viewerAddress, created));
+    }
+    try {
+      return Objects.requireNonNullElse(running, created).get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof HttpError error) {
+        throw error;
+      }
+      throw new IllegalStateException("the lookup of a title failed", e);
+    }
+  }
+
+  private void runLookup(
+      String name, InetAddress viewerAddress, CompletableFuture<TitleLocation> result) {
+    try {
+      if (!lookupPermits.tryAcquire(SERVER_WAIT_MS, TimeUnit.MILLISECONDS)) {
+        throw new HttpError(503, OUTAGE_MESSAGE);
+      }
+      TitleLocation location = fetchAndRelease(name, viewerAddress, lookupPermits);
+      if (location.servers().isEmpty()) {
+        result.complete(location);
+        Thread.sleep(POLL_INTERVAL_MS);
+      }
+      lookups.remove(name);
+      result.complete(location);
+    } catch (HttpError | InterruptedException | RuntimeException e) {
+      lookups.remove(name);
+      result.completeExceptionally(e);
+    }
+  }
+
+  private TitleLocation fetchAndRelease(String name, InetAddress viewerAddress, Semaphore permits)
+      throws HttpError {
+    try {
+      return fetchLocation(name, viewerAddress);
+    } finally {
+      permits.release();
+    }
   }
 
   private TitleLocation fetchLocation(String name, InetAddress viewerAddress) throws HttpError {
@@ -141,7 +234,7 @@ final class LocationCache implements AutoCloseable {
         throw error;
       }
       logOutage(e);
-      throw new HttpError(503, "the trackers cannot locate this title now");
+      throw new HttpError(503, OUTAGE_MESSAGE);
     }
   }
 
@@ -151,7 +244,7 @@ final class LocationCache implements AutoCloseable {
         for (CatalogueEntry entry : admin.listTitles()) {
           warmTitle(entry.name());
         }
-      } catch (IOException e) {
+      } catch (IOException | RuntimeException e) {
         LOGGER.debug("Cannot warm the cache of title locations", e);
       }
       LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(WARMING_INTERVAL_SECONDS));
