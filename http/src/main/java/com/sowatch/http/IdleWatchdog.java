@@ -1,5 +1,6 @@
 package com.sowatch.http;
 
+import com.sowatch.source.runtime.FatalErrors;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,7 +27,10 @@ public final class IdleWatchdog {
         Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("idle-watchdog").daemon().factory())
             .scheduleWithFixedDelay(
-                IdleWatchdog::interruptExpiredCalls, 0, SCAN_INTERVAL_MS, TimeUnit.MILLISECONDS);
+                FatalErrors.guardTask(IdleWatchdog::interruptExpiredCalls),
+                0,
+                SCAN_INTERVAL_MS,
+                TimeUnit.MILLISECONDS);
   }
 
   private IdleWatchdog() {}

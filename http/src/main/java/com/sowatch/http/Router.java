@@ -73,6 +73,9 @@ final class Router {
       isComplete = true;
     } catch (IOException e) {
       LOG.debug("The response to {} is incomplete", call.getRemoteAddress(), e);
+    } catch (StackOverflowError e) {
+      // Input can cause this one, so it must not end the process.
+      LOG.error("A {} request failed: {}", call.getMethod(), e.toString());
     } finally {
       if (!isComplete) {
         // Without the final chunk, the client cannot mistake a part for the whole.

@@ -18,7 +18,6 @@ import com.sowatch.source.storage.ReloadingSecret;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -62,7 +61,9 @@ public final class ContentServer implements AutoCloseable {
     accessKeys = new ReloadingSecret<>(config.accessKeysFile(), AccessKeys::parse);
     int eventLoopCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
     IoThreads threads = resources.push(new IoThreads(eventLoopCount, DISK_THREAD_COUNT));
-    ExecutorService verifier = Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
+    // On a virtual thread, which is not preempted, hashing could keep the scans from running.
+    ExecutorService verifier =
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("verifier").daemon().factory());
     resources.<AutoCloseable>push(verifier::shutdownNow);
     content = new ContentDirectory(Files.createDirectories(config.contentDirectory()), verifier);
     content.scanFiles();
@@ -136,7 +137,7 @@ public final class ContentServer implements AutoCloseable {
         session.startAgent(
             incarnation, getAddress().port(), config.slotCount(), admin.getDirectory());
         return;
-      } catch (IOException e) {
+      } catch (IOException | RuntimeException e) {
         if (throttle.tryAcquire()) {
           LOGGER.warn("Serving the direct path only, until a tracker answers: {}", e.getMessage());
         }
@@ -148,21 +149,34 @@ public final class ContentServer implements AutoCloseable {
   private void scanUntilInterrupted() {
     while (!Thread.currentThread().isInterrupted()) {
       long startMs = MonotonicClock.readMs();
-      try {
-        content.scanFiles();
-      } catch (IOException | DirectoryIteratorException e) {
-        if (throttle.tryAcquire()) {
-          LOGGER.error("Cannot list {}: {}", config.contentDirectory(), e.toString());
-        }
-      }
-      Credential current = credential.readValue();
-      admission.setSessionKey(current.sessionKey());
-      admission.setAccessKeys(accessKeys.readValue());
-      session.setCredential(current);
-      session.reportState(content.getIntactTitleIds(), admission.getDirectLoadPercent());
+      runStep("scan " + config.contentDirectory(), content::scanFiles);
+      runStep("report to the trackers", this::reportState);
       long scanMs = MonotonicClock.readMs() - startMs;
       long delayMs = Math.clamp(scanMs * SCAN_TIME_DIVISOR, MIN_SCAN_INTERVAL_MS, 10_000);
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(delayMs));
     }
+  }
+
+  private void reportState() {
+    Credential current = credential.readValue();
+    admission.setSessionKey(current.sessionKey());
+    admission.setAccessKeys(accessKeys.readValue());
+    session.setCredential(current);
+    session.reportState(content.getIntactTitleIds(), admission.getDirectLoadPercent());
+  }
+
+  /** Only an {@link Error} ends the calling loop, and the process with it. */
+  private void runStep(String description, Step step) {
+    try {
+      step.run();
+    } catch (IOException | RuntimeException e) {
+      if (throttle.tryAcquire()) {
+        LOGGER.error("Cannot {}: {}", description, e.toString());
+      }
+    }
+  }
+
+  private interface Step {
+    void run() throws IOException;
   }
 }

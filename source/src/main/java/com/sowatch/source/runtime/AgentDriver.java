@@ -75,6 +75,9 @@ public final class AgentDriver {
     } catch (RuntimeException e) {
       LOGGER.error("An event of the agent failed", e);
       result.completeExceptionally(e);
+    } catch (Error e) {
+      FatalErrors.reportFailure(e);
+      result.completeExceptionally(e);
     }
     if (timer != null) {
       timer.cancel(false);

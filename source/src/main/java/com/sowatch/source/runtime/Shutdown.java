@@ -10,8 +10,12 @@ public final class Shutdown {
 
   private Shutdown() {}
 
-  /** Blocks until SIGTERM or SIGINT, then closes {@code service} before the process exits. */
+  /**
+   * Blocks until SIGTERM or SIGINT, then closes {@code service} before the process exits. An {@link
+   * Error} in any thread ends the process at once.
+   */
   public static void runUntilSignal(AutoCloseable service) throws InterruptedException {
+    FatalErrors.installHandler();
     var closed = new CountDownLatch(1);
     Runnable hook =
         () -> {

@@ -3,6 +3,7 @@ package com.sowatch.tracker.map;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.alto.Topology;
 import com.sowatch.http.HttpService;
+import com.sowatch.source.runtime.FatalErrors;
 import com.sowatch.tracker.control.RepeatingTask;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -96,7 +97,8 @@ public final class MapService implements AutoCloseable {
   private RunningFollower startFollower(String sourceName, Subscription subscription) {
     UpstreamFollower follower =
         new UpstreamFollower(sourceName, subscription, subscriptions, publisher);
-    return new RunningFollower(subscription, follower, executor.submit(follower::followUpstream));
+    return new RunningFollower(
+        subscription, follower, executor.submit(FatalErrors.guardTask(follower::followUpstream)));
   }
 
   /** Interrupts all work and waits for it to end. */
