@@ -8,13 +8,14 @@ import io.netty.channel.Channel;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One GET of a resource whose length is known, from an offset to its end. */
+/** One GET of a resource whose length is known or bounded, from an offset to its end. */
 public final class Download {
   final Endpoint source;
   final String path;
   final String authorization;
   final int offset;
-  final int resourceLength;
+  private int resourceLength;
+  private int maxResourceLength;
   private final Consumer<@Nullable FailureKind> callback;
   private byte[] bytes = new byte[0];
   private int receivedBytes;
@@ -41,6 +42,7 @@ public final class Download {
     this.authorization = authorization;
     this.offset = offset;
     this.resourceLength = resourceLength;
+    maxResourceLength = resourceLength;
     this.callback = callback;
   }
 
@@ -67,6 +69,20 @@ public final class Download {
         var unused = channel.close();
       }
     }
+  }
+
+  /** Lets the response give a length up to {@code maxLength}. Call it before the start. */
+  void allowLength(int maxLength) {
+    maxResourceLength = maxLength;
+  }
+
+  /** Returns whether a response body of {@code contentLength} would complete the resource. */
+  boolean acceptContentLength(long contentLength) {
+    if (contentLength < getRemainingBytes() || contentLength > maxResourceLength - offset) {
+      return false;
+    }
+    resourceLength = offset + (int) contentLength;
+    return true;
   }
 
   boolean isEnded() {

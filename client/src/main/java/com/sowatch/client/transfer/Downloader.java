@@ -166,7 +166,7 @@ public final class Downloader {
         isKeepAlive = HttpUtil.isKeepAlive(response);
         current.status = response.status().code();
         return current.status == (current.offset > 0 ? 206 : 200)
-            && HttpUtil.getContentLength(response, -1L) == current.getRemainingBytes();
+            && current.acceptContentLength(HttpUtil.getContentLength(response, -1L));
       }
       ByteBuf content = ((HttpContent) message).content();
       if (content.readableBytes() > current.getRemainingBytes()) {

@@ -3,6 +3,7 @@ package com.sowatch.client.transfer;
 import com.sowatch.client.logic.RequestPace;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Title;
+import com.sowatch.protocol.content.FileIndex;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.source.http.PieceProtocol;
@@ -69,8 +70,11 @@ public final class ManifestFetcher {
             PieceProtocol.formatManifestPath(title.id()),
             PieceProtocol.PASS_PREFIX + descriptor.accessPass(),
             0,
-            Manifest.getEncodedLength(title.byteCount(), title.pieceBytes()),
+            new Manifest.Layout(title.byteCount(), title.pieceBytes(), 0).getManifestLength(),
             failure -> onDownloadEnded(downloads.get(index), failure));
+    download.allowLength(
+        new Manifest.Layout(title.byteCount(), title.pieceBytes(), FileIndex.MAX_ENCODED_BYTES)
+            .getManifestLength());
     downloads.add(download);
     cancelTimer();
     timer =

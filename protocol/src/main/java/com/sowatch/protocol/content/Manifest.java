@@ -11,71 +11,117 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The SHA-256 of every piece of a title. Immutable. The encoding is big-endian: the magic {@code
- * SWMF}, a 32-bit version, the 64-bit byte count, the 32-bit piece length, then the hashes in
- * order. The digest, which is the SHA-256 of the encoding, identifies the content.
+ * The SHA-256 of every piece of a title and, from version 2, its {@link FileIndex}. Immutable. The
+ * digest, which is the SHA-256 of the encoding, identifies the content. A single file keeps version
+ * 1, and so its digest. docs/pieces.md has the encoding.
  */
 public final class Manifest {
   public static final int HASH_BYTES = 32;
-  public static final int HEADER_BYTES = 20;
 
+  /** No manifest is shorter, and these first bytes give its {@link Layout}. */
+  public static final int MAX_HEADER_BYTES = 24;
+
+  private static final int FILE_HEADER_BYTES = 20;
   private static final byte[] MAGIC = "SWMF".getBytes(US_ASCII);
-  private static final int VERSION = 1;
+  private static final int FILE_VERSION = 1;
+  private static final int DIRECTORY_VERSION = 2;
   private static final Pattern DIGEST_PATTERN = Pattern.compile("[0-9a-f]{64}");
 
   private final byte[] encoding;
-  private final long byteCount;
-  private final int pieceBytes;
+  private final Layout layout;
   private final String digest;
+
+  /**
+   * What a manifest's header says.
+   *
+   * @param indexBytes the length of the encoded file index, or 0 for a single file
+   */
+  public record Layout(long byteCount, int pieceBytes, int indexBytes) {
+    public Layout {
+      Arguments.checkRange("pieceBytes", pieceBytes, 1, Title.MAX_PIECE_BYTES);
+      Arguments.checkRange("byteCount", byteCount, 1, (long) pieceBytes * Limits.MAX_PIECE_COUNT);
+      Arguments.checkRange("indexBytes", indexBytes, 0, FileIndex.MAX_ENCODED_BYTES);
+    }
+
+    /** Validates the header at the position of {@code buffer}. */
+    public static Layout parseHeader(ByteBuffer buffer) {
+      ByteBuffer header = buffer.slice();
+      if (header.remaining() < MAX_HEADER_BYTES
+          || !header.slice(0, MAGIC.length).equals(ByteBuffer.wrap(MAGIC))) {
+        throw new IllegalArgumentException("not a manifest: the SWMF header is missing");
+      }
+      int version = header.getInt(4);
+      if (version != FILE_VERSION && version != DIRECTORY_VERSION) {
+        throw new IllegalArgumentException(
+            "unsupported manifest version " + version + "; expected 1 or 2");
+      }
+      int indexBytes = version == FILE_VERSION ? 0 : header.getInt(FILE_HEADER_BYTES);
+      return new Layout(header.getLong(8), header.getInt(16), indexBytes);
+    }
+
+    public int getPieceCount() {
+      return (int) Numbers.ceilDiv(byteCount, pieceBytes);
+    }
+
+    public int getPieceLength(int piece) {
+      Arguments.checkRange("piece", piece, 0, getPieceCount() - 1);
+      return (int) Math.min(pieceBytes, byteCount - (long) piece * pieceBytes);
+    }
+
+    /** Returns the offset of a piece's hash in the manifest. The index's hash follows the last. */
+    public int getHashOffset(int piece) {
+      return (indexBytes == 0 ? FILE_HEADER_BYTES : MAX_HEADER_BYTES) + HASH_BYTES * piece;
+    }
+
+    public int getManifestLength() {
+      return getHashOffset(getPieceCount()) + (indexBytes == 0 ? 0 : HASH_BYTES + indexBytes);
+    }
+  }
 
   private Manifest(byte[] encoding) {
     this.encoding = encoding;
-    int expectedLength = readEncodedLength(ByteBuffer.wrap(encoding));
+    layout = Layout.parseHeader(ByteBuffer.wrap(encoding));
+    int expectedLength = layout.getManifestLength();
     Arguments.checkRange("manifest length", encoding.length, expectedLength, expectedLength);
-    byteCount = ByteBuffer.wrap(encoding).getLong(8);
-    pieceBytes = ByteBuffer.wrap(encoding).getInt(16);
+    // A server has no digest to compare with, so it needs this hash to notice a damaged index.
+    if (layout.indexBytes > 0 && !matchesHash(getPieceCount(), getIndexEncoding())) {
+      throw new IllegalArgumentException("the manifest's file index does not match its hash");
+    }
     digest = HexFormat.of().formatHex(hashBytes(ByteBuffer.wrap(encoding)));
   }
 
-  /** Creates a manifest from the concatenated {@link #hashBytes hashes} of the pieces. */
+  /** Creates a single file's manifest from the concatenated {@link #hashBytes hashes}. */
   public static Manifest fromHashes(long byteCount, int pieceBytes, byte[] hashes) {
-    return new Manifest(
-        ByteBuffer.allocate(HEADER_BYTES + hashes.length)
+    return fromHashes(byteCount, pieceBytes, hashes, null);
+  }
+
+  /** Creates a manifest; {@code index} is null for a single file. */
+  public static Manifest fromHashes(
+      long byteCount, int pieceBytes, byte[] hashes, @Nullable FileIndex index) {
+    byte[] indexBytes = index == null ? new byte[0] : index.encode();
+    ByteBuffer output =
+        ByteBuffer.allocate(MAX_HEADER_BYTES + hashes.length + HASH_BYTES + indexBytes.length)
             .put(MAGIC)
-            .putInt(VERSION)
+            .putInt(index == null ? FILE_VERSION : DIRECTORY_VERSION)
             .putLong(byteCount)
-            .putInt(pieceBytes)
-            .put(hashes)
-            .array());
+            .putInt(pieceBytes);
+    if (index == null) {
+      output.put(hashes);
+    } else {
+      output.putInt(indexBytes.length).put(hashes);
+      output.put(hashBytes(ByteBuffer.wrap(indexBytes))).put(indexBytes);
+    }
+    return new Manifest(Arrays.copyOf(output.array(), output.position()));
   }
 
   /** Throws {@link IllegalArgumentException} if {@code encoding} is not exactly one manifest. */
   public static Manifest decode(byte[] encoding) {
     return new Manifest(encoding.clone());
-  }
-
-  /** Validates the header at the position of {@code buffer}, and returns the manifest's length. */
-  public static int readEncodedLength(ByteBuffer buffer) {
-    ByteBuffer header = buffer.slice();
-    if (header.remaining() < HEADER_BYTES
-        || !header.slice(0, MAGIC.length).equals(ByteBuffer.wrap(MAGIC))) {
-      throw new IllegalArgumentException("not a manifest: the SWMF header is missing");
-    }
-    if (header.getInt(4) != VERSION) {
-      throw new IllegalArgumentException(
-          "unsupported manifest version " + header.getInt(4) + "; expected " + VERSION);
-    }
-    return getEncodedLength(header.getLong(8), header.getInt(16));
-  }
-
-  /** Returns the length of the manifest of such content, after checking both limits. */
-  public static int getEncodedLength(long byteCount, int pieceBytes) {
-    Arguments.checkRange("pieceBytes", pieceBytes, 1, Title.MAX_PIECE_BYTES);
-    Arguments.checkRange("byteCount", byteCount, 1, (long) pieceBytes * Limits.MAX_PIECE_COUNT);
-    return HEADER_BYTES + HASH_BYTES * (int) Numbers.ceilDiv(byteCount, pieceBytes);
   }
 
   /** Returns the SHA-256 of the remaining bytes, without consuming them. */
@@ -98,9 +144,21 @@ public final class Manifest {
 
   /** Returns whether the remaining bytes of {@code bytes} are exactly the piece. */
   public boolean matchesPiece(int piece, ByteBuffer bytes) {
-    int offset = HEADER_BYTES + piece * HASH_BYTES;
-    return bytes.remaining() == getPieceLength(piece)
-        && Arrays.equals(hashBytes(bytes), 0, HASH_BYTES, encoding, offset, offset + HASH_BYTES);
+    return bytes.remaining() == getPieceLength(piece) && matchesHash(piece, bytes);
+  }
+
+  public ByteBuffer getPieceHash(int piece) {
+    return getEncoding().slice(layout.getHashOffset(piece), HASH_BYTES);
+  }
+
+  /** Decodes the file index; returns null for a single file. */
+  public @Nullable FileIndex findFileIndex() {
+    return layout.indexBytes == 0 ? null : FileIndex.decode(getIndexEncoding());
+  }
+
+  /** Decodes the tracks, which partition the pieces. A single file has none. */
+  public List<Track> getTracks() {
+    return layout.indexBytes == 0 ? List.of() : FileIndex.decodeTracks(getIndexEncoding());
   }
 
   public ByteBuffer getEncoding() {
@@ -113,19 +171,26 @@ public final class Manifest {
   }
 
   public long getByteCount() {
-    return byteCount;
+    return layout.byteCount;
   }
 
   public int getPieceBytes() {
-    return pieceBytes;
+    return layout.pieceBytes;
   }
 
   public int getPieceCount() {
-    return (encoding.length - HEADER_BYTES) / HASH_BYTES;
+    return layout.getPieceCount();
   }
 
   public int getPieceLength(int piece) {
-    Arguments.checkRange("piece", piece, 0, getPieceCount() - 1);
-    return (int) Math.min(pieceBytes, byteCount - (long) piece * pieceBytes);
+    return layout.getPieceLength(piece);
+  }
+
+  private boolean matchesHash(int piece, ByteBuffer bytes) {
+    return getPieceHash(piece).equals(ByteBuffer.wrap(hashBytes(bytes)));
+  }
+
+  private ByteBuffer getIndexEncoding() {
+    return getEncoding().slice(encoding.length - layout.indexBytes, layout.indexBytes);
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ManifestTest {
@@ -40,9 +41,30 @@ class ManifestTest {
   }
 
   @Test
+  void digestCoversTheFileIndex() {
+    var index =
+        new FileIndex(
+            List.of(new Track(0, 1, 500), new Track(1, 2, 9_000)),
+            List.of(
+                new FileIndex.Entry("ü/a.m3u8", toBytes("#EXTM3U"), 0, 0),
+                new FileIndex.Entry("1.ts", toBytes(""), 3, 2)));
+    Manifest manifest = Manifest.fromHashes(5, 3, new byte[64], index);
+    byte[] encoding = new byte[manifest.getEncoding().remaining()];
+    manifest.getEncoding().get(encoding);
+
+    assertThat(Manifest.decode(encoding).findFileIndex()).isEqualTo(index);
+    assertThat(manifest.getTracks()).isEqualTo(index.tracks());
+    assertThat(manifest.getDigest())
+        .isEqualTo(HexFormat.of().formatHex(Manifest.hashBytes(ByteBuffer.wrap(encoding))));
+    encoding[encoding.length - 1] ^= 1;
+    assertThatThrownBy(() -> Manifest.decode(encoding)).hasMessageContaining("file index");
+    assertThat(decodeHex(ENCODING).findFileIndex()).isNull();
+  }
+
+  @Test
   void refusesMalformedEncodings() {
-    assertThatThrownBy(() -> decodeHex(ENCODING.replace("4600000001", "4600000002")))
-        .hasMessageContaining("unsupported manifest version 2");
+    assertThatThrownBy(() -> decodeHex(ENCODING.replace("4600000001", "4600000003")))
+        .hasMessageContaining("unsupported manifest version 3");
     assertThatThrownBy(() -> decodeHex(ENCODING + "00")).hasMessageContaining("manifest length");
     assertThatThrownBy(() -> decodeHex("53574d46")).hasMessageContaining("not a manifest");
     assertThatThrownBy(() -> decodeHex(ENCODING.replace("0000000000000005", "7fffffffffffffff")))

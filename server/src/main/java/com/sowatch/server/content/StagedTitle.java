@@ -88,7 +88,8 @@ public final class StagedTitle implements AutoCloseable {
   private boolean hasOtherContent(Path target) {
     try {
       TitleFile existing = TitleFile.readHeader(target);
-      return existing.isSealed() && !existing.manifest().getDigest().equals(manifest.getDigest());
+      return existing.isSealed()
+          && !existing.readManifest().getDigest().equals(manifest.getDigest());
     } catch (IOException missingOrDamaged) {
       return false;
     }
@@ -96,7 +97,7 @@ public final class StagedTitle implements AutoCloseable {
 
   private static Manifest copyPieces(
       FileChannel input, FileChannel output, long byteCount, int pieceBytes) throws IOException {
-    long contentOffset = TitleFile.getContentOffset(byteCount, pieceBytes);
+    long contentOffset = TitleFile.getContentOffset(new Manifest.Layout(byteCount, pieceBytes, 0));
     int pieceCount = (int) Math.ceilDiv(byteCount, pieceBytes);
     ByteBuffer hashes = ByteBuffer.allocate(pieceCount * Manifest.HASH_BYTES);
     // A shared counter keeps the reads nearly sequential.

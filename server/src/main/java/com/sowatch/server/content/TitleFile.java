@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.OptionalInt;
@@ -24,7 +25,8 @@ import java.util.regex.Pattern;
  * epoch seconds, that the file was given after its content was hashed. Any later write changes that
  * time, so a server can trust a sealed file at startup without reading it.
  */
-record TitleFile(Path path, Manifest manifest, boolean isSealed) {
+record TitleFile(Path path, Manifest.Layout layout, boolean isSealed)
+    implements StoredPiece.HashSource {
   private static final byte[] MAGIC = "SWTF".getBytes(US_ASCII);
   private static final int VERSION = 1;
   private static final int HEADER_BYTES = 16;
@@ -42,14 +44,19 @@ record TitleFile(Path path, Manifest manifest, boolean isSealed) {
         : OptionalInt.empty();
   }
 
-  static long getContentOffset(long byteCount, int pieceBytes) {
-    return HEADER_BYTES + (long) Manifest.getEncodedLength(byteCount, pieceBytes);
+  static long getContentOffset(Manifest.Layout layout) {
+    return HEADER_BYTES + (long) layout.getManifestLength();
   }
 
-  /** Reads and validates everything but the content. */
+  /** Reads and validates the headers of the file and of its manifest. */
   static TitleFile readHeader(Path path) throws IOException {
+    // Opening a named pipe would block.
+    if (!Files.readAttributes(path, BasicFileAttributes.class).isRegularFile()) {
+      throw new IOException("not a regular file");
+    }
     try (FileChannel file = FileChannel.open(path)) {
-      ByteBuffer header = FileIo.readFully(file, 0, ByteBuffer.allocate(HEADER_BYTES));
+      ByteBuffer header =
+          FileIo.readFully(file, 0, ByteBuffer.allocate(HEADER_BYTES + Manifest.MAX_HEADER_BYTES));
       if (!header.slice(0, MAGIC.length).equals(ByteBuffer.wrap(MAGIC))) {
         throw new IOException("not a title file: the SWTF header is missing");
       }
@@ -57,16 +64,11 @@ record TitleFile(Path path, Manifest manifest, boolean isSealed) {
         throw new IOException(
             "unsupported title file version " + header.getInt(4) + "; expected " + VERSION);
       }
-      int manifestLength =
-          Manifest.readEncodedLength(
-              FileIo.readFully(file, HEADER_BYTES, ByteBuffer.allocate(Manifest.HEADER_BYTES)));
-      Manifest manifest =
-          Manifest.decode(
-              FileIo.readFully(file, HEADER_BYTES, ByteBuffer.allocate(manifestLength)).array());
+      var layout = Manifest.Layout.parseHeader(header.position(HEADER_BYTES));
       boolean isSealed =
           Files.getLastModifiedTime(path).toInstant().getEpochSecond() == header.getLong(8)
-              && file.size() == HEADER_BYTES + manifestLength + manifest.getByteCount();
-      return new TitleFile(path, manifest, isSealed);
+              && file.size() == getContentOffset(layout) + layout.byteCount();
+      return new TitleFile(path, layout, isSealed);
     } catch (IllegalArgumentException e) {
       throw new IOException(e.getMessage(), e);
     }
@@ -85,9 +87,23 @@ record TitleFile(Path path, Manifest manifest, boolean isSealed) {
     }
   }
 
+  Manifest readManifest() throws IOException {
+    try (FileChannel file = FileChannel.open(path)) {
+      ByteBuffer encoding = ByteBuffer.allocate(layout.getManifestLength());
+      return Manifest.decode(FileIo.readFully(file, HEADER_BYTES, encoding).array());
+    } catch (IllegalArgumentException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
   StoredPiece locatePiece(int piece) {
-    long contentOffset = getContentOffset(manifest.getByteCount(), manifest.getPieceBytes());
-    return new StoredPiece(
-        manifest, piece, path, contentOffset + (long) piece * manifest.getPieceBytes());
+    long offset = getContentOffset(layout) + (long) piece * layout.pieceBytes();
+    return new StoredPiece(piece, layout.getPieceLength(piece), path, offset, this);
+  }
+
+  @Override
+  public ByteBuffer readHash(FileChannel file, int piece) throws IOException {
+    return FileIo.readFully(
+        file, HEADER_BYTES + layout.getHashOffset(piece), ByteBuffer.allocate(Manifest.HASH_BYTES));
   }
 }

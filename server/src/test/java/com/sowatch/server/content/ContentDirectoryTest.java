@@ -3,13 +3,15 @@ package com.sowatch.server.content;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.HexFormat;
-import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ContentDirectoryTest {
   private static final int PIECE_BYTES = 1_000;
 
-  private final List<Runnable> verifications = new ArrayList<>();
+  private final Queue<Runnable> verifications = new ArrayDeque<>();
   @TempDir private Path temporaryDirectory;
   private Path directory;
   private Path titleFile;
@@ -55,7 +57,7 @@ class ContentDirectoryTest {
 
     content.scanFiles();
     assertThat(content.getIntactTitleIds().stream()).isEmpty();
-    verifications.forEach(Runnable::run);
+    runVerifications();
     assertThat(content.getIntactTitleIds().stream()).containsExactly(3);
   }
 
@@ -67,7 +69,7 @@ class ContentDirectoryTest {
     Files.write(titleFile, bytes);
 
     content.scanFiles();
-    verifications.forEach(Runnable::run);
+    runVerifications();
     assertThat(content.getIntactTitleIds().stream()).isEmpty();
     assertThat(content.countDamagedTitles()).isEqualTo(1);
 
@@ -118,6 +120,67 @@ class ContentDirectoryTest {
         .hasMessageContaining("unsupported title file version 2");
     content.scanFiles();
     assertThat(content.countDamagedTitles()).isEqualTo(1);
+  }
+
+  @Test
+  void largeUnverifiedFileDoesNotDelayASmallOne() throws IOException {
+    publishTitle(100 * PIECE_BYTES);
+    Files.write(directory.resolve("4.title"), Files.readAllBytes(titleFile));
+    Files.delete(titleFile);
+    content.scanFiles();
+    verifications.remove().run();
+    publishTitle(2 * PIECE_BYTES);
+    Files.write(titleFile, Files.readAllBytes(titleFile));
+    content.scanFiles();
+
+    verifications.remove().run();
+    verifications.remove().run();
+
+    assertThat(content.getIntactTitleIds().stream()).containsExactly(3);
+    runVerifications();
+    assertThat(content.getIntactTitleIds().stream()).containsExactly(3, 4);
+  }
+
+  @Test
+  void scanAndUploadsLoadNoManifest() throws IOException {
+    int pieceCount = 100_000;
+    Path input = Files.write(temporaryDirectory.resolve("input"), new byte[pieceCount]);
+    try (StagedTitle staged = StagedTitle.stageFile(input, directory, 1)) {
+      staged.commit(0);
+    }
+    for (int titleId = 1; titleId < 100; titleId++) {
+      Files.createLink(directory.resolve(titleId + ".title"), directory.resolve("0.title"));
+    }
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    content.scanFiles();
+    for (int titleId = 0; titleId < 100; titleId++) {
+      assertThat(content.findPiece(titleId, pieceCount - 1).readVerifiedBytes()).hasSize(1);
+    }
+
+    // The manifests have 320 MB.
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(20_000_000);
+    assertThat(content.getIntactTitleIds().cardinality()).isEqualTo(100);
+    assertThat(content.findManifest(99).getPieceCount()).isEqualTo(pieceCount);
+  }
+
+  @Test
+  void unreadableFilesDoNotHideTheOthers() throws Exception {
+    Files.createSymbolicLink(directory.resolve("1.title"), Path.of("1.title"));
+    String pipe = directory.resolve("2.title").toString();
+    assertThat(new ProcessBuilder("mkfifo", pipe).start().waitFor()).isZero();
+
+    publishTitle(1);
+
+    assertThat(content.getIntactTitleIds().stream()).containsExactly(3);
+    assertThat(content.countDamagedTitles()).isEqualTo(2);
+  }
+
+  private void runVerifications() {
+    while (!verifications.isEmpty()) {
+      verifications.remove().run();
+    }
   }
 
   private byte[] publishTitle(int byteCount) throws IOException {

@@ -4,8 +4,9 @@ import com.sowatch.protocol.content.Manifest;
 import com.sowatch.source.storage.StoredPiece;
 import org.jspecify.annotations.Nullable;
 
-/** What a {@link PieceServer} serves. Methods are called on any thread, and must not block. */
+/** What a {@link PieceServer} serves. Methods are called on any thread. */
 public interface PieceStore {
+  /** Returns the manifest, or null if the title is not held. Only this method may block. */
   @Nullable Manifest findManifest(int titleId);
 
   /** Returns where the piece is stored, or null if it is not held. */

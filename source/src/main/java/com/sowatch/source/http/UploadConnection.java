@@ -113,7 +113,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
       throw new RefusedException(404, "the piece is not held");
     }
     ByteRange range =
-        ByteRange.parseHeader(request.headers().get(HttpHeaderNames.RANGE), piece.getLength());
+        ByteRange.parseHeader(request.headers().get(HttpHeaderNames.RANGE), piece.length());
     if (!range.isSatisfiable()) {
       var unused = channel.write(buildRangeResponse(range));
       finishResponse(LastHttpContent.EMPTY_LAST_CONTENT);
@@ -132,12 +132,24 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     if (ticket != null) {
       throw server.admission().refuseUnauthorized("a manifest needs an access pass");
     }
-    Manifest manifest = server.store().findManifest(titleId);
-    if (manifest == null) {
-      throw new RefusedException(404, "the title is not held");
-    }
     setTimer(this::closeChannel, Timing.LEASE_MS);
-    sendBody(200, "application/octet-stream", Unpooled.wrappedBuffer(manifest.getEncoding()));
+    server
+        .diskExecutor()
+        .execute(() -> {
+          Manifest manifest = channel.isActive() ? server.store().findManifest(titleId) : null;
+          channel
+              .eventLoop()
+              .execute(() -> {
+                if (manifest == null) {
+                  sendError(404, "the title is not held");
+                } else {
+                  sendBody(
+                      200,
+                      "application/octet-stream",
+                      Unpooled.wrappedBuffer(manifest.getEncoding()));
+                }
+              });
+        });
   }
 
   private void sendError(int status, String message) {

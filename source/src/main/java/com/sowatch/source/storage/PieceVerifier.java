@@ -32,8 +32,8 @@ public final class PieceVerifier {
     try {
       Key key = new Key(piece, FileStamp.readStamp(piece.path()));
       if (!isVerified(key)) {
-        if (READ_BUFFER.get().capacity() < piece.getLength()) {
-          READ_BUFFER.set(ByteBuffer.allocateDirect(piece.manifest().getPieceBytes()));
+        if (READ_BUFFER.get().capacity() < piece.length()) {
+          READ_BUFFER.set(ByteBuffer.allocateDirect(piece.length()));
         }
         piece.readAndVerify(file, READ_BUFFER.get());
         markVerified(key);

@@ -1,0 +1,114 @@
+package com.sowatch.protocol.content;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sowatch.protocol.Arguments;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The tracks and files of a title that was published from a directory. It is part of the {@link
+ * Manifest}, so the digest covers it. docs/pieces.md has the encoding.
+ *
+ * @param tracks they partition the title's pieces, in order
+ * @param files the first is the master playlist or MPD
+ */
+public record FileIndex(List<Track> tracks, List<Entry> files) {
+  public static final int MAX_ENCODED_BYTES = 32 << 20;
+
+  private static final int TRACK_BYTES = 3 * Integer.BYTES;
+
+  /**
+   * A file, which consists of {@code head} and then {@code tailLength} bytes of the title from
+   * {@code tailOffset}. Playlists, keys and initialization data are heads, so that a player can
+   * start, or switch rendition, without a piece that it would not play.
+   *
+   * @param path relative, with {@code /} as the separator
+   */
+  public record Entry(String path, ByteBuffer head, long tailOffset, long tailLength) {
+    public Entry {
+      head = head.slice().asReadOnlyBuffer();
+      Arguments.checkRange("tailOffset", tailOffset, 0, Long.MAX_VALUE / 2);
+      Arguments.checkRange("tailLength", tailLength, 0, Long.MAX_VALUE / 2);
+    }
+
+    @Override
+    public ByteBuffer head() {
+      return head.duplicate();
+    }
+
+    public long getLength() {
+      return head.remaining() + tailLength;
+    }
+
+    private int getEncodedLength() {
+      return 2 * Integer.BYTES + path.getBytes(UTF_8).length + head.remaining() + 2 * Long.BYTES;
+    }
+  }
+
+  public FileIndex {
+    tracks = List.copyOf(tracks);
+    files = List.copyOf(files);
+    Arguments.checkRange("the number of tracks", tracks.size(), 1, Integer.MAX_VALUE);
+    Arguments.checkRange("the number of files", files.size(), 1, Integer.MAX_VALUE);
+    int nextPiece = 0;
+    for (Track track : tracks) {
+      Arguments.checkRange("firstPiece", track.firstPiece(), nextPiece, nextPiece);
+      nextPiece = track.endPiece();
+    }
+  }
+
+  public int getEncodedLength() {
+    long length =
+        2L * Integer.BYTES
+            + (long) TRACK_BYTES * tracks.size()
+            + files.stream().mapToLong(Entry::getEncodedLength).sum();
+    Arguments.checkRange("the length of the file index", length, 0, MAX_ENCODED_BYTES);
+    return (int) length;
+  }
+
+  byte[] encode() {
+    ByteBuffer output = ByteBuffer.allocate(getEncodedLength()).putInt(tracks.size());
+    for (Track track : tracks) {
+      output.putInt(track.firstPiece()).putInt(track.endPiece()).putInt(track.pieceDurationMs());
+    }
+    output.putInt(files.size());
+    for (Entry file : files) {
+      byte[] path = file.path.getBytes(UTF_8);
+      output.putInt(path.length).put(path).putInt(file.head.remaining()).put(file.head());
+      output.putLong(file.tailOffset).putLong(file.tailLength);
+    }
+    return output.array();
+  }
+
+  static FileIndex decode(ByteBuffer input) {
+    try {
+      List<Track> tracks = decodeTracks(input);
+      List<Entry> files = new ArrayList<>();
+      for (int count = input.getInt(); count > 0; count--) {
+        String path = UTF_8.decode(readBytes(input)).toString();
+        files.add(new Entry(path, readBytes(input), input.getLong(), input.getLong()));
+      }
+      return new FileIndex(tracks, files);
+    } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
+      throw new IllegalArgumentException("the file index is truncated", e);
+    }
+  }
+
+  static List<Track> decodeTracks(ByteBuffer input) {
+    List<Track> tracks = new ArrayList<>();
+    for (int count = input.getInt(); count > 0; count--) {
+      tracks.add(new Track(input.getInt(), input.getInt(), input.getInt()));
+    }
+    return tracks;
+  }
+
+  private static ByteBuffer readBytes(ByteBuffer input) {
+    int length = input.getInt();
+    ByteBuffer bytes = input.slice(input.position(), length);
+    input.position(input.position() + length);
+    return bytes;
+  }
+}
