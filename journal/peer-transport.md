@@ -1,0 +1,36 @@
+# The transport between peers: QUIC or WebRTC data channels
+
+**Problem.** About nine peers in ten are behind NAT, and pieces travelled over plain TCP. Crossing a NAT needs a transport on UDP,
+with congestion control and encryption that someone else maintains.
+
+**Method.** Netty 4.2.21's QUIC (quiche and BoringSSL) and webrtc-java 0.14.0 (libwebrtc), each as an uploader and a downloader process on one
+core of its own, in two network namespaces with an MTU of 1,500. The 25 ms round trip was a user-space delay line without a rate limit. 21 new
+connections, then pieces of 2 MB one after another. One run each, on a machine that was half busy. WebRTC's signalling went over a local socket,
+so its setup times leave out the trip through the tracker. The commit "Add a trial of QUIC and WebRTC data channels as the peer transport" has the
+programs, and the next one removes them.
+
+| | QUIC, CUBIC | With segmentation offload | And BBR | WebRTC |
+|---|---|---|---|---|
+| First byte on a new connection, 25 ms, p50 | 93 ms | 92 ms | 93 ms | 235 ms |
+| First piece on a new connection, 25 ms, p50 | 297 ms | 299 ms | 332 ms | 1,040 ms |
+| One connection, 25 ms | 286 Mbit/s | 230 | 297 | 27 |
+| One connection, no delay | 659 Mbit/s | 703 | 868 | 528 |
+| Uploader's CPU for 1 GB, no delay | 11.7 s | 10.9 s | 8.2 s | 14.1 s |
+| Uploader's resident memory with 21 connections | 123 MB | 124 MB | 126 MB | 74 to 80 MB |
+| The same, for each further connection | 0.3 to 0.5 MB | | | 0.3 to 0.6 MB |
+| Signalling | An endpoint and a key fingerprint, one way | | | 1,138 bytes of offer and answer |
+| Native library | 2.9 MB, self-contained | | | 9.3 MB, and needs PulseAudio, X11, D-Bus and udev |
+
+**Choice: QUIC.**
+
+- WebRTC needs an answer from the source before the viewer can begin, and its offer and answer together exceed what a reply may amplify. With QUIC
+  the list names the source, and one notice to the source opens the path.
+- libwebrtc opens a socket for each connection, so each needs its own address discovery. QUIC can share the socket whose public endpoint the tracker already sees.
+- Both are far above 200 Mbit/s on one core without delay, but at 25 ms WebRTC delivered 27 Mbit/s, and a first piece took a quarter of its deadline.
+
+**Wrong guesses.** I expected WebRTC to use much more memory; it used less, and it started faster. The QUIC uploader spent over 3 s of CPU up to its first
+piece, against 0.8 s. That includes loading Netty and making a certificate with Bouncy Castle, so both must stay off the path to the first piece.
+Segmentation offload gained less than the noise.
+
+**What it costs.** A browser cannot punch holes with QUIC, so a viewer in a web page would need WebRTC as a second transport. Servers stay on TCP:
+QUIC's 8 to 12 CPU-seconds a gigabyte would be 10 to 15 cores for a 10 Gbit/s link.
