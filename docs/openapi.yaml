@@ -569,6 +569,8 @@ components:
       properties:
         shard_id: {type: integer}
         leader_id: {type: integer}
+        successor_id: {type: integer}
+        voter_ids: {type: array, items: {type: integer}}
         ranking: {$ref: '#/components/schemas/Ranking'}
     Ranking:
       type: object
@@ -628,6 +630,7 @@ components:
       type: object
       properties:
         id: {type: integer}
+        zone: {type: [string, 'null']}
         state: {enum: [active, draining, removing]}
         health: {type: string}
         datagram_address: {type: string}

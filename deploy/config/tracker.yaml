@@ -1,6 +1,7 @@
-# docs/configuration.md lists every key. Only node_id and the three addresses differ by machine.
+# docs/configuration.md lists every key. Only node_id, zone and the three addresses differ by machine.
 cluster_id: production
 node_id: 1
+zone: east-a
 data_directory: /var/lib/sowatch/tracker
 key_file: /etc/sowatch/cluster.keys
 seeds:

@@ -4,6 +4,7 @@ import com.sowatch.protocol.Endpoint;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ public record ClusterStatus(
    */
   public record Node(
       int id,
+      @Nullable String zone,
       String state,
       String health,
       Endpoint datagramAddress,
@@ -43,15 +45,23 @@ public record ClusterStatus(
   /**
    * One Raft group.
    *
+   * @param successorId the replica that is to lead if the leader fails
    * @param roles by node id: leader, follower, candidate, recovering, quarantined or unreachable
+   * @param voterIds the replicas that are not fenced; empty without a leader
    */
   public record Group(
       String id,
       int leaderId,
+      int successorId,
       long term,
       Map<Integer, String> roles,
+      List<Integer> voterIds,
       int viewerCount,
-      int leaseCount) {}
+      int leaseCount) {
+    public Group {
+      voterIds = Objects.requireNonNullElse(voterIds, List.of()); // Release 0.1 sends none.
+    }
+  }
 
   /** One of the busiest titles. The name is null for a title that is not in the catalogue. */
   public record HotTitle(

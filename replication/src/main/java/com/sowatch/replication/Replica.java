@@ -47,6 +47,9 @@ public interface Replica {
    */
   void setSuccessor(int nodeId);
 
+  /** Returns whether a failure has stopped this replica. Takes no lock. */
+  boolean isQuarantined();
+
   /** Returns the status for operators. May wait for a lock, so avoid it on a serving thread. */
   ReplicaStatus getStatus();
 

@@ -24,14 +24,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * A tracker's configuration file. docs/configuration.md describes each key.
  *
+ * @param zone the failure domain; if null, the tracker shares one with no other
  * @param seeds replication addresses by node id
  * @param publicAddress the datagram address that clients use, if it differs from the bound one
  * @param exchange if null, clients can use UDP only
+ * @param shardCount if null, a new cluster gets {@link #DEFAULT_SHARD_COUNT}
  * @param admissionLimit in exchanges a second; if null, only saturation limits admission
  */
 public record TrackerConfig(
     @Default("sowatch") String clusterId,
     int nodeId,
+    @Nullable String zone,
     Path dataDirectory,
     Path keyFile,
     Map<Integer, Endpoint> seeds,
@@ -40,14 +43,15 @@ public record TrackerConfig(
     @Default("127.0.0.1:7401") Endpoint replicationAddress,
     @Default("{}") Admin admin,
     @Nullable ExchangeListener exchange,
-    @Default("6") int shardCount,
+    @Nullable Integer shardCount,
     @Default("" + DataPlaneSettings.DEFAULT_THREAD_COUNT) int servingThreadCount,
     @Nullable Integer admissionLimit,
     @Default("" + DataPlaneSettings.DEFAULT_BATCH_INTERVAL_MS) int batchIntervalMs,
     @Default("500") int electionTimeoutMs,
     @Default("" + (HostSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES >> 20)) int snapshotThresholdMib,
-    @Default("600") int replacementTimeoutSeconds) {
+    @Default("120") int replacementTimeoutSeconds) {
   public static final String ROLE = "tracker";
+  public static final int DEFAULT_SHARD_COUNT = 6;
 
   /**
    * The admin API's listener.
@@ -88,6 +92,9 @@ public record TrackerConfig(
       throw new IllegalArgumentException("clusterId must be 1 to 64 letters, digits, '-' or '_'");
     }
     Arguments.checkRange("nodeId", nodeId, 0, Integer.MAX_VALUE);
+    if (zone != null && !zone.matches("[A-Za-z0-9_.-]{1,64}")) {
+      throw new IllegalArgumentException("zone must be 1 to 64 letters, digits, '-', '_' or '.'");
+    }
     if (seeds.isEmpty() || seeds.values().stream().anyMatch(Objects::isNull)) {
       throw new IllegalArgumentException("seeds must map at least one node id to its HOST:PORT");
     }
@@ -106,7 +113,9 @@ public record TrackerConfig(
               .formatted(
                   replicationAddress, nodeId, seeds.containsKey(nodeId) ? ", " + seedAddress : ""));
     }
-    Arguments.checkRange("shardCount", shardCount, 1, Limits.MAX_SHARD_COUNT);
+    if (shardCount != null) {
+      Arguments.checkRange("shardCount", shardCount, 1, Limits.MAX_SHARD_COUNT);
+    }
     Arguments.checkRange("servingThreadCount", servingThreadCount, 1, 256);
     if (admissionLimit != null) {
       Arguments.checkRange("admissionLimit", admissionLimit, 1, Integer.MAX_VALUE);
@@ -129,6 +138,7 @@ public record TrackerConfig(
         new TrackerNode(
             nodeId,
             TrackerNode.State.ACTIVE,
+            zone,
             seeds.getOrDefault(nodeId, replicationAddress),
             IntStream.range(0, servingThreadCount)
                 .mapToObj(i -> first.withPort(first.port() + i))
@@ -138,7 +148,7 @@ public record TrackerConfig(
         self,
         seeds,
         dataDirectory.resolve("control-table.gz"),
-        shardCount,
+        Objects.requireNonNullElse(shardCount, DEFAULT_SHARD_COUNT),
         Duration.ofSeconds(replacementTimeoutSeconds));
   }
 

@@ -42,10 +42,12 @@ public final class StatusCommand implements Callable<Integer> {
 
   private static String formatNodes(ClusterStatus status) {
     var table =
-        new TextTable("NODE", "STATE", "ADMIN", "REPLICAS", "LEADS", "MAP", "KEYS", "HEALTH");
+        new TextTable(
+            "NODE", "ZONE", "STATE", "ADMIN", "REPLICAS", "LEADS", "MAP", "KEYS", "HEALTH");
     for (ClusterStatus.Node node : status.nodes()) {
       table.addRow(
           node.id(),
+          Objects.requireNonNullElse(node.zone(), "-"),
           node.state(),
           node.adminUrl(),
           node.replicaCount(),
@@ -58,16 +60,24 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private static String formatGroups(ClusterStatus status) {
-    var table = new TextTable("GROUP", "LEADER", "TERM", "VIEWERS", "LEASES", "REPLICAS");
+    var table =
+        new TextTable("GROUP", "LEADER", "SUCCESSOR", "TERM", "VIEWERS", "LEASES", "REPLICAS");
     for (ClusterStatus.Group group : status.groups()) {
       table.addRow(
           group.id(),
           formatOptional(group.leaderId()),
+          formatOptional(group.successorId()),
           group.term(),
           group.viewerCount(),
           group.leaseCount(),
           group.roles().entrySet().stream()
-              .map(role -> role.getKey() + ":" + role.getValue())
+              .map(role ->
+                  role.getKey()
+                      + ":"
+                      + role.getValue()
+                      + (group.voterIds().isEmpty() || group.voterIds().contains(role.getKey())
+                          ? ""
+                          : ",non-voting"))
               .collect(Collectors.joining(" ")));
     }
     return table.toString();

@@ -140,6 +140,11 @@ public final class RaftReplica implements Replica {
   }
 
   @Override
+  public boolean isQuarantined() {
+    return quarantine.getReason() != null;
+  }
+
+  @Override
   public ReplicaStatus getStatus() {
     String failure = isStopped ? "the replica is stopped" : quarantine.getReason();
     if (failure != null) {

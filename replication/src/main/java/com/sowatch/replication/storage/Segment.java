@@ -91,10 +91,16 @@ final class Segment {
       batch.putInt(offset, computeChecksum(batch, offset, body.length));
     }
     batch.flip();
-    while (batch.hasRemaining()) {
-      channel.write(batch, (long) getSizeBytes() + batch.position());
+    try {
+      while (batch.hasRemaining()) {
+        channel.write(batch, (long) getSizeBytes() + batch.position());
+      }
+      channel.force(false);
+    } catch (IOException e) {
+      // After a failed sync, Linux keeps the pages as clean: a restart would take them for durable.
+      channel.truncate(getSizeBytes());
+      throw e;
     }
-    channel.force(false);
     bodies.forEach(body -> addRecord(body.length));
   }
 

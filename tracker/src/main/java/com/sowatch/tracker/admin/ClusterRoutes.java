@@ -87,11 +87,11 @@ public final class ClusterRoutes {
         clusterId,
         control.getNodeId(),
         control.getLayout().getRevision().number(),
-        layout.groups().stream().allMatch(view::isHealthy),
+        view.isReady(),
         view.isBalanced(),
         layout.getMembers().stream().map(node -> describeNode(view, node)).toList(),
         IntStream.range(0, layout.groups().size())
-            .mapToObj(index -> describeGroup(view, layout.groups().get(index), shards.get(index)))
+            .mapToObj(index -> describeGroup(view, index, shards.get(index)))
             .toList(),
         findHotTitles(layout, shards.values()));
   }
@@ -101,6 +101,7 @@ public final class ClusterRoutes {
     String problem = report == null ? "unreachable" : report.problem();
     return new ClusterStatus.Node(
         node.id(),
+        node.zone(),
         Routes.toLowerCase(node.state()),
         problem.isEmpty() ? "ready" : problem,
         node.datagramAddresses().getFirst(),
@@ -112,7 +113,8 @@ public final class ClusterRoutes {
   }
 
   private static ClusterStatus.Group describeGroup(
-      ClusterView view, Placement group, NodeReport.@Nullable LedShard shard) {
+      ClusterView view, int index, NodeReport.@Nullable LedShard shard) {
+    Placement group = view.layout().groups().get(index);
     Map<Integer, String> roles = new TreeMap<>();
     for (int nodeId : group.getHostIds()) {
       ReplicaStatus replica = view.findReplica(nodeId, group);
@@ -122,8 +124,10 @@ public final class ClusterRoutes {
     return new ClusterStatus.Group(
         group.groupId(),
         view.findLeaderId(group),
+        view.layout().getSuccessorId(index),
         leader == null ? 0 : leader.term(),
         roles,
+        leader == null ? List.of() : leader.memberIds(),
         shard == null ? 0 : shard.load().viewerCount(),
         shard == null ? 0 : shard.statistics().leaseCount());
   }

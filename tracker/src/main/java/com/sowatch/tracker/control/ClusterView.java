@@ -2,8 +2,10 @@ package com.sowatch.tracker.control;
 
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicaStatus;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A layout with the reports of the nodes that answered. */
 public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports) {
+  /** Smaller shards count as this large, since their estimates are noise. */
+  private static final int MIN_VIEWER_COUNT = 1_000;
+
   /** Returns the status of a node's replica, or null if the node or the replica is down. */
   public @Nullable ReplicaStatus findReplica(int nodeId, Placement group) {
     NodeReport report = reports.get(nodeId);
@@ -54,15 +59,23 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
 
   /** Returns whether the group has a leader and every intended replica follows it. */
   public boolean isHealthy(Placement group) {
-    return findLeader(group) != null
+    ReplicaStatus leader = findLeader(group);
+    return leader != null
+        && (group.isChanging() || leader.memberIds().containsAll(group.replicaIds()))
         && group.replicaIds().stream().allMatch(nodeId -> isVoting(nodeId, group));
+  }
+
+  /** Returns whether every group is healthy, and no node that answered reports a problem. */
+  public boolean isReady() {
+    return layout.groups().stream().allMatch(this::isHealthy)
+        && reports.values().stream().allMatch(report -> report.problem().isEmpty());
   }
 
   /** Returns whether no replica or leadership is moving or due to move. */
   public boolean isBalanced() {
     return layout.groups().stream().noneMatch(Placement::isChanging)
         && new ReplicaPlanner(this, Set.of()).planLayout().equals(layout)
-        && LeaderPlanner.planTransfers(this).isEmpty();
+        && LeaderPlanner.planMoves(this).isEmpty();
   }
 
   boolean isVoting(int nodeId, Placement group) {
@@ -85,13 +98,46 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
   }
 
   /**
-   * Returns the replicas that may lead now. One that is still loading the map would refuse lists.
+   * Returns the replicas that may lead now. One that is still loading the map would refuse lists,
+   * and so does a leader that cannot obtain it.
    */
   List<Integer> findEligibleLeaderIds(Placement group) {
-    long minMapVersion = getMapVersion(findLeaderId(group));
+    List<Integer> voterIds = findAvailableVoterIds(group);
+    int leaderId = findLeaderId(group);
+    long minMapVersion =
+        isMapStale(leaderId)
+            ? voterIds.stream().mapToLong(this::getMapVersion).max().orElse(0)
+            : getMapVersion(leaderId);
+    return voterIds.stream().filter(nodeId -> getMapVersion(nodeId) >= minMapVersion).toList();
+  }
+
+  /** Returns the successor that each shard's leader should have. */
+  List<Integer> planSuccessors() {
+    Map<Integer, NodeReport.LedShard> samples = findLedShards();
+    List<SuccessorPlanner.Shard> shards = new ArrayList<>();
+    for (Placement group : layout.getShards()) {
+      int leaderId = findLeaderId(group);
+      NodeReport.LedShard sample = samples.get(shards.size());
+      shards.add(
+          new SuccessorPlanner.Shard(
+              leaderId,
+              findAvailableVoterIds(group).stream()
+                  .filter(id -> id != leaderId && !isMapStale(id))
+                  .toList(),
+              layout.getSuccessorId(shards.size()),
+              Math.max(MIN_VIEWER_COUNT, sample == null ? 0 : sample.load().viewerCount())));
+    }
+    return SuccessorPlanner.planSuccessors(shards, layout.getZones());
+  }
+
+  boolean isMapStale(int nodeId) {
+    NodeReport report = reports.get(nodeId);
+    return report != null && report.isMapStale();
+  }
+
+  private List<Integer> findAvailableVoterIds(Placement group) {
     return group.replicaIds().stream()
         .filter(nodeId -> isAvailable(nodeId) && isVoting(nodeId, group))
-        .filter(nodeId -> getMapVersion(nodeId) >= minMapVersion)
         .toList();
   }
 

@@ -65,10 +65,7 @@ public final class ControlPlane implements AutoCloseable {
   }
 
   public void start() {
-    List<Integer> founderIds = Layout.chooseControlFounders(settings.seeds().keySet());
-    if (!layout.hasValue() && founderIds.contains(getNodeId())) {
-      replicas.foundControlGroup(founderIds);
-    }
+    foundControlGroup();
     store.start();
     tasks.forEach(RepeatingTask::start);
   }
@@ -125,6 +122,16 @@ public final class ControlPlane implements AutoCloseable {
     reporter.mapVersion = mapVersion;
   }
 
+  /** With a non-empty {@code problem}, this node is not ready and its leaderships move. */
+  public void reportMapProblem(String problem) {
+    reporter.mapProblem = problem;
+  }
+
+  /** With a non-empty {@code problem}, this node is not ready. */
+  public void reportCertificateProblem(String problem) {
+    reporter.certificateProblem = problem;
+  }
+
   public void reportKeyIds(List<Integer> keyIds) {
     reporter.keyIds = keyIds;
   }
@@ -173,8 +180,19 @@ public final class ControlPlane implements AutoCloseable {
     return List.copyOf(nodeIds);
   }
 
+  private void foundControlGroup() {
+    List<Integer> founderIds = Layout.chooseControlFounders(settings.seeds().keySet());
+    if (!layout.hasValue() && founderIds.contains(getNodeId())) {
+      replicas.foundControlGroup(founderIds);
+    }
+  }
+
   private void applyState() throws IOException {
+    if (replicas.stopQuarantinedReplicas()) {
+      appliedRevision = -1;
+    }
     if (!layout.hasValue()) {
+      foundControlGroup();
       return;
     }
     Setting.Revision<Layout> current = layout.getRevision();

@@ -34,11 +34,13 @@ final class Controller implements AutoCloseable {
   private final NodeReporter reporter;
   private final NodeRpc rpc;
   private final ExecutorService commands = Executors.newVirtualThreadPerTaskExecutor();
-  private final Set<String> busyGroupIds = ConcurrentHashMap.newKeySet();
+  private final Set<String> transferringGroupIds = ConcurrentHashMap.newKeySet();
+  private final Set<String> changingGroupIds = ConcurrentHashMap.newKeySet();
   private final Map<String, String> lastFailureByGroupId = new ConcurrentHashMap<>();
   private final Map<Integer, Long> lastSeenMs = new HashMap<>();
   private final TransferPacer transferPacer = new TransferPacer();
   private SplitPlanner splitPlanner = new SplitPlanner();
+  private VoterPlanner voterPlanner;
   private List<Integer> leaderHints = List.of();
   private long nextPollMs = Long.MIN_VALUE;
   private long nextSplitMs = Long.MIN_VALUE;
@@ -54,6 +56,7 @@ final class Controller implements AutoCloseable {
     this.layout = layout;
     this.reporter = reporter;
     this.rpc = rpc;
+    voterPlanner = new VoterPlanner(settings.replacementTimeout());
   }
 
   void runStep() throws InterruptedException {
@@ -81,11 +84,17 @@ final class Controller implements AutoCloseable {
       nextSplitMs = nowMs + 1_000;
       updateSplits(view, nowMs);
     }
-    Layout planned = new ReplicaPlanner(view, findFailedIds(view, nowMs)).planLayout();
+    Layout planned =
+        new ReplicaPlanner(view, findFailedIds(view, nowMs))
+            .planLayout()
+            .withSuccessors(view.planSuccessors());
     if (!planned.equals(view.layout())) {
       layout.updateValue(current -> current.equals(view.layout()) ? planned : current);
     }
     transferLeaders(view, nowMs);
+    voterPlanner
+        .planVoters(view, nowMs)
+        .forEach((group, voterIds) -> changeVoters(view, group, voterIds));
     view.layout().groups().stream()
         .filter(Placement::isChanging)
         .forEach(group -> changeMembers(view, group));
@@ -99,6 +108,7 @@ final class Controller implements AutoCloseable {
   private void beginTerm(Map<Integer, NodeReport> reports) throws InterruptedException {
     lastSeenMs.clear();
     splitPlanner = new SplitPlanner();
+    voterPlanner = new VoterPlanner(settings.replacementTimeout());
     server.openLeadership(
         reports.values().stream()
             .collect(Collectors.toMap(report -> report.node().id(), NodeReport::controlRevision)));
@@ -132,8 +142,7 @@ final class Controller implements AutoCloseable {
 
   private void transferLeaders(ClusterView view, long nowMs) {
     transferPacer.recordView(view, nowMs);
-    if (!busyGroupIds.isEmpty()
-        && view.layout().groups().stream().noneMatch(Placement::isChanging)) {
+    if (!transferringGroupIds.isEmpty()) {
       return; // The reports do not show the outcome of the running transfers yet.
     }
     for (var transfer : transferPacer.selectTransfers(view, nowMs).entrySet()) {
@@ -141,8 +150,22 @@ final class Controller implements AutoCloseable {
       var command = new LocalReplicas.GroupCommand(group.groupId(), List.of(transfer.getValue()));
       startCommand(
           group,
+          transferringGroupIds,
           () -> rpc.callNode(view.findLeaderId(group), LocalReplicas.TRANSFER_LEADERSHIP, command));
     }
+  }
+
+  private void changeVoters(ClusterView view, Placement group, List<Integer> voterIds) {
+    var command = new LocalReplicas.GroupCommand(group.groupId(), voterIds);
+    startCommand(
+        group,
+        changingGroupIds,
+        () -> {
+          rpc.callNode(view.findLeaderId(group), LocalReplicas.CHANGE_MEMBERS, command);
+          LOG.info(
+              "the voters of {} are now {} of {}", group.groupId(), voterIds, group.replicaIds());
+          return true;
+        });
   }
 
   /** Waits for a leader that stays, since one that removes itself causes an election. */
@@ -155,6 +178,7 @@ final class Controller implements AutoCloseable {
     }
     startCommand(
         group,
+        changingGroupIds,
         () -> {
           var command = new LocalReplicas.GroupCommand(group.groupId(), group.replicaIds());
           rpc.callNode(leaderId, LocalReplicas.CHANGE_MEMBERS, command);
@@ -167,10 +191,12 @@ final class Controller implements AutoCloseable {
   }
 
   /** Runs at most one command for each group. A failed one is planned again in a later step. */
-  private void startCommand(Placement group, Callable<?> command) {
-    if (!busyGroupIds.add(group.groupId())) {
+  private void startCommand(Placement group, Set<String> busyGroupIds, Callable<?> command) {
+    if (transferringGroupIds.contains(group.groupId())
+        || changingGroupIds.contains(group.groupId())) {
       return;
     }
+    busyGroupIds.add(group.groupId());
     commands.execute(() -> {
       try {
         command.call();

@@ -5,68 +5,79 @@ import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.replication.Replica;
 import com.sowatch.tracker.shard.DataPlane;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * The members of the cluster, and where its groups and split titles are.
  *
  * @param groups the shards in order, then the control group
  * @param splitPinsMs by title id, the epoch time until which its split is not merged
+ * @param successorIds by shard id, the replica that is to lead if the leader fails
  */
 public record Layout(
     SortedMap<Integer, TrackerNode> nodes,
     List<Placement> groups,
     Map<Integer, TitleSplit> splits,
-    Map<Integer, Long> splitPinsMs) {
+    Map<Integer, Long> splitPinsMs,
+    List<Integer> successorIds) {
   public static final String CONTROL_GROUP_ID = "control";
 
-  /** Spreads {@code shardCount} shards evenly over {@code founders}. */
+  public Layout {
+    successorIds = Objects.requireNonNullElse(successorIds, List.of()); // Absent in release 0.1.
+  }
+
+  /** Spreads {@code shardCount} shards evenly over {@code founders} and their zones. */
   static Layout foundCluster(List<TrackerNode> founders, int shardCount) {
     SortedMap<Integer, TrackerNode> nodes = new TreeMap<>();
     founders.forEach(node -> nodes.put(node.id(), node));
     List<Integer> nodeIds = List.copyOf(nodes.keySet());
     int replicaCount = Math.min(Placement.REPLICA_COUNT, nodeIds.size());
-    List<Placement> groups = new ArrayList<>();
-    for (int shardId = 0; shardId < shardCount; shardId++) {
-      List<Integer> replicaIds = new ArrayList<>();
-      while (replicaIds.size() < replicaCount) {
-        replicaIds.add(
-            nodeIds.stream()
-                .filter(id -> !replicaIds.contains(id))
-                .min(createHostComparator(groups, replicaIds))
-                .orElseThrow());
-      }
-      groups.add(Placement.foundGroup(DataPlane.getGroupId(shardId), replicaIds));
+    var control = Placement.foundGroup(CONTROL_GROUP_ID, chooseControlFounders(nodeIds));
+    var layout = new Layout(nodes, List.of(control), Map.of(), Map.of(), List.of());
+    while (layout.getShards().size() < shardCount) {
+      layout = layout.withNewShard(nodeIds, replicaCount);
     }
-    groups.add(Placement.foundGroup(CONTROL_GROUP_ID, chooseControlFounders(nodeIds)));
-    return new Layout(nodes, groups, Map.of(), Map.of());
+    return layout;
   }
 
   /**
-   * Orders the nodes that could join {@code memberIds} in a shard: by replica count, then by the
-   * shards that they share with those members, so that many nodes share the load of a failover.
+   * Orders the nodes that could join {@code memberIds} in a group: by the members in their zone, by
+   * replica count, then by the shards that they share with those members, so that many nodes share
+   * the load of a failover.
    */
-  static Comparator<Integer> createHostComparator(List<Placement> shards, List<Integer> memberIds) {
-    return Comparator.<Integer>comparingLong(id -> countSharedShards(shards, id, id))
+  Comparator<Integer> createHostComparator(List<Integer> memberIds) {
+    return Comparator.<Integer>comparingLong(id -> countZoneMembers(id, memberIds))
+        .thenComparingLong(this::countShards)
         .thenComparingLong(id ->
-            memberIds.stream()
-                .mapToLong(memberId -> countSharedShards(shards, id, memberId))
-                .sum());
+            memberIds.stream().mapToLong(memberId -> countShardsOn(List.of(id, memberId))).sum());
   }
 
-  private static long countSharedShards(List<Placement> shards, int firstId, int secondId) {
-    return shards.stream()
-        .filter(
-            shard -> shard.replicaIds().contains(firstId) && shard.replicaIds().contains(secondId))
+  /** Returns how many of {@code memberIds}, other than {@code nodeId}, are in that node's zone. */
+  long countZoneMembers(int nodeId, List<Integer> memberIds) {
+    String zone = getNode(nodeId).zone();
+    return memberIds.stream()
+        .filter(id -> id != nodeId && zone != null && zone.equals(getNode(id).zone()))
         .count();
+  }
+
+  /** Returns the number of shards of which {@code nodeId} is an intended member. */
+  long countShards(int nodeId) {
+    return countShardsOn(List.of(nodeId));
+  }
+
+  private long countShardsOn(List<Integer> nodeIds) {
+    return getShards().stream().filter(shard -> shard.replicaIds().containsAll(nodeIds)).count();
   }
 
   static List<Integer> chooseControlFounders(Collection<Integer> seedIds) {
@@ -98,6 +109,18 @@ public record Layout(
     return node;
   }
 
+  /** Returns the successor of a group's leader, or {@link Replica#NO_LEADER}. */
+  public int getSuccessorId(int groupIndex) {
+    return groupIndex < successorIds.size() ? successorIds.get(groupIndex) : Replica.NO_LEADER;
+  }
+
+  /** Returns the zone of each node that has one. */
+  Map<Integer, String> getZones() {
+    return nodes.values().stream()
+        .filter(node -> node.zone() != null)
+        .collect(Collectors.toMap(TrackerNode::id, TrackerNode::zone));
+  }
+
   Placement getGroup(String groupId) {
     return groups.stream()
         .filter(group -> group.groupId().equals(groupId))
@@ -110,15 +133,18 @@ public record Layout(
     return (int) groups.stream().filter(group -> group.getHostIds().contains(nodeId)).count();
   }
 
-  /** Returns the routing table, with each shard's leader first if {@code leaderIds} knows it. */
+  /** Returns the routing table, with each shard's leader, if known, and its successor first. */
   RoutingTable createRouting(long routingVersion, IntUnaryOperator leaderIds) {
     List<List<Endpoint>> shardReplicas = new ArrayList<>();
     for (Placement shard : getShards()) {
       int shardId = shardReplicas.size();
       int leaderId = leaderIds.applyAsInt(shardId);
+      int successorId = getSuccessorId(shardId);
       shardReplicas.add(
           shard.getHostIds().stream()
-              .sorted(Comparator.comparing(id -> id != leaderId))
+              .sorted(
+                  Comparator.<Integer, Boolean>comparing(id -> id != leaderId)
+                      .thenComparing(id -> id != successorId))
               .limit(Limits.MAX_REPLICA_COUNT)
               .map(id -> DataPlane.selectEndpoint(getNode(id).datagramAddresses(), shardId))
               .toList());
@@ -129,16 +155,36 @@ public record Layout(
   Layout withNode(TrackerNode node) {
     SortedMap<Integer, TrackerNode> newNodes = new TreeMap<>(nodes);
     newNodes.put(node.id(), node);
-    return new Layout(newNodes, groups, splits, splitPinsMs);
+    return new Layout(newNodes, groups, splits, splitPinsMs, successorIds);
   }
 
   Layout withGroup(Placement placement) {
     List<Placement> newGroups = new ArrayList<>(groups);
     newGroups.set(groups.indexOf(getGroup(placement.groupId())), placement);
-    return new Layout(nodes, newGroups, splits, splitPinsMs);
+    return new Layout(nodes, newGroups, splits, splitPinsMs, successorIds);
   }
 
   Layout withSplits(Map<Integer, TitleSplit> newSplits, Map<Integer, Long> newPinsMs) {
-    return new Layout(nodes, groups, newSplits, newPinsMs);
+    return new Layout(nodes, groups, newSplits, newPinsMs, successorIds);
+  }
+
+  Layout withSuccessors(List<Integer> newIds) {
+    return new Layout(nodes, groups, splits, splitPinsMs, newIds);
+  }
+
+  /** Adds a shard on the best {@code replicaCount} of {@code hostIds}. */
+  Layout withNewShard(List<Integer> hostIds, int replicaCount) {
+    List<Integer> replicaIds = new ArrayList<>();
+    while (replicaIds.size() < replicaCount) {
+      replicaIds.add(
+          hostIds.stream()
+              .filter(id -> !replicaIds.contains(id))
+              .min(createHostComparator(replicaIds))
+              .orElseThrow());
+    }
+    int shardId = getShards().size();
+    List<Placement> newGroups = new ArrayList<>(groups);
+    newGroups.add(shardId, Placement.foundGroup(DataPlane.getGroupId(shardId), replicaIds));
+    return new Layout(nodes, newGroups, splits, splitPinsMs, successorIds);
   }
 }

@@ -24,6 +24,16 @@ final class LeaderPlanner {
     this.view = view;
   }
 
+  /** Returns the moves that are due. The new leaders of one move take over together. */
+  static List<Map<Placement, Integer>> planMoves(ClusterView view) {
+    Map<Placement, Integer> transfers = planTransfers(view);
+    if (!transfers.isEmpty()) {
+      return transfers.entrySet().stream().map(each -> Map.ofEntries(each)).toList();
+    }
+    Map<Placement, Integer> swap = SwapPlanner.planSwap(view);
+    return swap.isEmpty() ? List.of() : List.of(swap);
+  }
+
   /** Returns the new leader of each group whose leadership should move. */
   static Map<Placement, Integer> planTransfers(ClusterView view) {
     var planner = new LeaderPlanner(view);
@@ -31,7 +41,7 @@ final class LeaderPlanner {
     boolean isImproved = true;
     while (isImproved) {
       isImproved =
-          List.copyOf(planner.shardCounts.keySet()).stream().anyMatch(planner::relieveNode);
+          List.copyOf(planner.shardCounts.keySet()).stream().anyMatch(planner::moveLeadershipFrom);
     }
     planner.leaderIds.entrySet().removeIf(e -> e.getValue() == view.findLeaderId(e.getKey()));
     return planner.leaderIds;
@@ -58,7 +68,7 @@ final class LeaderPlanner {
    * Passes one leadership along a shortest chain of nodes to one that leads at least two fewer. A
    * chain is needed where the two nodes share no shard.
    */
-  private boolean relieveNode(int sourceId) {
+  private boolean moveLeadershipFrom(int sourceId) {
     Map<Integer, Placement> reachedBy = new HashMap<>();
     Deque<Integer> queue = new ArrayDeque<>(List.of(sourceId));
     while (!queue.isEmpty()) {

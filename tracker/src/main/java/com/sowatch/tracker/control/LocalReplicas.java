@@ -1,5 +1,7 @@
 package com.sowatch.tracker.control;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicationException;
 import com.sowatch.replication.ReplicationHost;
@@ -7,6 +9,7 @@ import com.sowatch.tracker.shard.DataPlane;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +24,7 @@ import org.slf4j.LoggerFactory;
 /** Runs the replicas that the layout gives this node, and changes their groups on request. */
 final class LocalReplicas {
   private static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration RESTART_DELAY = Duration.ofSeconds(3);
 
   static final NodeRpc.Method<GroupCommand, Boolean> TRANSFER_LEADERSHIP =
       defineCommand("group.transfer", Duration.ofSeconds(7));
@@ -36,6 +40,7 @@ final class LocalReplicas {
   private final DataPlane dataPlane;
   private final ControlServer controlServer;
   private final Map<String, Replica> replicas = new ConcurrentHashMap<>();
+  private final Map<String, Long> quarantinedSinceNs = new HashMap<>();
 
   /** {@code nodeIds} holds the new members, or the new leader. */
   record GroupCommand(String groupId, List<Integer> nodeIds) {}
@@ -56,9 +61,10 @@ final class LocalReplicas {
     registerCommand(rpc, FORCE_RECOVERY, Replica::forceRecovery);
   }
 
-  /** Starts the control group's replica on a founder that has no layout yet. */
+  /** Starts the control group's replica on a founder that has no layout yet, unless it runs. */
   void foundControlGroup(List<Integer> founderIds) {
-    replicas.put(Layout.CONTROL_GROUP_ID, controlServer.startReplica(host, Set.copyOf(founderIds)));
+    replicas.computeIfAbsent(
+        Layout.CONTROL_GROUP_ID, _ -> controlServer.startReplica(host, Set.copyOf(founderIds)));
   }
 
   /** Starts and removes replicas. One that cannot start does not keep the others from starting. */
@@ -73,6 +79,9 @@ final class LocalReplicas {
         } else if (!isHost && replicas.remove(group.groupId()) != null) {
           removeReplica(group, index);
         }
+        if (isHost) {
+          requireNonNull(replicas.get(group.groupId())).setSuccessor(layout.getSuccessorId(index));
+        }
       } catch (ReplicationException e) {
         failures.add(e.getMessage());
       }
@@ -80,6 +89,29 @@ final class LocalReplicas {
     if (!failures.isEmpty()) {
       throw new IOException(String.join("; ", failures));
     }
+  }
+
+  /**
+   * Stops the replicas that have been quarantined for a while, and returns whether there were any.
+   * The caller starts them again, after which they recover as after a restart of the process.
+   */
+  boolean stopQuarantinedReplicas() {
+    long nowNs = System.nanoTime();
+    quarantinedSinceNs.keySet().retainAll(replicas.keySet());
+    return replicas
+        .entrySet()
+        .removeIf(each -> {
+          String groupId = each.getKey();
+          if (!each.getValue().isQuarantined()
+              || nowNs - quarantinedSinceNs.computeIfAbsent(groupId, _ -> nowNs)
+                  < RESTART_DELAY.toNanos()) {
+            return false;
+          }
+          LOG.warn("restarting the quarantined replica of {}", groupId);
+          quarantinedSinceNs.remove(groupId);
+          host.stopGroup(groupId);
+          return true;
+        });
   }
 
   /** Returns the leader that the local replica knows, or {@link Replica#NO_LEADER}. */

@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param node its addresses, and the state that it would join with
  * @param problem why it is not ready; empty if it is
+ * @param isMapStale whether it has failed to obtain the committed map version
  * @param keyIds the active key first
  * @param shards those that it leads
  */
@@ -19,6 +20,7 @@ public record NodeReport(
     boolean isStopping,
     long controlRevision,
     long mapVersion,
+    boolean isMapStale,
     List<Integer> keyIds,
     List<ReplicaStatus> replicas,
     List<LedShard> shards) {

@@ -25,6 +25,8 @@ final class NodeReporter {
   private volatile List<NodeReport.LedShard> ledShards = List.of();
   private volatile List<Integer> leaderHints = List.of();
   volatile long mapVersion;
+  volatile String mapProblem = "";
+  volatile String certificateProblem = "";
   volatile List<Integer> keyIds = List.of();
   volatile boolean isStopping;
 
@@ -91,6 +93,7 @@ final class NodeReporter {
         isStopping,
         store.getCopy().getRevision(),
         mapVersion,
+        !mapProblem.isEmpty(),
         keyIds,
         replicas,
         ledShards);
@@ -99,6 +102,9 @@ final class NodeReporter {
   private String findProblem(List<ReplicaStatus> replicas) {
     if (isStopping) {
       return "stopping";
+    }
+    if (!certificateProblem.isEmpty()) {
+      return certificateProblem;
     }
     if (!layout.hasValue()) {
       return "waiting for the cluster to form";
@@ -118,6 +124,6 @@ final class NodeReporter {
             replica.groupId()
                 + (replica.detail().isEmpty() ? " has no leader" : ": " + replica.detail()))
         .findFirst()
-        .orElse("");
+        .orElse(mapProblem);
   }
 }

@@ -2,13 +2,12 @@ package com.sowatch.tracker.control;
 
 import com.sowatch.replication.ReplicaStatus;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** Chooses the next replica moves: repairs first, then toward equal counts. */
+/** Chooses the next replica moves: repairs first, then toward distinct zones and equal counts. */
 final class ReplicaPlanner {
   /** A move copies a shard's state, so few run at once. */
   private static final int MAX_CHANGE_COUNT = 2;
@@ -70,19 +69,29 @@ final class ReplicaPlanner {
   }
 
   private void balanceGroup(Placement group) {
-    if (group.isControlGroup()) {
-      return;
-    }
     // Among equals a follower moves, which viewers do not notice.
-    Integer sourceId =
-        Collections.max(
-            group.replicaIds(),
-            Comparator.comparingInt(this::countShards)
-                .thenComparing(id -> id != view.findLeaderId(group)));
-    List<Integer> keptIds = group.replicaIds().stream().filter(id -> !id.equals(sourceId)).toList();
-    findTarget(group, keptIds)
-        .filter(targetId -> countShards(targetId) <= countShards(sourceId) - 2)
-        .ifPresent(targetId -> startChange(group, keptIds, targetId));
+    Comparator<Integer> sourceOrder =
+        Comparator.<Integer>comparingLong(id -> layout.countZoneMembers(id, group.replicaIds()))
+            .thenComparingLong(layout::countShards)
+            .thenComparing(id -> id != view.findLeaderId(group));
+    for (int sourceId : group.replicaIds().stream().sorted(sourceOrder.reversed()).toList()) {
+      List<Integer> keptIds = group.replicaIds().stream().filter(id -> id != sourceId).toList();
+      Optional<Integer> targetId =
+          findTarget(group, keptIds).filter(id -> isBetterHost(group, keptIds, id, sourceId));
+      if (targetId.isPresent()) {
+        startChange(group, keptIds, targetId.get());
+        return;
+      }
+    }
+  }
+
+  private boolean isBetterHost(Placement group, List<Integer> keptIds, int targetId, int sourceId) {
+    long zoneGain =
+        layout.countZoneMembers(sourceId, keptIds) - layout.countZoneMembers(targetId, keptIds);
+    return zoneGain > 0
+        || (zoneGain == 0
+            && !group.isControlGroup()
+            && layout.countShards(targetId) <= layout.countShards(sourceId) - 2);
   }
 
   private Optional<Integer> findTarget(Placement group, List<Integer> keptIds) {
@@ -90,7 +99,7 @@ final class ReplicaPlanner {
         .filter(id -> view.isAvailable(id) && !group.replicaIds().contains(id))
         // A node that still runs an earlier replica of the group must delete it first.
         .filter(id -> view.findReplica(id, group) == null)
-        .min(Layout.createHostComparator(layout.getShards(), keptIds));
+        .min(layout.createHostComparator(keptIds));
   }
 
   private void startChange(Placement group, List<Integer> keptIds, int targetId) {
@@ -99,10 +108,5 @@ final class ReplicaPlanner {
       newIds.add(targetId);
       layout = layout.withGroup(group.startChange(newIds));
     }
-  }
-
-  private int countShards(int nodeId) {
-    return (int)
-        layout.getShards().stream().filter(shard -> shard.replicaIds().contains(nodeId)).count();
   }
 }

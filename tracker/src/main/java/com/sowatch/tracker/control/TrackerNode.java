@@ -3,15 +3,18 @@ package com.sowatch.tracker.control;
 import com.sowatch.protocol.Endpoint;
 import java.net.URI;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A member of the cluster.
  *
+ * @param zone its failure domain; null if it shares one with no other node
  * @param datagramAddresses one for each serving thread
  */
 public record TrackerNode(
     int id,
     State state,
+    @Nullable String zone,
     Endpoint replicationAddress,
     List<Endpoint> datagramAddresses,
     URI adminUrl) {
@@ -27,6 +30,6 @@ public record TrackerNode(
   }
 
   TrackerNode withState(State newState) {
-    return new TrackerNode(id, newState, replicationAddress, datagramAddresses, adminUrl);
+    return new TrackerNode(id, newState, zone, replicationAddress, datagramAddresses, adminUrl);
   }
 }

@@ -1,11 +1,12 @@
 package com.sowatch.tracker.control;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sowatch.replication.ReplicaStatus;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when the transfers of {@link LeaderPlanner} start. A new leader loads its shard and needs
@@ -46,33 +47,44 @@ final class TransferPacer {
   Map<Placement, Integer> selectTransfers(ClusterView view, long nowMs) {
     Map<Integer, NodeReport.LedShard> shards = view.findLedShards();
     Map<Placement, Integer> transfers = new LinkedHashMap<>();
-    LeaderPlanner.planTransfers(view)
-        .forEach((group, targetId) -> {
-          NodeReport.LedShard shard = shards.get(view.layout().groups().indexOf(group));
-          ReplicaStatus leader = view.findLeader(group);
-          if (leader != null && tryStartTransfer(view, group, shard, nowMs)) {
-            transfers.put(group, targetId);
-            expectedTerms.put(group.groupId(), leader.term() + 1);
-          }
-        });
+    for (Map<Placement, Integer> move : LeaderPlanner.planMoves(view)) {
+      if (tryStartMove(view, move.keySet(), shards, nowMs)) {
+        transfers.putAll(move);
+      }
+    }
+    for (Placement group : transfers.keySet()) {
+      expectedTerms.put(group.groupId(), requireNonNull(view.findLeader(group)).term() + 1);
+    }
     return transfers;
   }
 
-  private boolean tryStartTransfer(
-      ClusterView view, Placement group, NodeReport.@Nullable LedShard shard, long nowMs) {
-    int leaderId = view.findLeaderId(group);
-    boolean isBalancing = view.findEligibleLeaderIds(group).contains(leaderId);
-    if (shard == null) {
-      // A leader has no sample until it has loaded its shard, whose size is therefore unknown.
-      return !isBalancing;
+  private boolean tryStartMove(
+      ClusterView view,
+      Set<Placement> groups,
+      Map<Integer, NodeReport.LedShard> shards,
+      long nowMs) {
+    boolean isLarge = false;
+    for (Placement group : groups) {
+      int leaderId = view.findLeaderId(group);
+      boolean isBalancing = view.findEligibleLeaderIds(group).contains(leaderId);
+      NodeReport.LedShard shard = shards.get(view.layout().groups().indexOf(group));
+      if (!isBalancing && view.isMapStale(leaderId)) {
+        return true; // The leader refuses lists, so waiting would protect nobody.
+      }
+      if (shard == null) {
+        // A leader has no sample until it has loaded its shard, whose size is therefore unknown.
+        return !isBalancing;
+      }
+      if (shard.statistics().memberCount() >= MIN_LARGE_MEMBER_COUNT) {
+        if (nowMs < nextTransferMs || (isBalancing && nowMs < nextBalancingMs)) {
+          return false;
+        }
+        isLarge = true;
+      }
     }
-    if (shard.statistics().memberCount() < MIN_LARGE_MEMBER_COUNT) {
-      return true;
+    if (isLarge) {
+      nextTransferMs = nowMs + TRANSFER_INTERVAL_MS;
     }
-    if (nowMs < nextTransferMs || (isBalancing && nowMs < nextBalancingMs)) {
-      return false;
-    }
-    nextTransferMs = nowMs + TRANSFER_INTERVAL_MS;
     return true;
   }
 }

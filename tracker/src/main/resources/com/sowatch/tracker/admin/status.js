@@ -61,9 +61,9 @@ function renderCluster(status) {
     status.is_ready ? createElement("span", "ready", "good") : createElement("span", "degraded", "bad"),
     `${status.is_balanced ? "" : " and rebalancing"}, as seen by tracker ${status.reporting_node_id}`,
   );
-  renderTable("nodes", ["Node", "Address", "State", "Replicas", "Leads", "Map", "Health"],
+  renderTable("nodes", ["Node", "Zone", "Address", "State", "Replicas", "Leads", "Map", "Health"],
     status.nodes.map((node) => [
-      node.id, node.datagram_address, node.state, node.replica_count, node.leader_count,
+      node.id, node.zone ?? "–", node.datagram_address, node.state, node.replica_count, node.leader_count,
       node.map_version < 0 ? "–" : node.map_version,
       createElement("span", node.health, { ready: "good", unreachable: "bad" }[node.health] ?? "warning"),
     ]));

@@ -4,21 +4,9 @@ import static com.sowatch.tracker.control.TransferPacer.STABLE_PERIOD_MS;
 import static com.sowatch.tracker.control.TransferPacer.TRANSFER_INTERVAL_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.core.ShardStatistics;
-import com.sowatch.core.routing.ShardLoad;
-import com.sowatch.protocol.Endpoint;
-import com.sowatch.replication.ReplicaStatus;
-import java.net.URI;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -26,16 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Runs both planners against a model cluster in which every command succeeds. */
-class PlacementTest {
-  private final Map<String, Integer> leaderIds = new HashMap<>();
-  private final Set<Integer> deadIds = new HashSet<>();
-  private final Map<Integer, Long> mapVersions = new HashMap<>();
-  private final Map<String, Long> terms = new HashMap<>();
-  private final TransferPacer pacer = new TransferPacer();
-  private boolean hasSamples = true;
-  private Layout layout;
-
+class PlacementTest extends ModelCluster {
   @Property(tries = 40, seed = "1")
   void convergesToEqualCountsAfterNodesComeAndGo(
       @ForAll @IntRange(min = 3, max = 8) int founderCount,
@@ -90,6 +69,30 @@ class PlacementTest {
     runUntilBalanced(Set.of());
 
     assertThat(leaderIds).containsValue(1).doesNotContainValue(2);
+  }
+
+  @Test
+  void leaderThatCannotObtainTheMapLosesAllShardsAtOnce() {
+    foundCluster(3, 9);
+    runUntilBalanced(Set.of());
+    mapVersions.put(0, 0L);
+    assertThat(runPacer(0)).isEmpty();
+
+    staleMapIds.add(0);
+    runPacer(1);
+
+    assertThat(leaderIds).doesNotContainValue(0);
+    assertThat(createView().planSuccessors()).doesNotContain(0);
+  }
+
+  @Test
+  void leaderStaysIfNoReplicaHasNewerMap() {
+    foundCluster(3, 9);
+    runUntilBalanced(Set.of());
+
+    staleMapIds.addAll(List.of(0, 1, 2));
+
+    assertThat(runPacer(0)).isEmpty();
   }
 
   @Test
@@ -157,109 +160,5 @@ class PlacementTest {
     layout = layout.withNode(layout.getNode(0).withState(TrackerNode.State.DRAINING));
 
     assertThat(runPacer(0)).hasSize(2);
-  }
-
-  /** Performs and returns the transfers that start at {@code nowMs}. */
-  private Map<Placement, Integer> runPacer(long nowMs) {
-    ClusterView view = createView();
-    pacer.recordView(view, nowMs);
-    Map<Placement, Integer> transfers = pacer.selectTransfers(view, nowMs);
-    transfers.forEach((group, targetId) -> {
-      leaderIds.put(group.groupId(), targetId);
-      terms.put(group.groupId(), terms.getOrDefault(group.groupId(), 1L) + 1);
-    });
-    return transfers;
-  }
-
-  private void foundCluster(int nodeCount, int shardCount) {
-    leaderIds.clear();
-    deadIds.clear();
-    layout =
-        Layout.foundCluster(
-            IntStream.range(0, nodeCount).mapToObj(PlacementTest::createNode).toList(), shardCount);
-  }
-
-  private void runUntilBalanced(Set<Integer> failedIds) {
-    for (int step = 0; step < 200; step++) {
-      ClusterView view = createView();
-      Map<Placement, Integer> transfers = LeaderPlanner.planTransfers(view);
-      transfers.forEach((group, targetId) -> leaderIds.put(group.groupId(), targetId));
-      layout = new ReplicaPlanner(view, failedIds).planLayout();
-      if (transfers.isEmpty() && layout.equals(view.layout())) {
-        return;
-      }
-      for (Placement group : layout.groups()) {
-        assertThat(group.leavingIds()).hasSizeLessThan(2);
-        layout = layout.withGroup(group.finishChange());
-      }
-    }
-    throw new AssertionError("the planners did not converge: " + layout);
-  }
-
-  private void assertSpreadIsAtMostOne(ToIntFunction<Integer> count) {
-    var counts = layout.getMemberIds().stream().mapToInt(count).summaryStatistics();
-    assertThat(counts.getMax() - counts.getMin()).isLessThanOrEqualTo(1);
-  }
-
-  /** A group whose leader is gone elects its live replica with the lowest id. */
-  private ClusterView createView() {
-    for (Placement group : layout.groups()) {
-      List<Integer> liveIds =
-          group.replicaIds().stream().filter(id -> !deadIds.contains(id)).toList();
-      if (!liveIds.contains(leaderIds.getOrDefault(group.groupId(), -1))) {
-        leaderIds.put(group.groupId(), Collections.min(liveIds));
-      }
-    }
-    SortedMap<Integer, NodeReport> reports = new TreeMap<>();
-    for (TrackerNode node : layout.getMembers()) {
-      List<ReplicaStatus> replicas =
-          layout.groups().stream()
-              .filter(group -> group.getHostIds().contains(node.id()))
-              .map(group -> createStatus(group, node.id()))
-              .toList();
-      reports.put(
-          node.id(),
-          new NodeReport(
-              node,
-              "",
-              false,
-              0,
-              mapVersions.getOrDefault(node.id(), 1L),
-              List.of(),
-              replicas,
-              hasSamples ? createSamples() : List.of()));
-    }
-    reports.keySet().removeAll(deadIds);
-    return new ClusterView(layout, reports);
-  }
-
-  private ReplicaStatus createStatus(Placement group, int nodeId) {
-    int leaderId = leaderIds.get(group.groupId());
-    var role = leaderId == nodeId ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER;
-    List<Integer> memberIds = group.isChanging() ? group.founderIds() : group.replicaIds();
-    return new ReplicaStatus(
-        group.groupId(),
-        role,
-        terms.getOrDefault(group.groupId(), 1L),
-        leaderId,
-        memberIds,
-        0,
-        0,
-        "");
-  }
-
-  /** Large shards whose new leaders have not yet measured any viewer. */
-  private List<NodeReport.LedShard> createSamples() {
-    return IntStream.range(0, layout.getShards().size())
-        .mapToObj(shardId ->
-            new NodeReport.LedShard(
-                new ShardLoad(shardId, 0, 0, List.of()), new ShardStatistics(10_000, 0, 0, 1)))
-        .toList();
-  }
-
-  private static TrackerNode createNode(int id) {
-    Endpoint address = Endpoint.fromIpv4(id, 1);
-    return new TrackerNode(
-        id, TrackerNode.State.ACTIVE, address, List.of(address), URI.create("x"));
   }
 }

@@ -1,0 +1,71 @@
+package com.sowatch.tracker.control;
+
+import com.sowatch.replication.ReplicaStatus;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Fences a dead replica: takes it out of its group's voters while a quorum remains, and adds it
+ * again once it runs. A restarted replica waits for every voter, so without this a restart beside a
+ * dead tracker would stop the group. The layout keeps naming the replica. See journal/fencing.md.
+ */
+final class VoterPlanner {
+  /** Longer than a tracker's restart, which should need no change of members. */
+  static final Duration FENCING_TIMEOUT = Duration.ofSeconds(15);
+
+  /** An entry must be on two disks to survive the loss of one. */
+  private static final int MIN_VOTER_COUNT = 2;
+
+  private record ReplicaKey(String groupId, int nodeId) {}
+
+  private final long timeoutMs;
+  private Map<ReplicaKey, Long> downSinceMs = Map.of();
+
+  VoterPlanner(Duration replacementTimeout) {
+    timeoutMs = Math.min(FENCING_TIMEOUT.toMillis(), replacementTimeout.toMillis());
+  }
+
+  /** Returns the new voters of each group whose voters should change. Call with every view. */
+  Map<Placement, List<Integer>> planVoters(ClusterView view, long nowMs) {
+    recordView(view, nowMs);
+    Map<Placement, List<Integer>> changes = new LinkedHashMap<>();
+    for (Placement group : view.layout().groups()) {
+      ReplicaStatus leader = view.findLeader(group);
+      if (leader == null || group.isChanging()) {
+        continue;
+      }
+      List<Integer> voterIds =
+          group.replicaIds().stream()
+              .filter(id -> {
+                Long sinceMs = downSinceMs.get(new ReplicaKey(group.groupId(), id));
+                return sinceMs == null
+                    || (leader.memberIds().contains(id) && nowMs - sinceMs < timeoutMs);
+              })
+              .toList();
+      if (voterIds.size() >= MIN_VOTER_COUNT
+          && voterIds.contains(leader.leaderId())
+          && !Set.copyOf(voterIds).equals(Set.copyOf(leader.memberIds()))) {
+        changes.put(group, voterIds);
+      }
+    }
+    return changes;
+  }
+
+  private void recordView(ClusterView view, long nowMs) {
+    Map<ReplicaKey, Long> newDownSinceMs = new HashMap<>();
+    for (Placement group : view.layout().groups()) {
+      for (int nodeId : group.replicaIds()) {
+        ReplicaStatus replica = view.findReplica(nodeId, group);
+        if (replica == null || replica.role() == ReplicaStatus.Role.QUARANTINED) {
+          var key = new ReplicaKey(group.groupId(), nodeId);
+          newDownSinceMs.put(key, downSinceMs.getOrDefault(key, nowMs));
+        }
+      }
+    }
+    downSinceMs = newDownSinceMs;
+  }
+}

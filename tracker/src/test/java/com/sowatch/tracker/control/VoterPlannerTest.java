@@ -1,0 +1,69 @@
+package com.sowatch.tracker.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class VoterPlannerTest extends ModelCluster {
+  private static final long TIMEOUT_MS = VoterPlanner.FENCING_TIMEOUT.toMillis();
+
+  private final VoterPlanner planner = new VoterPlanner(Duration.ofMinutes(2));
+
+  @Test
+  void deadReplicaIsFencedAfterTheTimeoutAndAddedWhenItRuns() {
+    foundCluster(3, 1);
+    deadIds.add(2);
+
+    assertThat(runPlanner(0)).isEmpty();
+    assertThat(runPlanner(TIMEOUT_MS - 1)).isEmpty();
+    assertThat(runPlanner(TIMEOUT_MS).values()).containsExactly(List.of(0, 1), List.of(0, 1));
+    assertThat(runPlanner(TIMEOUT_MS + 1)).isEmpty();
+
+    deadIds.clear();
+    assertThat(createView().isReady()).isFalse();
+    assertThat(runPlanner(TIMEOUT_MS + 2).values()).containsOnly(List.of(0, 1, 2));
+    assertThat(createView().isReady()).isTrue();
+  }
+
+  @Test
+  void timeoutRestartsWhenReplicaAnswers() {
+    foundCluster(3, 1);
+    deadIds.add(2);
+    runPlanner(0);
+    deadIds.clear();
+    runPlanner(1);
+    deadIds.add(2);
+
+    assertThat(runPlanner(TIMEOUT_MS)).isEmpty();
+  }
+
+  @Test
+  void twoVotersRemain() {
+    foundCluster(3, 1);
+    deadIds.add(2);
+    runPlanner(0);
+    runPlanner(TIMEOUT_MS);
+    deadIds.add(1);
+    runPlanner(TIMEOUT_MS);
+
+    assertThat(runPlanner(2 * TIMEOUT_MS)).isEmpty();
+  }
+
+  @Test
+  void newControlLeaderDoesNotAddReplicaThatIsStillDead() {
+    foundCluster(3, 1);
+    deadIds.add(2);
+    layout.groups().forEach(group -> voterIds.put(group.groupId(), List.of(0, 1)));
+
+    assertThat(runPlanner(0)).isEmpty();
+  }
+
+  private Map<Placement, List<Integer>> runPlanner(long nowMs) {
+    Map<Placement, List<Integer>> changes = planner.planVoters(createView(), nowMs);
+    changes.forEach((group, ids) -> voterIds.put(group.groupId(), ids));
+    return changes;
+  }
+}
