@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sowatch.http.HttpError;
 import com.sowatch.http.IdleWatchdog;
-import com.sowatch.http.TlsFiles;
 import com.sowatch.protocol.Json;
 import com.sowatch.protocol.ServiceRequests;
 import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.protocol.tls.ClientTls;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -49,7 +49,7 @@ public final class AdminClient implements AutoCloseable {
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(CONNECT_TIMEOUT)
-            .sslContext(TlsFiles.createClientContext(settings.trustFile()))
+            .sslContext(ClientTls.createContext(settings.trustFile()))
             .build();
   }
 
@@ -140,6 +140,7 @@ public final class AdminClient implements AutoCloseable {
     try {
       HttpResponse<InputStream> response =
           client.send(request.build(), BodyHandlers.ofInputStream());
+      checkCertificate(response);
       if (response.statusCode() >= 400) {
         throw readError(response);
       }
@@ -158,6 +159,15 @@ public final class AdminClient implements AutoCloseable {
   @Override
   public void close() {
     client.shutdownNow();
+  }
+
+  private static void checkCertificate(HttpResponse<InputStream> response) throws IOException {
+    try {
+      ClientTls.checkServerCertificate(response);
+    } catch (IOException e) {
+      response.body().close();
+      throw e;
+    }
   }
 
   private static <T> T readJson(HttpResponse<InputStream> response, Class<T> type)

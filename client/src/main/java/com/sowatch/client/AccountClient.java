@@ -3,6 +3,7 @@ package com.sowatch.client;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.CredentialGrant;
 import com.sowatch.protocol.content.TitleDescriptor;
+import com.sowatch.protocol.tls.ClientTls;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,6 @@ public interface AccountClient {
 
   /** Returns the client for exchanges over HTTPS. It is asked for once, and only if UDP fails. */
   default HttpClient getHttpClient() {
-    return HttpClient.newHttpClient();
+    return HttpClient.newBuilder().sslContext(ClientTls.createDefaultContext()).build();
   }
 }

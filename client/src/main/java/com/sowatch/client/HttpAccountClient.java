@@ -6,6 +6,7 @@ import com.sowatch.protocol.ServiceRequests;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.CredentialGrant;
 import com.sowatch.protocol.content.TitleDescriptor;
+import com.sowatch.protocol.tls.ClientTls;
 import com.sowatch.source.net.BoundedBody;
 import java.io.IOException;
 import java.net.URI;
@@ -27,10 +28,14 @@ public final class HttpAccountClient implements AccountClient {
 
   /** Uses the JDK's default trust store. */
   public HttpAccountClient(URI serviceUri) {
-    this(serviceUri, HttpClient.newHttpClient());
+    this(serviceUri, HttpClient.newBuilder().sslContext(ClientTls.createDefaultContext()).build());
   }
 
-  /** Uses the TLS settings of {@code httpClient}, which many viewers may share. */
+  /**
+   * Uses the TLS settings of {@code httpClient}, which many viewers may share. With a context from
+   * {@link ClientTls}, no credential is sent to a server whose certificate has expired; with
+   * another, only the response is refused.
+   */
   public HttpAccountClient(URI serviceUri, HttpClient httpClient) {
     if (serviceUri.getHost() == null || !String.valueOf(serviceUri.getScheme()).matches("https?")) {
       throw new IllegalArgumentException(
@@ -73,6 +78,7 @@ public final class HttpAccountClient implements AccountClient {
       ServiceRequests.checkConfidential(serviceUri);
       var handler = BoundedBody.createHandler(MAX_RESPONSE_BYTES);
       response = Futures.awaitResult(httpClient.sendAsync(request.build(), handler), TIMEOUT);
+      ClientTls.checkServerCertificate(response);
     } catch (IOException e) {
       throw new IOException(prefix + ServiceRequests.describeFailure(e), e);
     }

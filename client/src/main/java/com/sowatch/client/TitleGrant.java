@@ -101,7 +101,9 @@ final class TitleGrant extends RenewalTask {
       recordWithdrawal();
     } else if (reason == RefusalReason.NOT_GRANTED) {
       requestRenewal();
-    } else if (reason != RefusalReason.NOT_LEADER && !detectGap(nowMs)) {
+    } else if (reason != RefusalReason.NOT_LEADER
+        && reason != RefusalReason.NO_QUORUM
+        && !detectGap(nowMs)) {
       // A non-leader may be cut off from the cluster, and after a gap the reply may predate it.
       checkedMs = nowMs;
     }

@@ -1,5 +1,6 @@
 package com.sowatch.http;
 
+import com.sowatch.protocol.tls.ClientTls;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -7,15 +8,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,35 +32,13 @@ public record TlsFiles(Path certificateFile, Path keyFile) {
     }
   }
 
-  /** Returns a context that trusts the certificates in {@code trustFile}, or else the JDK's. */
+  /** See {@link ClientTls#createContext}. */
   public static SSLContext createClientContext(@Nullable Path trustFile) throws IOException {
-    try {
-      var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      factory.init(trustFile == null ? null : readTrustStore(trustFile));
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, factory.getTrustManagers(), null);
-      return context;
-    } catch (GeneralSecurityException e) {
-      throw new IOException(trustFile + ": expected PEM certificates: " + e.getMessage(), e);
-    }
+    return ClientTls.createContext(trustFile);
   }
 
   /** Creates both files, with a self-signed certificate for the given names and addresses. */
   public void generateSelfSigned(List<String> hosts, Duration validity) throws IOException {
     SelfSignedCertificate.writeFiles(this, hosts, validity);
-  }
-
-  private static KeyStore readTrustStore(Path file) throws IOException, GeneralSecurityException {
-    KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-    store.load(null, null);
-    try (InputStream input = Files.newInputStream(file)) {
-      for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-        store.setCertificateEntry(Integer.toString(store.size()), each);
-      }
-    }
-    if (store.size() == 0) {
-      throw new CertificateException("the file has none");
-    }
-    return store;
   }
 }

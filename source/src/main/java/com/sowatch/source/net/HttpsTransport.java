@@ -5,8 +5,10 @@ import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.Credential;
+import com.sowatch.protocol.tls.ClientTls;
 import com.sowatch.protocol.wire.ExchangeJson;
 import io.netty.channel.EventLoop;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -121,6 +123,11 @@ final class HttpsTransport implements AutoCloseable {
 
   /** Returns why the response is unusable, or null. */
   private @Nullable String handleResponse(HttpResponse<byte[]> response) {
+    try {
+      ClientTls.checkServerCertificate(response);
+    } catch (IOException e) {
+      return e.toString();
+    }
     int status = response.statusCode();
     if (status == 401) {
       listener.onCredentialRejected();

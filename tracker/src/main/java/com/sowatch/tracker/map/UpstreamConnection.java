@@ -8,7 +8,7 @@ import com.sowatch.alto.service.AltoResource;
 import com.sowatch.alto.service.UpdateStreamClient;
 import com.sowatch.alto.service.UpstreamResources;
 import com.sowatch.http.IdleWatchdog;
-import com.sowatch.http.TlsFiles;
+import com.sowatch.protocol.tls.ClientTls;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -38,11 +38,12 @@ final class UpstreamConnection implements AutoCloseable {
     if (certificates != null) {
       Path trustFile = Files.createTempFile("trusted-certificates", ".pem");
       try {
-        builder.sslContext(
-            TlsFiles.createClientContext(Files.writeString(trustFile, certificates)));
+        builder.sslContext(ClientTls.createContext(Files.writeString(trustFile, certificates)));
       } finally {
         Files.delete(trustFile);
       }
+    } else {
+      builder.sslContext(ClientTls.createDefaultContext());
     }
     client = builder.build();
   }

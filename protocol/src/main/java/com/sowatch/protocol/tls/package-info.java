@@ -1,0 +1,2 @@
+/** The certificate checks of every HTTPS client. */
+package com.sowatch.protocol.tls;
