@@ -89,13 +89,25 @@ public final class UdpSocket implements AutoCloseable {
   /** Binds a socket, from any thread. It receives nothing until {@link #startReceiving}. */
   public static UdpSocket bind(EventLoop loop, InetSocketAddress address, Capacity capacity)
       throws IOException {
+    return bind(loop, address, capacity, false);
+  }
+
+  /** Like {@link #bind}, on a port whose wildcard socket has had {@link #allowAddressReuse}. */
+  public static UdpSocket bindShared(EventLoop loop, InetSocketAddress address, Capacity capacity)
+      throws IOException {
+    return bind(loop, address, capacity, true);
+  }
+
+  private static UdpSocket bind(
+      EventLoop loop, InetSocketAddress address, Capacity capacity, boolean isShared)
+      throws IOException {
     boolean isEpoll = loop instanceof IoEventLoop ioLoop && ioLoop.isIoType(EpollIoHandler.class);
     DatagramChannel channel = isEpoll ? new EpollDatagramChannel() : new NioDatagramChannel();
     UdpSocket socket = new UdpSocket(channel);
     var allocator =
         new FixedRecvByteBufAllocator(READ_BYTES * (isEpoll ? capacity.datagramsPerCall : 1));
     DatagramChannelConfig config = channel.config();
-    config.setAutoRead(false).setRecvByteBufAllocator(allocator);
+    config.setReuseAddress(isShared).setAutoRead(false).setRecvByteBufAllocator(allocator);
     // Netty counts datagrams here, also when one recvmmsg call returns many.
     allocator.maxMessagesPerRead(capacity.getMaxReadCount());
     config.setReceiveBufferSize(capacity.bufferBytes).setSendBufferSize(capacity.bufferBytes);
@@ -113,6 +125,11 @@ public final class UdpSocket implements AutoCloseable {
           binding.cause());
     }
     return socket;
+  }
+
+  /** May be called from any thread. */
+  public void allowAddressReuse() {
+    channel.config().setReuseAddress(true);
   }
 
   /** Call once, from any thread. */

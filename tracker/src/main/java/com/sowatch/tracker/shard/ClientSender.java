@@ -7,6 +7,7 @@ import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.SessionKey;
 import com.sowatch.protocol.auth.Token;
+import com.sowatch.source.net.UdpSocket;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -75,12 +76,14 @@ abstract sealed class ClientSender implements Sender {
   /** A client that is answered with a datagram. */
   static final class DatagramSender extends ClientSender {
     final int requestLength;
+    final UdpSocket socket;
     private final long originHigh;
     private final long originLow;
     private final int originPort;
 
-    DatagramSender(Credential credential, Endpoint origin, int requestLength) {
+    DatagramSender(Credential credential, Endpoint origin, UdpSocket socket, int requestLength) {
       super(credential, origin);
+      this.socket = socket;
       this.requestLength = requestLength;
       originHigh = origin.addressHigh();
       originLow = origin.addressLow();

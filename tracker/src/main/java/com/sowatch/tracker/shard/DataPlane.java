@@ -39,7 +39,8 @@ public final class DataPlane implements AutoCloseable {
   private final IntFunction<ShardObserver> observers;
   private final EventLoopGroup loops;
   private final List<ServingThread> threads = new ArrayList<>();
-  private final List<Endpoint> localEndpoints = new ArrayList<>();
+  private final List<ServingPort> ports = new ArrayList<>();
+  private AddressMonitor addressMonitor = new AddressMonitor(List.of());
   private final int nodeId;
 
   private DataPlane(
@@ -73,6 +74,7 @@ public final class DataPlane implements AutoCloseable {
         int port = base.getPort() == 0 ? 0 : base.getPort() + i;
         dataPlane.startThread(new InetSocketAddress(base.getAddress(), port));
       }
+      dataPlane.addressMonitor = new AddressMonitor(dataPlane.ports);
     } catch (IOException | RuntimeException e) {
       dataPlane.close();
       throw e;
@@ -92,7 +94,7 @@ public final class DataPlane implements AutoCloseable {
 
   /** Returns the bound endpoint of each serving thread. */
   public List<Endpoint> getLocalEndpoints() {
-    return List.copyOf(localEndpoints);
+    return ports.stream().map(port -> Endpoint.fromSocketAddress(port.getLocalAddress())).toList();
   }
 
   /**
@@ -128,6 +130,7 @@ public final class DataPlane implements AutoCloseable {
   /** Sets the advertised endpoints of every node, this one included, for leader hints. */
   public void setNodeEndpoints(Map<Integer, List<Endpoint>> endpointsByNodeId) {
     node.endpointsByNodeId = Map.copyOf(endpointsByNodeId);
+    addressMonitor.setAdvertisedEndpoints(endpointsByNodeId.getOrDefault(nodeId, List.of()));
   }
 
   /** Shards switch within 100 ms, and only to a higher version. */
@@ -189,14 +192,14 @@ public final class DataPlane implements AutoCloseable {
 
   @Override
   public void close() {
+    addressMonitor.close();
     loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
   private void startThread(InetSocketAddress address) throws IOException {
     EventLoop loop = loops.next();
-    UdpSocket socket = UdpSocket.bind(loop, address, UdpSocket.Capacity.LARGE);
-    threads.add(new ServingThread(node, loop, socket));
-    localEndpoints.add(Endpoint.fromSocketAddress(socket.getLocalAddress()));
+    ports.add(new ServingPort(loop, address));
+    threads.add(new ServingThread(node, loop, ports.getLast()));
   }
 
   private ServingThread getThread(int shardId) {

@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
  * opened, handled and answered on this thread; other threads see only whole batches.
  */
 final class ServingThread
-    implements UdpSocket.Receiver, Scheduler, ClientTransport<ServingThread.Request> {
+    implements ServingPort.Receiver, Scheduler, ClientTransport<ServingThread.Request> {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServingThread.class);
 
   private static final int MAX_WAITING_CALL_COUNT = 4_096;
@@ -54,7 +54,7 @@ final class ServingThread
   private static final LogThrottle BUFFER_WARNING_THROTTLE = new LogThrottle();
 
   /** The parts are allocated together, so they share cache lines when the request is opened. */
-  record Request(ByteBuffer datagram, Endpoint origin, long receivedMs)
+  record Request(ByteBuffer datagram, Endpoint origin, UdpSocket socket, long receivedMs)
       implements ReceivedDatagram {
     @Override
     public long getClaimedPeerId() {
@@ -70,23 +70,22 @@ final class ServingThread
   final ShardRuntime<Request> runtime;
   private final NodeState node;
   private final EventLoop loop;
-  private final UdpSocket socket;
+  private final ServingPort port;
   private final Semaphore callPermits = new Semaphore(MAX_WAITING_CALL_COUNT);
   private KeyRing keyRing;
   private TrackerCodec codec;
   private GrantChecker grants;
   private int readCount;
   private long dropsCountedMs = MonotonicClock.readMs();
-  private int countedDrops;
 
-  ServingThread(NodeState node, EventLoop loop, UdpSocket socket) {
+  ServingThread(NodeState node, EventLoop loop, ServingPort port) {
     this.node = node;
     this.loop = loop;
-    this.socket = socket;
+    this.port = port;
     keyRing = node.keyRing;
     codec = new TrackerCodec(keyRing, Ciphers.createConfigured());
     grants = new GrantChecker(keyRing);
-    int bufferBytes = socket.getReceiveBufferBytes();
+    int bufferBytes = port.getReceiveBufferBytes();
     runtime =
         new ShardRuntime<>(
             node.context,
@@ -114,7 +113,7 @@ final class ServingThread
   }
 
   void startReceiving() {
-    socket.startReceiving(this);
+    port.startReceiving(this);
   }
 
   void stopLeadership(int shardId) {
@@ -165,13 +164,13 @@ final class ServingThread
   // Called on the loop.
 
   @Override
-  public void onDatagram(ByteBuffer datagram, InetSocketAddress origin) {
+  public void onDatagram(ByteBuffer datagram, InetSocketAddress origin, UdpSocket socket) {
     readCount++;
     // An oversized datagram is truncated to a length that the codec rejects.
     byte[] copy = new byte[Math.min(datagram.remaining(), Datagrams.MAX_BYTES + 1)];
     datagram.get(datagram.position(), copy);
     runtime.addDatagram(
-        new Request(ByteBuffer.wrap(copy), Endpoint.fromSocketAddress(origin), readMs()));
+        new Request(ByteBuffer.wrap(copy), Endpoint.fromSocketAddress(origin), socket, readMs()));
   }
 
   @Override
@@ -193,11 +192,14 @@ final class ServingThread
     } catch (RejectedException e) {
       node.metrics.getRejections().recordRejection(e, origin.toSocketAddress());
       if (e.getRejectionCause() == RejectionCause.EXPIRED) {
-        writeDatagram(codec.sealExpiryNotice(datagram), origin.toSocketAddress());
+        writeDatagram(
+            received.socket(), codec.sealExpiryNotice(datagram), origin.toSocketAddress());
       }
       return;
     }
-    var sender = new DatagramSender(request.getCredential(), origin, datagram.remaining());
+    var sender =
+        new DatagramSender(
+            request.getCredential(), origin, received.socket(), datagram.remaining());
     node.metrics.exchanges.incrementCount(request.getExchange().purpose());
     if (checkGrant(sender, request)) {
       runtime.handleExchange(sender, request.getExchange());
@@ -228,7 +230,7 @@ final class ServingThread
         if (datagram.remaining() > Datagrams.MAX_AMPLIFICATION * sender.requestLength) {
           node.metrics.drops.incrementCount(DropCause.OVERSIZED);
         } else {
-          writeDatagram(datagram, sender.getReplyAddress());
+          writeDatagram(sender.socket, datagram, sender.getReplyAddress());
         }
       }
     }
@@ -236,12 +238,12 @@ final class ServingThread
 
   @Override
   public void flush() {
-    socket.flush();
+    port.flush();
   }
 
   @Override
   public void setReading(boolean isReading) {
-    socket.setReading(isReading);
+    port.setReading(isReading);
   }
 
   /** Unlike a plain task, one that is scheduled without a delay lets a read go first. */
@@ -266,7 +268,7 @@ final class ServingThread
     return denial == null;
   }
 
-  private void writeDatagram(ByteBuffer datagram, InetSocketAddress recipient) {
+  private void writeDatagram(UdpSocket socket, ByteBuffer datagram, InetSocketAddress recipient) {
     if (!socket.write(datagram, recipient)) {
       node.metrics.drops.incrementCount(DropCause.SEND_QUEUE_FULL);
     }
@@ -285,10 +287,7 @@ final class ServingThread
     long nowMs = readMs();
     if (nowMs - dropsCountedMs >= 1_000) {
       dropsCountedMs = nowMs;
-      int drops = socket.getDropCount();
-      node.metrics.drops.addCount(
-          DropCause.RECEIVE_BUFFER_FULL, Integer.toUnsignedLong(drops - countedDrops));
-      countedDrops = drops;
+      node.metrics.drops.addCount(DropCause.RECEIVE_BUFFER_FULL, port.takeDropCount());
     }
   }
 }

@@ -33,8 +33,7 @@ class ServingThreadTest {
 
   @BeforeEach
   void createThread() throws IOException {
-    UdpSocket socket = UdpSocket.bind(loop, ANY_LOOPBACK_PORT, UdpSocket.Capacity.LARGE);
-    thread = new ServingThread(node, loop, socket);
+    thread = new ServingThread(node, loop, new ServingPort(loop, ANY_LOOPBACK_PORT));
   }
 
   @AfterEach
@@ -63,7 +62,7 @@ class ServingThreadTest {
     return loop.submit(
             () -> {
               for (int count = 1; count <= datagramCount; count++) {
-                thread.onDatagram(ByteBuffer.allocate(1), ANY_LOOPBACK_PORT);
+                thread.onDatagram(ByteBuffer.allocate(1), ANY_LOOPBACK_PORT, null);
                 if (count % FULL_READ_COUNT == 0 || count == datagramCount) {
                   thread.onReadComplete();
                 }
