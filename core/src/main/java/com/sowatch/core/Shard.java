@@ -7,6 +7,7 @@ import com.sowatch.core.index.Swarm;
 import com.sowatch.core.index.SwarmRegistry;
 import com.sowatch.core.lease.Assigner;
 import com.sowatch.core.lease.ClaimBroker;
+import com.sowatch.core.lease.EndpointLedger;
 import com.sowatch.core.lease.LeaseLedger;
 import com.sowatch.core.member.ClockReading;
 import com.sowatch.core.member.HeartbeatScheduler;
@@ -68,6 +69,7 @@ public final class Shard {
   private final int shardId;
   private final Authenticator authenticator;
   private final RecordWriter writer = new RecordWriter();
+  private final EndpointLedger endpoints = new EndpointLedger(writer);
   private final Locator locator;
   private final SwarmRegistry swarms;
   private final ServerIndex servers;
@@ -108,7 +110,7 @@ public final class Shard {
     locator = new Locator(topology);
     swarms = new SwarmRegistry(locator, nowMs);
     servers = new ServerIndex(locator);
-    members = new MemberRegistry(table, writer, swarms, servers, nowMs);
+    members = new MemberRegistry(table, writer, swarms, servers, endpoints, nowMs);
     prefetcher = new MemberPrefetcher(members, swarms, locator);
     ledger = new LeaseLedger(shardId, table, writer, members, swarms, term, nowMs);
     guard = new SessionGuard(term, authenticator, nowMs);
@@ -265,9 +267,8 @@ public final class Shard {
   }
 
   /**
-   * Returns one live server of each site that holds the title, nearest to {@code address} first,
-   * and then their neighbours and silent servers: a viewer keeps its descriptor for longer than an
-   * outage lasts.
+   * Returns the title's servers for a viewer at {@code address}, best first: those of its address
+   * family, and then those of the other. A dual-stack server is in both parts.
    */
   public List<ServerAddress> findServers(Endpoint address, int titleId, long nowMs) {
     return inspector.findServers(address, titleId, nowMs);
@@ -281,8 +282,11 @@ public final class Shard {
             && member.isServer != isServer)) {
       return false;
     }
-    return exchange.offer() == null
-        || MemberRegistry.isUpdateValid(member, isServer, exchange.offer().update());
+    Offer offer = exchange.offer();
+    // No echo verifies an alternate endpoint, so a peer could direct viewers to any host.
+    return offer == null
+        || ((isServer || offer.alternateEndpoint() == null)
+            && MemberRegistry.isUpdateValid(member, isServer, offer.update()));
   }
 
   /** Viewers move at a join or a refresh, which spreads a split or a merge over one refresh. */
@@ -376,6 +380,7 @@ public final class Shard {
       servers.removeServer(member);
       member.location.locationsVersion = 0;
       member.session.cookie = stamp.cookie();
+      member.family = sender.getAddress().getFamily();
     }
     // Replacing an equal sender would make the collector copy one object for each exchange.
     if (!sender.equals(member.session.sender)) {
@@ -395,6 +400,8 @@ public final class Shard {
     source.supply.leaseLimit = offer.leaseLimit();
     source.supply.loadPercent = offer.loadPercent();
     source.supply.clockOffsetMs = offer.clockMs() - nowMs;
+    source.supply.alternateEndpoint = offer.alternateEndpoint();
+    endpoints.updateSource(source);
     if (offer.update().isComplete()
         && offer.update().sequence() == source.getHoldingsSequence(source.session.incarnation)) {
       source.supply.listableUntilMs = listableUntilMs;

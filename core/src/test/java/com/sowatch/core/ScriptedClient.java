@@ -28,6 +28,9 @@ final class ScriptedClient {
   long incarnation = 1;
   int slotCount = -1;
   int loadPercent;
+  int port = 8_000;
+  @Nullable Endpoint alternateEndpoint;
+
   long minMapVersion;
   boolean isUrgent;
   Stamp stamp = Stamp.NONE;
@@ -51,6 +54,20 @@ final class ScriptedClient {
             peerId,
             role,
             Endpoint.fromIpv4((10 << 24) | (group << 16) | (int) (peerId & 0xffff), 0));
+  }
+
+  void moveToIpv6() {
+    sender = new FixedSender(peerId, sender.getRole(), new Endpoint(0x20010db8L << 32, peerId, 0));
+  }
+
+  /** Starts a new process that offers {@code firstUpdate}, and proves that it is the later one. */
+  void restart(HoldingsUpdate firstUpdate) {
+    incarnation++;
+    update = firstUpdate;
+    fixture.nowMs += 100;
+    sendHeartbeat();
+    sendHeartbeat();
+    sendHeartbeat();
   }
 
   /** Reports once; later exchanges carry only the sequence number. */
@@ -87,7 +104,14 @@ final class ScriptedClient {
     Offer offer =
         slotCount < 0
             ? null
-            : new Offer(8_000, slotCount, slotCount, loadPercent, fixture.nowMs + 500_000, update);
+            : new Offer(
+                port,
+                slotCount,
+                slotCount,
+                loadPercent,
+                fixture.nowMs + 500_000,
+                update,
+                alternateEndpoint);
     return new Exchange(
         0,
         incarnation,

@@ -3,6 +3,7 @@ package com.sowatch.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.HoldingsUpdate;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RangeSet;
@@ -71,5 +72,30 @@ class ShardHoldingsTest {
       items = items.addRange(start, count == 1 && random.nextBoolean() ? itemLimit : start + 8);
     }
     return items;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartWithSequenceZeroReplacesTheEarlierHoldings(boolean isServer) {
+    ScriptedClient source = isServer ? fixture.addServer(0, 1) : fixture.addPeer(0, 1, 0, 50);
+
+    source.restart(new HoldingsUpdate(0, 0, true, List.of()));
+
+    assertThat(fixture.findSourceId(0, 5)).isZero();
+    fixture.electLeader();
+    fixture.advanceTime(8_000);
+    assertThat(readStoredHoldings(source)).isEmpty();
+  }
+
+  @Test
+  void firstHoldingsAreStoredWithSequenceZero() {
+    ScriptedClient peer = fixture.addViewer(0);
+    peer.slotCount = 1;
+
+    peer.restart(
+        new HoldingsUpdate(
+            0, 0, true, List.of(new Holding(ShardFixture.TITLE, RangeSet.of(0, 9)))));
+
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(peer.peerId);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sowatch.core.ranking.Explanation;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.HoldingsUpdate;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RangeExtension;
 import com.sowatch.protocol.RangeSet;
@@ -12,10 +13,14 @@ import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardRankingTest {
   private final ShardFixture fixture = new ShardFixture();
@@ -223,14 +228,15 @@ class ShardRankingTest {
     assertThat(fixture.findSourceId(0, 5)).isZero();
   }
 
-  @Test
-  void corruptionCountsAfterAPartitionThatOutlastsTheLease() {
+  @ParameterizedTest
+  @ValueSource(ints = {60_000})
+  void corruptionCountsAfterAPartitionThatOutlastsTheLease(int partitionMs) {
     long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
     List<ScriptedClient> viewers = List.of(fixture.addViewer(0), fixture.addViewer(0));
     for (ScriptedClient viewer : viewers) {
       viewer.requestList(Purpose.JOIN, 5);
     }
-    fixture.advanceTime(60_000);
+    fixture.advanceTime(partitionMs);
 
     viewers.forEach(viewer -> viewer.reportFailure(peerId, FailureKind.CORRUPT, 99));
     fixture.advanceTime(60_000);
@@ -317,5 +323,49 @@ class ShardRankingTest {
         .extracting(Explanation.Candidate::sourceId)
         .containsExactly(peerId, serverId);
     assertThat(fixture.shard.getStatistics().leaseCount()).isZero();
+  }
+
+  @Test
+  void equalHoldersFillEvenly() {
+    IntStream.range(0, 20).forEach(_ -> fixture.addPeer(0, 8, 0, 50));
+
+    Map<Long, Long> leaseCounts =
+        IntStream.range(0, 40)
+            .mapToObj(_ -> fixture.findSourceId(0, 5))
+            .collect(Collectors.groupingBy(id -> id, Collectors.counting()));
+
+    assertThat(leaseCounts.values()).hasSize(20).containsOnly(2L);
+  }
+
+  @Test
+  void successiveViewersSpreadOverEqualIdleHolders() {
+    IntStream.range(0, 10).forEach(_ -> fixture.addPeer(0, 8, 0, 50));
+    Set<Long> sourceIds = new HashSet<>();
+
+    for (int i = 0; i < 100; i++) {
+      ScriptedClient viewer = fixture.addViewer(0);
+      sourceIds.addAll(ScriptedClient.getSourceIds(viewer.requestList(Purpose.JOIN, 5)));
+      viewer.leases = List.of();
+      viewer.sendHeartbeat();
+    }
+
+    assertThat(sourceIds).hasSize(10);
+  }
+
+  @Test
+  void banOutlastsTheRetentionOfHoldings() {
+    ScriptedClient peer = fixture.addPeer(0, 9, 0, 50);
+    for (int i = 0; i < 2; i++) {
+      ScriptedClient viewer = fixture.addViewer(0);
+      viewer.requestList(Purpose.JOIN, 5);
+      viewer.reportFailure(peer.peerId, FailureKind.CORRUPT, 5);
+      fixture.sources.remove(peer);
+      fixture.advanceTime(400_000);
+      peer.restart(
+          new HoldingsUpdate(
+              0, 1, true, List.of(new Holding(ShardFixture.TITLE, RangeSet.of(0, 50)))));
+    }
+
+    assertThat(fixture.findSourceId(0, 5)).isZero();
   }
 }

@@ -61,6 +61,11 @@ public record Endpoint(long addressHigh, long addressLow, int port) {
     return new Endpoint(addressHigh, addressLow, newPort);
   }
 
+  public AddressFamily getFamily() {
+    boolean isIpv4 = addressHigh == 0 && (addressLow & -1L << Integer.SIZE) == IPV4_MAPPED_PREFIX;
+    return isIpv4 ? AddressFamily.IPV4 : AddressFamily.IPV6;
+  }
+
   public boolean hasSameAddress(Endpoint other) {
     return addressLow == other.addressLow && addressHigh == other.addressHigh;
   }

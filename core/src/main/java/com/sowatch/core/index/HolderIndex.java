@@ -164,7 +164,7 @@ public final class HolderIndex {
       return;
     }
     if (node.isLeaf()) {
-      searchLeaf(node, firstPiece, endPiece, visitor);
+      searchLeaf(node, key, firstPiece, endPiece, visitor);
       return;
     }
     Node near = node.selectChild(key);
@@ -179,11 +179,13 @@ public final class HolderIndex {
   }
 
   /** Scores every range first, so that those cache misses overlap and few holders are read. */
-  private void searchLeaf(Node leaf, int firstPiece, int endPiece, Visitor visitor) {
+  private void searchLeaf(Node leaf, long key, int firstPiece, int endPiece, Visitor visitor) {
     int minStart = Integer.MAX_VALUE;
     int maxEnd = 0;
     int[] ranges = leaf.ranges;
-    // The score's bits, which order like non-negative floats, and then the index in the leaf.
+    // Ties start at an index that depends on the viewer, and not at the first to register.
+    int rotation = leaf.size == 0 ? 0 : (int) (key & Integer.MAX_VALUE) % leaf.size;
+    // The score's bits, which order like non-negative floats, and then the rotated index.
     long[] candidates = new long[leaf.size];
     int count = 0;
     for (int i = 0; i < leaf.size; i++) {
@@ -193,7 +195,9 @@ public final class HolderIndex {
       maxEnd = Math.max(maxEnd, end);
       if (start <= firstPiece && end >= endPiece) {
         float score = visitor.scoreRange(leaf.entries[i], ranges[i * STRIDE + LOCATION], end);
-        candidates[count++] = (long) Float.floatToRawIntBits(score) << Integer.SIZE | i;
+        candidates[count++] =
+            (long) Float.floatToRawIntBits(score) << Integer.SIZE
+                | (i < rotation ? i + leaf.size : i);
       }
     }
     leaf.minStart = minStart;
@@ -207,7 +211,7 @@ public final class HolderIndex {
         hasCandidate |= limit < Float.POSITIVE_INFINITY;
         return;
       }
-      hasCandidate = visitor.visitRange(leaf.entries[(int) candidate], score);
+      hasCandidate = visitor.visitRange(leaf.entries[(int) candidate % leaf.size], score);
     }
   }
 

@@ -73,15 +73,6 @@ public final class ServerIndex {
     return sitesByGroup.values().stream().flatMap(site -> site.servers.stream());
   }
 
-  /** Returns two holders of the swarm's title from each site, live or not. */
-  public Stream<Member> findSpareServers(Swarm swarm) {
-    return Arrays.stream(findSites(swarm))
-        .flatMap(site ->
-            site.servers.stream()
-                .filter(server -> server.findEndPiece(swarm.titleId, 0) > 0)
-                .limit(2));
-  }
-
   /** Returns the sites that may hold the swarm's title. */
   public Site[] findSites(Swarm swarm) {
     if (swarm.sitesVersion != version) {

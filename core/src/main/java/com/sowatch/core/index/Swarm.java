@@ -2,6 +2,7 @@ package com.sowatch.core.index;
 
 import com.sowatch.core.member.HeartbeatScheduler;
 import com.sowatch.core.member.Member;
+import com.sowatch.protocol.AddressFamily;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +38,9 @@ public final class Swarm {
   public int joinCount;
   long lastDemandMs = Member.NEVER;
 
-  private final HolderIndex freeHolders = new HolderIndex();
-  private final HolderIndex claimableHolders = new HolderIndex();
+  /** Free and claimable holders of each address family; null until first used. */
+  private final @Nullable HolderIndex[] holders = new HolderIndex[4];
+
   private long @Nullable [] sampleKeys;
   private final int[] shortagePieces = new int[SHORTAGE_COUNT];
   private final long[] shortageExpiriesMs = new long[SHORTAGE_COUNT];
@@ -49,12 +51,18 @@ public final class Swarm {
     Arrays.fill(shortageExpiriesMs, Member.NEVER);
   }
 
-  public HolderIndex getHolders(boolean isClaimable) {
-    return isClaimable ? claimableHolders : freeHolders;
+  public HolderIndex getHolders(AddressFamily family, boolean isClaimable) {
+    int index = (family == AddressFamily.IPV4 ? 0 : 2) + (isClaimable ? 1 : 0);
+    HolderIndex found = holders[index];
+    if (found == null) {
+      found = new HolderIndex();
+      holders[index] = found;
+    }
+    return found;
   }
 
   boolean hasHolders() {
-    return !freeHolders.isEmpty() || !claimableHolders.isEmpty();
+    return Arrays.stream(holders).anyMatch(index -> index != null && !index.isEmpty());
   }
 
   /** {@code elapsedMs} is the time since the viewer's previous exchange. */

@@ -64,7 +64,7 @@ public final class SwarmRegistry {
         long range = source.record.ranges[i];
         entries[i] =
             getSwarm(PieceRanges.getTitleId(range))
-                .getHolders(isBusy)
+                .getHolders(source.family, isBusy)
                 .addRange(source, PieceRanges.getStart(range), PieceRanges.getEnd(range));
       }
       source.index.indexEntries = entries;

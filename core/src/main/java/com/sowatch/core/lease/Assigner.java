@@ -15,6 +15,7 @@ import com.sowatch.protocol.Timing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which leases a viewer keeps, replaces and gains, and writes them as a list. */
@@ -152,7 +153,7 @@ public final class Assigner {
           new Assignment(
               source.peerId,
               source.isServer,
-              sender.getAddress().withPort(source.supply.port),
+              Objects.requireNonNull(source.findEndpoint(viewer.family)),
               ranker.findEndPiece(source),
               authenticator.signTicket(sender, ticket)));
     }

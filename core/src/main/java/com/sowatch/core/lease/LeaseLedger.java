@@ -98,6 +98,12 @@ public final class LeaseLedger {
   /** Returns whether renewing would keep the source within its lease limit. */
   static boolean isRenewable(Lease lease) {
     Member source = lease.source;
+    SharedEndpoint shared = source.account.sharedEndpoint;
+    if (shared != null
+        && shared.leaseCount - (lease.isRetired ? 0 : shared.retiredLeaseCount)
+            > Math.max(shared.leaseLimit, source.supply.leaseLimit)) {
+      return false;
+    }
     return source.account.leaseCount - (lease.isRetired ? 0 : source.account.retiredLeaseCount)
         <= source.supply.leaseLimit;
   }
@@ -110,7 +116,7 @@ public final class LeaseLedger {
   public static void setRetired(Lease lease, boolean isRetired) {
     if (lease.isRetired != isRetired) {
       lease.isRetired = isRetired;
-      lease.source.account.retiredLeaseCount += isRetired ? 1 : -1;
+      lease.source.account.addLeaseCounts(0, isRetired ? 1 : -1);
     }
   }
 
@@ -163,7 +169,7 @@ public final class LeaseLedger {
     Member viewer = lease.viewer;
     viewer.account.leases = Arrays.copyOf(viewer.account.leases, viewer.account.leases.length + 1);
     viewer.account.leases[viewer.account.leases.length - 1] = lease;
-    lease.source.account.leaseCount++;
+    lease.source.account.addLeaseCounts(1, 0);
     leaseCount++;
     renewLease(lease, startMs);
     expiries.schedule(lease, lease.expiryMs);
@@ -184,7 +190,7 @@ public final class LeaseLedger {
     if (lease.source.claims.claimableLease == lease) {
       lease.source.claims.claimableLease = null;
     }
-    lease.source.account.leaseCount--;
+    lease.source.account.addLeaseCounts(-1, 0);
     leaseCount--;
     writer.deleteRecord(ShardTable.Kind.LEASE, lease.id);
     swarms.updateIndexes(lease.source, nowMs);

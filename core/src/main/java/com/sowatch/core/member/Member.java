@@ -7,6 +7,8 @@ import com.sowatch.core.lease.ClaimState;
 import com.sowatch.core.lease.LeaseAccount;
 import com.sowatch.core.reputation.AvoidedSources;
 import com.sowatch.core.reputation.Reputation;
+import com.sowatch.protocol.AddressFamily;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Limits;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,10 @@ public final class Member {
   public final IndexState index = new IndexState();
   public final ClaimState claims = new ClaimState();
   public boolean isServer;
+
+  /** That of the address that the member sends from. */
+  public AddressFamily family = AddressFamily.IPV4;
+
   public int watchedTitleId = -1;
   public @Nullable Reputation reputation;
   public @Nullable AvoidedSources avoidedSources;
@@ -45,6 +51,20 @@ public final class Member {
     return record.holdingsIncarnation == ofIncarnation ? record.holdingsSequence : 0;
   }
 
+  public boolean isReachableFrom(AddressFamily viewerFamily) {
+    return family == viewerFamily
+        || (supply.alternateEndpoint != null
+            && supply.alternateEndpoint.getFamily() == viewerFamily);
+  }
+
+  /** Returns where a viewer of {@code viewerFamily} connects to this source, or null. */
+  public @Nullable Endpoint findEndpoint(AddressFamily viewerFamily) {
+    if (family == viewerFamily) {
+      return getSender().getAddress().withPort(supply.port);
+    }
+    return isReachableFrom(viewerFamily) ? supply.alternateEndpoint : null;
+  }
+
   /** Returns whether a list may name this source. */
   public boolean isListable(long nowMs) {
     return nowMs < supply.listableUntilMs && !record.isBanned && (isServer || !isBackedOff(nowMs));
@@ -57,7 +77,8 @@ public final class Member {
   /** A peer that has been backed off gets one lease until a transfer succeeds. */
   public boolean hasFreeSlot() {
     boolean isOnProbation = !isServer && reputation != null && reputation.isOnProbation();
-    return account.leaseCount < (isOnProbation ? Math.min(1, supply.budget) : supply.budget);
+    return account.getEndpointLeaseCount()
+        < (isOnProbation ? Math.min(1, supply.budget) : supply.budget);
   }
 
   public boolean isClaimable(long nowMs) {

@@ -3,6 +3,7 @@ package com.sowatch.core.member;
 import com.sowatch.core.index.ServerIndex;
 import com.sowatch.core.index.SwarmRegistry;
 import com.sowatch.core.lease.ClaimBroker;
+import com.sowatch.core.lease.EndpointLedger;
 import com.sowatch.core.table.RecordWriter;
 import com.sowatch.core.table.RetentionEpoch;
 import com.sowatch.core.table.ShardTable;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** The shard's members and their durable holdings. */
@@ -28,6 +30,12 @@ public final class MemberRegistry {
 
   /** A viewer that was cut off during a lease can accuse its peer for this long. */
   private static final int LATE_REPORT_MS = 120_000;
+
+  /** A peer that is accused of corruption cannot clear its record by a shorter silence. */
+  private static final int OFFENDER_RETENTION_MS = 86_400_000;
+
+  /** Bounds the memory of silent offenders. Further ones expire like any source. */
+  private static final int MAX_SILENT_OFFENDER_COUNT = 20_000;
 
   /** Bounds the record that each heartbeat of a peer rewrites. */
   private static final int MAX_PEER_RANGE_TOTAL = 8_192;
@@ -46,13 +54,17 @@ public final class MemberRegistry {
   private final ServerIndex servers;
   private final ExpiryWheel<Member> expiries;
   private final RetentionEpoch epoch;
+  private final EndpointLedger endpoints;
+  private final LongHashSet silentOffenderIds = new LongHashSet();
 
   public MemberRegistry(
       ShardTable table,
       RecordWriter writer,
       SwarmRegistry swarms,
       ServerIndex servers,
+      EndpointLedger endpoints,
       long nowMs) {
+    this.endpoints = endpoints;
     this.writer = writer;
     this.swarms = swarms;
     this.servers = servers;
@@ -61,6 +73,9 @@ public final class MemberRegistry {
     epoch = new RetentionEpoch(table, writer, nowMs);
     table.forEachRecord(
         ShardTable.Kind.SOURCE, (peerId, value) -> loadSource(peerId, value, nowMs));
+    table.forEachRecord(
+        ShardTable.Kind.SHARED_ENDPOINT,
+        (peerId, value) -> endpoints.loadSource(getOrAddMember(peerId, nowMs), value.getLong()));
   }
 
   public @Nullable Member findMember(long peerId) {
@@ -109,7 +124,13 @@ public final class MemberRegistry {
   /** Stores {@code update} unless it is a replay or follows a gap. */
   public void applyUpdate(Member source, HoldingsUpdate update) {
     long storedSequence = source.getHoldingsSequence(source.session.incarnation);
-    if (update.sequence() <= storedSequence || update.baseSequence() > storedSequence) {
+    // A process's first update replaces what its predecessor reported, whatever its number.
+    boolean isFirstUpdate =
+        source.record.hasRecord
+            ? source.record.holdingsIncarnation != source.session.incarnation
+            : !update.holdings().isEmpty();
+    if ((update.sequence() <= storedSequence && !isFirstUpdate)
+        || update.baseSequence() > storedSequence) {
       return;
     }
     source.record.holdingsIncarnation = source.session.incarnation;
@@ -170,6 +191,7 @@ public final class MemberRegistry {
     }
     // An empty record is an acknowledged eviction, which a delayed exchange must not undo.
     boolean isRetained = member.record.hasRecord || member.record.isBanned;
+
     int silenceMs = member.account.hasExpiredLease ? LATE_REPORT_MS : TOMBSTONE_MS;
     long removalMs =
         member.session.lastExchangeMs + (isRetained ? Timing.HOLDINGS_RETENTION_MS : silenceMs);
@@ -177,12 +199,30 @@ public final class MemberRegistry {
       expiries.schedule(member, Math.max(removalMs, nowMs + 5_000));
       return;
     }
+    if (tryRetainOffender(member, nowMs)) {
+      expiries.schedule(member, member.session.lastExchangeMs + OFFENDER_RETENTION_MS);
+      return;
+    }
     members.remove(member.peerId);
+    silentOffenderIds.remove(member.peerId);
+    endpoints.removeSource(member);
     servers.removeServer(member);
     ClaimBroker.withdrawClaim(member);
     if (member.record.hasRecord) {
       writer.deleteRecord(ShardTable.Kind.SOURCE, member.peerId);
     }
+  }
+
+  private boolean tryRetainOffender(Member member, long nowMs) {
+    boolean isOffender =
+        member.record.isBanned
+            || (member.reputation != null && member.reputation.isAccusedOfCorruption());
+    if (!isOffender || nowMs >= member.session.lastExchangeMs + OFFENDER_RETENTION_MS) {
+      return false;
+    }
+    return silentOffenderIds.contains(member.peerId)
+        || (silentOffenderIds.size() < MAX_SILENT_OFFENDER_COUNT
+            && silentOffenderIds.add(member.peerId));
   }
 
   private void applyPeerUpdate(Member peer, HoldingsUpdate update) {

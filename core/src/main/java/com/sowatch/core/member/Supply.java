@@ -1,5 +1,8 @@
 package com.sowatch.core.member;
 
+import com.sowatch.protocol.Endpoint;
+import org.jspecify.annotations.Nullable;
+
 /** What a source offered this leader in its latest exchange with a fresh echo. */
 public final class Supply {
   public long listableUntilMs = Member.NEVER;
@@ -8,6 +11,10 @@ public final class Supply {
   public long overdueMs = Member.NEVER;
 
   public int port;
+
+  /** A dual-stack server's endpoint in the family that it does not send from. */
+  public @Nullable Endpoint alternateEndpoint;
+
   public int budget;
   public int leaseLimit;
   public int loadPercent;

@@ -31,6 +31,9 @@ public final class Ranker implements HolderIndex.Visitor {
   /** A distant viewer leaves a peer's last slot, if it can, to one who is near that peer. */
   private static final float LAST_SLOT_PRICE = 0.3f;
 
+  /** Spreads leases over holders that are about equal. See journal/wrong-lists.md. */
+  private static final float UTILIZATION_WEIGHT = 0.03f;
+
   private static final float LOAD_WEIGHT = 0.4f;
   private static final float LEAD_WEIGHT = 0.3f;
 
@@ -84,7 +87,10 @@ public final class Ranker implements HolderIndex.Visitor {
 
   /** Returns whether the viewer may be given {@code source}, whatever it holds. */
   public boolean isEligible(Member source) {
-    if (!source.isListable(nowMs) || source == viewer || isExcluded(source)) {
+    if (!source.isListable(nowMs)
+        || source == viewer
+        || !source.isReachableFrom(viewer.family)
+        || isExcluded(source)) {
       return false;
     }
     return source.isServer
@@ -137,7 +143,7 @@ public final class Ranker implements HolderIndex.Visitor {
     bestScore = scoreLimit;
     if (!isServerOnly(viewer)) {
       swarm
-          .getHolders(isClaimable)
+          .getHolders(viewer.family, isClaimable)
           .search(viewer.location.localityKey, demand.firstPiece(), demand.getEndPiece(), this);
     }
     // Silence is noticed here, not by a timer for each peer.
@@ -160,8 +166,11 @@ public final class Ranker implements HolderIndex.Visitor {
   public boolean visitRange(HolderIndex.Entry entry, float rangeScore) {
     Member holder = entry.holder;
     float score = rangeScore + (scoreLoad(holder) + scoreSlot(holder, rangeScore));
+    // A holder also loses its free slot to a lease on another source at the same endpoint.
     if (!holder.isListable(nowMs)
-        || (holder.index.isIndexedAsClaimable && !holder.isClaimable(nowMs))) {
+        || !(holder.index.isIndexedAsClaimable
+            ? holder.isClaimable(nowMs)
+            : holder.hasFreeSlot())) {
       staleHolders.add(holder);
     } else if (score < bestScore && isEligible(holder) && !holder.isKeptFrom(viewer, nowMs)) {
       bestPeer = holder;
@@ -209,7 +218,7 @@ public final class Ranker implements HolderIndex.Visitor {
   List<Member> listCandidates() {
     List<Member> candidates = new ArrayList<>();
     swarm
-        .getHolders(false)
+        .getHolders(viewer.family, false)
         .search(
             viewer.location.localityKey,
             demand.firstPiece(),
@@ -256,9 +265,9 @@ public final class Ranker implements HolderIndex.Visitor {
     if (holder.index.isIndexedAsClaimable) {
       return ClaimBroker.getSlotPrice(holder, nowMs);
     }
-    return score > COSTLY_SCORE && holder.account.leaseCount + 1 >= holder.supply.budget
-        ? LAST_SLOT_PRICE
-        : 0;
+    boolean isLastSlot = holder.account.leaseCount + 1 >= holder.supply.budget;
+    return UTILIZATION_WEIGHT * computeUtilization(holder)
+        + (score > COSTLY_SCORE && isLastSlot ? LAST_SLOT_PRICE : 0);
   }
 
   private float scoreSite(ServerIndex.Site site) {
@@ -278,8 +287,13 @@ public final class Ranker implements HolderIndex.Visitor {
             || server.isBackedOff(nowMs)
             || viewer.isAvoiding(server, nowMs);
     // The small utilization term spreads leases over a site's equal servers.
-    float utilization = (float) server.account.leaseCount / Math.max(1, server.supply.budget);
-    return scoreLoad(server) + 0.01f * utilization + (isFailing ? FAILURE_PENALTY : 0);
+    return scoreLoad(server)
+        + 0.01f * computeUtilization(server)
+        + (isFailing ? FAILURE_PENALTY : 0);
+  }
+
+  private static float computeUtilization(Member source) {
+    return (float) source.account.leaseCount / Math.max(1, source.supply.budget);
   }
 
   private static float scoreLoad(Member source) {

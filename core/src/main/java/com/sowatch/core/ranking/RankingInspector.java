@@ -10,19 +10,18 @@ import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.ServerAddress;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Ranks sources for a viewer that is no member, for operators and descriptors. Reserves nothing.
  */
 public final class RankingInspector {
   private static final int EXPLAINED_CANDIDATE_COUNT = 20;
-  private static final int MAX_SPARE_SERVER_COUNT = 64;
 
   private final Locator locator;
   private final ServerIndex servers;
   private final SwarmRegistry swarms;
   private final Ranker ranker;
+  private final DescriptorServers descriptorServers;
 
   public RankingInspector(
       Locator locator, ServerIndex servers, SwarmRegistry swarms, Ranker ranker) {
@@ -30,12 +29,14 @@ public final class RankingInspector {
     this.servers = servers;
     this.swarms = swarms;
     this.ranker = ranker;
+    descriptorServers = new DescriptorServers(ranker);
   }
 
   public Explanation explain(Endpoint address, int titleId, int piece, long nowMs) {
     Topology topology = locator.getTopology();
+    beginRequest(address, titleId, piece, nowMs);
     List<Explanation.Candidate> candidates =
-        listCandidates(address, titleId, piece, nowMs).stream()
+        ranker.listCandidates().stream()
             .limit(EXPLAINED_CANDIDATE_COUNT)
             .map(source ->
                 new Explanation.Candidate(
@@ -53,28 +54,19 @@ public final class RankingInspector {
     return new Explanation(
         topology.getVersion(),
         viewerGroup,
-        swarms.getSwarm(titleId).getHolders(false).countRanges(),
+        swarms.getSwarm(titleId).getHolders(address.getFamily(), false).countRanges(),
         candidates);
   }
 
   public List<ServerAddress> findServers(Endpoint address, int titleId, long nowMs) {
-    Stream<Member> live =
-        listCandidates(address, titleId, 0, nowMs).stream().filter(source -> source.isServer);
-    return Stream.concat(
-            live,
-            servers
-                .findSpareServers(swarms.getSwarm(titleId))
-                .filter(server -> !ranker.isExcluded(server))
-                .limit(MAX_SPARE_SERVER_COUNT))
-        .distinct()
-        .map(server ->
-            new ServerAddress(
-                server.peerId, server.getSender().getAddress().withPort(server.supply.port)))
-        .toList();
+    beginRequest(address, titleId, 0, nowMs);
+    return descriptorServers.listServers(
+        servers.findSites(swarms.getSwarm(titleId)), address.getFamily(), nowMs);
   }
 
-  private List<Member> listCandidates(Endpoint address, int titleId, int piece, long nowMs) {
+  private void beginRequest(Endpoint address, int titleId, int piece, long nowMs) {
     Member viewer = new Member(0, nowMs);
+    viewer.family = address.getFamily();
     viewer.location.group =
         locator.getTopology().findGroup(address.addressHigh(), address.addressLow());
     viewer.location.localityKey =
@@ -82,6 +74,5 @@ public final class RankingInspector {
     viewer.location.locationsVersion = locator.getLocationsVersion();
     ranker.beginRequest(
         viewer, new Demand(titleId, piece, 1, 1, 0, false, false), swarms.getSwarm(titleId), nowMs);
-    return ranker.listCandidates();
   }
 }

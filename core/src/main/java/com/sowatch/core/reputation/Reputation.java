@@ -33,6 +33,10 @@ public final class Reputation {
     return corruptionAccuserId != accuserId;
   }
 
+  public boolean isAccusedOfCorruption() {
+    return corruptionAccuserId != null;
+  }
+
   void recordSuccess(long nowMs) {
     if (!isBackedOff(nowMs)) {
       lastAccuserId = null;

@@ -29,7 +29,8 @@ public final class ShardTable {
     MAP_VERSION(0),
     SOURCE(1),
     LEASE(2),
-    RETENTION_EPOCH(3);
+    RETENTION_EPOCH(3),
+    SHARED_ENDPOINT(4);
 
     final byte code;
 

@@ -128,7 +128,8 @@ final class IspProcess {
     BitSet titleIds = context.topology().world.servers().getTitleIds(cluster, 0);
     var config =
         new ServerConfig(
-            server.endpoint(),
+            Endpoint.fromAddress(
+                context.topology().getAddress(server.serverId()), server.endpoint().port()),
             directory.resolve("content"),
             cluster.slotCount(),
             directory.resolve("credential"),

@@ -1,5 +1,6 @@
 package com.sowatch.lab.bytes;
 
+import com.sowatch.alto.Address;
 import com.sowatch.alto.SyntheticNetwork;
 import com.sowatch.lab.network.Arrivals;
 import com.sowatch.lab.workload.Cluster;
@@ -7,6 +8,7 @@ import com.sowatch.lab.workload.Geography;
 import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.lab.workload.ViewerProfile;
 import com.sowatch.lab.workload.World;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.ServerAddress;
 import java.net.InetAddress;
 import java.util.ArrayList;
@@ -104,7 +106,8 @@ final class Topology {
   }
 
   InetAddress getAddress(long peerId) {
-    return geography.getEndpoint(peerId).toSocketAddress().getAddress();
+    Address address = network.getAddress(PeerIds.getLocation(peerId), PeerIds.getSerial(peerId));
+    return new Endpoint(address.high(), address.low(), 0).toSocketAddress().getAddress();
   }
 
   String formatAddress(long peerId) {

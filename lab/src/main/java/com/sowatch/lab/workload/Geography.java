@@ -1,6 +1,5 @@
 package com.sowatch.lab.workload;
 
-import com.sowatch.alto.Address;
 import com.sowatch.alto.SyntheticNetwork;
 import com.sowatch.lab.scenario.Network;
 import com.sowatch.lab.scenario.Selector;
@@ -94,16 +93,14 @@ public final class Geography {
     return roundTripsMs[proximity.ordinal()];
   }
 
+  /** Modelled hosts all have IPv6 addresses, since a group's IPv4 prefix holds too few. */
   public Endpoint getEndpoint(long peerId) {
-    Address address = network.getAddress(PeerIds.getLocation(peerId), PeerIds.getSerial(peerId));
-    return new Endpoint(address.high(), address.low(), SOURCE_PORT);
+    return getEndpoint(peerId, 0);
   }
 
   /** Returns the endpoint of a host after {@code addressIndex} changes of its address. */
   public Endpoint getEndpoint(long peerId, int addressIndex) {
-    if (addressIndex == 0) {
-      return getEndpoint(peerId);
-    }
+
     return new Endpoint(
         network.getIpv6Prefix(PeerIds.getLocation(peerId)).high(),
         (long) addressIndex << Integer.SIZE | PeerIds.getSerial(peerId),
