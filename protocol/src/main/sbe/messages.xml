@@ -55,6 +55,7 @@
       <validValue name="SLOW">1</validValue>
       <validValue name="REFUSED">2</validValue>
       <validValue name="CORRUPT">3</validValue>
+      <validValue name="SUSPECTED">4</validValue>
     </enum>
     <enum name="RefusalCode" encodingType="uint8">
       <validValue name="NOT_LEADER">0</validValue>

@@ -3,52 +3,85 @@ package com.sowatch.client;
 import com.sowatch.client.logic.PieceInventory;
 import com.sowatch.client.storage.PieceCache;
 import com.sowatch.client.storage.PieceCache.PieceId;
+import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.content.Manifest;
+import com.sowatch.source.net.LogThrottle;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a viewer's cache changes in order on the disk threads, and keeps the files in step with the
- * inventory. Call it on the event loop.
+ * Runs a viewer's cache changes in order on the disk threads, and keeps the inventory in step with
+ * the files and within the disk's space. Call it on the event loop.
  */
 final class CacheWriter {
+  /**
+   * What became of a downloaded piece.
+   *
+   * @param lostPieces cached pieces whose files have vanished
+   * @param diskBytes what the cache may occupy of its disk
+   */
+  record Result(boolean isVerified, boolean isStored, List<PieceId> lostPieces, long diskBytes) {}
+
   private static final Logger LOGGER = LoggerFactory.getLogger(CacheWriter.class);
 
   private final PieceCache cache;
+  private final Runnable stateRestorer;
   private final PieceInventory inventory;
+  private final long cacheBytes;
   private final Executor diskExecutor;
+  private final LogThrottle warningThrottle = new LogThrottle();
 
   /** The pieces that are being stored and are not yet in the inventory, with repeats. */
   private final List<PieceId> pendingPieces = new ArrayList<>();
 
   private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
+  private long diskBytes = Long.MAX_VALUE;
 
-  CacheWriter(PieceCache cache, PieceInventory inventory, Executor diskExecutor) {
+  /** {@code stateRestorer} repairs the directory that holds the cache. */
+  CacheWriter(
+      PieceCache cache,
+      Runnable stateRestorer,
+      PieceInventory inventory,
+      long cacheBytes,
+      Executor diskExecutor) {
+    this.stateRestorer = stateRestorer;
     this.cache = cache;
     this.inventory = inventory;
+    this.cacheBytes = cacheBytes;
     this.diskExecutor = diskExecutor;
   }
 
-  /**
-   * Completes with whether {@code bytes} are the piece, once stored. Then call {@link #endStore}.
-   */
-  CompletableFuture<Boolean> verifyAndStore(PieceId id, Manifest manifest, byte[] bytes) {
+  /** Stores {@code bytes} if they are the piece. Then call {@link #endStore}. */
+  CompletableFuture<Result> verifyAndStore(PieceId id, Manifest manifest, byte[] bytes) {
     pendingPieces.add(id);
     return submitTask(() -> {
       boolean isVerified = manifest.matchesPiece(id.piece(), ByteBuffer.wrap(bytes));
+      boolean isStored = false;
+      List<PieceId> lostPieces = List.of();
       if (isVerified) {
-        cache.storePiece(id, bytes);
+        isStored = cache.tryStorePiece(id, bytes);
+        if (!isStored) {
+          stateRestorer.run();
+          lostPieces = cache.removeMissingPieces();
+          isStored = repairAndStore(id, bytes);
+        }
       }
-      return isVerified;
+      return new Result(isVerified, isStored, lostPieces, cache.computeDiskBytes());
     });
+  }
+
+  /** Call before the piece is added to the inventory. */
+  void applyResult(Result result) {
+    result.lostPieces().forEach(lost -> inventory.removePiece(lost.titleId(), lost.piece()));
+    diskBytes = result.diskBytes();
+    updateCapacity();
   }
 
   void endStore(PieceId id) {
@@ -56,19 +89,19 @@ final class CacheWriter {
     deleteIfUnused(id);
   }
 
+  void updateCapacity() {
+    long pieceCount = Math.min(cacheBytes, diskBytes) / cache.findMaxPieceBytes();
+    inventory.setCapacity(Numbers.clamp(pieceCount, 1, Integer.MAX_VALUE));
+  }
+
   void deleteIfUnused(PieceId id) {
-    if (pendingPieces.contains(id) || inventory.containsPiece(id.titleId(), id.piece())) {
-      return;
-    }
-    var unused =
-        submitTask(() -> {
-          try {
+    if (!pendingPieces.contains(id) && !inventory.containsPiece(id.titleId(), id.piece())) {
+      var unused =
+          submitTask(() -> {
             cache.deletePiece(id);
-          } catch (IOException e) {
-            LOGGER.warn("Cannot delete {} from the cache: {}", id, e.toString());
-          }
-          return id;
-        });
+            return id;
+          });
+    }
   }
 
   /** Forgets the pieces of other content that was cached under {@code titleId}. */
@@ -88,17 +121,21 @@ final class CacheWriter {
     lastTask.handle((ignoredValue, ignoredError) -> true).join();
   }
 
-  private <T> CompletableFuture<T> submitTask(Callable<T> task) {
+  private boolean repairAndStore(PieceId id, byte[] bytes) {
+    try {
+      cache.storePiece(id, bytes);
+      return true;
+    } catch (IOException e) {
+      if (warningThrottle.tryAcquire()) {
+        LOGGER.warn("Cannot write the cache; playing from memory: {}", e.toString());
+      }
+      return false;
+    }
+  }
+
+  private <T> CompletableFuture<T> submitTask(Supplier<T> task) {
     CompletableFuture<T> result =
-        lastTask.handleAsync(
-            (ignoredValue, ignoredError) -> {
-              try {
-                return task.call();
-              } catch (Exception e) {
-                throw new CompletionException(new IOException("cannot write the cache: " + e, e));
-              }
-            },
-            diskExecutor);
+        lastTask.handleAsync((ignoredValue, ignoredError) -> task.get(), diskExecutor);
     lastTask = result;
     return result;
   }

@@ -152,13 +152,9 @@ final class CredentialRenewer extends RenewalTask {
     if (currentListener != null) {
       currentListener.onRenewed(getCredential(), peerId != previousPeerId);
     }
-    try {
-      // A new id may be another cluster's. Without it, the next start resets the stored state.
-      if (peerId == storedPeerId && !isClosed()) {
-        state.writeCredential(getCredential());
-      }
-    } catch (IOException e) {
-      LOGGER.warn("Cannot store the renewed credential: {}", e.getMessage());
+    // A new id may be another cluster's. Without it, the next start resets the stored state.
+    if (peerId == storedPeerId && !isClosed()) {
+      state.writeCredential(getCredential());
     }
   }
 

@@ -2,6 +2,7 @@ package com.sowatch.client;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.net.SocketTimeoutException;
 import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.Objects;
@@ -28,7 +29,7 @@ final class Futures {
       throw new IOException(cause.getMessage(), cause);
     } catch (TimeoutException e) {
       future.cancel(true);
-      throw new IOException("timed out after " + timeout.toMillis() + " ms");
+      throw new SocketTimeoutException("timed out after " + timeout.toMillis() + " ms");
     } catch (InterruptedException e) {
       future.cancel(true);
       Thread.currentThread().interrupt();

@@ -12,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** The title that a {@link Viewer} is watching. Thread-safe. */
 public final class OpenTitle implements AutoCloseable {
+  /** Spares short reads of the same pieces a disk read and a hash each. */
+  private final RecentPieces readPieces = new RecentPieces(3);
 
   private final ViewerSession session;
   private final Manifest manifest;
@@ -91,11 +93,30 @@ public final class OpenTitle implements AutoCloseable {
     return grant.getDescriptor();
   }
 
-  CompletableFuture<Optional<byte[]>> requestPiece(int piece) {
-    return session.requestPiece(this, piece);
+  /**
+   * See {@link ReadScheduler#requestPiece}. After cancelling it, call {@link #onRequestCancelled}.
+   */
+  CompletableFuture<Optional<byte[]>> requestPiece(long position) {
+    byte[] bytes = readPieces.findPiece((int) (position / getTitle().pieceBytes()));
+    if (bytes == null) {
+      return session.requestPiece(this, position);
+    }
+    recordRead(position);
+    return CompletableFuture.completedFuture(Optional.of(bytes));
   }
 
-  Optional<byte[]> readCachedPiece(int piece) {
-    return session.readCachedPiece(getTitle().id(), piece);
+  void onRequestCancelled() {
+    session.onRequestCancelled();
+  }
+
+  void recordRead(long position) {
+    session.recordRead(this, position);
+  }
+
+  /** Returns the piece for which a request gave {@code result}; nothing if its file is damaged. */
+  Optional<byte[]> readPiece(int piece, Optional<byte[]> result) {
+    Optional<byte[]> bytes = result.or(() -> session.readCachedPiece(getTitle().id(), piece));
+    bytes.ifPresent(verified -> readPieces.putPiece(piece, verified));
+    return bytes;
   }
 }

@@ -24,8 +24,6 @@ final class PieceTransfers {
     void onTransferFailed(Transfer transfer, FailureKind failure, long nowMs);
 
     void onTransferFinished(Transfer transfer, boolean isVerified, long nowMs);
-
-    void onStoreFailed(Throwable cause, long nowMs);
   }
 
   private final AgentDriver driver;
@@ -35,6 +33,9 @@ final class PieceTransfers {
   private final ViewerInterceptor interceptor;
   private final Receiver receiver;
   private final Set<Transfer> activeTransfers = new HashSet<>();
+
+  /** The transfer that is being reported as finished, if its piece is only in memory. */
+  private @Nullable Transfer unstoredTransfer;
 
   PieceTransfers(
       AgentDriver driver,
@@ -93,16 +94,24 @@ final class PieceTransfers {
     var unused =
         cacheWriter
             .verifyAndStore(id, manifest, stitchSegments(transfer))
-            .whenComplete((isVerified, error) ->
-                driver.postEvent(storedMs -> {
-                  if (error != null) {
-                    receiver.onStoreFailed(error, storedMs);
-                  } else if (endTransfer(
-                      transfer, isVerified ? Outcome.VERIFIED : Outcome.REJECTED, null)) {
-                    receiver.onTransferFinished(transfer, isVerified, storedMs);
-                  }
-                  cacheWriter.endStore(id);
-                }));
+            .thenAccept(result ->
+                driver.postEvent(storedMs -> finishTransfer(transfer, id, result, storedMs)));
+  }
+
+  private void finishTransfer(
+      Transfer transfer, PieceId id, CacheWriter.Result result, long nowMs) {
+    cacheWriter.applyResult(result);
+    if (endTransfer(transfer, result.isVerified() ? Outcome.VERIFIED : Outcome.REJECTED, null)) {
+      unstoredTransfer = result.isStored() ? null : transfer;
+      receiver.onTransferFinished(transfer, result.isVerified(), nowMs);
+      unstoredTransfer = null;
+    }
+    cacheWriter.endStore(id);
+  }
+
+  /** Call from within {@link Receiver#onTransferFinished}. */
+  boolean isPieceStored(Transfer transfer) {
+    return transfer != unstoredTransfer;
   }
 
   /** Copies the earlier segments into the array of the last one, and returns that whole piece. */

@@ -1,99 +1,122 @@
 package com.sowatch.client;
 
-import com.sowatch.client.logic.BufferPolicy;
+import com.sowatch.client.logic.MemoryCache;
 import com.sowatch.client.logic.PieceInventory;
 import com.sowatch.client.logic.ViewerAgent;
 import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Title;
+import com.sowatch.protocol.content.Track;
+import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Maps any number of concurrent readers onto the agent's one playback position. The agent follows
- * the reader that has waited longest, so overlapping readers never cancel a piece that another one
- * needs now. Prefetching ends a bounded time past the last read. Call it on the event loop.
+ * Tells the agent where the readers are, and hands them their pieces. Call it on the event loop.
  */
-final class ReadScheduler {
+final class ReadScheduler implements MemoryCache {
+  /** The memory for pieces that the disk cannot take. */
+  private static final int MAX_UNSTORED_BYTES = 32_000_000;
 
-  private record Waiter(int piece, CompletableFuture<Optional<byte[]>> result) {}
+  private static final int MAX_UNSTORED_PIECE_COUNT = 1_024;
+
+  private record Waiter(int piece, long position, CompletableFuture<Optional<byte[]>> result) {}
 
   private final ViewerAgent agent;
   private final PieceInventory inventory;
   private final Title title;
-  private final int readAheadPieceCount;
+  private final List<Track> tracks;
+  private final RecentPieces unstoredPieces;
   private final List<Waiter> waiters = new ArrayList<>();
-  private @Nullable Waiter followed;
-  private boolean isPlaying;
+  private boolean isFollowingReaders;
+  private boolean isDiskFailing;
 
-  ReadScheduler(ViewerAgent agent, PieceInventory inventory, Title title, int cachePieceCount) {
+  /** Joins the swarm, and offers the cached pieces, without fetching any. */
+  ReadScheduler(
+      ViewerAgent agent, PieceInventory inventory, Title title, List<Track> tracks, long nowMs) {
     this.agent = agent;
     this.inventory = inventory;
     this.title = title;
-    readAheadPieceCount =
-        Math.min(
-            Numbers.ceilDiv(BufferPolicy.FULL_BUFFER_MS, title.pieceDurationMs()),
-            cachePieceCount / 2);
+    this.tracks = tracks;
+    unstoredPieces =
+        new RecentPieces(
+            Numbers.clamp(MAX_UNSTORED_BYTES / title.pieceBytes(), 4, MAX_UNSTORED_PIECE_COUNT));
+    followReaders(nowMs);
   }
 
-  /** Joins the swarm, and offers the cached pieces, without fetching any. */
-  void joinSwarm(long nowMs) {
-    playByClock(0, nowMs);
-    agent.followReader(0, 0, nowMs);
-  }
-
+  /** Blocked readers take over again at once. */
   void playByClock(int piece, long nowMs) {
-    isPlaying = true;
+    isFollowingReaders = false;
     agent.play(title, piece, nowMs);
-    followed = null;
-  }
-
-  /** Completes {@code result} with the bytes once fetched, or with nothing if they are cached. */
-  void requestPiece(int piece, CompletableFuture<Optional<byte[]>> result, long nowMs) {
-    if (!inventory.containsPiece(title.id(), piece)) {
-      waiters.add(new Waiter(piece, result));
-      return;
-    }
-    if (waiters.isEmpty()) {
-      followPiece(piece, nowMs);
-    }
-    result.complete(Optional.empty());
-  }
-
-  void onPieceAccepted(int piece, byte[] bytes) {
     for (Waiter waiter : waiters) {
-      if (waiter.piece() == piece) {
-        waiter.result().complete(Optional.of(bytes));
-      }
+      followReaders(nowMs);
+      agent.awaitPiece(waiter.position(), nowMs);
     }
   }
 
-  /** Fails the waiting readers, and stops fetching until the next request. */
-  void stop(Throwable cause, long nowMs) {
-    waiters.forEach(waiter -> waiter.result().completeExceptionally(cause));
-    isPlaying = false;
+  /**
+   * Completes {@code result} with the piece at {@code position}, or with nothing if it is on disk.
+   */
+  void requestPiece(long position, CompletableFuture<Optional<byte[]>> result, long nowMs) {
+    followReaders(nowMs);
+    int piece = (int) (position / title.pieceBytes());
+    byte[] bytes = unstoredPieces.findPiece(piece);
+    if (bytes != null || inventory.containsPiece(title.id(), piece)) {
+      agent.recordRead(position, nowMs);
+      result.complete(Optional.ofNullable(bytes));
+    } else {
+      waiters.add(new Waiter(piece, position, result));
+      agent.awaitPiece(position, nowMs);
+    }
+  }
+
+  void recordRead(long position, long nowMs) {
+    if (isFollowingReaders) {
+      agent.recordRead(position, nowMs);
+    }
+  }
+
+  void onPieceAccepted(int piece, byte[] bytes, boolean isStored) {
+    isDiskFailing = !isStored;
+    if (!isStored && isFollowingReaders) {
+      unstoredPieces.putPiece(piece, bytes);
+    }
+    waiters.removeIf(
+        waiter -> waiter.piece() == piece && waiter.result().complete(Optional.of(bytes)));
+  }
+
+  /** Call after a request has been cancelled. */
+  void removeCancelledWaiters(long nowMs) {
+    Set<Integer> abandonedPieces = new HashSet<>();
+    waiters.forEach(waiter -> abandonedPieces.add(waiter.piece()));
+    waiters.removeIf(waiter -> waiter.result().isCancelled());
+    waiters.forEach(waiter -> abandonedPieces.remove(waiter.piece()));
+    abandonedPieces.forEach(piece -> agent.abandonPiece(piece, nowMs));
+  }
+
+  /** Fails the waiting readers, and stops fetching. */
+  void close(long nowMs) {
+    waiters.forEach(waiter -> waiter.result().completeExceptionally(new ClosedChannelException()));
     agent.stop(nowMs);
   }
 
-  /** Call before each poll of the agent. */
-  void followOldestWaiter(long nowMs) {
-    waiters.removeIf(waiter -> waiter.result().isDone());
-    Waiter oldest = waiters.isEmpty() ? null : waiters.get(0);
-    if (oldest != null && !oldest.equals(followed)) {
-      followPiece(oldest.piece(), nowMs);
-    } else if (oldest == null && followed != null && followed.result().isCancelled()) {
-      // The reader gave up, so its piece must not be retried forever.
-      joinSwarm(nowMs);
-    }
-    followed = oldest;
+  @Override
+  public boolean containsPiece(int piece) {
+    return unstoredPieces.containsPiece(piece);
   }
 
-  private void followPiece(int piece, long nowMs) {
-    if (!isPlaying) {
-      playByClock(piece, nowMs);
+  @Override
+  public int getCapacity() {
+    return isDiskFailing ? unstoredPieces.getCapacity() : 0;
+  }
+
+  private void followReaders(long nowMs) {
+    if (!isFollowingReaders) {
+      isFollowingReaders = true;
+      agent.followReaders(title, tracks, this, nowMs);
     }
-    agent.followReader(piece, piece + 1 + readAheadPieceCount, nowMs);
   }
 }

@@ -40,6 +40,14 @@ final class StatisticsRecorder implements ViewerListener {
     notifyListener(() -> listener.onPieceAccepted(titleId, piece, isLate));
   }
 
+  @Override
+  public void onPieceMissed(int titleId, int piece) {
+    synchronized (this) {
+      latePieceCount++;
+    }
+    notifyListener(() -> listener.onPieceMissed(titleId, piece));
+  }
+
   synchronized ViewerStatistics buildStatistics(UploadStatistics uploads) {
     return new ViewerStatistics(
         pieceCount,

@@ -2,8 +2,10 @@ package com.sowatch.client;
 
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Title;
+import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousCloseException;
 import java.nio.channels.ClosedChannelException;
@@ -12,16 +14,28 @@ import java.nio.channels.SeekableByteChannel;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** A read-only view of a title with its own position. It keeps the current piece in memory. */
 final class TitleChannel implements SeekableByteChannel {
+  /**
+   * The scheduler learns of a reader's progress within a piece after this many bytes, or this long.
+   */
+  private static final int PROGRESS_BYTES = 256 * 1_024;
+
+  private static final int PROGRESS_MS = 1_000;
+
   private final OpenTitle openTitle;
   private final Title title;
   private volatile boolean isOpen = true;
-  private volatile @Nullable Future<?> pendingRequest;
+  private volatile @Nullable CompletableFuture<Optional<byte[]>> pendingRequest;
   private long position;
+
+  /** The position of the last byte read, if it is yet to be reported; else -1. */
+  private volatile long unreportedPosition = -1;
+
+  private long reportedPosition;
+  private long reportedMs;
   private int loadedPiece = -1;
   private byte[] loadedBytes = new byte[0];
 
@@ -43,6 +57,8 @@ final class TitleChannel implements SeekableByteChannel {
     if (piece != loadedPiece) {
       loadedBytes = loadPiece(piece);
       loadedPiece = piece;
+      reportedPosition = position;
+      reportedMs = MonotonicClock.readMs();
     }
     openTitle.awaitAccess();
     checkOpen();
@@ -50,7 +66,21 @@ final class TitleChannel implements SeekableByteChannel {
     int length = Math.min(destination.remaining(), loadedBytes.length - offset);
     destination.put(loadedBytes, offset, length);
     position += length;
+    reportProgress();
     return length;
+  }
+
+  private void reportProgress() {
+    long nowMs = MonotonicClock.readMs();
+    if (Math.abs(position - reportedPosition) < PROGRESS_BYTES
+        && nowMs - reportedMs < PROGRESS_MS) {
+      unreportedPosition = position - 1;
+      return;
+    }
+    openTitle.recordRead(position - 1);
+    unreportedPosition = -1;
+    reportedPosition = position;
+    reportedMs = nowMs;
   }
 
   @Override
@@ -92,36 +122,51 @@ final class TitleChannel implements SeekableByteChannel {
   @Override
   public void close() {
     isOpen = false;
-    Future<?> request = pendingRequest;
+    CompletableFuture<Optional<byte[]>> request = pendingRequest;
     if (request != null) {
       request.cancel(false);
+    }
+    long lastPosition = unreportedPosition;
+    unreportedPosition = -1;
+    if (lastPosition >= 0) {
+      openTitle.recordRead(lastPosition);
     }
   }
 
   private byte[] loadPiece(int piece) throws IOException {
+    unreportedPosition = -1;
     while (true) {
-      CompletableFuture<Optional<byte[]>> request = openTitle.requestPiece(piece);
+      CompletableFuture<Optional<byte[]>> request = openTitle.requestPiece(position);
       pendingRequest = request;
       if (!isOpen) {
         request.cancel(false);
       }
       try {
         Optional<byte[]> bytes =
-            Futures.awaitResult(request, openTitle.getReadTimeout())
-                .or(() -> openTitle.readCachedPiece(piece));
+            openTitle.readPiece(piece, Futures.awaitResult(request, openTitle.getReadTimeout()));
         if (bytes.isPresent()) {
           return bytes.get();
         }
       } catch (CancellationException e) {
         throw (IOException) new AsynchronousCloseException().initCause(e);
+      } catch (SocketTimeoutException e) {
+        throw (IOException) new SocketTimeoutException(describeFailure(piece, e)).initCause(e);
       } catch (ClosedChannelException | InterruptedIOException e) {
         openTitle.checkNotWithdrawn();
         throw e;
       } catch (IOException e) {
-        throw new IOException(
-            "cannot read piece " + piece + " of title " + title.id() + ": " + e.getMessage(), e);
+        throw new IOException(describeFailure(piece, e), e);
+      } finally {
+        pendingRequest = null;
+        if (request.isCancelled()) {
+          openTitle.onRequestCancelled();
+        }
       }
     }
+  }
+
+  private String describeFailure(int piece, IOException failure) {
+    return "cannot read piece " + piece + " of title " + title.id() + ": " + failure.getMessage();
   }
 
   private void checkOpen() throws IOException {

@@ -34,6 +34,9 @@ public interface ViewerListener {
 
   default void onTransferEnded(TransferReport transfer) {}
 
-  /** A piece is verified and stored; {@code isLate} if it missed its 4 s deadline. */
+  /** A piece is verified; {@code isLate} if it missed its 4 s deadline. */
   default void onPieceAccepted(int titleId, int piece, boolean isLate) {}
+
+  /** A reader has given up on a piece after its 4 s deadline. */
+  default void onPieceMissed(int titleId, int piece) {}
 }

@@ -13,11 +13,12 @@ import com.sowatch.client.transfer.ManifestFetcher;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.FailureKind;
-import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Title;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.TitleDescriptor;
+import com.sowatch.protocol.content.Track;
 import com.sowatch.source.TrackerTransport;
 import com.sowatch.source.http.PieceStore;
 import com.sowatch.source.net.FallbackTransport;
@@ -33,6 +34,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -96,7 +98,9 @@ final class ViewerSession
     }
     eventLoop = threads.getEventLoops().next();
     driver = new AgentDriver(eventLoop, this::pollAgent);
-    cacheWriter = new CacheWriter(cache, inventory, threads.getDiskExecutor());
+    cacheWriter =
+        new CacheWriter(
+            cache, state::restoreFiles, inventory, options.cacheBytes, threads.getDiskExecutor());
     downloader = new Downloader(eventLoop, options.localAddress);
     transfers =
         new PieceTransfers(driver, downloader, cacheWriter, listener, options.interceptor, this);
@@ -140,19 +144,17 @@ final class ViewerSession
       }
       useGrant(title.getGrant());
       firstTitleSequence = highestSentSequence + 1;
-      int capacity =
-          Numbers.clamp(options.cacheBytes / cache.findMaxPieceBytes(), 1, Integer.MAX_VALUE);
-      inventory.setCapacity(capacity);
-      playing =
-          new Playing(title, new ReadScheduler(agent, inventory, descriptor.title(), capacity));
-      playing.reads().joinSwarm(nowMs);
+      cacheWriter.updateCapacity();
+      Title layout = descriptor.title();
+      List<Track> tracks = List.of(new Track(0, layout.getPieceCount(), layout.pieceDurationMs()));
+      playing = new Playing(title, new ReadScheduler(agent, inventory, layout, tracks, nowMs));
     });
   }
 
   void closeTitle(OpenTitle title) {
     driver.postEvent(nowMs -> {
       if (playing != null && playing.title() == title) {
-        playing.reads().stop(new ClosedChannelException(), nowMs);
+        playing.reads().close(nowMs);
         playing = null;
         transport.setAccessPass(null);
       }
@@ -169,13 +171,13 @@ final class ViewerSession
   }
 
   /** See {@link ReadScheduler#requestPiece}. */
-  CompletableFuture<Optional<byte[]>> requestPiece(OpenTitle title, int piece) {
+  CompletableFuture<Optional<byte[]>> requestPiece(OpenTitle title, long position) {
     CompletableFuture<Optional<byte[]>> result = new CompletableFuture<>();
     var unused =
         driver
             .submitEvent(nowMs -> {
               if (playing != null && playing.title() == title) {
-                playing.reads().requestPiece(piece, result, nowMs);
+                playing.reads().requestPiece(position, result, nowMs);
               } else {
                 result.completeExceptionally(new ClosedChannelException());
               }
@@ -185,6 +187,23 @@ final class ViewerSession
               return null;
             });
     return result;
+  }
+
+  /** A reader has cancelled the result of {@link #requestPiece}. */
+  void onRequestCancelled() {
+    driver.postEvent(nowMs -> {
+      if (playing != null) {
+        playing.reads().removeCancelledWaiters(nowMs);
+      }
+    });
+  }
+
+  void recordRead(OpenTitle title, long position) {
+    driver.postEvent(nowMs -> {
+      if (playing != null && playing.title() == title) {
+        playing.reads().recordRead(position, nowMs);
+      }
+    });
   }
 
   /** Returns nothing if the piece is gone or damaged; the next request then fetches it again. */
@@ -276,6 +295,12 @@ final class ViewerSession
     try {
       state.writeMapVersion(mapVersion);
     } catch (IOException e) {
+      if (damageThrottle.tryAcquire()) {
+        LOGGER.warn(
+            "Fetching from servers until map version {} can be stored: {}",
+            mapVersion,
+            e.toString());
+      }
       throw new UncheckedIOException("cannot store map version " + mapVersion, e);
     }
   }
@@ -325,19 +350,23 @@ final class ViewerSession
   }
 
   @Override
-  public void onStoreFailed(Throwable cause, long nowMs) {
-    LOGGER.error("Fetching stops until the next read: {}", cause.getMessage());
-    if (playing != null) {
-      playing.reads().stop(cause, nowMs);
-    }
-  }
-
-  @Override
   public void onPieceAccepted(Transfer transfer, boolean isLate) {
     options.interceptor.onPieceAccepted(transfer);
     listener.onPieceAccepted(transfer.getTitle().id(), transfer.getPiece(), isLate);
     byte[] bytes = PieceTransfers.getDownload(transfer).getBytes();
-    Objects.requireNonNull(playing).reads().onPieceAccepted(transfer.getPiece(), bytes);
+    Objects.requireNonNull(playing)
+        .reads()
+        .onPieceAccepted(transfer.getPiece(), bytes, isPieceStored(transfer));
+  }
+
+  @Override
+  public boolean isPieceStored(Transfer transfer) {
+    return transfers.isPieceStored(transfer);
+  }
+
+  @Override
+  public void onPieceMissed(int titleId, int piece) {
+    listener.onPieceMissed(titleId, piece);
   }
 
   @Override
@@ -383,9 +412,6 @@ final class ViewerSession
   }
 
   private long pollAgent(long nowMs) {
-    if (playing != null) {
-      playing.reads().followOldestWaiter(nowMs);
-    }
     return agent == null ? Long.MAX_VALUE : agent.poll(nowMs);
   }
 }

@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
@@ -161,18 +160,6 @@ class ViewerTest extends ViewerFixture {
   }
 
   @Test
-  void readFailsIfTheCacheCannotBeWritten() throws IOException {
-    startServer(Behavior.HONEST);
-    SeekableByteChannel channel = startViewer().openTitle("title").openChannel();
-    Path obstacle = Files.createDirectory(stateDirectory.resolve("cache/5/incoming"));
-
-    assertThatThrownBy(() -> channel.read(ByteBuffer.allocate(1)))
-        .hasMessageContaining("cannot write the cache");
-    Files.delete(obstacle);
-    assertThat(Channels.newInputStream(channel).readAllBytes()).isEqualTo(content);
-  }
-
-  @Test
   void offersCarryTheLoad() throws Exception {
     startServer(Behavior.HONEST);
     Viewer viewer = startViewer();
@@ -220,6 +207,7 @@ class ViewerTest extends ViewerFixture {
     Files.writeString(stateDirectory.resolve("format"), "sowatch-viewer-state/2\n");
     assertThatThrownBy(this::startViewer).hasMessageContaining("sowatch-viewer-state/2");
     Files.delete(stateDirectory.resolve("format"));
+    Files.createFile(stateDirectory.resolve("notes.txt"));
     assertThatThrownBy(this::startViewer).hasMessageContaining("neither empty nor");
   }
 }

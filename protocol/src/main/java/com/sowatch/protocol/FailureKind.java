@@ -9,5 +9,7 @@ public enum FailureKind {
   /** The source had no free slot, did not accept the ticket, or did not hold the piece. */
   REFUSED,
   /** The bytes did not match the manifest. */
-  CORRUPT
+  CORRUPT,
+  /** The transfer was too slow or stopped, but the viewer's own link may be the cause. */
+  SUSPECTED
 }

@@ -1,5 +1,8 @@
 package com.sowatch.protocol;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 
 /**
@@ -8,20 +11,40 @@ import java.util.List;
  * can never start using such a lease.
  *
  * @param directKibibytes what servers delivered without an assignment
+ * @param releasedLeases the last bytes of leases that {@code leases} omits
  */
 public record Usage(
     List<HeldLease> leases,
     List<SourceFailure> failures,
     int pieceCount,
     int latePieceCount,
-    int directKibibytes) {
+    int directKibibytes,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        List<HeldLease> releasedLeases) {
   public static final Usage NONE = new Usage(List.of(), List.of(), 0, 0, 0);
 
   public Usage {
-    Arguments.checkRange("lease count", leases.size(), 0, Limits.MAX_HELD_LEASE_COUNT);
+    Arguments.checkRange(
+        "lease count", leases.size() + releasedLeases.size(), 0, Limits.MAX_HELD_LEASE_COUNT);
+    for (HeldLease released : releasedLeases) {
+      Arguments.checkRange(
+          "deliveredKibibytes of a released lease",
+          released.deliveredKibibytes(),
+          1,
+          Integer.MAX_VALUE);
+    }
     Arguments.checkRange("failure count", failures.size(), 0, Limits.MAX_FAILURE_COUNT);
     Arguments.checkRange("pieceCount", pieceCount, 0, 65_535);
     Arguments.checkRange("latePieceCount", latePieceCount, 0, pieceCount);
     Arguments.checkRange("directKibibytes", directKibibytes, 0, Integer.MAX_VALUE);
+  }
+
+  public Usage(
+      List<HeldLease> leases,
+      List<SourceFailure> failures,
+      int pieceCount,
+      int latePieceCount,
+      int directKibibytes) {
+    this(leases, failures, pieceCount, latePieceCount, directKibibytes, List.of());
   }
 }

@@ -151,10 +151,17 @@ final class DeadlineMonitor {
       return FailureKind.UNREACHABLE;
     } else {
       slowBytesPerMs = slowSourceCount++ == 0 ? bytesPerMs : Math.max(slowBytesPerMs, bytesPerMs);
+      recordSample(job, receivedBytes, bytesPerMs, nowMs);
       return FailureKind.SLOW;
     }
     recordSample(job, receivedBytes, bytesPerMs, nowMs);
     return null;
+  }
+
+  /** Overrules a verdict of {@link FailureKind#SLOW}. */
+  void keepTransfer(PieceJob job, long nowMs) {
+    slowSourceCount--;
+    job.checkMs = nowMs + MIN_CHECK_SPACING_MS;
   }
 
   void onTransferFinished(PieceJob job, Transfer transfer, long nowMs) {

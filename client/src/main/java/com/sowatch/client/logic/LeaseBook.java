@@ -13,6 +13,7 @@ import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.SourceList;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.Usage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -20,12 +21,28 @@ import org.jspecify.annotations.Nullable;
 
 /** The assignments that a viewer holds, and the failures that it has yet to report. */
 final class LeaseBook implements SourceSelector {
+  /** About the notice that a source gives before it evicts a piece. */
+  private static final int FORMER_RANGE_MS = 12_000;
+
+  /** A demand that moves further than this is for another read position. */
+  private static final int MAX_ADVANCE_PIECE_COUNT = 3;
+
+  /** A failure that no tracker has acknowledged in this time may be the viewer's own outage. */
+  private static final int MAX_ACCUSATION_AGE_MS = 6_000;
+
+  private record FormerRange(int firstPiece, int endPiece, long expiryMs) {}
+
   /** An assignment, kept current by later lists and extensions. */
   private static final class LeasedSource implements Source {
     final int shardId;
     Assignment assignment;
     int firstPiece;
     int endPiece;
+
+    /** Ranges that the shard confirmed for another of the viewer's read positions. */
+    List<FormerRange> formerRanges = List.of();
+
+    long rangeMs;
     long expiryMs;
     long deliveredBytes;
     boolean isBusy;
@@ -45,8 +62,34 @@ final class LeaseBook implements SourceSelector {
     boolean canServe(int titleId, int piece, long nowMs) {
       return !isDropped
           && assignment.ticket().titleId() == titleId
-          && (isServer() || (firstPiece <= piece && piece < endPiece))
+          && (isServer()
+              || (firstPiece <= piece && piece < endPiece)
+              || isInFormerRange(piece, nowMs))
           && nowMs + Timing.PIECE_DEADLINE_MS <= expiryMs;
+    }
+
+    private boolean isInFormerRange(int piece, long nowMs) {
+      for (FormerRange range : formerRanges) {
+        if (range.firstPiece() <= piece && piece < range.endPiece() && nowMs < range.expiryMs()) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    void setRange(int newFirstPiece, int newEndPiece, long nowMs) {
+      // The answer about one run of pieces replaces what was known about that run only.
+      boolean isOtherRun = newFirstPiece > endPiece || newEndPiece < firstPiece;
+      boolean isLaterInRun = newFirstPiece > firstPiece + MAX_ADVANCE_PIECE_COUNT;
+      if (firstPiece < endPiece && (isOtherRun || isLaterInRun)) {
+        formerRanges = new ArrayList<>(formerRanges);
+        formerRanges.removeIf(range -> nowMs >= range.expiryMs());
+        int formerEndPiece = isOtherRun ? endPiece : Math.min(endPiece, newFirstPiece);
+        formerRanges.add(new FormerRange(firstPiece, formerEndPiece, rangeMs + FORMER_RANGE_MS));
+      }
+      firstPiece = newFirstPiece;
+      endPiece = newEndPiece;
+      rangeMs = nowMs;
     }
 
     @Override
@@ -75,9 +118,13 @@ final class LeaseBook implements SourceSelector {
     }
   }
 
-  private record PendingFailure(int shardId, SourceFailure failure) {}
+  private record PendingFailure(int shardId, SourceFailure failure, long timeMs) {}
 
   private final List<LeasedSource> leases = new ArrayList<>(2);
+
+  /** Leases that were given up with bytes that are yet to be reported. */
+  private final List<LeasedSource> releasedLeases = new ArrayList<>(0);
+
   private final List<PendingFailure> failures = new ArrayList<>(0);
 
   // The first piece, in the current poll, that needs a source and that no lease can serve.
@@ -133,13 +180,23 @@ final class LeaseBook implements SourceSelector {
     isReplacementNeeded = true;
     dropLeases(lease -> lease.getSourceId() == source.getSourceId());
     if (failure != null) {
-      if (failures.size() == Limits.MAX_FAILURE_COUNT) {
-        failures.remove(0);
-      }
-      failures.add(
-          new PendingFailure(
-              ((LeasedSource) source).shardId, new SourceFailure(source.getSourceId(), failure)));
+      confirmFailure(source, failure, nowMs);
     }
+  }
+
+  @Override
+  public void confirmFailure(Source source, FailureKind failure, long nowMs) {
+    if (failures.size() == Limits.MAX_FAILURE_COUNT) {
+      failures.remove(0);
+    }
+    var report = new SourceFailure(source.getSourceId(), failure);
+    failures.add(new PendingFailure(((LeasedSource) source).shardId, report, nowMs));
+  }
+
+  @Override
+  public void requestSources() {
+    discardCount++;
+    isReplacementNeeded = true;
   }
 
   void clearBlockedPiece() {
@@ -177,8 +234,7 @@ final class LeaseBook implements SourceSelector {
         leases.add(lease);
       }
       lease.assignment = assignment;
-      lease.firstPiece = list.firstPiece();
-      lease.endPiece = assignment.endPiece();
+      lease.setRange(list.firstPiece(), assignment.endPiece(), firstSentMs);
       lease.expiryMs = firstSentMs + Timing.LEASE_MS;
       lease.isDropped = false;
       listed.add(lease);
@@ -199,7 +255,8 @@ final class LeaseBook implements SourceSelector {
     }
   }
 
-  void applyAcknowledgement(int shardId, Exchange exchange, Acknowledgement acknowledgement) {
+  void applyAcknowledgement(
+      int shardId, Exchange exchange, Acknowledgement acknowledgement, long firstSentMs) {
     if (!failures.isEmpty()) {
       failures.removeIf(pending ->
           pending.shardId() == shardId && exchange.usage().failures().contains(pending.failure()));
@@ -212,8 +269,7 @@ final class LeaseBook implements SourceSelector {
       if (lease != null
           && exchange.demand() != null
           && exchange.demand().titleId() == lease.getTicket().titleId()) {
-        lease.firstPiece = exchange.demand().firstPiece();
-        lease.endPiece = extension.endPiece();
+        lease.setRange(exchange.demand().firstPiece(), extension.endPiece(), firstSentMs);
       }
     }
   }
@@ -245,19 +301,48 @@ final class LeaseBook implements SourceSelector {
     return expiryMs;
   }
 
-  List<HeldLease> takeHeldLeases(int shardId, long nowMs) {
+  /** Adds the shard's leases and failures to {@code counts}, and zeroes the delivered bytes. */
+  Usage takeUsage(int shardId, Usage counts, long nowMs) {
     leases.removeIf(lease -> nowMs >= lease.expiryMs);
-    List<HeldLease> held = new ArrayList<>(leases.size());
-    for (LeasedSource lease : leases) {
-      if (lease.shardId == shardId) {
-        held.add(
+    List<HeldLease> held = takeDeliveries(leases, shardId, Limits.MAX_HELD_LEASE_COUNT);
+    List<HeldLease> released = List.of();
+    if (!releasedLeases.isEmpty()) {
+      released = takeDeliveries(releasedLeases, shardId, Limits.MAX_HELD_LEASE_COUNT - held.size());
+      releasedLeases.removeIf(lease -> lease.shardId == shardId || nowMs >= lease.expiryMs);
+    }
+    failures.replaceAll(pending -> withdrawOldAccusation(pending, nowMs));
+    return new Usage(
+        held,
+        getFailures(shardId),
+        counts.pieceCount(),
+        counts.latePieceCount(),
+        counts.directKibibytes(),
+        released);
+  }
+
+  private static List<HeldLease> takeDeliveries(
+      List<LeasedSource> sources, int shardId, int maxCount) {
+    List<HeldLease> deliveries = new ArrayList<>(sources.size());
+    for (LeasedSource lease : sources) {
+      if (lease.shardId == shardId && deliveries.size() < maxCount) {
+        deliveries.add(
             new HeldLease(
                 lease.getLeaseId(),
                 Numbers.clamp(Numbers.ceilDiv(lease.deliveredBytes, 1_024), 0, Integer.MAX_VALUE)));
         lease.deliveredBytes = 0;
       }
     }
-    return held;
+    return deliveries;
+  }
+
+  private static PendingFailure withdrawOldAccusation(PendingFailure pending, long nowMs) {
+    FailureKind kind = pending.failure().kind();
+    if (nowMs - pending.timeMs() < MAX_ACCUSATION_AGE_MS
+        || (kind != FailureKind.UNREACHABLE && kind != FailureKind.SLOW)) {
+      return pending;
+    }
+    var suspicion = new SourceFailure(pending.failure().sourceId(), FailureKind.SUSPECTED);
+    return new PendingFailure(pending.shardId(), suspicion, pending.timeMs());
   }
 
   List<SourceFailure> getFailures(int shardId) {
@@ -281,6 +366,9 @@ final class LeaseBook implements SourceSelector {
       lease.isDropped |= isDropped.test(lease);
       if (lease.isDropped && !lease.isBusy) {
         leases.remove(i);
+        if (lease.deliveredBytes > 0) {
+          releasedLeases.add(lease);
+        }
       }
     }
   }

@@ -3,6 +3,7 @@ package com.sowatch.client.logic;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Route;
@@ -12,6 +13,7 @@ import com.sowatch.protocol.Title;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.source.TrackerClient;
 import com.sowatch.source.TrackerLink;
+import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +35,16 @@ final class ListRequester implements TrackerClient.Delegate {
   /** Spaces repair requests whose lists did not help. */
   private static final int REPAIR_SPACING_MS = 500;
 
+  /** The wait for another list after a map version could not be stored. */
+  private static final int STORAGE_RETRY_MS = 10_000;
+
   private final PieceFetcher fetcher;
   private final LeaseBook leaseBook;
   private final ViewerEnvironment environment;
   private final TrackerClient client;
   private final SwarmMembership membership;
   private long mapVersion;
+  private long storedMapVersion;
 
   private @Nullable Title title;
 
@@ -71,6 +77,7 @@ final class ListRequester implements TrackerClient.Delegate {
     this.leaseBook = leaseBook;
     this.environment = environment;
     mapVersion = start.mapVersion();
+    storedMapVersion = mapVersion;
     client =
         new TrackerClient(
             start.incarnation(),
@@ -143,13 +150,6 @@ final class ListRequester implements TrackerClient.Delegate {
     int blockedPiece = leaseBook.getBlockedPiece();
     int firstPiece =
         blockedPiece >= 0 ? blockedPiece : fetcher.findNextPiece(nowMs + BufferPolicy.REFILL_MS);
-    if (firstPiece < 0) {
-      firstPiece =
-          fetcher
-              .getQueue()
-              .findPieceBeyondWindow(
-                  nowMs - BufferPolicy.REFILL_MS, nowMs + BufferPolicy.REFILL_MS);
-    }
     boolean isPrimary = link == membership.getPrimary();
     Purpose purpose = Purpose.HEARTBEAT;
     Demand demand = null;
@@ -159,17 +159,14 @@ final class ListRequester implements TrackerClient.Delegate {
       purpose = choosePurpose(shardId, blockedPiece >= 0, nowMs);
       if (isJoined || purpose == Purpose.JOIN) {
         int pieceCount =
-            fetcher
-                .getQueue()
-                .countDuePieces(
-                    firstPiece,
-                    nowMs + (blockedPiece >= 0 ? REPAIR_HORIZON_MS : HEARTBEAT_HORIZON_MS));
+            fetcher.countDuePieces(
+                firstPiece, nowMs + (blockedPiece >= 0 ? REPAIR_HORIZON_MS : HEARTBEAT_HORIZON_MS));
         demand =
             new Demand(
                 title.id(),
                 firstPiece,
                 pieceCount,
-                fetcher.getSlotCount(title),
+                fetcher.getSlotCount(),
                 mapVersion,
                 leaseBook.isBlockedPieceCritical(),
                 isMoving || membership.isInFallback());
@@ -188,10 +185,7 @@ final class ListRequester implements TrackerClient.Delegate {
       }
     }
     return new TrackerClient.Request(
-        purpose,
-        demand,
-        fetcher.takeUsage(
-            leaseBook.takeHeldLeases(shardId, nowMs), leaseBook.getFailures(shardId)));
+        purpose, demand, leaseBook.takeUsage(shardId, fetcher.takeUsage(), nowMs));
   }
 
   private Purpose choosePurpose(int shardId, boolean isBlocked, long nowMs) {
@@ -213,11 +207,33 @@ final class ListRequester implements TrackerClient.Delegate {
   /** Handles any authenticated reply, also one to an exchange that the viewer has abandoned. */
   void receiveReply(Reply reply, long nowMs) {
     // A list that is no longer needed has still been served, so no later one may be older.
-    if (reply.list() != null && reply.list().mapVersion() > mapVersion) {
-      environment.persistMapVersion(reply.list().mapVersion());
-      mapVersion = reply.list().mapVersion();
+    mapVersion = Math.max(mapVersion, reply.list() == null ? 0 : reply.list().mapVersion());
+    boolean isUsable = reply.list() == null || tryStoreMapVersion();
+    client.onReply(isUsable ? reply : removeList(reply), nowMs);
+  }
+
+  private static Reply removeList(Reply reply) {
+    return new Reply(
+        reply.shardId(),
+        reply.incarnation(),
+        reply.sequence(),
+        reply.acknowledgement(),
+        null,
+        new Refusal(RefusalReason.DEFERRED, STORAGE_RETRY_MS),
+        reply.route(),
+        reply.paceMs());
+  }
+
+  private boolean tryStoreMapVersion() {
+    try {
+      if (storedMapVersion < mapVersion) {
+        environment.persistMapVersion(mapVersion);
+        storedMapVersion = mapVersion;
+      }
+      return true;
+    } catch (UncheckedIOException e) {
+      return false;
     }
-    client.onReply(reply, nowMs);
   }
 
   @Override
@@ -231,7 +247,8 @@ final class ListRequester implements TrackerClient.Delegate {
             && title != null
             && demand.titleId() == title.id();
     if (reply.acknowledgement() != null) {
-      leaseBook.applyAcknowledgement(link.getShardId(), exchange, reply.acknowledgement());
+      leaseBook.applyAcknowledgement(
+          link.getShardId(), exchange, reply.acknowledgement(), firstSentMs);
     }
     if (isCurrent) {
       applyAnswer(link, exchange, firstSentMs, reply, nowMs);

@@ -1,16 +1,13 @@
 package com.sowatch.client.logic;
 
 import com.sowatch.protocol.FailureKind;
-import com.sowatch.protocol.HeldLease;
-import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.ServerAddress;
-import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.Usage;
+import com.sowatch.protocol.content.Track;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +18,6 @@ import org.jspecify.annotations.Nullable;
 public final class PieceFetcher {
   /** A piece without a source becomes due this long before its turn. */
   private static final int DUE_MS = 1_000;
-
-  /**
-   * A slot is used for at most this share of the time, so that a rescued piece can be caught up.
-   */
-  private static final double MAX_SLOT_UTILIZATION = 0.87;
 
   /** With less slack than this beyond a slot's time, one more failure would make the piece late. */
   private static final int CRITICAL_SLACK_MS = 900;
@@ -41,12 +33,21 @@ public final class PieceFetcher {
 
   private static final int MAX_SUSPECT_COPY_COUNT = 4;
 
+  /** A replacement that is this much faster shows that the downlink was not the limit. */
+  private static final double MIN_CONFIRMING_SPEEDUP = 1.5;
+
+  /** The rate of a transfer below this share of a piece says more about its handshake. */
+  private static final double MIN_SAMPLE_SHARE = 0.25;
+
   private final SourceSelector selector;
   private final TransferEnvironment environment;
   private final PieceInventory inventory;
   private final DeadlineMonitor monitor;
   private final DirectServers directServers = new DirectServers();
-  private final JobQueue queue;
+  private final Downlink downlink;
+
+  /** Null while no title is playing. */
+  private @Nullable JobQueue queue;
 
   // Since the previous call of takeUsage.
   private int pieceCount;
@@ -61,7 +62,7 @@ public final class PieceFetcher {
     this.inventory = inventory;
     this.selector = selector;
     this.environment = environment;
-    queue = new JobQueue(inventory);
+    downlink = new Downlink(slotBitsPerSecond);
     monitor = new DeadlineMonitor(slotBitsPerSecond);
   }
 
@@ -72,36 +73,28 @@ public final class PieceFetcher {
 
   /** Joins or seeks: the turn of {@code piece} is now, and later turns follow by the clock. */
   public void play(Title title, int piece, long nowMs) {
-    restart(new Playback(title, piece, nowMs), nowMs);
+    restart(new ClockQueue(title, piece, inventory, downlink, nowMs), nowMs);
   }
 
-  /**
-   * Follows a player that sets its own pace: it needs {@code piece} now, and nothing from {@code
-   * endPiece} on is fetched until the next call. A jump is a seek.
-   */
-  public void followReader(int piece, int endPiece, long nowMs) {
-    Playback current = Objects.requireNonNull(queue.getPlayback(), "no title is playing");
-    PieceJob job = queue.findJob(piece);
-    boolean isInWindow =
-        job != null
-            || piece == current.nextPiece
-            || (piece < current.nextPiece && inventory.containsPiece(current.title.id(), piece));
-    if (!isInWindow) {
-      current = new Playback(current.title, piece, nowMs);
-      restart(current, nowMs);
-    } else if (job != null) {
-      job.turnMs = Math.min(job.turnMs, nowMs);
-    } else if (piece < current.nextPiece - 1) {
-      // After a backward jump into the cache, there may be gaps before nextPiece.
-      int firstGap = inventory.findNextAbsent(current.title.id(), piece);
-      if (firstGap < current.nextPiece && queue.findJob(firstGap) == null) {
-        restart(current, nowMs);
-        current.nextPiece = firstGap;
-      }
+  /** Follows readers from now on. {@code tracks} partition the title's pieces, in order. */
+  void followReaders(Title title, List<Track> tracks, MemoryCache memory, long nowMs) {
+    restart(new ReaderQueue(title, tracks, inventory, memory, downlink, this::cancelJob), nowMs);
+  }
+
+  ReaderQueue getReaderQueue() {
+    if (queue instanceof ReaderQueue readerQueue) {
+      return readerQueue;
     }
-    current.setTurn(piece, nowMs);
-    current.readerPiece = piece;
-    current.endPiece = Math.min(endPiece, current.title.getPieceCount());
+    throw new IllegalStateException("followReaders has not been called for the current playback");
+  }
+
+  /** No reader is blocked on {@code piece} any longer. */
+  void abandonPiece(int piece, long nowMs) {
+    PieceJob job = findJob(piece);
+    if (job != null) {
+      recordMiss(job, nowMs);
+      getReaderQueue().abandonJob(job);
+    }
   }
 
   /** Cancels all transfers. */
@@ -111,39 +104,58 @@ public final class PieceFetcher {
 
   /** Returns the first piece that needs a source and has its turn before {@code timeMs}, or -1. */
   public int findNextPiece(long timeMs) {
-    return queue.findNextPiece(timeMs);
+    return queue == null ? -1 : queue.findNextPiece(timeMs);
+  }
+
+  /** See {@link JobQueue#countDuePieces}. */
+  int countDuePieces(int firstPiece, long timeMs) {
+    return queue == null ? 0 : queue.countDuePieces(firstPiece, timeMs);
   }
 
   void recordTrackerRoundTrip(long sampleMs) {
     monitor.latency.recordTrackerRoundTrip(sampleMs);
   }
 
-  JobQueue getQueue() {
-    return queue;
-  }
-
-  private void restart(@Nullable Playback playback, long nowMs) {
-    for (PieceJob job : queue.getJobs()) {
-      stopSearch(job);
-      cancelTransfer(job, nowMs);
+  private void restart(@Nullable JobQueue newQueue, long nowMs) {
+    if (queue != null) {
+      for (PieceJob job : queue.jobs) {
+        recordMiss(job, nowMs);
+        cancelJob(job, nowMs);
+      }
     }
-    queue.restart(playback);
+    queue = newQueue;
+    inventory.unpinPieces();
   }
 
-  /** Returns the concurrent transfers that the title's bitrate needs. */
-  public int getSlotCount(Title title) {
-    double slotCount =
-        monitor.getSlotTimeMs(title.pieceBytes())
-            / (MAX_SLOT_UTILIZATION * title.pieceDurationMs());
-    return Numbers.clamp((long) Math.ceil(slotCount), 1, Limits.MAX_LIST_SIZE);
+  private void recordMiss(PieceJob job, long nowMs) {
+    if (queue != null && job.isAwaited() && job.isLate(nowMs)) {
+      pieceCount++;
+      latePieceCount++;
+      environment.onPieceMissed(queue.title.id(), job.piece);
+    }
   }
 
-  Usage takeUsage(List<HeldLease> leases, List<SourceFailure> failures) {
+  private void cancelJob(PieceJob job, long nowMs) {
+    stopSearch(job);
+    cancelTransfer(job, nowMs);
+  }
+
+  private @Nullable PieceJob findJob(int piece) {
+    return queue == null ? null : queue.findJob(piece);
+  }
+
+  /** Returns the concurrent transfers that playback needs. */
+  public int getSlotCount() {
+    return queue == null ? 1 : queue.getSlotCount();
+  }
+
+  /** Returns the counts since the previous call, without leases or failures. */
+  Usage takeUsage() {
     int reportedCount = Math.min(pieceCount, 65_535);
     Usage usage =
         new Usage(
-            leases,
-            failures,
+            List.of(),
+            List.of(),
             reportedCount,
             Math.min(latePieceCount, reportedCount),
             Numbers.clamp(directBytes / 1_024, 0, Integer.MAX_VALUE));
@@ -155,7 +167,7 @@ public final class PieceFetcher {
 
   /** The transfer ended before its last byte. */
   public void onTransferFailed(Transfer transfer, FailureKind failure, long nowMs) {
-    PieceJob job = queue.findJob(transfer.getPiece());
+    PieceJob job = findJob(transfer.getPiece());
     if (job != null && job.transfer == transfer) {
       if (!job.isWaiting()) {
         discardSource(job, transfer, failure, nowMs);
@@ -174,11 +186,11 @@ public final class PieceFetcher {
    * @return whether the piece was accepted
    */
   public boolean onTransferFinished(Transfer transfer, boolean isVerified, long nowMs) {
-    PieceJob job = queue.findJob(transfer.getPiece());
+    PieceJob job = findJob(transfer.getPiece());
     if (job != null) {
       adoptSearchRequest(job, transfer, nowMs);
     }
-    if (job == null || job.transfer != transfer) {
+    if (queue == null || job == null || job.transfer != transfer) {
       return false;
     }
     stopSearch(job);
@@ -187,29 +199,50 @@ public final class PieceFetcher {
       rejectPiece(job, transfer, nowMs);
       return false;
     }
+    recordRates(queue, job, transfer, nowMs);
     endTransfer(job, transfer, nowMs);
     queue.completeJob(job, nowMs);
     for (Transfer copy : job.suspectCopies) {
       blameSegments(copy, transfer, nowMs);
     }
-    boolean isLate = nowMs > job.getDeadlineMs();
+    boolean isLate = job.isLate(nowMs);
     pieceCount++;
     latePieceCount += isLate ? 1 : 0;
     environment.onPieceAccepted(transfer, isLate);
-    inventory.addPieces(transfer.getTitle().id(), job.piece, job.piece + 1);
+    if (environment.isPieceStored(transfer)) {
+      inventory.addPieces(transfer.getTitle().id(), job.piece, job.piece + 1);
+    }
     return true;
+  }
+
+  /** Learns from a completed transfer, which may also prove that its predecessor was at fault. */
+  private void recordRates(JobQueue current, PieceJob job, Transfer transfer, long nowMs) {
+    Downlink.Sample sample = downlink.measureTransfer(job, transfer.getLength(), nowMs);
+    if (transfer.getLength() >= MIN_SAMPLE_SHARE * current.title.pieceBytes()) {
+      downlink.recordSample(sample);
+      current.recordSample(sample, nowMs);
+    }
+    PieceJob.Suspicion suspicion = job.suspicion;
+    if (suspicion != null
+        && suspicion.source().getSourceId() != transfer.getSource().getSourceId()
+        && downlink.isSlotRate(sample.totalBytesPerMs())
+        && sample.totalBytesPerMs() >= MIN_CONFIRMING_SPEEDUP * suspicion.totalBytesPerMs()) {
+      selector.confirmFailure(suspicion.source(), suspicion.failure(), nowMs);
+    }
   }
 
   /** Starts, checks and replaces transfers, and returns when to poll next at the latest. */
   public long poll(long nowMs) {
-    Playback playback = queue.getPlayback();
-    if (playback == null) {
+    JobQueue current = queue;
+    if (current == null) {
       return Long.MAX_VALUE;
     }
-    long nextMs =
-        queue.createJobs(
-            playback, getSlotCount(playback.title), selector.isSourceContended(), nowMs);
-    for (PieceJob job : queue.getJobs()) {
+    int previousSlotCount = current.getSlotCount();
+    long nextMs = current.updateJobs(selector.isSourceContended(), nowMs);
+    if (current.getSlotCount() > previousSlotCount) {
+      selector.requestSources();
+    }
+    for (PieceJob job : current.jobs) {
       checkSearch(job, nowMs);
       Transfer transfer = job.transfer;
       if (transfer != null && nowMs >= transfer.expiryMs) {
@@ -218,11 +251,16 @@ public final class PieceFetcher {
       } else if (transfer != null && !job.isWaiting() && nowMs >= job.checkMs) {
         FailureKind failure =
             monitor.checkTransfer(job, transfer, environment.getReceivedBytes(transfer), nowMs);
-        if (failure != null) {
+        if (failure == FailureKind.SLOW && isSharingDownlink(current, job, transfer, nowMs)) {
+          monitor.keepTransfer(job, nowMs);
+        } else if (failure != null) {
           discardSource(job, transfer, failure, nowMs);
         }
       }
-      long jobMs = job.isWaiting() ? seekSource(playback.title, job, nowMs) : job.checkMs;
+      if (job.transfer == null && job.search == null && !current.admitJob(job, nowMs)) {
+        continue;
+      }
+      long jobMs = job.isWaiting() ? seekSource(current.title, job, nowMs) : job.checkMs;
       if (job.search != null) {
         jobMs = Math.min(jobMs, job.search.poll(nowMs));
       }
@@ -230,6 +268,25 @@ public final class PieceFetcher {
           Math.min(nextMs, job.transfer == null ? jobMs : Math.min(jobMs, job.transfer.expiryMs));
     }
     return nextMs;
+  }
+
+  /** Returns whether another source is as slow at the same time, so that no switch would gain. */
+  private boolean isSharingDownlink(JobQueue current, PieceJob job, Transfer transfer, long nowMs) {
+    boolean hasOtherSource = false;
+    for (PieceJob other : current.jobs) {
+      Transfer running = other.transfer;
+      int receivedBytes = running == null ? 0 : environment.getReceivedBytes(running);
+      if (running != null
+          && receivedBytes > 0
+          && running.getSource().getSourceId() != transfer.getSource().getSourceId()) {
+        double bytesPerMs = downlink.measureTransfer(other, receivedBytes, nowMs).bytesPerMs();
+        if (bytesPerMs >= MIN_CONFIRMING_SPEEDUP * job.lastBytesPerMs) {
+          return false;
+        }
+        hasOtherSource = true;
+      }
+    }
+    return hasOtherSource;
   }
 
   /** Starts a transfer if there is a source. Returns when the job next needs attention. */
@@ -282,6 +339,7 @@ public final class PieceFetcher {
     job.attemptCount++;
     job.firstAttemptMs = Math.min(job.firstAttemptMs, nowMs);
     job.waitingSinceMs = Long.MAX_VALUE;
+    downlink.onTransferStarted(job, nowMs);
     monitor.onTransferStarted(job, transfer, nowMs);
   }
 
@@ -365,6 +423,7 @@ public final class PieceFetcher {
       job.offset += keptBytes;
     }
     job.transfer = null;
+    downlink.onTransferEnded(nowMs);
     if (transfer.isDirect()) {
       directBytes += receivedBytes;
     } else {
@@ -405,11 +464,27 @@ public final class PieceFetcher {
     job.waitingSinceMs = nowMs;
     if (transfer.isDirect()) {
       job.search = new ServerSearch(job, transfer, failure, directServers, environment);
+    } else if (failure != null && isDownlinkSuspect(transfer, failure)) {
+      int receivedBytes = environment.getReceivedBytes(transfer);
+      double bytesPerMs =
+          failure == FailureKind.SLOW
+              ? job.lastBytesPerMs * downlink.getTransferCount()
+              : downlink.measureTransfer(job, receivedBytes, nowMs).totalBytesPerMs();
+      job.suspicion = new PieceJob.Suspicion(source, failure, bytesPerMs);
+      selector.discardSource(source, FailureKind.SUSPECTED, nowMs);
     } else {
       selector.discardSource(source, failure, nowMs);
     }
     if (source.isServer()) {
       directServers.recordFailure(source, failure, nowMs);
     }
+  }
+
+  /** A link can slow down at any time, and a full one pauses a transfer after a lost packet. */
+  private boolean isDownlinkSuspect(Transfer transfer, FailureKind failure) {
+    return failure == FailureKind.SLOW
+        || (failure == FailureKind.UNREACHABLE
+            && !downlink.isFast()
+            && environment.getReceivedBytes(transfer) > 0);
   }
 }

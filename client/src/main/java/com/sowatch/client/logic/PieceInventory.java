@@ -54,7 +54,9 @@ public final class PieceInventory {
   private int capacity;
   private int reportedCount;
   private int pinnedTitleId = -1;
-  private int pinnedStartPiece;
+
+  /** The starts of the pinned ranges, which divide the cache evenly. */
+  private int[] pinnedStartPieces = new int[1];
 
   // The reported pieces of the title that changed last, which almost every lookup is for.
   private int recentTitleId = -1;
@@ -88,12 +90,19 @@ public final class PieceInventory {
    * in place of those of the previous call.
    */
   void pinPieces(int titleId, int startPiece) {
-    if (titleId != pinnedTitleId || startPiece != pinnedStartPiece) {
-      pinnedTitleId = titleId;
-      pinnedStartPiece = startPiece;
-      restorePinnedPieces();
-      evictExcess();
+    if (titleId != pinnedTitleId
+        || pinnedStartPieces.length != 1
+        || startPiece != pinnedStartPieces[0]) {
+      pinPieces(titleId, new int[] {startPiece});
     }
+  }
+
+  /** The same for several ranges. */
+  void pinPieces(int titleId, int[] startPieces) {
+    pinnedTitleId = titleId;
+    pinnedStartPieces = startPieces;
+    restorePinnedPieces();
+    evictExcess();
   }
 
   void unpinPieces() {
@@ -102,9 +111,20 @@ public final class PieceInventory {
 
   /** Returns whether the piece is exempt from eviction, or will be once it is added. */
   boolean isPinned(int titleId, int piece) {
-    return titleId == pinnedTitleId
-        && piece >= pinnedStartPiece
-        && piece - pinnedStartPiece < getMaxReportedCount();
+    return findUnpinnedPiece(titleId, piece) > piece;
+  }
+
+  private int findUnpinnedPiece(int titleId, int piece) {
+    if (titleId == pinnedTitleId) {
+      for (int startPiece : pinnedStartPieces) {
+        int length =
+            Math.min(getMaxReportedCount() / pinnedStartPieces.length, Limits.MAX_PIECE_COUNT);
+        if (piece >= startPiece && piece - startPiece < length) {
+          return findUnpinnedPiece(titleId, startPiece + length);
+        }
+      }
+    }
+    return piece;
   }
 
   public boolean containsPiece(int titleId, int piece) {
@@ -216,8 +236,7 @@ public final class PieceInventory {
 
   private long findOldestUnpinnedKey() {
     for (Run run : reportedRuns) {
-      int piece =
-          isPinned(run.titleId, run.start) ? pinnedStartPiece + getMaxReportedCount() : run.start;
+      int piece = findUnpinnedPiece(run.titleId, run.start);
       if (piece < run.end) {
         return createKey(run.titleId, piece);
       }

@@ -1,19 +1,25 @@
 package com.sowatch.client.logic;
 
+import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Timing;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The fetching of one piece, through as many transfers as it takes. */
 final class PieceJob {
+  /** {@code totalBytesPerMs} is what the downlink carried while {@code source} was failing. */
+  record Suspicion(Source source, FailureKind failure, double totalBytesPerMs) {}
+
   final int piece;
+
+  /** When the piece is expected to be played. */
   long turnMs;
 
   /** {@link Long#MAX_VALUE} until the first transfer starts. */
   long firstAttemptMs = Long.MAX_VALUE;
 
-  /** Whether playback stalls while the piece is overdue. */
-  boolean isAwaited = true;
+  /** From when playback waits for the piece; {@link Long#MAX_VALUE} if it is not known to. */
+  long neededMs;
 
   int attemptCount;
 
@@ -25,6 +31,11 @@ final class PieceJob {
 
   /** The running transfer. It continues while a replacement is sought. */
   @Nullable Transfer transfer;
+
+  long latestAttemptMs;
+
+  /** The downlink's shared time at {@link #latestAttemptMs}. */
+  double startSharedMs;
 
   long checkMs;
   long lastCheckMs;
@@ -52,14 +63,27 @@ final class PieceJob {
   /** The last segments of stitched copies that failed verification. */
   List<Transfer> suspectCopies = List.of();
 
+  /** The latest source that was replaced without proof that it was at fault. */
+  @Nullable Suspicion suspicion;
+
   PieceJob(int piece, long turnMs, long nowMs) {
     this.piece = piece;
     this.turnMs = turnMs;
+    neededMs = turnMs;
     waitingSinceMs = nowMs;
   }
 
   long getDeadlineMs() {
     return Math.min(turnMs, firstAttemptMs) + Timing.PIECE_DEADLINE_MS;
+  }
+
+  /** Unlike the deadline, this does not rely on an estimate of a reader's pace. */
+  boolean isLate(long nowMs) {
+    return nowMs - Timing.PIECE_DEADLINE_MS > Math.min(neededMs, firstAttemptMs);
+  }
+
+  boolean isAwaited() {
+    return neededMs != Long.MAX_VALUE;
   }
 
   boolean isWaiting() {

@@ -28,13 +28,19 @@ public interface SourceSelector {
     return false;
   }
 
+  /** The fetcher needs more slots than the last list was asked for. */
+  default void requestSources() {}
+
+  /** Accuses a source that was discarded as {@link FailureKind#SUSPECTED}. */
+  default void confirmFailure(Source source, FailureKind failure, long nowMs) {}
+
   /** Ends the transfer for which {@code source} was acquired. */
   void releaseSource(Source source, int deliveredBytes, long nowMs);
 
   /**
    * Stops using {@code source}. It may still be acquired, or may have been released long ago.
    *
-   * @param failure what to accuse it of, or null if it is only suspected
+   * @param failure what to accuse it of, or null to report nothing
    */
   void discardSource(Source source, @Nullable FailureKind failure, long nowMs);
 }

@@ -28,6 +28,14 @@ public interface TransferEnvironment {
   /** Direct servers are failing. The title may have moved, so its descriptor is fetched again. */
   void requestDescriptor();
 
+  /** Returns false if the verified piece that {@code transfer} completed is only in memory. */
+  default boolean isPieceStored(Transfer transfer) {
+    return true;
+  }
+
+  /** Playback has stopped waiting for a piece that is already late. */
+  default void onPieceMissed(int titleId, int piece) {}
+
   /** The piece that {@code transfer} completed is now held. */
   void onPieceAccepted(Transfer transfer, boolean isLate);
 }

@@ -5,6 +5,7 @@ import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.protocol.content.Track;
 import com.sowatch.source.TrackerClient;
 import com.sowatch.source.TrackerLink;
 import java.util.List;
@@ -76,9 +77,29 @@ public final class ViewerAgent {
     requester.setTitle(title, nowMs);
   }
 
-  /** See {@link PieceFetcher#followReader}. Call {@link #play} first. */
-  public void followReader(int piece, int endPiece, long nowMs) {
-    fetcher.followReader(piece, endPiece, nowMs);
+  /**
+   * Joins a title, and fetches nothing until readers are reported.
+   *
+   * @param tracks they partition the title's pieces, in order
+   */
+  public void followReaders(Title title, List<Track> tracks, MemoryCache memory, long nowMs) {
+    fetcher.followReaders(title, tracks, memory, nowMs);
+    requester.setTitle(title, nowMs);
+  }
+
+  /** A reader is at the byte {@code position} of the title. Call {@link #followReaders} first. */
+  public void recordRead(long position, long nowMs) {
+    fetcher.getReaderQueue().recordRead(position, nowMs);
+  }
+
+  /** As {@link #recordRead}, for a reader that is blocked until its piece is accepted. */
+  public void awaitPiece(long position, long nowMs) {
+    fetcher.getReaderQueue().awaitPiece(position, nowMs);
+  }
+
+  /** Every reader that was blocked on {@code piece} has given up. */
+  public void abandonPiece(int piece, long nowMs) {
+    fetcher.abandonPiece(piece, nowMs);
   }
 
   /** Stops playing and frees the viewer's leases. It goes on serving its cache. */

@@ -4,7 +4,11 @@ import com.sowatch.source.TrackerTransport;
 
 /** All the I/O of a {@link ViewerAgent}. No method may call back into the agent. */
 public interface ViewerEnvironment extends TransferEnvironment, TrackerTransport {
-  /** Stores the highest map version served so far. It must be durable when this returns. */
+  /**
+   * Stores the highest map version served so far. It must be durable when this returns.
+   *
+   * @throws java.io.UncheckedIOException if it is not; no list is used until a call succeeds
+   */
   void persistMapVersion(long mapVersion);
 
   /** A tracker has refused the title as withdrawn. The host must then stop the agent's playback. */

@@ -11,6 +11,7 @@ import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.SourceList;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.Usage;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -26,8 +27,8 @@ class LeaseBookTest {
     long expiryMs = 1_000 + Timing.LEASE_MS;
 
     assertThat(acquireSource(expiryMs - Timing.PIECE_DEADLINE_MS + 1)).isNull();
-    assertThat(book.takeHeldLeases(0, expiryMs - 1)).hasSize(1);
-    assertThat(book.takeHeldLeases(0, expiryMs)).isEmpty();
+    assertThat(book.takeUsage(0, Usage.NONE, expiryMs - 1).leases()).hasSize(1);
+    assertThat(book.takeUsage(0, Usage.NONE, expiryMs).leases()).isEmpty();
   }
 
   @Test
@@ -38,7 +39,7 @@ class LeaseBookTest {
     book.applyList(0, createList(1, 1), 0);
 
     assertThat(acquireSource(0)).isNull();
-    assertThat(book.takeHeldLeases(0, 0)).hasSize(1);
+    assertThat(book.takeUsage(0, Usage.NONE, 0).leases()).hasSize(1);
   }
 
   @Test
@@ -46,11 +47,15 @@ class LeaseBookTest {
     book.applyList(0, createList(1, 1), 0);
     Source source = requireNonNull(acquireSource(0));
     book.applyList(0, createList(2, 1), 0);
-    assertThat(book.takeHeldLeases(0, 0)).extracting(HeldLease::leaseId).containsExactly(1L, 2L);
+    assertThat(book.takeUsage(0, Usage.NONE, 0).leases())
+        .extracting(HeldLease::leaseId)
+        .containsExactly(1L, 2L);
 
     book.releaseSource(source, 0, 0);
 
-    assertThat(book.takeHeldLeases(0, 0)).extracting(HeldLease::leaseId).containsExactly(2L);
+    assertThat(book.takeUsage(0, Usage.NONE, 0).leases())
+        .extracting(HeldLease::leaseId)
+        .containsExactly(2L);
   }
 
   @Test
@@ -60,7 +65,7 @@ class LeaseBookTest {
       IntStream.range(0, Limits.MAX_LIST_SIZE - 1).forEach(_ -> acquireSource(0));
     }
 
-    assertThat(book.takeHeldLeases(0, 0)).hasSize(Limits.MAX_HELD_LEASE_COUNT);
+    assertThat(book.takeUsage(0, Usage.NONE, 0).leases()).hasSize(Limits.MAX_HELD_LEASE_COUNT);
   }
 
   @Test

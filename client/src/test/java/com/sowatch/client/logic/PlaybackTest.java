@@ -1,11 +1,12 @@
 package com.sowatch.client.logic;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.protocol.Exchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,19 +100,6 @@ class PlaybackTest extends ClusterFixture {
     assertThat(viewer.evictedPieces).containsExactly(100, 101, 102);
   }
 
-  @Test
-  void pausedReaderKeepsItsPieceWhileOthersArePrefetched() {
-    viewer.inventory.setCapacity(20);
-    viewer.inventory.addPieces(TITLE.id(), 0, 1);
-    viewer.inventory.addPieces(TITLE.id(), 100, 119);
-    viewer.play(TITLE, 0);
-    viewer.followReader(0, 11);
-
-    viewer.fetchPieces(10);
-
-    assertThat(viewer.inventory.findNextAbsent(TITLE.id(), 0)).isEqualTo(11);
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
   void smallCacheEvictsNoPieceBeforeItsTurn(int capacity) {
@@ -166,45 +154,39 @@ class PlaybackTest extends ClusterFixture {
   }
 
   @Test
-  void pausedReaderStopsFetchingAndReleasesLease() {
-    viewer.play(TITLE, 0);
-    viewer.followReader(0, 3);
-
-    cluster.runFor(45_000);
-
-    assertThat(viewer.acceptedTransfers).hasSize(3);
-    assertThat(cluster.countLeases()).isZero();
-    viewer.followReader(3, 6);
-    assertAssignedSource(viewer.fetchPieces(3), server);
-    assertThat(viewer.latePieceCount).isZero();
-  }
-
-  @Test
-  void readerWithShortWindowKeepsItsLease() {
-    cluster.addSeeder(TITLE, 1);
-    viewer.play(TITLE, 0);
-
-    for (int piece = 0; piece < 10; piece++) {
-      viewer.followReader(piece, piece + 2);
-      cluster.runFor(TITLE.pieceDurationMs());
-    }
-
-    assertThat(viewer.acceptedTransfers).hasSize(11);
-    assertThat(
-            viewer.acceptedTransfers.stream()
-                .map(transfer -> requireNonNull(transfer.getTicket()).leaseId())
-                .distinct())
-        .hasSize(1);
-  }
-
-  @Test
-  void readerThatJumpsBackIntoCacheGetsGapFilled() {
-    viewer.inventory.addPieces(TITLE.id(), 0, 2);
-    viewer.play(TITLE, 10);
+  void reportsTheBytesOfAReleasedLease() {
+    server.uploadBytesPerMs *= 100;
+    viewer.play(TITLE, TITLE.getPieceCount() - 2);
     viewer.fetchPieces(2);
 
-    viewer.followReader(0, 4);
+    viewer.leave();
+    cluster.runFor(1_000);
 
-    assertThat(viewer.fetchPieces(2)).extracting(Transfer::getPiece).containsExactly(2, 3);
+    assertThat(
+            viewer.sentExchanges.stream()
+                .distinct()
+                .map(Exchange::usage)
+                .flatMap(usage ->
+                    Stream.concat(usage.leases().stream(), usage.releasedLeases().stream()))
+                .mapToLong(lease -> 1_024L * lease.deliveredKibibytes())
+                .sum())
+        .isBetween(4_000_000L, 4_002_048L);
+    assertThat(cluster.countLeases()).isZero();
+  }
+
+  @Test
+  void usesNoListWhoseMapVersionCannotBeStored() {
+    viewer.isStorageFailing = true;
+    viewer.play(TITLE, 0);
+
+    assertThat(viewer.fetchPieces(8)).allMatch(Transfer::isDirect);
+
+    assertThat(viewer.latePieceCount).isZero();
+    assertThat(viewer.sentExchanges).hasSizeLessThan(20);
+    assertThat(viewer.sentExchanges.getLast().demand().minMapVersion()).isEqualTo(1);
+    viewer.isStorageFailing = false;
+    cluster.runFor(20_000);
+    assertAssignedSource(viewer.fetchPieces(2), server);
+    assertThat(viewer.persistedMapVersion).isEqualTo(1);
   }
 }

@@ -3,6 +3,7 @@ package com.sowatch.client.logic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Title;
+import com.sowatch.protocol.content.Track;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,9 +99,12 @@ class RandomFaultTest {
         viewer.poll();
       }
       case 11 -> {
-        int piece = random.nextInt(30);
-        viewer.play(title, random.nextInt(30));
-        viewer.followReader(piece, piece + random.nextInt(1, 6));
+        viewer.followReaders(
+            title, List.of(new Track(0, title.getPieceCount(), title.pieceDurationMs())));
+        long position = (long) random.nextInt(30) * title.pieceBytes();
+        viewer.readAt((long) random.nextInt(30) * title.pieceBytes());
+        viewer.readAt(position);
+        viewer.readAt(position + random.nextInt(1, 6) * 50_000L);
       }
       default -> viewer.play(title, random.nextInt(20));
     }

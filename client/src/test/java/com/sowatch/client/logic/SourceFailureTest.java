@@ -52,7 +52,9 @@ class SourceFailureTest extends ClusterFixture {
 
     assertThat(viewer.latePieceCount).isZero();
     assertThat(viewer.getReportedFailures())
-        .containsExactly(new SourceFailure(seeder.getPeerId(), FailureKind.SLOW));
+        .containsExactly(
+            new SourceFailure(seeder.getPeerId(), FailureKind.SUSPECTED),
+            new SourceFailure(seeder.getPeerId(), FailureKind.SLOW));
   }
 
   @Test

@@ -9,16 +9,23 @@ import com.sowatch.protocol.Role;
 import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Title;
+import com.sowatch.protocol.content.Track;
 import com.sowatch.source.UploadGate;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A viewer whose transfers advance at their source's upload rate. */
-final class TestViewer extends TestNode implements ViewerEnvironment {
+/** A viewer whose transfers advance at their source's rate, or their share of its downlink. */
+final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCache {
   private static final int STEP_MS = 50;
 
+  private final Set<Download> runningDownloads = new HashSet<>();
   private boolean isDescriptorRequested;
+  private @Nullable Title readTitle;
 
   /** One transfer, as both of its ends see it. */
   private final class Download implements UploadGate.Upload {
@@ -57,6 +64,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment {
     }
 
     void receiveBytes() {
+      runningDownloads.remove(this);
       if (isCancelled || isCrashed || viewerIncarnation != incarnation) {
         source.gate.releaseSlot(this);
         return;
@@ -70,11 +78,13 @@ final class TestViewer extends TestNode implements ViewerEnvironment {
         return;
       }
       if (!source.isCrashed && cluster.nowMs >= transfer.startedMs + firstByteDelayMs) {
-        receivedBytes =
-            Math.min(transfer.getLength(), receivedBytes + STEP_MS * source.uploadBytesPerMs);
+        int bytesPerMs =
+            Math.min(source.uploadBytesPerMs, downlinkBytesPerMs / (runningDownloads.size() + 1));
+        receivedBytes = Math.min(transfer.getLength(), receivedBytes + STEP_MS * bytesPerMs);
         isCorrupt |= source.isCorrupt;
       }
       if (receivedBytes < transfer.getLength()) {
+        runningDownloads.add(this);
         cluster.scheduleEvent(cluster.nowMs + STEP_MS, this::receiveBytes);
       } else {
         source.gate.releaseSlot(this);
@@ -90,6 +100,9 @@ final class TestViewer extends TestNode implements ViewerEnvironment {
   final List<Integer> evictedPieces = new ArrayList<>();
   ViewerAgent agent;
   int firstByteDelayMs;
+  int downlinkBytesPerMs = Integer.MAX_VALUE;
+  boolean isOffline;
+  boolean isStorageFailing;
   int latePieceCount;
   long lastContendedMs = Long.MIN_VALUE;
   long persistedMapVersion;
@@ -104,9 +117,47 @@ final class TestViewer extends TestNode implements ViewerEnvironment {
     poll();
   }
 
-  void followReader(int piece, int endPiece) {
-    agent.followReader(piece, endPiece, cluster.nowMs);
+  void followReaders(Title title, List<Track> tracks) {
+    readTitle = title;
+    agent.followReaders(title, tracks, this, cluster.nowMs);
     poll();
+  }
+
+  void readAt(long position) {
+    Title title = requireNonNull(readTitle);
+    if (containsPiece(title.id(), (int) (position / title.pieceBytes()))) {
+      agent.recordRead(position, cluster.nowMs);
+    } else {
+      agent.awaitPiece(position, cluster.nowMs);
+    }
+    poll();
+  }
+
+  void abandonPiece(int piece) {
+    agent.abandonPiece(piece, cluster.nowMs);
+    poll();
+  }
+
+  long countReceivedBytes(int piece) {
+    return startedTransfers.stream()
+        .filter(transfer -> transfer.getPiece() == piece)
+        .mapToLong(this::getReceivedBytes)
+        .sum();
+  }
+
+  @Override
+  public boolean containsPiece(int piece) {
+    return false;
+  }
+
+  @Override
+  public int getCapacity() {
+    return 0;
+  }
+
+  @Override
+  public void onPieceMissed(int titleId, int piece) {
+    latePieceCount++;
   }
 
   void stop() {
@@ -180,6 +231,9 @@ final class TestViewer extends TestNode implements ViewerEnvironment {
 
   @Override
   public void persistMapVersion(long mapVersion) {
+    if (isStorageFailing) {
+      throw new UncheckedIOException(new IOException("read-only file system"));
+    }
     assertThat(mapVersion).isGreaterThan(persistedMapVersion);
     persistedMapVersion = mapVersion;
   }
@@ -202,6 +256,9 @@ final class TestViewer extends TestNode implements ViewerEnvironment {
 
   @Override
   void handleReply(Reply reply) {
+    if (isOffline) {
+      return;
+    }
     if (reply.acknowledgement() != null && reply.acknowledgement().isSourceContended()) {
       lastContendedMs = cluster.nowMs;
     }

@@ -23,7 +23,9 @@ public final class AvoidedSources {
       failures.removeFirst();
     }
     int durationMs =
-        kind == FailureKind.SLOW && !source.isServer ? SLOW_PEER_DURATION_MS : DURATION_MS;
+        (kind == FailureKind.SLOW && !source.isServer) || kind == FailureKind.SUSPECTED
+            ? SLOW_PEER_DURATION_MS
+            : DURATION_MS;
     failures.add(new Failure(source.peerId, source.index.site, nowMs + durationMs));
   }
 

@@ -41,6 +41,7 @@ public final class UsageProcessor {
   public void processUsage(Member viewer, Usage usage, long nowMs) {
     for (Lease lease : viewer.account.leases) {
       HeldLease held = LeaseLedger.findHeldLease(usage.leases(), lease);
+      held = held == null ? LeaseLedger.findHeldLease(usage.releasedLeases(), lease) : held;
       if (held != null && held.deliveredKibibytes() > 0 && lease.source.session.sender != null) {
         recordDelivery(viewer, lease.source, held.deliveredKibibytes() * 1_024L, usage, nowMs);
       }
@@ -89,6 +90,9 @@ public final class UsageProcessor {
       if (lease.source == source) {
         LeaseLedger.setRetired(lease, true);
       }
+    }
+    if (kind == FailureKind.SUSPECTED) {
+      return;
     }
     if (source.reputation == null) {
       source.reputation = new Reputation();

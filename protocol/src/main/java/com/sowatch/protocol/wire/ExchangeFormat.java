@@ -56,9 +56,12 @@ final class ExchangeFormat {
     Fields.encodeStamp(encoder.echo(), exchange.echo());
     encodeOffer(exchange.offer());
     encodeDemand(exchange.demand());
-    var leases = encoder.leasesCount(usage.leases().size());
+    var leases = encoder.leasesCount(usage.leases().size() + usage.releasedLeases().size());
     for (HeldLease lease : usage.leases()) {
       leases.next().leaseId(lease.leaseId()).deliveredKibibytes(lease.deliveredKibibytes());
+    }
+    for (HeldLease lease : usage.releasedLeases()) {
+      leases.next().leaseId(lease.leaseId()).deliveredKibibytes(-lease.deliveredKibibytes());
     }
     var failures = encoder.failuresCount(usage.failures().size());
     for (SourceFailure failure : usage.failures()) {
@@ -191,8 +194,11 @@ final class ExchangeFormat {
   private Usage decodeUsage() {
     var leaseGroup = decoder.leases();
     List<HeldLease> leases = new ArrayList<>(leaseGroup.count());
+    List<HeldLease> releasedLeases = new ArrayList<>(0);
     for (var lease : leaseGroup) {
-      leases.add(new HeldLease(lease.leaseId(), lease.deliveredKibibytes()));
+      int kibibytes = lease.deliveredKibibytes();
+      (kibibytes < 0 ? releasedLeases : leases)
+          .add(new HeldLease(lease.leaseId(), Math.abs(kibibytes)));
     }
     var failureGroup = decoder.failures();
     List<SourceFailure> failures = new ArrayList<>(failureGroup.count());
@@ -205,6 +211,7 @@ final class ExchangeFormat {
         failures,
         decoder.pieceCount(),
         decoder.latePieceCount(),
-        decoder.directKibibytes());
+        decoder.directKibibytes(),
+        releasedLeases);
   }
 }

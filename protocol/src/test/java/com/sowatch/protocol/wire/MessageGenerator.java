@@ -47,19 +47,25 @@ final class MessageGenerator {
   Exchange generateExchange() {
     Purpose purpose = pickValue(Purpose.values());
     int pieceCount = pickInt(0, 65_535);
+    List<HeldLease> leases =
+        generateList(
+            0,
+            Limits.MAX_HELD_LEASE_COUNT,
+            () -> new HeldLease(random.nextLong(), pickInt(0, Integer.MAX_VALUE)));
     var usage =
         new Usage(
-            generateList(
-                0,
-                Limits.MAX_HELD_LEASE_COUNT,
-                () -> new HeldLease(random.nextLong(), pickInt(0, Integer.MAX_VALUE))),
+            leases,
             generateList(
                 0,
                 Limits.MAX_FAILURE_COUNT,
                 () -> new SourceFailure(random.nextLong(), pickValue(FailureKind.values()))),
             pieceCount,
             pickInt(0, pieceCount),
-            pickInt(0, Integer.MAX_VALUE));
+            pickInt(0, Integer.MAX_VALUE),
+            generateList(
+                0,
+                Limits.MAX_HELD_LEASE_COUNT - leases.size(),
+                () -> new HeldLease(random.nextLong(), pickInt(1, Integer.MAX_VALUE))));
     return new Exchange(
         pickInt(0, Limits.MAX_SHARD_COUNT - 1),
         random.nextLong(),

@@ -1,0 +1,171 @@
+package com.sowatch.client.logic;
+
+import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Numbers;
+import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.Title;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches for a playback without a reader: one turn every piece duration, paused by stalls. */
+final class ClockQueue extends JobQueue {
+  private static final Comparator<PieceJob> PIECE_ORDER = Comparator.comparingInt(job -> job.piece);
+
+  private final BufferPolicy bufferPolicy = new BufferPolicy();
+  private final int slotCount;
+  private final int endPiece;
+  private final int anchorPiece;
+  private long anchorTurnMs;
+
+  /** The first piece for which no job has been created, and that was not found in the cache. */
+  private int nextPiece;
+
+  /** No piece from this one on has been skipped because it was held. */
+  private int skippedEndPiece;
+
+  /** The turn of {@code piece} is {@code nowMs}. */
+  ClockQueue(Title title, int piece, PieceInventory inventory, Downlink downlink, long nowMs) {
+    super(title, inventory, downlink);
+    endPiece = title.getPieceCount();
+    Arguments.checkRange("piece", piece, 0, endPiece - 1);
+    slotCount = countSlots(downlink.getSlotTimeMs(title.pieceBytes()), title.pieceDurationMs());
+    nextPiece = piece;
+    anchorPiece = piece;
+    anchorTurnMs = nowMs;
+  }
+
+  @Override
+  long updateJobs(boolean isSourceContended, long nowMs) {
+    rewindToEvictedPiece(advancePlayback(nowMs), nowMs);
+    int maxJobCount =
+        downlink.isSerial(title.pieceBytes(), title.pieceDurationMs()) ? 1 : 2 * slotCount + 1;
+    for (skipHeldPieces(); nextPiece < endPiece && jobs.size() < maxJobCount; skipHeldPieces()) {
+      long turnMs = getTurnMs(nextPiece);
+      long maxBufferMs = (long) inventory.getCapacity() * title.pieceDurationMs() / 2;
+      // A prefetched piece that is not pinned could be evicted before its turn.
+      long startMs =
+          jobs.size() < slotCount && inventory.isPinned(title.id(), nextPiece)
+              ? bufferPolicy.findStartMs(turnMs, isSourceContended, maxBufferMs, nowMs)
+              : turnMs;
+      if (nowMs < startMs) {
+        return startMs;
+      }
+      int piece = nextPiece++;
+      if (findJob(piece) == null) {
+        addJob(piece, nowMs);
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  @Override
+  boolean admitJob(PieceJob job, long nowMs) {
+    return true;
+  }
+
+  @Override
+  void completeJob(PieceJob job, long nowMs) {
+    advancePlayback(nowMs);
+    jobs.remove(job);
+  }
+
+  @Override
+  int getSlotCount() {
+    return slotCount;
+  }
+
+  @Override
+  int findNextPiece(long timeMs) {
+    PieceJob waiting = findWaitingJob();
+    if (waiting != null) {
+      return waiting.attemptCount > 0 || waiting.turnMs < timeMs ? waiting.piece : -1;
+    }
+    // A viewer that is filling its buffer keeps its leases for as long as they deliver.
+    return nextPiece < endPiece && (!jobs.isEmpty() || getTurnMs(nextPiece) < timeMs)
+        ? nextPiece
+        : -1;
+  }
+
+  @Override
+  int countDuePieces(int firstPiece, long timeMs) {
+    int piece = firstPiece;
+    while (piece < endPiece
+        && getTurnMs(piece) < timeMs
+        && !inventory.containsPiece(title.id(), piece)) {
+      piece++;
+    }
+    return piece - firstPiece;
+  }
+
+  private long getTurnMs(int piece) {
+    return anchorTurnMs + (long) (piece - anchorPiece) * title.pieceDurationMs();
+  }
+
+  private void skipHeldPieces() {
+    int absentPiece = inventory.findNextAbsent(title.id(), nextPiece);
+    if (absentPiece > nextPiece) {
+      nextPiece = absentPiece;
+      skippedEndPiece = absentPiece;
+    }
+  }
+
+  /**
+   * A piece that was skipped because it was held can be lost before it is played: it is damaged, or
+   * the cache has shrunk.
+   */
+  private void rewindToEvictedPiece(int unplayedPiece, long nowMs) {
+    if (unplayedPiece >= skippedEndPiece) {
+      return;
+    }
+    PieceJob awaited = findAwaitedJob();
+    for (int piece = inventory.findNextAbsent(title.id(), unplayedPiece);
+        piece < skippedEndPiece;
+        piece = inventory.findNextAbsent(title.id(), piece + 1)) {
+      if (findJob(piece) != null) {
+        continue;
+      }
+      if (getTurnMs(piece) < nowMs && (awaited == null || piece < awaited.piece)) {
+        // The player has probably read it already, and goes on, so the clock must go on too.
+        addJob(piece, nowMs).neededMs = Long.MAX_VALUE;
+      } else {
+        nextPiece = Math.min(nextPiece, piece);
+        skippedEndPiece = piece;
+      }
+    }
+  }
+
+  private PieceJob addJob(int piece, long nowMs) {
+    PieceJob job = new PieceJob(piece, getTurnMs(piece), nowMs);
+    jobs.add(job);
+    jobs.sort(PIECE_ORDER);
+    return job;
+  }
+
+  /**
+   * Delays later turns while a piece is overdue, and pins the pieces that are still to be played.
+   * Returns the first piece that is awaited, or whose deadline has not passed.
+   */
+  private int advancePlayback(long nowMs) {
+    long overdueMs = nowMs - Timing.PIECE_DEADLINE_MS;
+    PieceJob awaited = findAwaitedJob();
+    if (awaited != null) {
+      anchorTurnMs += Math.max(0, overdueMs - getTurnMs(awaited.piece));
+    }
+    long turnCount = Numbers.ceilDiv(overdueMs - anchorTurnMs, title.pieceDurationMs());
+    int unplayedPiece =
+        Math.min(
+            Numbers.clamp(anchorPiece + turnCount, anchorPiece, endPiece),
+            awaited == null ? Integer.MAX_VALUE : awaited.piece);
+    inventory.pinPieces(title.id(), unplayedPiece);
+    return unplayedPiece;
+  }
+
+  private @Nullable PieceJob findAwaitedJob() {
+    for (PieceJob job : jobs) {
+      if (job.isAwaited()) {
+        return job;
+      }
+    }
+    return null;
+  }
+}

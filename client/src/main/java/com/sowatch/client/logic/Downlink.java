@@ -1,0 +1,105 @@
+package com.sowatch.client.logic;
+
+import com.sowatch.protocol.Timing;
+
+/**
+ * Estimates what the viewer's own link carries, from the transfers that it completes. A transfer
+ * that shared the link with others counts only its share of the time.
+ */
+final class Downlink {
+  /**
+   * The rates of one completed transfer.
+   *
+   * @param totalBytesPerMs the rate of all transfers together, if they ran as fast as this one
+   */
+  record Sample(double bytesPerMs, double totalBytesPerMs) {}
+
+  /** Below this share of the slot rate, a link is too slow to judge a source by. */
+  private static final double MIN_FAST_SHARE = 0.85;
+
+  /** The estimate falls by at most this factor with each sample, which may be of a slow source. */
+  private static final double DECAY_FACTOR = 0.9;
+
+  /** Concurrent transfers must together end within this share of the deadline. */
+  private static final double MAX_DEADLINE_SHARE = 0.85;
+
+  private final double slotBytesPerMs;
+  private int transferCount;
+
+  /** The integral over time of 1 / {@link #transferCount}. */
+  private double sharedMs;
+
+  private long updatedMs;
+
+  /** 0 before the first sample. */
+  private double totalBytesPerMs;
+
+  Downlink(long slotBitsPerSecond) {
+    slotBytesPerMs = slotBitsPerSecond / 8_000.0;
+  }
+
+  /** Returns how long a slot may take for {@code byteCount} bytes. */
+  long getSlotTimeMs(int byteCount) {
+    return (long) (byteCount / slotBytesPerMs);
+  }
+
+  int getTransferCount() {
+    return transferCount;
+  }
+
+  void onTransferStarted(PieceJob job, long nowMs) {
+    advanceTime(nowMs);
+    transferCount++;
+    job.startSharedMs = sharedMs;
+    job.latestAttemptMs = nowMs;
+  }
+
+  void onTransferEnded(long nowMs) {
+    advanceTime(nowMs);
+    transferCount--;
+  }
+
+  /** Returns the mean rates of the job's running transfer, which has {@code receivedBytes}. */
+  Sample measureTransfer(PieceJob job, int receivedBytes, long nowMs) {
+    advanceTime(nowMs);
+    return new Sample(
+        (double) receivedBytes / Math.max(1, nowMs - job.latestAttemptMs),
+        receivedBytes / Math.max(1, sharedMs - job.startSharedMs));
+  }
+
+  void recordSample(Sample sample) {
+    totalBytesPerMs = Math.max(sample.totalBytesPerMs(), DECAY_FACTOR * totalBytesPerMs);
+  }
+
+  /** Returns whether {@code bytesPerMs} is about what a source promises, or more. */
+  boolean isSlotRate(double bytesPerMs) {
+    return bytesPerMs >= MIN_FAST_SHARE * slotBytesPerMs;
+  }
+
+  /** Returns whether the link has recently carried about the slot rate. */
+  boolean isFast() {
+    return isSlotRate(totalBytesPerMs);
+  }
+
+  /**
+   * Returns whether the link is below the slot rate and still carries {@code pieceBytes} in {@code
+   * intervalMs}. Overlapping transfers would then only make each other late.
+   */
+  boolean isSerial(int pieceBytes, double intervalMs) {
+    return !isFast() && totalBytesPerMs * intervalMs >= pieceBytes;
+  }
+
+  /** Returns how many pieces can be fetched at once, each by its deadline. */
+  int countTimelyTransfers(int pieceBytes) {
+    double bytesPerMs = totalBytesPerMs == 0 ? 2 * slotBytesPerMs : totalBytesPerMs;
+    return Math.max(
+        1, (int) (bytesPerMs * MAX_DEADLINE_SHARE * Timing.PIECE_DEADLINE_MS / pieceBytes));
+  }
+
+  private void advanceTime(long nowMs) {
+    if (transferCount > 0) {
+      sharedMs += (double) (nowMs - updatedMs) / transferCount;
+    }
+    updatedMs = nowMs;
+  }
+}

@@ -1,0 +1,57 @@
+package com.sowatch.client.logic;
+
+import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Numbers;
+
+/**
+ * Finds how many concurrent transfers add throughput. A slot that only divides a full downlink
+ * gains nothing, and may be a server's.
+ */
+final class ParallelismProbe {
+  /** One more transfer must add this share of the rate of each other one. */
+  private static final double MIN_GAIN = 0.4;
+
+  /** A count that gained nothing is tried again after this time. */
+  private static final int RETRY_MS = 60_000;
+
+  private final Downlink downlink;
+
+  // The latest sample for each number of concurrent transfers.
+  private final double[] totalBytesPerMs = new double[Limits.MAX_LIST_SIZE + 1];
+  private final long[] sampledMs = new long[Limits.MAX_LIST_SIZE + 1];
+
+  /** The smoothed rate of one transfer; 0 before the first sample. */
+  private double bytesPerMs;
+
+  ParallelismProbe(Downlink downlink) {
+    this.downlink = downlink;
+  }
+
+  void recordSample(Downlink.Sample sample, long nowMs) {
+    long concurrency = Math.round(sample.totalBytesPerMs() / sample.bytesPerMs());
+    int count = Numbers.clamp(concurrency, 1, Limits.MAX_LIST_SIZE);
+    totalBytesPerMs[count] = sample.totalBytesPerMs();
+    sampledMs[count] = nowMs;
+    // The harmonic mean, because a reader waits for the slower source.
+    bytesPerMs =
+        bytesPerMs == 0 ? sample.bytesPerMs() : 2 / (1 / bytesPerMs + 1 / sample.bytesPerMs());
+  }
+
+  /** Returns the transfers that would together carry {@code targetBytesPerMs}. */
+  int countTransfers(double targetBytesPerMs) {
+    return bytesPerMs == 0 ? 1 : (int) Math.ceil(targetBytesPerMs / bytesPerMs);
+  }
+
+  /** Returns the most transfers that are known to gain, or one more if that is yet to be tried. */
+  int findUsefulCount(int minCount, long nowMs) {
+    int count = minCount;
+    while (count < Limits.MAX_LIST_SIZE
+        && downlink.isSlotRate(totalBytesPerMs[count] / count)
+        && (totalBytesPerMs[count + 1] == 0
+            || nowMs - sampledMs[count + 1] >= RETRY_MS
+            || totalBytesPerMs[count + 1] >= totalBytesPerMs[count] * (1 + MIN_GAIN / count))) {
+      count++;
+    }
+    return count;
+  }
+}

@@ -1,0 +1,74 @@
+package com.sowatch.client.logic;
+
+import com.sowatch.protocol.content.Track;
+
+/** Reads that advance through one track. They may come from many short-lived channels. */
+final class ReadStream {
+  /** Until the reads have covered this much, they may be a probe, and nothing is prefetched. */
+  private static final int MIN_SEQUENTIAL_BYTES = 64 * 1_024;
+
+  /** Longer than a piece takes, so that a stream stays starved from one wait to the next. */
+  private static final int STARVATION_MS = 8_000;
+
+  final Track track;
+  final BufferPolicy bufferPolicy = new BufferPolicy();
+
+  /** The offset in the title of the latest read, and its piece. */
+  long position;
+
+  int piece;
+  long lastReadMs;
+  boolean isSequential;
+
+  /** The player has probably left, so nothing is prefetched until the next read. */
+  boolean isSuspended;
+
+  /** The first piece after {@link #piece} that is neither held nor being fetched. */
+  int nextPiece;
+
+  /** Pieces from this one on are not prefetched. */
+  int endPiece;
+
+  private final int pieceBytes;
+  private final long startPosition;
+
+  // The waits that followed each other within STARVATION_MS, and the latest one.
+  private int waitCount;
+  private int waitedPiece = -1;
+  private long waitedMs;
+
+  ReadStream(Track track, int pieceBytes, long position) {
+    this.track = track;
+    this.pieceBytes = pieceBytes;
+    startPosition = position;
+    piece = (int) (position / pieceBytes);
+  }
+
+  void recordRead(long newPosition, long nowMs) {
+    int newPiece = (int) (newPosition / pieceBytes);
+    isSequential |= newPosition - startPosition >= MIN_SEQUENTIAL_BYTES || newPiece > piece;
+    position = newPosition;
+    piece = newPiece;
+    lastReadMs = nowMs;
+    isSuspended = false;
+  }
+
+  void recordWait(long nowMs) {
+    if (isSequential && piece != waitedPiece) {
+      waitCount = countRecentWaits(nowMs) + 1;
+      waitedPiece = piece;
+      waitedMs = nowMs;
+    }
+  }
+
+  /** Returns for how many pieces in a row the reader has been faster than its supply. */
+  int countRecentWaits(long nowMs) {
+    return nowMs - waitedMs < STARVATION_MS ? waitCount : 0;
+  }
+
+  /** Returns when a reader at the track's mean bitrate would reach {@code laterPiece}. */
+  long getTurnMs(int laterPiece) {
+    long byteCount = (long) laterPiece * pieceBytes - position;
+    return lastReadMs + (long) ((double) byteCount / pieceBytes * track.pieceDurationMs());
+  }
+}

@@ -1,0 +1,77 @@
+package com.sowatch.client.logic;
+
+import com.sowatch.protocol.content.Track;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/** Groups reads into streams by their positions, and decides which streams the player has left. */
+final class ReadStreams {
+  private static final int MAX_STREAM_COUNT = 16;
+
+  /** A read this many pieces from a stream's latest one continues it. */
+  private static final int MAX_PIECE_DISTANCE = 2;
+
+  /** A stream ends when others are read this long after it: more than any usual segment lasts. */
+  private static final int MAX_IDLE_MS = 12_000;
+
+  private final List<Track> tracks;
+  private final int pieceBytes;
+
+  /** The least recently read first. */
+  private final List<ReadStream> streams = new ArrayList<>();
+
+  ReadStreams(List<Track> tracks, int pieceBytes) {
+    this.tracks = tracks;
+    this.pieceBytes = pieceBytes;
+  }
+
+  /**
+   * Returns the stream of a read. A new one may be a seek or a switch of rendition, so it suspends
+   * the others; those that the player still uses resume with their next read.
+   */
+  ReadStream recordRead(long position, IntPredicate isAwaited, long nowMs) {
+    int piece = (int) (position / pieceBytes);
+    Track track =
+        tracks.stream().filter(candidate -> piece < candidate.endPiece()).findFirst().orElseThrow();
+    ReadStream nearest = null;
+    for (ReadStream stream : streams) {
+      if (stream.track.equals(track)
+          && Math.abs(stream.piece - piece) <= MAX_PIECE_DISTANCE
+          && (nearest == null
+              || Math.abs(stream.position - position) < Math.abs(nearest.position - position))) {
+        nearest = stream;
+      }
+    }
+    for (ReadStream stream : streams) {
+      stream.isSuspended |=
+          (nearest == null || nowMs - stream.lastReadMs > MAX_IDLE_MS)
+              && !isAwaited.test(stream.piece);
+    }
+    ReadStream current = nearest == null ? new ReadStream(track, pieceBytes, position) : nearest;
+    streams.remove(current);
+    streams.add(current);
+    if (streams.size() > MAX_STREAM_COUNT) {
+      streams.remove(0);
+    }
+    current.recordRead(position, nowMs);
+    return current;
+  }
+
+  void suspendStreamsAt(int piece) {
+    streams.forEach(stream -> stream.isSuspended |= stream.piece == piece);
+  }
+
+  /** The readers of {@code piece} stood still while they waited for it. */
+  void resumeStreamsAt(int piece, long nowMs) {
+    for (ReadStream stream : streams) {
+      if (stream.piece == piece) {
+        stream.lastReadMs = nowMs;
+      }
+    }
+  }
+
+  List<ReadStream> listActiveStreams() {
+    return streams.stream().filter(stream -> !stream.isSuspended).toList();
+  }
+}

@@ -1,0 +1,334 @@
+package com.sowatch.client.logic;
+
+import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Numbers;
+import com.sowatch.protocol.Title;
+import com.sowatch.protocol.content.Track;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches for any number of readers. Awaited pieces come first, in the order of the reads; then
+ * each {@link ReadStream}'s next pieces, by their turns. A job that is no longer needed keeps its
+ * bytes, in case a reader returns. See journal/read-scheduling.md.
+ */
+final class ReaderQueue extends JobQueue {
+  private static final Comparator<PieceJob> URGENCY_ORDER =
+      Comparator.<PieceJob>comparingLong(job -> job.neededMs)
+          .thenComparingLong(job -> job.turnMs)
+          .thenComparingInt(job -> job.piece);
+
+  private static final int MAX_SUSPENDED_JOB_COUNT = 8;
+
+  /** An awaited piece queues this long behind others before it gets a slot of its own. */
+  private static final int MAX_QUEUE_MS = 300;
+
+  /** A reader is starved after this many waits. One is normal while a player fills its buffer. */
+  private static final int MIN_STARVED_WAIT_COUNT = 2;
+
+  /**
+   * A starved reader is supplied at up to this multiple of the mean bitrate. It may only be filling
+   * its buffer, which cannot be told from a scene that needs the rate.
+   */
+  private static final int FILE_PEAK_FACTOR = 8;
+
+  /** The same for a rendition, whose peak packagers keep within twice its mean. */
+  private static final int RENDITION_PEAK_FACTOR = 2;
+
+  private final ReadStreams streams;
+  private final MemoryCache memory;
+  private final ObjLongConsumer<PieceJob> transferCanceller;
+  private final ParallelismProbe probe;
+  private final int peakFactor;
+
+  /** Oldest first. */
+  private final List<PieceJob> suspendedJobs = new ArrayList<>();
+
+  private int slotCount = 1;
+  private int starvedSlotCount;
+  private long updatedMs;
+
+  /** {@code transferCanceller} ends all transfers of a job, at the given time. */
+  ReaderQueue(
+      Title title,
+      List<Track> tracks,
+      PieceInventory inventory,
+      MemoryCache memory,
+      Downlink downlink,
+      ObjLongConsumer<PieceJob> transferCanceller) {
+    super(title, inventory, downlink);
+    this.memory = memory;
+    this.transferCanceller = transferCanceller;
+    streams = new ReadStreams(tracks, title.pieceBytes());
+    probe = new ParallelismProbe(downlink);
+    peakFactor = tracks.size() > 1 ? RENDITION_PEAK_FACTOR : FILE_PEAK_FACTOR;
+  }
+
+  ReadStream recordRead(long position, long nowMs) {
+    return streams.recordRead(position, this::isAwaited, nowMs);
+  }
+
+  /** A reader is blocked at {@code position}, whose piece is not held. */
+  void awaitPiece(long position, long nowMs) {
+    ReadStream stream = recordRead(position, nowMs);
+    stream.recordWait(nowMs);
+    PieceJob job = findJob(stream.piece);
+    job = job == null ? addJob(stream.piece, nowMs, nowMs) : job;
+    job.turnMs = Math.min(job.turnMs, nowMs);
+    job.neededMs = Math.min(job.neededMs, nowMs);
+  }
+
+  /** The last reader that was blocked on {@code job} has given up. */
+  void abandonJob(PieceJob job) {
+    job.neededMs = Long.MAX_VALUE;
+    job.firstAttemptMs = job.transfer == null ? Long.MAX_VALUE : job.latestAttemptMs;
+    streams.suspendStreamsAt(job.piece);
+  }
+
+  @Override
+  void recordSample(Downlink.Sample sample, long nowMs) {
+    probe.recordSample(sample, nowMs);
+  }
+
+  @Override
+  long updateJobs(boolean isSourceContended, long nowMs) {
+    updatedMs = nowMs;
+    List<ReadStream> active = streams.listActiveStreams();
+    inventory.pinPieces(title.id(), active.stream().mapToInt(stream -> stream.piece).toArray());
+    long nextMs = updateSlotCount(active, nowMs);
+    List<PieceJob> unneededJobs = new ArrayList<>(jobs);
+    boolean isReaderBlocked = unneededJobs.removeIf(PieceJob::isAwaited);
+    int capacity = memory.getCapacity() > 0 ? memory.getCapacity() : inventory.getCapacity();
+    for (ReadStream stream : active) {
+      int windowCount =
+          Math.min(
+              Numbers.ceilDiv(BufferPolicy.FULL_BUFFER_MS, stream.track.pieceDurationMs()),
+              capacity / 2 / active.size());
+      stream.endPiece =
+          Math.min(
+              stream.track.endPiece(), stream.piece + 1 + (stream.isSequential ? windowCount : 0));
+      long maxBufferMs = (long) windowCount * stream.track.pieceDurationMs();
+      nextMs =
+          Math.min(
+              nextMs, prefetchPieces(stream, unneededJobs, isSourceContended, maxBufferMs, nowMs));
+    }
+    for (PieceJob job : unneededJobs) {
+      // A healthy transfer may finish as long as it delays no reader.
+      if (isReaderBlocked || job.isWaiting()) {
+        suspendJob(job, nowMs);
+      }
+    }
+    jobs.sort(URGENCY_ORDER);
+    return nextMs;
+  }
+
+  /** An awaited piece takes the slot of a prefetch, which resumes later. */
+  @Override
+  boolean admitJob(PieceJob job, long nowMs) {
+    if (job.isAwaited()) {
+      for (int i = jobs.size() - 1; i >= 0 && downlink.getTransferCount() >= slotCount; i--) {
+        if (!jobs.get(i).isAwaited()) {
+          interruptJob(jobs.get(i), nowMs);
+        }
+      }
+      return downlink.getTransferCount() < slotCount;
+    }
+    PieceJob firstWaiting = findWaitingJob();
+    if (downlink.getTransferCount() < slotCount
+        && (firstWaiting == null || !firstWaiting.isAwaited())) {
+      return true;
+    }
+    // Time in the queue is no reason to ask a server directly.
+    job.turnMs = Math.max(job.turnMs, nowMs);
+    job.waitingSinceMs = nowMs;
+    return false;
+  }
+
+  @Override
+  void completeJob(PieceJob job, long nowMs) {
+    jobs.remove(job);
+    if (job.isAwaited()) {
+      streams.resumeStreamsAt(job.piece, nowMs);
+    }
+  }
+
+  @Override
+  int getSlotCount() {
+    return slotCount;
+  }
+
+  /** A reader that keeps its pace is about to ask for the piece beyond its window. */
+  @Override
+  int findNextPiece(long timeMs) {
+    PieceJob waiting = findWaitingJob();
+    if (waiting != null && (waiting.attemptCount > 0 || waiting.turnMs < timeMs)) {
+      return waiting.piece;
+    }
+    int nextPiece = -1;
+    long earliestMs = Long.MAX_VALUE;
+    for (ReadStream stream : streams.listActiveStreams()) {
+      long turnMs = stream.getTurnMs(stream.nextPiece);
+      boolean isExpected =
+          stream.nextPiece < stream.endPiece
+              ? turnMs < timeMs || (waiting == null && !jobs.isEmpty())
+              : turnMs < timeMs && turnMs > updatedMs - BufferPolicy.REFILL_MS;
+      if (isExpected && stream.nextPiece < stream.track.endPiece() && turnMs < earliestMs) {
+        nextPiece = stream.nextPiece;
+        earliestMs = turnMs;
+      }
+    }
+    // The leases outlast the final piece of a track, because the next read may be of another.
+    return nextPiece < 0 && waiting == null && !jobs.isEmpty() ? jobs.get(0).piece : nextPiece;
+  }
+
+  @Override
+  int countDuePieces(int firstPiece, long timeMs) {
+    int piece = isAwaited(firstPiece) ? firstPiece + 1 : firstPiece;
+    for (ReadStream stream : streams.listActiveStreams()) {
+      while (stream.piece < piece
+          && piece < stream.endPiece
+          && stream.getTurnMs(piece) < timeMs
+          && !isHeld(piece)) {
+        piece++;
+      }
+    }
+    return piece - firstPiece;
+  }
+
+  /** Returns when the count next changes by the passing of time. */
+  private long updateSlotCount(List<ReadStream> active, long nowMs) {
+    double piecesPerMs = 0;
+    double starvedPiecesPerMs = 0;
+    for (ReadStream stream : active) {
+      double rate = 1.0 / stream.track.pieceDurationMs();
+      piecesPerMs += stream.isSequential ? rate : 0;
+      starvedPiecesPerMs += stream.countRecentWaits(nowMs) >= MIN_STARVED_WAIT_COUNT ? rate : 0;
+    }
+    double intervalMs = 1 / piecesPerMs;
+    int meanCount =
+        downlink.isSerial(title.pieceBytes(), intervalMs)
+            ? 1
+            : countSlots(downlink.getSlotTimeMs(title.pieceBytes()), intervalMs);
+    int peakCount = probe.countTransfers(peakFactor * starvedPiecesPerMs * title.pieceBytes());
+    // It does not fall with each fast transfer, because every rise costs a list.
+    starvedSlotCount =
+        starvedPiecesPerMs == 0
+            ? 0
+            : Math.min(
+                Math.max(starvedSlotCount, peakCount), probe.findUsefulCount(meanCount, nowMs));
+    int awaitedCount = 0;
+    long nextMs = Long.MAX_VALUE;
+    for (PieceJob job : jobs) {
+      if (job.isAwaited() && (job.transfer != null || nowMs >= job.neededMs + MAX_QUEUE_MS)) {
+        awaitedCount++;
+      } else if (job.isAwaited()) {
+        nextMs = Math.min(nextMs, job.neededMs + MAX_QUEUE_MS);
+      }
+    }
+    awaitedCount = Math.min(awaitedCount, downlink.countTimelyTransfers(title.pieceBytes()));
+    slotCount =
+        Numbers.clamp(Math.max(starvedSlotCount, awaitedCount), meanCount, Limits.MAX_LIST_SIZE);
+    return nextMs;
+  }
+
+  /**
+   * Creates the stream's jobs, and takes them out of {@code unneededJobs}. Returns when the next is
+   * to be created.
+   */
+  private long prefetchPieces(
+      ReadStream stream,
+      List<PieceJob> unneededJobs,
+      boolean isSourceContended,
+      long maxBufferMs,
+      long nowMs) {
+    // One piece more than the slots keeps them busy when transfers end out of order.
+    int starvedEndPiece = stream.countRecentWaits(nowMs) > 0 ? stream.piece + slotCount + 2 : 0;
+    int jobCount = 0;
+    long nextMs = Long.MAX_VALUE;
+    int piece = findMissingPiece(stream.piece + 1);
+    for (; piece < stream.endPiece; piece = findMissingPiece(piece + 1), jobCount++) {
+      long turnMs = piece < starvedEndPiece ? nowMs : Math.max(nowMs, stream.getTurnMs(piece));
+      PieceJob job = findJob(piece);
+      if (job != null) {
+        unneededJobs.remove(job);
+        if (job.attemptCount == 0 && !job.isAwaited()) {
+          job.turnMs = turnMs > nowMs ? turnMs : Math.min(job.turnMs, nowMs);
+        }
+        continue;
+      }
+      // A prefetched piece that is not pinned could be evicted before its turn.
+      if (jobCount >= slotCount
+          || (memory.getCapacity() == 0 && !inventory.isPinned(title.id(), piece))) {
+        break;
+      }
+      long startMs = stream.bufferPolicy.findStartMs(turnMs, isSourceContended, maxBufferMs, nowMs);
+      if (nowMs < startMs) {
+        nextMs = startMs;
+        break;
+      }
+      addJob(piece, turnMs, nowMs);
+    }
+    stream.nextPiece = piece;
+    return nextMs;
+  }
+
+  private PieceJob addJob(int piece, long turnMs, long nowMs) {
+    PieceJob job = removeSuspendedJob(piece);
+    if (job == null) {
+      job = new PieceJob(piece, turnMs, nowMs);
+    }
+    job.turnMs = turnMs;
+    job.neededMs = Long.MAX_VALUE;
+    job.waitingSinceMs = nowMs;
+    jobs.add(job);
+    return job;
+  }
+
+  private @Nullable PieceJob removeSuspendedJob(int piece) {
+    for (int i = 0; i < suspendedJobs.size(); i++) {
+      if (suspendedJobs.get(i).piece == piece) {
+        return suspendedJobs.remove(i);
+      }
+    }
+    return null;
+  }
+
+  private void suspendJob(PieceJob job, long nowMs) {
+    interruptJob(job, nowMs);
+    jobs.remove(job);
+    if (job.offset > 0) {
+      suspendedJobs.add(job);
+      if (suspendedJobs.size() > MAX_SUSPENDED_JOB_COUNT) {
+        suspendedJobs.remove(0);
+      }
+    }
+  }
+
+  /** The job's deadline starts anew, because no source has caused the delay. */
+  private void interruptJob(PieceJob job, long nowMs) {
+    transferCanceller.accept(job, nowMs);
+    job.attemptCount = 0;
+    job.firstAttemptMs = Long.MAX_VALUE;
+    job.waitingSinceMs = nowMs;
+  }
+
+  private boolean isAwaited(int piece) {
+    PieceJob job = findJob(piece);
+    return job != null && job.isAwaited();
+  }
+
+  private boolean isHeld(int piece) {
+    return inventory.containsPiece(title.id(), piece) || memory.containsPiece(piece);
+  }
+
+  private int findMissingPiece(int firstPiece) {
+    int piece = inventory.findNextAbsent(title.id(), firstPiece);
+    while (memory.containsPiece(piece)) {
+      piece = inventory.findNextAbsent(title.id(), piece + 1);
+    }
+    return piece;
+  }
+}

@@ -1,0 +1,103 @@
+package com.sowatch.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.jimfs.Configuration;
+import com.google.common.jimfs.Jimfs;
+import com.sowatch.client.logic.PieceInventory;
+import com.sowatch.client.storage.PieceCache;
+import com.sowatch.client.storage.PieceCache.PieceId;
+import com.sowatch.protocol.content.Manifest;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.FileSystem;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A cache of 1 GB on a disk for ten pieces. */
+class CacheWriterTest implements PieceInventory.Listener {
+  private static final int PIECE_BYTES = 65_536;
+  private static final int PIECE_COUNT = 100;
+
+  @AutoClose
+  private final FileSystem disk =
+      Jimfs.newFileSystem(Configuration.unix().toBuilder().setMaxSize(11L * PIECE_BYTES).build());
+
+  private final byte[] bytes = new byte[PIECE_BYTES];
+  private final PieceInventory inventory = new PieceInventory(1);
+  private final CacheWriter writer =
+      new CacheWriter(
+          new PieceCache(disk.getPath("/cache")),
+          () -> {},
+          inventory,
+          1_000_000_000,
+          Runnable::run);
+  private final Manifest manifest;
+
+  CacheWriterTest() {
+    ByteBuffer hashes = ByteBuffer.allocate(32 * PIECE_COUNT);
+    IntStream.range(0, PIECE_COUNT)
+        .forEach(_ -> hashes.put(Manifest.hashBytes(ByteBuffer.wrap(bytes))));
+    manifest = Manifest.fromHashes((long) PIECE_BYTES * PIECE_COUNT, PIECE_BYTES, hashes.array());
+    inventory.setListener(this);
+    writer.replaceManifest(1, manifest).join();
+  }
+
+  @Test
+  void evictsBeforeTheDiskIsFull() {
+    assertThat(IntStream.range(0, PIECE_COUNT)).allMatch(this::storePiece);
+
+    assertThat(countHeldPieces()).isEqualTo(8);
+  }
+
+  @Test
+  void makesRoomWhenAnotherProgramFillsTheDisk() throws IOException {
+    IntStream.range(0, 6).forEach(this::storePiece);
+    Files.write(disk.getPath("/other"), new byte[4 * PIECE_BYTES]);
+
+    assertThat(storePiece(6)).isFalse();
+
+    assertThat(IntStream.range(7, 20)).allMatch(this::storePiece);
+    assertThat(countHeldPieces()).isEqualTo(4);
+  }
+
+  @Test
+  void growsWhenSpaceIsFreed() throws IOException {
+    Path other = Files.write(disk.getPath("/other"), new byte[5 * PIECE_BYTES]);
+    IntStream.range(0, 10).forEach(this::storePiece);
+    assertThat(countHeldPieces()).isEqualTo(3);
+
+    Files.delete(other);
+    IntStream.range(10, 20).forEach(this::storePiece);
+
+    assertThat(countHeldPieces()).isEqualTo(8);
+  }
+
+  @Override
+  public void onReportedPiecesChanged(int titleId) {}
+
+  @Override
+  public void onPieceEvicted(int titleId, int piece) {
+    writer.deleteIfUnused(new PieceId(titleId, piece));
+  }
+
+  private boolean storePiece(int piece) {
+    var id = new PieceId(1, piece);
+    CacheWriter.Result result = writer.verifyAndStore(id, manifest, bytes).join();
+    writer.applyResult(result);
+    if (result.isStored()) {
+      inventory.addPieces(1, piece, piece + 1);
+    }
+    writer.endStore(id);
+    return result.isStored();
+  }
+
+  private long countHeldPieces() {
+    return IntStream.range(0, PIECE_COUNT)
+        .filter(piece -> inventory.containsPiece(1, piece))
+        .count();
+  }
+}
