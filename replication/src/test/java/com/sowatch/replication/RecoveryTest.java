@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.replication.ReplicaStatus.Role;
+import com.sowatch.replication.raft.RaftReplicas;
 import java.io.IOException;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -146,6 +147,68 @@ class RecoveryTest extends ClusterFixture {
 
     cluster.commitEntries(10);
     cluster.waitForConvergence(2, 4, 5);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void replicaRecoversBesideDeadOneThatWasFenced(Disk disk) throws Exception {
+    commitAndBackUpNode2();
+    cluster.stopNodes(3);
+    cluster.runOnLeader(leader -> leader.changeMembers(Set.of(1, 2), WAIT_TIMEOUT));
+    cluster.commitEntries(100);
+    cluster.stopNodes(2);
+    replaceDisk(2, disk);
+
+    cluster.startNodes(2);
+
+    cluster.commitEntries(10);
+    cluster.waitForConvergence(1, 2);
+    cluster.startNodes(3);
+    cluster.runOnLeader(leader -> leader.changeMembers(Set.of(1, 2, 3), WAIT_TIMEOUT));
+    cluster.waitForConvergence(1, 2, 3);
+  }
+
+  @Test
+  void fencedReplicaAndOldDiskElectNobody() throws Exception {
+    commitAndBackUpNode2();
+    cluster.blockTraffic(3, 1);
+    cluster.blockTraffic(3, 2);
+    cluster.runOnLeader(leader -> leader.changeMembers(Set.of(1, 2), WAIT_TIMEOUT));
+    cluster.commitEntries(100);
+    cluster.stopNodes(1, 2);
+    cluster.restoreDisk(2);
+    cluster.unblockTraffic();
+
+    cluster.startNodes(2);
+    cluster.assertNoLeaderIsElected();
+
+    cluster.startNodes(1);
+    cluster.commitEntries(1);
+    cluster.waitForConvergence(1, 2);
+  }
+
+  @Test
+  void uncommittedRemovalByIsolatedLeaderExcusesNoMember() throws Exception {
+    commitAndBackUpNode2();
+    cluster.moveLeadership(1);
+    cluster.blockTraffic(1, 2);
+    cluster.blockTraffic(1, 3);
+    RaftReplicas.changeMembersUnchecked(cluster.getNode(1).replica(), Set.of(1, 2));
+    assertThat(cluster.getStatus(1).memberIds()).containsExactly(1, 2);
+    cluster.waitUntil("node 1 steps down", () -> cluster.getStatus(1).role() != Role.LEADER);
+    cluster.commitEntries(100);
+    cluster.stopNodes(2, 3);
+    cluster.restoreDisk(2);
+    cluster.unblockTraffic();
+
+    // Only node 3 has the last 100 entries, and the best log that node 2 can see removes it.
+    cluster.startNodes(2);
+    cluster.assertNoLeaderIsElected();
+    assertThat(cluster.getStatus(2).detail()).contains("waiting for members [3]");
+
+    cluster.startNodes(3);
+    cluster.commitEntries(1);
+    cluster.waitForConvergence(1, 2, 3);
   }
 
   /** Leaves 100 entries on all nodes and in a copy of node 2's disk, with node 1 leading. */

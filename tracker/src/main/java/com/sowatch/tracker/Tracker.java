@@ -3,6 +3,7 @@ package com.sowatch.tracker;
 import static java.util.Objects.requireNonNull;
 
 import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.AdminSettings;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Endpoint;
@@ -91,7 +92,12 @@ public final class Tracker implements AutoCloseable {
     ControlPlane plane = addPart(new ControlPlane(config.createControlSettings(), host, dataPlane));
     control = plane;
     plane.reportKeyIds(keys.listKeyIds());
-    MapService maps = openMaps(plane, dataPlane);
+    AdminSettings adminSettings = config.admin().createClientSettings();
+    AdminClient adminClient = addPart(new AdminClient(adminSettings, keys::issueOwnCredential));
+    MapService maps = openMaps(plane, dataPlane, adminClient);
+    var certificateCheck =
+        new CertificateCheck(
+            adminClient, adminSettings.urls().getFirst(), plane::reportCertificateProblem);
     plane.start();
 
     startExchangeListener(dataPlane.createExchangeHandler(host.getMessenger()));
@@ -108,6 +114,7 @@ public final class Tracker implements AutoCloseable {
     addPart(maps).start(http);
     adminRoutes = http.listRoutes();
     http.start();
+    addPart(new RepeatingTask("certificate", Duration.ofSeconds(5), certificateCheck)).start();
 
     RepeatingTask.Step reloadKeys =
         () -> {
@@ -127,11 +134,12 @@ public final class Tracker implements AutoCloseable {
         admin.address());
   }
 
-  private MapService openMaps(ControlPlane plane, DataPlane dataPlane) throws IOException {
+  private MapService openMaps(ControlPlane plane, DataPlane dataPlane, AdminClient client)
+      throws IOException {
     return new MapService(
         config.dataDirectory().resolve("maps"),
         new ControlMapCluster(plane),
-        addPart(new AdminClient(config.admin().createClientSettings(), keys::issueOwnCredential)),
+        client,
         topology -> {
           dataPlane.setTopology(topology);
           plane.reportMapVersion(topology.getVersion());

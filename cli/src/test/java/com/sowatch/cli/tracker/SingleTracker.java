@@ -1,6 +1,7 @@
 package com.sowatch.cli.tracker;
 
 import static com.sowatch.cli.CommandRunner.runLocal;
+import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
@@ -10,8 +11,11 @@ import com.sowatch.lab.launcher.PortBlock;
 import com.sowatch.tracker.Tracker;
 import com.sowatch.tracker.TrackerConfig;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 
 /** A cluster of one tracker in this process, set up with the commands that an operator uses. */
 final class SingleTracker implements AutoCloseable {
@@ -23,6 +27,13 @@ final class SingleTracker implements AutoCloseable {
   private final PortBlock ports = PortBlock.reserve();
 
   SingleTracker(Path directory, boolean usesTls) throws Exception {
+    this(directory, usesTls, "127.0.0.1");
+    await().atMost(Duration.ofSeconds(90)).until(() -> runner.tryCommand("status").status() == 0);
+  }
+
+  /** Advertises {@code adminHost} to other trackers, and does not wait until it is ready. */
+  SingleTracker(Path directory, boolean usesTls, String adminHost) throws Exception {
+    String scheme = usesTls ? "https://" : "http://";
     this.directory = directory;
     Path credentialFile = directory.resolve("operator.credential");
     runLocal("keys", "generate", "--key-file", getKeyFile());
@@ -49,20 +60,22 @@ final class SingleTracker implements AutoCloseable {
             admin:
               address: %3$s
               tls: %4$s
+              url: %5$s
             """
                 .formatted(
                     ports.getAddress(0),
                     ports.getAddress(2),
                     ports.getAddress(1),
-                    usesTls ? "{certificate_file: tls.pem, key_file: tls.key}" : "null"));
+                    usesTls ? "{certificate_file: tls.pem, key_file: tls.key}" : "null",
+                    scheme + adminHost + ":" + ports.getAddress(1).port()));
     var config = ConfigLoader.loadConfig(configFile, TrackerConfig.ROLE, TrackerConfig.class);
     tracker = Tracker.start(config);
-    settings = config.admin().createClientSettings();
+    settings =
+        new AdminSettings(
+            List.of(URI.create(scheme + ports.getAddress(1))),
+            config.admin().createClientSettings().trustFile());
     client = createClient(Files.readString(credentialFile));
     runner = new CommandRunner(settings.urls(), credentialFile, settings.trustFile());
-    while (runner.tryCommand("status").status() != 0) {
-      Thread.sleep(50);
-    }
   }
 
   Path getKeyFile() {

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration CREDENTIAL_VALIDITY = Duration.ofDays(365);
 
   private final Settings settings;
+  private final IntFunction<Map<String, Object>> extraConfig;
   private final KeyRing keyRing = KeyRing.generate();
   private final List<LocalTracker> trackers = new CopyOnWriteArrayList<>();
   private final List<PortBlock> portBlocks = new CopyOnWriteArrayList<>();
@@ -74,7 +76,8 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private LocalCluster(Settings settings) {
+  private LocalCluster(Settings settings, IntFunction<Map<String, Object>> extraConfig) {
+    this.extraConfig = extraConfig;
     this.settings = settings;
     credential =
         keyRing
@@ -84,7 +87,13 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts the trackers, and waits as {@link #waitUntilReady} does. */
   public static LocalCluster start(Settings settings) throws IOException, InterruptedException {
-    var cluster = new LocalCluster(settings);
+    return start(settings, _ -> Map.of());
+  }
+
+  /** {@code extraConfig} returns further keys for the configuration file of a node id. */
+  public static LocalCluster start(Settings settings, IntFunction<Map<String, Object>> extraConfig)
+      throws IOException, InterruptedException {
+    var cluster = new LocalCluster(settings, extraConfig);
     try {
       cluster.startFounders();
       cluster.waitUntilReady();
@@ -234,6 +243,7 @@ public final class LocalCluster implements AutoCloseable {
     values.put("datagram_address", ports.getAddress(3));
     values.put("shard_count", settings.shardCount);
     values.put("admission_limit", settings.admissionLimit);
+    values.putAll(extraConfig.apply(nodeId));
     Path configFile = Files.createDirectories(directory).resolve("tracker.yaml");
     Files.writeString(configFile, ConfigLoader.formatYaml(Json.MAPPER.valueToTree(values)));
     var tracker = new LocalTracker(configFile, settings.jvmOptions);

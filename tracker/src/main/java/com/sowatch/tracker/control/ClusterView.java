@@ -118,16 +118,32 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
     for (Placement group : layout.getShards()) {
       int leaderId = findLeaderId(group);
       NodeReport.LedShard sample = samples.get(shards.size());
+      List<Integer> followerIds =
+          findAvailableVoterIds(group).stream()
+              .filter(id -> id != leaderId && !isMapStale(id))
+              .toList();
+      List<Integer> fastIds =
+          followerIds.stream().filter(id -> getLoad(id).overloadCost() == 0).toList();
       shards.add(
           new SuccessorPlanner.Shard(
               leaderId,
-              findAvailableVoterIds(group).stream()
-                  .filter(id -> id != leaderId && !isMapStale(id))
-                  .toList(),
+              fastIds.isEmpty() ? followerIds : fastIds,
               layout.getSuccessorId(shards.size()),
               Math.max(MIN_VIEWER_COUNT, sample == null ? 0 : sample.load().viewerCount())));
     }
     return SuccessorPlanner.planSuccessors(shards, layout.getZones());
+  }
+
+  /** Returns the eligible leaders whose serving thread can take the group's load. */
+  List<Integer> findTargetIds(Placement group) {
+    return findEligibleLeaderIds(group).stream()
+        .filter(nodeId -> group.isControlGroup() || LoadPlanner.hasCapacity(this, group, nodeId))
+        .toList();
+  }
+
+  NodeLoad getLoad(int nodeId) {
+    NodeReport report = reports.get(nodeId);
+    return report == null ? NodeLoad.IDLE : report.load();
   }
 
   boolean isMapStale(int nodeId) {

@@ -38,6 +38,7 @@ public final class ControlPlane implements AutoCloseable {
   private final LocalReplicas replicas;
   private final NodeReporter reporter;
   private final Controller controller;
+  private final NodeAnnouncer announcer;
   private final List<RepeatingTask> tasks;
   private long appliedRevision = -1;
   private volatile @Nullable RoutingTable routing;
@@ -54,6 +55,7 @@ public final class ControlPlane implements AutoCloseable {
     replicas = new LocalReplicas(getNodeId(), host, dataPlane, store.getServer(), rpc);
     reporter = new NodeReporter(settings.self(), host, dataPlane, store, layout, rpc);
     controller = new Controller(settings, store.getServer(), layout, reporter, rpc);
+    announcer = new NodeAnnouncer(settings.self(), layout, rpc);
     var reconciler = new RepeatingTask("reconciler", STEP_INTERVAL, this::applyState);
     store.addListener(reconciler::wakeUp);
     tasks =
@@ -61,6 +63,7 @@ public final class ControlPlane implements AutoCloseable {
             reconciler,
             new RepeatingTask("controller", STEP_INTERVAL, controller::runStep),
             new RepeatingTask("registration", Duration.ofMillis(500), this::registerNode),
+            new RepeatingTask("announcer", Duration.ofMillis(500), announcer::announceNode),
             new RepeatingTask("load-sampler", Duration.ofSeconds(1), reporter::sampleShards));
   }
 
@@ -96,10 +99,10 @@ public final class ControlPlane implements AutoCloseable {
     return current == null ? createRouting(layout.getRevision()) : current;
   }
 
-  /** Returns the replication address that the layout has for a node, or null. */
+  /** Returns the replication address of a node, from the layout or the node itself, or null. */
   public @Nullable Endpoint findAddress(int nodeId) {
     TrackerNode node = layout.hasValue() ? layout.getValue().nodes().get(nodeId) : null;
-    return node == null ? null : node.replicationAddress();
+    return node == null ? announcer.findAddress(nodeId) : node.replicationAddress();
   }
 
   /** Returns the best known leader of a shard, or {@link Replica#NO_LEADER}. */
@@ -176,6 +179,7 @@ public final class ControlPlane implements AutoCloseable {
       nodeIds.addAll(layout.getValue().getGroup(Layout.CONTROL_GROUP_ID).getHostIds());
       nodeIds.addAll(layout.getValue().getMemberIds());
     }
+    nodeIds.addAll(announcer.getAnnouncedIds());
     nodeIds.addAll(settings.seeds().keySet());
     return List.copyOf(nodeIds);
   }

@@ -54,14 +54,14 @@ final class ControlServer {
     rpc.registerHandler(COMMIT, this::handleCommit);
   }
 
-  Replica startReplica(ReplicationHost host, Set<Integer> founderIds) {
+  synchronized Replica startReplica(ReplicationHost host, Set<Integer> founderIds) {
     var machine = new ControlMachine(this::signalChange);
     Replica replica = host.startGroup(Layout.CONTROL_GROUP_ID, founderIds, machine);
     voter = new Voter(machine, replica, 0);
     return replica;
   }
 
-  void removeReplica(ReplicationHost host) throws IOException {
+  synchronized void removeReplica(ReplicationHost host) throws IOException {
     voter = null;
     host.removeGroup(Layout.CONTROL_GROUP_ID);
   }
@@ -102,7 +102,11 @@ final class ControlServer {
         NodeRpc.awaitResult(current.machine.proposePage(current.replica, term, page));
       }
     }
-    voter = new Voter(current.machine, current.replica, term);
+    synchronized (this) {
+      if (current.equals(voter)) { // The replica may have been restarted meanwhile.
+        voter = new Voter(current.machine, current.replica, term);
+      }
+    }
   }
 
   private FetchResponse handleFetch(FetchRequest request) throws InterruptedException {

@@ -13,7 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Chooses leadership transfers: off nodes that must not lead, then toward equal counts. */
+/**
+ * Chooses leadership transfers: off nodes that must not lead, toward equal counts, off overloaded
+ * threads, then toward distinct followers. See journal/placement.md.
+ */
 final class LeaderPlanner {
   private final ClusterView view;
   private final Map<Placement, Integer> leaderIds = new LinkedHashMap<>();
@@ -30,8 +33,9 @@ final class LeaderPlanner {
     if (!transfers.isEmpty()) {
       return transfers.entrySet().stream().map(each -> Map.ofEntries(each)).toList();
     }
-    Map<Placement, Integer> swap = SwapPlanner.planSwap(view);
-    return swap.isEmpty() ? List.of() : List.of(swap);
+    Map<Placement, Integer> move = LoadPlanner.planTransfer(view);
+    move = move.isEmpty() ? SwapPlanner.planSwap(view) : move;
+    return move.isEmpty() ? List.of() : List.of(move);
   }
 
   /** Returns the new leader of each group whose leadership should move. */
@@ -49,7 +53,10 @@ final class LeaderPlanner {
 
   private void assignLeader(Placement group) {
     int leaderId = view.findLeaderId(group);
-    List<Integer> candidateIds = view.findEligibleLeaderIds(group);
+    List<Integer> candidateIds = view.findTargetIds(group);
+    if (candidateIds.isEmpty()) {
+      candidateIds = view.findEligibleLeaderIds(group);
+    }
     if (leaderId == Replica.NO_LEADER || candidateIds.isEmpty()) {
       return;
     }

@@ -4,6 +4,7 @@ import com.sowatch.core.ShardStatistics;
 import com.sowatch.core.routing.ShardLoad;
 import com.sowatch.replication.ReplicaStatus;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What a tracker says about itself.
@@ -23,7 +24,12 @@ public record NodeReport(
     boolean isMapStale,
     List<Integer> keyIds,
     List<ReplicaStatus> replicas,
-    List<LedShard> shards) {
+    List<LedShard> shards,
+    NodeLoad load) {
+  public NodeReport {
+    load = Objects.requireNonNullElse(load, NodeLoad.IDLE); // Release 0.1 sends none.
+  }
+
   /** The last second of a shard. */
   public record LedShard(ShardLoad load, ShardStatistics statistics) {}
 }

@@ -3,6 +3,7 @@ package com.sowatch.tracker.control;
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicaStatus;
 import com.sowatch.replication.ReplicationHost;
+import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.tracker.shard.DataPlane;
 import java.time.Duration;
 import java.util.Collection;
@@ -22,6 +23,8 @@ final class NodeReporter {
   private final ControlStore store;
   private final Setting<Layout> layout;
   private final NodeRpc rpc;
+  private final LoadHistory loadHistory = new LoadHistory();
+  private volatile NodeLoad load = NodeLoad.IDLE;
   private volatile List<NodeReport.LedShard> ledShards = List.of();
   private volatile List<Integer> leaderHints = List.of();
   volatile long mapVersion;
@@ -72,6 +75,7 @@ final class NodeReporter {
 
   /** Takes the load of the shards that this node leads. Call once a second. */
   void sampleShards() {
+    load = loadHistory.addSamples(dataPlane.getLoads(), MonotonicClock.readMs());
     List<CompletableFuture<Optional<NodeReport.LedShard>>> samples =
         dataPlane.getLedShardIds().stream()
             .map(shardId ->
@@ -96,7 +100,8 @@ final class NodeReporter {
         !mapProblem.isEmpty(),
         keyIds,
         replicas,
-        ledShards);
+        ledShards,
+        load);
   }
 
   private String findProblem(List<ReplicaStatus> replicas) {

@@ -23,7 +23,7 @@ final class SwapPlanner {
       return Map.of();
     }
     List<Integer> leaderIds = new ArrayList<>(view.findShardLeaderIds());
-    List<List<Integer>> targetIds = shards.stream().map(view::findEligibleLeaderIds).toList();
+    List<List<Integer>> targetIds = shards.stream().map(view::findTargetIds).toList();
     long minCost = computeCost(view.layout(), leaderIds);
     Map<Placement, Integer> bestSwap = Map.of();
     for (int first = 0; first < shards.size(); first++) {

@@ -57,6 +57,11 @@ public record ControlMapCluster(ControlPlane plane) implements MapCluster {
     });
   }
 
+  @Override
+  public void reportProblem(String problem) {
+    plane.reportMapProblem(problem);
+  }
+
   private <T> T runTransaction(Function<ControlStore.Draft, T> body) throws IOException {
     try {
       T result = plane.getStore().runTransaction(body);

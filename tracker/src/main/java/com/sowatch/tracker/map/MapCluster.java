@@ -24,4 +24,7 @@ public interface MapCluster {
   /** Null stands for an absent key. After an exception, the outcome is unknown. */
   boolean compareAndSet(String key, @Nullable String expected, @Nullable String value)
       throws IOException;
+
+  /** Says why this tracker lacks the committed map version; empty once it has that version. */
+  void reportProblem(String problem);
 }

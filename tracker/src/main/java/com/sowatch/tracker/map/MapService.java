@@ -65,6 +65,7 @@ public final class MapService implements AutoCloseable {
         .addRoutes(http, new HandlerPool(executor, 16), new HandlerPool(executor, 16));
     repeatTask("activation", 20, synchronizer::activateHead);
     repeatTask("catch-up", 100, synchronizer::fetchUpdates);
+    repeatTask("health", 100, synchronizer::reportHealth);
     repeatTask("subscriptions", 200, this::updateFollowers);
     repeatTask("compaction", 2_000, () -> store.compactHistory(replica.getActive()));
   }

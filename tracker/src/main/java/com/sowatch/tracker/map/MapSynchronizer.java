@@ -21,12 +21,20 @@ final class MapSynchronizer {
   /** A fetch would duplicate the candidate that is arriving, unless its sender has died. */
   private static final long STAGING_PROBE_INTERVAL_NS = Duration.ofSeconds(6).toNanos();
 
+  /** A tracker that was not among the first to stage a full-size map needs about this long. */
+  private static final long MAX_LAG_NS = Duration.ofSeconds(5).toNanos();
+
   private final MapReplica replica;
   private final CandidateReceiver receiver;
   private final MapCluster cluster;
   private final ReplicaClient peerClient;
   private volatile boolean hasCaughtUp;
   private long lastProbeNs = System.nanoTime() - PROBE_INTERVAL_NS;
+  private volatile String lastFailure = "";
+
+  // Confined to the thread that calls reportHealth.
+  private long awaitedVersion;
+  private long awaitedDeadlineNs;
 
   MapSynchronizer(
       MapReplica replica,
@@ -88,6 +96,25 @@ final class MapSynchronizer {
       }
     } catch (IOException e) {
       LOG.debug("Cannot fetch a map update from {}: {}", peer, e.toString());
+      if (isHeadMissing) {
+        lastFailure = " (" + peer + ": " + e + ")";
+      }
     }
+  }
+
+  /** Reports a committed version that stays missing. */
+  void reportHealth() {
+    long headVersion = VersionInfo.parseVersion(readLocalHead());
+    long activeVersion = replica.getActive().getVersion();
+    long nowNs = System.nanoTime();
+    if (activeVersion >= awaitedVersion) {
+      awaitedDeadlineNs = nowNs + MAX_LAG_NS;
+      awaitedVersion = headVersion;
+      lastFailure = "";
+    }
+    cluster.reportProblem(
+        activeVersion < awaitedVersion && nowNs - awaitedDeadlineNs >= 0
+            ? "has map version %d of %d%s".formatted(activeVersion, headVersion, lastFailure)
+            : "");
   }
 }

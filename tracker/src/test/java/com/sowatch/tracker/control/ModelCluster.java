@@ -29,6 +29,8 @@ abstract class ModelCluster {
   final Map<Integer, Integer> viewerCounts = new HashMap<>();
   final Map<String, List<Integer>> voterIds = new HashMap<>();
   final Set<Integer> staleMapIds = new HashSet<>();
+  final Map<Integer, NodeLoad> loads = new HashMap<>();
+  double joinsPerSecond;
   boolean hasSamples = true;
   Layout layout;
 
@@ -108,7 +110,8 @@ abstract class ModelCluster {
               staleMapIds.contains(node.id()),
               List.of(),
               replicas,
-              hasSamples ? createSamples() : List.of()));
+              hasSamples ? createSamples() : List.of(),
+              loads.getOrDefault(node.id(), NodeLoad.IDLE)));
     }
     reports.keySet().removeAll(deadIds);
     return new ClusterView(layout, reports);
@@ -137,7 +140,8 @@ abstract class ModelCluster {
     return IntStream.range(0, layout.getShards().size())
         .mapToObj(shardId ->
             new NodeReport.LedShard(
-                new ShardLoad(shardId, viewerCounts.getOrDefault(shardId, 0), 0, List.of()),
+                new ShardLoad(
+                    shardId, viewerCounts.getOrDefault(shardId, 0), joinsPerSecond, List.of()),
                 new ShardStatistics(10_000, 0, 0, 1)))
         .toList();
   }

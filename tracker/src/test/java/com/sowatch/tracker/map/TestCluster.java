@@ -154,6 +154,9 @@ final class TestCluster implements AutoCloseable {
     }
 
     @Override
+    public void reportProblem(String problem) {}
+
+    @Override
     public boolean isControlLeader() {
       return index == leaderIndex;
     }

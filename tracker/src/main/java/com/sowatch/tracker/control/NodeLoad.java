@@ -1,0 +1,47 @@
+package com.sowatch.tracker.control;
+
+import com.sowatch.core.runtime.ThreadLoad;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * A node's load over the last seconds. A cost is a thread's utilization for each exchange a second.
+ *
+ * @param threads the mean load of each serving thread
+ * @param overloadedIndexes the threads that were overloaded throughout
+ * @param overloadCost the cost in the node's last overload; 0 if that is no longer relevant
+ */
+public record NodeLoad(
+    List<ThreadLoad> threads, List<Integer> overloadedIndexes, double overloadCost) {
+  static final NodeLoad IDLE = new NodeLoad(List.of(ThreadLoad.IDLE), List.of(), 0);
+
+  static double sumRates(ThreadLoad thread) {
+    return thread.exchangesPerSecondByShardId().values().stream().mapToDouble(rate -> rate).sum();
+  }
+
+  /** Returns 0 for a thread without exchanges. */
+  static double computeCost(ThreadLoad thread) {
+    double rate = sumRates(thread);
+    return rate == 0 ? 0 : thread.utilization() / rate;
+  }
+
+  ThreadLoad getThread(int shardId) {
+    return threads.get(shardId % threads.size());
+  }
+
+  ThreadLoad findBusiestThread() {
+    return threads.stream().max(Comparator.comparingDouble(ThreadLoad::utilization)).orElseThrow();
+  }
+
+  boolean isOverloaded(int shardId) {
+    return overloadedIndexes.contains(shardId % threads.size());
+  }
+
+  double getRate(int shardId) {
+    return getThread(shardId).exchangesPerSecondByShardId().getOrDefault(shardId, 0.0);
+  }
+
+  double sumRates() {
+    return threads.stream().mapToDouble(NodeLoad::sumRates).sum();
+  }
+}

@@ -1,0 +1,149 @@
+package com.sowatch.tracker.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.core.runtime.ThreadLoad;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Closes the loop from the nodes' samples over the planners and the pacer back to the load. */
+class LoadPlacementTest extends ModelCluster {
+  private static final int THREAD_COUNT = 7;
+  private static final double RATE = 20_000;
+
+  private final Map<Integer, LoadHistory> histories = new HashMap<>();
+  private final Map<Integer, Double> slowdowns = new HashMap<>();
+  private final Random noise = new Random(1);
+  private double shardUtilization = 0.3;
+  private double maxUtilization;
+  private int nowSeconds;
+
+  @Test
+  void slowNodeLosesItsShardsAndIsRetriedAtGrowingIntervals() {
+    startCluster(3, 6);
+    slowdowns.put(1, 3.0);
+
+    assertThat(runCluster(60)).hasSize(2);
+    assertThat(createView().findShardLeaderIds()).doesNotContain(1);
+    assertThat(createView().planSuccessors()).doesNotContain(1);
+    assertThat(maxUtilization).isLessThan(0.4);
+    assertThat(runCluster(500)).isEmpty();
+
+    // The retries come after 10 and 20 minutes, and the third after 40; each moves two shards there
+    // and back.
+    assertThat(runCluster(2_400)).hasSize(2 * 4);
+  }
+
+  @Test
+  void nodeThatIsFastAgainGetsItsShardsBack() {
+    startCluster(3, 6);
+    slowdowns.put(1, 3.0);
+    runCluster(60);
+    slowdowns.clear();
+
+    assertThat(runCluster(700)).hasSize(2);
+    assertThat(Collections.frequency(createView().findShardLeaderIds(), 1)).isEqualTo(2);
+  }
+
+  @Test
+  void shardsThatOverloadOneThreadAreSeparated() {
+    foundCluster(3, 9);
+    IntStream.range(0, 9)
+        .forEach(id -> leaderIds.put("shard-" + id, id == 7 ? 0 : (id + id / 6) % 3));
+    leaderIds.put("shard-8", 2);
+    assertThat(createView().findShardLeaderIds()).containsExactly(0, 1, 2, 0, 1, 2, 1, 0, 2);
+    shardUtilization = 0.45;
+
+    runCluster(60);
+
+    assertThat(maxUtilization).isLessThan(0.5);
+    assertThat(runCluster(700)).isEmpty();
+    assertSpreadIsAtMostOne(id -> Collections.frequency(createView().findShardLeaderIds(), id));
+  }
+
+  @Test
+  void nothingMovesWhenEveryNodeIsOverloaded() {
+    startCluster(3, 6);
+    shardUtilization = 0.9;
+
+    assertThat(runCluster(120)).isEmpty();
+  }
+
+  @Test
+  void briefOverloadMovesNothing() {
+    startCluster(3, 6);
+    slowdowns.put(1, 3.0);
+    assertThat(runCluster(LoadHistory.WINDOW_SAMPLE_COUNT - 1)).isEmpty();
+    slowdowns.clear();
+
+    assertThat(runCluster(60)).isEmpty();
+  }
+
+  @Test
+  void crowdOfJoinsMovesNothing() {
+    startCluster(3, 6);
+    slowdowns.put(1, 3.0);
+    joinsPerSecond = 0.1 * RATE;
+
+    assertThat(runCluster(60)).isEmpty();
+  }
+
+  @Test
+  void overloadMovesNothingDuringFailover() {
+    startCluster(4, 8);
+    slowdowns.put(1, 3.0);
+    deadIds.add(0);
+
+    assertThat(runCluster(TransferPacer.STABLE_PERIOD_MS / 1_000)).isEmpty();
+    assertThat(runCluster(60)).isNotEmpty();
+  }
+
+  private void startCluster(int nodeCount, int shardCount) {
+    foundCluster(nodeCount, shardCount);
+    runCluster(120);
+    assertThat(createView().isBalanced()).isTrue();
+  }
+
+  /** Returns the shards that moved. */
+  private List<Placement> runCluster(int durationSeconds) {
+    List<Placement> movedGroups = new ArrayList<>();
+    for (int step = 0; step < durationSeconds; step++) {
+      long nowMs = 1_000L * nowSeconds++;
+      List<Integer> shardLeaderIds = createView().findShardLeaderIds();
+      maxUtilization = 0;
+      for (int nodeId : layout.getMemberIds()) {
+        List<ThreadLoad> samples =
+            IntStream.range(0, THREAD_COUNT)
+                .mapToObj(index -> sampleThread(nodeId, index, shardLeaderIds))
+                .toList();
+        loads.put(
+            nodeId,
+            histories.computeIfAbsent(nodeId, _ -> new LoadHistory()).addSamples(samples, nowMs));
+      }
+      movedGroups.addAll(runPacer(nowMs).keySet());
+    }
+    return movedGroups;
+  }
+
+  private ThreadLoad sampleThread(int nodeId, int threadIndex, List<Integer> shardLeaderIds) {
+    Map<Integer, Double> rates = new HashMap<>();
+    for (int shardId = threadIndex; shardId < shardLeaderIds.size(); shardId += THREAD_COUNT) {
+      if (shardLeaderIds.get(shardId) == nodeId) {
+        rates.put(shardId, RATE * noise.nextDouble(0.95, 1.05));
+      }
+    }
+    double utilization =
+        rates.size()
+            * shardUtilization
+            * slowdowns.getOrDefault(nodeId, 1.0)
+            * noise.nextDouble(0.95, 1.05);
+    maxUtilization = Math.max(maxUtilization, utilization);
+    return new ThreadLoad(utilization, rates);
+  }
+}
