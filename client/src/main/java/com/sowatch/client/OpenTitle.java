@@ -81,7 +81,8 @@ public final class OpenTitle implements AutoCloseable {
     return grant;
   }
 
-  Manifest getManifest() {
+  /** Returns the verified manifest, which has the file index of an HLS or DASH title. */
+  public Manifest getManifest() {
     return manifest;
   }
 

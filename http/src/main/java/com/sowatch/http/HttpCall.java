@@ -62,6 +62,11 @@ public final class HttpCall {
     return request.method().name();
   }
 
+  /** Returns the path and query as the client sent them. */
+  public String getRequestTarget() {
+    return request.uri();
+  }
+
   /** Returns a request header, with the values of several lines joined by commas, or null. */
   public @Nullable String findRequestHeader(String name) {
     List<String> values = request.headers().getAll(name);
@@ -94,6 +99,11 @@ public final class HttpCall {
 
   public void setResponseHeader(String name, String value) {
     responseHeaders.set(name, value);
+  }
+
+  /** Adds a line to a header that may have several. */
+  public void addResponseHeader(String name, String value) {
+    responseHeaders.add(name, value);
   }
 
   /** Returns the stream for the body that {@link #sendHeaders} has announced. */

@@ -55,6 +55,18 @@ public final class HttpService implements AutoCloseable {
   public interface CredentialVerifier {
     /** Returns the role of a valid, unexpired credential, else null. */
     @Nullable Role verifyCredential(String credential);
+
+    /** Returns the role of the call's sender, or throws 401. */
+    default Role authenticateCall(HttpCall call) throws HttpError {
+      String credential = call.findBearerCredential();
+      Role role = credential == null ? null : verifyCredential(credential);
+      if (role == null) {
+        call.setResponseHeader("WWW-Authenticate", "Bearer");
+        throw new HttpError(
+            401, "the credential is missing, expired or not from this cluster's keys");
+      }
+      return role;
+    }
   }
 
   /**
@@ -62,8 +74,10 @@ public final class HttpService implements AutoCloseable {
    *
    * @param timeout the longest wait for the TLS handshake and a request's headers together, and for
    *     each 64 KiB of a body in either direction
+   * @param sendBufferBytes of each socket; null lets the kernel size it
    */
-  public record ClientLimits(Duration timeout, int maxConnectionCount) {
+  public record ClientLimits(
+      Duration timeout, int maxConnectionCount, @Nullable Integer sendBufferBytes) {
     private static final int MAX_CONNECTION_COUNT = 32_768;
 
     /** A listener leaves three quarters of the process's file descriptors to its other parts. */
@@ -73,7 +87,9 @@ public final class HttpService implements AutoCloseable {
               ? unix.getMaxFileDescriptorCount()
               : Long.MAX_VALUE;
       return new ClientLimits(
-          IdleWatchdog.DEFAULT_TIMEOUT, Math.clamp(descriptorCount / 4, 1, MAX_CONNECTION_COUNT));
+          IdleWatchdog.DEFAULT_TIMEOUT,
+          Math.clamp(descriptorCount / 4, 1, MAX_CONNECTION_COUNT),
+          null);
     }
   }
 
@@ -115,6 +131,7 @@ public final class HttpService implements AutoCloseable {
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             .option(ChannelOption.AUTO_READ, false)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childOption(ChannelOption.SO_SNDBUF, limits.sendBufferBytes())
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override

@@ -134,13 +134,7 @@ final class Router {
     if (access == Access.PUBLIC) {
       return;
     }
-    String credential = call.findBearerCredential();
-    Role role = credential == null ? null : verifier.verifyCredential(credential);
-    if (role == null) {
-      call.setResponseHeader("WWW-Authenticate", "Bearer");
-      throw new HttpError(
-          401, "the credential is missing, expired or not from this cluster's keys");
-    }
+    Role role = verifier.authenticateCall(call);
     if (!access.allowsRole(role)) {
       throw new HttpError(403, "the credential has the role " + role + "; expected " + access);
     }

@@ -235,7 +235,8 @@ class SlowClientTest {
   private void startService(@Nullable TlsFiles tls, Duration timeout) throws IOException {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     service =
-        new HttpService(address, tls, _ -> null, new ClientLimits(timeout, MAX_CONNECTION_COUNT));
+        new HttpService(
+            address, tls, _ -> null, new ClientLimits(timeout, MAX_CONNECTION_COUNT, null));
     service.addRoute(
         "POST",
         "/read",

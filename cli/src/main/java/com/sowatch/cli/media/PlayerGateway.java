@@ -9,55 +9,84 @@ import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.http.HttpService.ClientLimits;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.content.FileIndex;
+import com.sowatch.protocol.content.Manifest;
 import com.sowatch.source.http.ByteRange;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
 import java.net.URI;
-import java.net.URLConnection;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.SeekableByteChannel;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves an open title on loopback as an ordinary file with byte ranges, for any player. */
+/** Serves the files of an open title on loopback, as a static web server would, for any player. */
 final class PlayerGateway implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PlayerGateway.class);
-  private static final int BUFFER_BYTES = 128 * 1_024;
+  private static final int BUFFER_BYTES = 64 * 1_024;
 
-  /** A paused player stops reading, and expects its connection to be open when it resumes. */
-  private static final ClientLimits PLAYER_LIMITS = new ClientLimits(Duration.ofDays(365), 1_024);
+  /**
+   * A paused player stops reading, and expects its connection to be open when it resumes. The send
+   * buffer is small because the viewer fetches ahead of what the gateway has read.
+   */
+  private static final ClientLimits PLAYER_LIMITS =
+      new ClientLimits(Duration.ofDays(365), 1_024, 256 * 1_024);
 
-  /** Any other name that resolves to loopback may be a web page's, by DNS rebinding. */
-  private static final Pattern HOST_PATTERN =
-      Pattern.compile("(?i)(localhost|127\\.0\\.0\\.1|\\[::1])(:[0-9]+)?");
+  /** Returns a channel on the title's bytes, as {@link OpenTitle#openChannel} does. */
+  @FunctionalInterface
+  interface ChannelOpener {
+    SeekableByteChannel openChannel();
+  }
 
-  private final OpenTitle title;
+  private final ChannelOpener title;
+  private final String entityTag;
+  private final Map<String, FileIndex.Entry> filesByUrlPath = new HashMap<>();
+  private final String entryUrlPath;
   private final HttpService http;
 
-  PlayerGateway(OpenTitle title, int port) throws IOException {
+  PlayerGateway(String name, Manifest manifest, ChannelOpener title, int port, OriginPolicy origins)
+      throws IOException {
     this.title = title;
-    http =
-        new HttpService(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
-            null,
-            _ -> null,
-            PLAYER_LIMITS);
-    for (String method : List.of("GET", "HEAD")) {
-      http.addRoute(method, "/", Access.PUBLIC, this::sendTitle);
-      http.addRoute(method, "/{name}", Access.PUBLIC, this::sendNamedTitle);
+    // The digest covers every file, and a tag is compared only within one URL.
+    entityTag = '"' + manifest.getDigest() + '"';
+    // Players infer the format from the extension, and remove dot segments.
+    String prefix = name.matches("\\.\\.?") ? "title" : name;
+    FileIndex index = manifest.findFileIndex();
+    if (index == null) {
+      var file = new FileIndex.Entry(name, ByteBuffer.allocate(0), 0, manifest.getByteCount());
+      filesByUrlPath.put(prefix, file);
+      filesByUrlPath.put("", file);
+      entryUrlPath = encodeSegment(prefix);
+    } else {
+      index.files().forEach(file -> filesByUrlPath.put(prefix + "/" + file.path(), file));
+      entryUrlPath =
+          Arrays.stream(index.files().getFirst().path().split("/", -1))
+              .map(PlayerGateway::encodeSegment)
+              .collect(Collectors.joining("/", encodeSegment(prefix) + "/", ""));
     }
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    http = new HttpService(address, null, _ -> null, PLAYER_LIMITS);
+    for (String method : List.of("GET", "HEAD")) {
+      http.addRoute(method, "/{path...}", Access.PUBLIC, origins.wrapHandler(this::sendFile));
+    }
+    http.addRoute("OPTIONS", "/{path...}", Access.PUBLIC, origins::answerPreflight);
     http.start();
   }
 
-  /** The path is the title's name, because players infer the format from its extension. */
+  /** Returns the URL of the file, master playlist or MPD. */
   URI getUri() {
     Endpoint address = Endpoint.fromSocketAddress(http.getLocalAddress());
-    String path = AdminClient.encodeText(title.getName()).replace("%2E", ".");
-    return URI.create("http://" + address + "/" + path);
+    return URI.create("http://" + address + "/" + entryUrlPath);
   }
 
   @Override
@@ -65,65 +94,95 @@ final class PlayerGateway implements AutoCloseable {
     http.close();
   }
 
-  private static void checkHost(HttpCall call) throws HttpError {
-    String host = call.findRequestHeader("Host");
-    if (host != null && !HOST_PATTERN.matcher(host).matches()) {
-      throw new HttpError(421, "the Host header is not localhost, 127.0.0.1 or [::1]");
-    }
+  private static String encodeSegment(String segment) {
+    return AdminClient.encodeText(segment).replace("%2E", ".");
   }
 
-  private void sendNamedTitle(HttpCall call) throws IOException {
-    checkHost(call);
-    if (!call.getPathParameter("name").equals(title.getName())) {
-      throw new HttpError(404, "this viewer is watching another title");
+  private void sendFile(HttpCall call) throws IOException {
+    FileIndex.Entry file = filesByUrlPath.get(call.getPathParameter("path"));
+    if (file == null) {
+      throw new HttpError(404, "the title that this viewer is watching has no such file");
     }
-    sendTitle(call);
-  }
-
-  private void sendTitle(HttpCall call) throws IOException {
-    checkHost(call);
     call.interruptOnDisconnect();
-    boolean isHead = call.getMethod().equals("HEAD");
-    String rangeHeader = call.findRequestHeader("Range");
-    ByteRange range = ByteRange.parseHeader(rangeHeader, title.getTitle().byteCount());
+    call.setResponseHeader("Cache-Control", "no-store");
     try (SeekableByteChannel channel = title.openChannel()) {
-      ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
-      long remainingBytes = isHead ? 0 : range.length();
-      // The first read precedes the headers, so that its failure can still be an error status.
-      readChunk(channel.position(range.offset()), buffer, remainingBytes);
-      range.writeHeaders(call::setResponseHeader);
-      call.setResponseHeader("Content-Type", findContentType());
-      call.setResponseHeader("Cache-Control", "no-store");
-      call.sendHeaders(range.status(), range.length());
-      while (remainingBytes > 0) {
-        call.getResponseBody().write(buffer.array(), 0, buffer.position());
-        remainingBytes -= buffer.position();
-        // The next read may wait for a piece.
-        call.getResponseBody().flush();
-        readChunk(channel, buffer, remainingBytes);
+      // This fails for a withdrawn title, also if the file needs no piece.
+      channel.position(file.tailOffset());
+      if (Preconditions.isUnmodified(call, entityTag)) {
+        call.setResponseHeader("ETag", entityTag);
+        call.sendHeaders(304, HttpCall.UNKNOWN_LENGTH);
+      } else {
+        String rangeHeader = Preconditions.findApplicableRange(call, entityTag);
+        sendRange(call, file, ByteRange.parseHeader(rangeHeader, file.getLength()), channel);
       }
     } catch (TitleWithdrawnException e) {
       throw new HttpError(410, String.valueOf(e.getMessage()));
     }
   }
 
-  private static void readChunk(SeekableByteChannel channel, ByteBuffer buffer, long maxBytes)
-      throws HttpError, TitleWithdrawnException {
+  private void sendRange(
+      HttpCall call, FileIndex.Entry file, ByteRange range, SeekableByteChannel channel)
+      throws IOException {
+    long position = range.offset();
+    long end = call.getMethod().equals("HEAD") ? position : position + range.length();
+    ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, end - position));
     try {
-      channel.read(buffer.clear().limit((int) Math.min(BUFFER_BYTES, maxBytes)));
-    } catch (TitleWithdrawnException e) {
-      throw e;
-    } catch (IOException e) {
-      if (channel.isOpen() && !Thread.currentThread().isInterrupted()) {
-        LOGGER.warn("A player's request failed: {}", e.getMessage());
+      // The first read precedes the headers, so that its failure can still be an error status.
+      readChunk(file, channel, position, end, buffer);
+    } catch (SocketTimeoutException e) {
+      throw describeFailure(e);
+    }
+    range.writeHeaders(call::setResponseHeader);
+    call.setResponseHeader("ETag", entityTag);
+    MediaTypes.writeHeaders(file.path(), call::setResponseHeader);
+    call.sendHeaders(range.status(), range.length());
+    while (position < end) {
+      position += buffer.position();
+      if (position == end) {
+        // The viewer must not wait for a slow player to learn that this read is over.
+        channel.close();
       }
-      throw new HttpError(502, String.valueOf(e.getMessage()));
+      call.getResponseBody().write(buffer.array(), 0, buffer.position());
+      if (buffer.position() < BUFFER_BYTES && position < end) {
+        // The next read may wait for a piece. A whole buffer has been sent already.
+        call.getResponseBody().flush();
+      }
+      try {
+        readChunk(file, channel, position, end, buffer);
+      } catch (SocketTimeoutException e) {
+        // The response continues after an outage, for as long as the player waits.
+        LOGGER.warn("A player is waiting: {}", e.getMessage());
+      }
     }
   }
 
-  /** A name never yields a type that a browser would execute. */
-  private String findContentType() {
-    String type = URLConnection.guessContentTypeFromName(title.getName().replace('#', '_'));
-    return type != null && type.matches("(video|audio)/.*") ? type : "application/octet-stream";
+  /** Reads bytes of the file from {@code position}. After a timeout the buffer is empty. */
+  private static void readChunk(
+      FileIndex.Entry file, SeekableByteChannel channel, long position, long end, ByteBuffer buffer)
+      throws IOException {
+    buffer.clear().limit((int) Math.min(buffer.capacity(), end - position));
+    ByteBuffer head = file.head();
+    if (position < head.limit()) {
+      buffer.put(
+          head.slice((int) position, Math.min(buffer.limit(), head.limit() - (int) position)));
+      return;
+    }
+    try {
+      if (buffer.hasRemaining()
+          && channel.position(file.tailOffset() + position - head.limit()).read(buffer) < 0) {
+        throw new EOFException("the file index points past the end of the title");
+      }
+    } catch (TitleWithdrawnException | SocketTimeoutException e) {
+      throw e;
+    } catch (IOException e) {
+      throw describeFailure(e);
+    }
+  }
+
+  private static HttpError describeFailure(IOException failure) {
+    if (!(failure instanceof ClosedChannelException) && !Thread.currentThread().isInterrupted()) {
+      LOGGER.warn("A player's request failed: {}", failure.getMessage());
+    }
+    return new HttpError(502, String.valueOf(failure.getMessage()));
   }
 }

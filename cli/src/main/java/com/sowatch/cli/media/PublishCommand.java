@@ -7,12 +7,13 @@ import com.sowatch.cli.OutputOptions;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Title;
 import com.sowatch.server.Publisher;
+import com.sowatch.server.media.TitleSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.OptionalDouble;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -23,14 +24,15 @@ import picocli.CommandLine.Parameters;
 /** The command around {@link Publisher}. */
 @Command(
     name = "publish",
-    description = "Copy a file into a content directory, hash its pieces and register the title.")
+    description = "Copy a title into a content directory, hash its pieces and register it.")
 public final class PublishCommand implements Callable<Integer> {
-  private static final double DEFAULT_MEGABITS_PER_SECOND = 5;
+  @Parameters(
+      paramLabel = "PATH",
+      description =
+          "A video file, a directory of HLS or DASH output, or its master playlist or MPD.")
+  Path path = Path.of("");
 
-  @Parameters(paramLabel = "FILE", description = "The video.")
-  Path file = Path.of("");
-
-  @Option(names = "--name", description = "The title's name. Default: the name of FILE.")
+  @Option(names = "--name", description = "The title's name. Default: the name of PATH.")
   @Nullable String name;
 
   @Option(
@@ -43,7 +45,7 @@ public final class PublishCommand implements Callable<Integer> {
   @Option(
       names = "--bitrate",
       paramLabel = "MBIT/S",
-      description = "The mean playback rate, which paces fetching. Default: 5.")
+      description = "A file's mean playback rate, which paces fetching. Default: read from it.")
   @Nullable Double megabitsPerSecond;
 
   @Option(
@@ -63,21 +65,19 @@ public final class PublishCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (!Files.readAttributes(file, BasicFileAttributes.class).isRegularFile()
-        || Files.size(file) == 0) {
-      throw new IOException(file + " is not a regular file with at least one byte");
-    }
     if (contentDirectory == null) {
       throw new IllegalArgumentException(
           "pass --content-directory or set SOWATCH_CONTENT_DIRECTORY");
     }
     Arguments.checkRange("--piece-bytes", pieceBytes, 1, Title.MAX_PIECE_BYTES);
-    double bitsPerSecond = computeBitsPerSecond();
-    String titleName = Objects.requireNonNullElse(name, file.getFileName().toString());
+    OptionalDouble bitsPerSecond = computeBitsPerSecond();
+    String titleName =
+        Objects.requireNonNullElse(
+            name, String.valueOf(path.toAbsolutePath().normalize().getFileName()));
     try (AdminClient client = admin.createClient()) {
       CatalogueEntry entry =
-          Publisher.publishFile(
-              client, file, contentDirectory, titleName, pieceBytes, bitsPerSecond);
+          Publisher.publishPath(
+              client, path, contentDirectory, titleName, pieceBytes, bitsPerSecond);
       Title title = entry.title();
       output.printResult(
           entry,
@@ -93,20 +93,27 @@ public final class PublishCommand implements Callable<Integer> {
     return 0;
   }
 
-  private double computeBitsPerSecond() throws IOException {
+  private OptionalDouble computeBitsPerSecond() throws IOException {
     if (megabitsPerSecond != null && durationSeconds != null) {
       throw new IllegalArgumentException("pass --bitrate or --duration, not both");
     }
+    if (megabitsPerSecond == null && durationSeconds == null) {
+      return OptionalDouble.empty();
+    }
+    if (TitleSource.isPackage(path)) {
+      throw new IllegalArgumentException(
+          "--bitrate and --duration apply to a single file; playlists give their own durations");
+    }
     double bitsPerSecond =
         durationSeconds != null
-            ? Files.size(file) * 8.0 / durationSeconds
-            : Objects.requireNonNullElse(megabitsPerSecond, DEFAULT_MEGABITS_PER_SECOND) * 1e6;
+            ? Files.size(path) * 8.0 / durationSeconds
+            : Objects.requireNonNull(megabitsPerSecond) * 1e6;
     if (!(bitsPerSecond >= 10_000 && bitsPerSecond <= 1e9)) {
       throw new IllegalArgumentException(
           "%s gives %s Mbit/s; expected 0.01 to 1000"
               .formatted(
                   durationSeconds != null ? "--duration" : "--bitrate", bitsPerSecond / 1e6));
     }
-    return bitsPerSecond;
+    return OptionalDouble.of(bitsPerSecond);
   }
 }

@@ -3,12 +3,13 @@ package com.sowatch.cli.media;
 import com.sowatch.cli.OutputOptions;
 import com.sowatch.cli.TrustOptions;
 import com.sowatch.client.HttpAccountClient;
+import com.sowatch.client.OpenTitle;
 import com.sowatch.client.Viewer;
 import com.sowatch.client.ViewerBuilder;
 import com.sowatch.client.ViewerStatistics;
-import com.sowatch.http.TlsFiles;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.tls.ClientTls;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.Shutdown;
 import java.io.IOException;
@@ -16,6 +17,8 @@ import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -55,6 +58,14 @@ public final class WatchCommand implements Callable<Integer> {
   int port;
 
   @Option(
+      names = "--allow-origin",
+      paramLabel = "ORIGIN",
+      description =
+          "Let web pages from ORIGIN, such as https://example.com, read the title; * for any."
+              + " Repeatable. Default: none, since any page that you visit could read it.")
+  List<String> allowedOrigins = new ArrayList<>();
+
+  @Option(
       names = "--local-address",
       paramLabel = "ADDRESS",
       description = "Serve peers on this address, or on all with 0.0.0.0. Default: loopback only.")
@@ -85,9 +96,10 @@ public final class WatchCommand implements Callable<Integer> {
     Arguments.checkRange("--port", port, 0, 65_535);
     Arguments.checkRange("--slots", slotCount, 0, Limits.MAX_SLOT_COUNT);
     Arguments.checkRange("--cache-mb", cacheMegabytes, 1, Integer.MAX_VALUE);
+    var origins = new OriginPolicy(allowedOrigins);
     var preloader = new LibraryPreloader();
     HttpClient httpClient =
-        HttpClient.newBuilder().sslContext(TlsFiles.createClientContext(trust.getFile())).build();
+        HttpClient.newBuilder().sslContext(ClientTls.createContext(trust.getFile())).build();
     preloader.awaitLibraries();
     ViewerBuilder builder =
         Viewer.createBuilder(new HttpAccountClient(accountUri, httpClient), stateDirectory)
@@ -100,7 +112,11 @@ public final class WatchCommand implements Callable<Integer> {
     Shutdown.runUntilSignal(
         CloseStack.createOrClose(resources -> {
           Viewer viewer = resources.push(builder.start());
-          URI uri = resources.push(new PlayerGateway(viewer.openTitle(titleName), port)).getUri();
+          OpenTitle title = viewer.openTitle(titleName);
+          var gateway =
+              new PlayerGateway(
+                  title.getName(), title.getManifest(), title::openChannel, port, origins);
+          URI uri = resources.push(gateway).getUri();
           output.printResult(Map.of("url", uri), uri.toString());
           resources.<AutoCloseable>push(() -> printStatistics(viewer.getStatistics()));
           return resources;

@@ -3,6 +3,7 @@ package com.sowatch.server.content;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sowatch.server.media.TitleSource;
 import com.sun.management.ThreadMXBean;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -145,7 +146,7 @@ class ContentDirectoryTest {
   void scanAndUploadsLoadNoManifest() throws IOException {
     int pieceCount = 100_000;
     Path input = Files.write(temporaryDirectory.resolve("input"), new byte[pieceCount]);
-    try (StagedTitle staged = StagedTitle.stageFile(input, directory, 1)) {
+    try (StagedTitle staged = StagedTitle.stageTitle(TitleSource.readPath(input, 1), directory)) {
       staged.commit(0);
     }
     for (int titleId = 1; titleId < 100; titleId++) {
@@ -187,7 +188,8 @@ class ContentDirectoryTest {
     byte[] bytes = new byte[byteCount];
     new Random(byteCount).nextBytes(bytes);
     Path input = Files.write(temporaryDirectory.resolve("input"), bytes);
-    try (StagedTitle staged = StagedTitle.stageFile(input, directory, PIECE_BYTES)) {
+    try (StagedTitle staged =
+        StagedTitle.stageTitle(TitleSource.readPath(input, PIECE_BYTES), directory)) {
       staged.commit(3);
     }
     content.scanFiles();

@@ -19,6 +19,7 @@ import com.sowatch.protocol.wire.Datagrams;
 import com.sowatch.protocol.wire.TrackerCodec;
 import com.sowatch.source.net.LogThrottle;
 import com.sowatch.source.net.UdpSocket;
+import com.sowatch.source.runtime.FatalErrors;
 import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.tracker.crypto.Ciphers;
 import com.sowatch.tracker.shard.ClientSender.DatagramSender;
@@ -252,7 +253,7 @@ final class ServingThread
     loop.schedule(task, delayMs, TimeUnit.MILLISECONDS)
         .addListener(result -> {
           if (!result.isSuccess() && !result.isCancelled()) {
-            LOGGER.error("A timer of a serving thread failed", result.cause());
+            FatalErrors.reportFailure(result.cause());
           }
         });
   }

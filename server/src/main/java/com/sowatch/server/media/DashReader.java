@@ -1,0 +1,110 @@
+package com.sowatch.server.media;
+
+import com.sowatch.protocol.Arguments;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Date;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import javax.xml.datatype.DatatypeFactory;
+
+/** Reads a static MPD (ISO/IEC 23009-1) into a {@link TitleBuilder}. */
+final class DashReader {
+  /** These send a player to another MPD or server. */
+  private static final Set<String> REDIRECTING_NAMES =
+      Set.of("Location", "PatchLocation", "ContentSteering");
+
+  private DashReader() {}
+
+  static void readMpd(PackageDirectory directory, TitleBuilder builder, String path)
+      throws IOException {
+    byte[] bytes = directory.readPlaylist(path);
+    builder.addPlaylist(path, bytes);
+    try {
+      MpdElement mpd = MpdElement.parseDocument(bytes);
+      checkSelfContained(mpd);
+      List<MpdElement> periods = mpd.listChildren("Period");
+      double startSeconds = 0;
+      for (int i = 0; i < periods.size(); i++) {
+        MpdElement period = periods.get(i);
+        startSeconds = findSeconds(period, "start").orElse(startSeconds);
+        Optional<Double> endSeconds =
+            i + 1 < periods.size()
+                ? findSeconds(periods.get(i + 1), "start")
+                : findSeconds(mpd, "mediaPresentationDuration");
+        double seconds = getPeriodSeconds(period, startSeconds, endSeconds);
+        for (MpdElement adaptationSet : period.listChildren("AdaptationSet")) {
+          for (MpdElement representation : adaptationSet.listChildren("Representation")) {
+            List<MpdElement> levels = List.of(mpd, period, adaptationSet, representation);
+            for (String basePath : resolveBasePaths(path, levels)) {
+              new DashRepresentation(directory, builder.addRendition(), levels, basePath, seconds)
+                  .addFiles();
+            }
+          }
+        }
+        startSeconds += seconds;
+      }
+    } catch (IOException | IllegalArgumentException | ArithmeticException e) {
+      throw new IOException(
+          "in " + PackageDirectory.quoteText(path) + ": " + PackageReader.describeFailure(e), e);
+    }
+  }
+
+  private static void checkSelfContained(MpdElement mpd) throws IOException {
+    if (!mpd.getName().equals("MPD")) {
+      throw new IOException("the root element is not MPD");
+    }
+    if (!mpd.findAttribute("type").orElse("static").equals("static")) {
+      throw new IOException("type is not static, so the MPD is live or incomplete");
+    }
+    for (MpdElement element : mpd.listDescendants()) {
+      if (element.hasRemoteContent() || REDIRECTING_NAMES.contains(element.getName())) {
+        throw new IOException(
+            "the element " + element.getName() + " refers to outside the published directory");
+      }
+    }
+  }
+
+  private static double getPeriodSeconds(
+      MpdElement period, double startSeconds, Optional<Double> endSeconds) throws IOException {
+    return findSeconds(period, "duration")
+        .or(() -> endSeconds.map(end -> end - startSeconds))
+        .orElseThrow(
+            () -> new IOException("a Period's duration and mediaPresentationDuration are missing"));
+  }
+
+  /** A player may choose any of an element's base URLs, so each must have the files. */
+  private static List<String> resolveBasePaths(String mpdPath, List<MpdElement> levels)
+      throws IOException {
+    List<String> basePaths = List.of(mpdPath);
+    for (MpdElement level : levels) {
+      Set<String> resolvedPaths = new LinkedHashSet<>();
+      for (MpdElement baseUrl : level.listChildren("BaseURL")) {
+        for (String basePath : basePaths) {
+          resolvedPaths.add(PackageDirectory.resolveReference(basePath, baseUrl.getText()));
+        }
+        Arguments.checkRange("the number of base URLs", resolvedPaths.size(), 1, 100);
+      }
+      basePaths = resolvedPaths.isEmpty() ? basePaths : List.copyOf(resolvedPaths);
+    }
+    return basePaths;
+  }
+
+  private static Optional<Double> findSeconds(MpdElement element, String name) {
+    return element.findAttribute(name).map(text -> parseSeconds(name, text));
+  }
+
+  private static double parseSeconds(String name, String text) {
+    try {
+      // Unlike java.time.Duration, this accepts the P0Y0M0DT... of some packagers.
+      var duration = DatatypeFactory.newDefaultInstance().newDuration(text);
+      return duration.getTimeInMillis(Date.from(Instant.EPOCH)) / 1_000.0;
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          name + " is " + PackageDirectory.quoteText(text) + "; expected a duration such as PT9S",
+          e);
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package com.sowatch.server.media;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sowatch.server.media.TitleBuilder.Rendition;
+import io.lindstrom.m3u8.model.AlternativeRendition;
+import io.lindstrom.m3u8.model.ByteRange;
+import io.lindstrom.m3u8.model.MasterPlaylist;
+import io.lindstrom.m3u8.model.MediaPlaylist;
+import io.lindstrom.m3u8.model.MediaSegment;
+import io.lindstrom.m3u8.model.PlaylistType;
+import io.lindstrom.m3u8.model.SegmentMap;
+import io.lindstrom.m3u8.model.Variant;
+import io.lindstrom.m3u8.parser.MasterPlaylistParser;
+import io.lindstrom.m3u8.parser.MediaPlaylistParser;
+import io.lindstrom.m3u8.parser.ParsingMode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
+
+/** Reads HLS playlists (RFC 8216) into a {@link TitleBuilder}. */
+final class HlsReader {
+  private static final Pattern MASTER_PATTERN = Pattern.compile("(?m)^\\s*#EXT-X-STREAM-INF:");
+
+  /** The parser skips unknown tags, and keeps only the last of a segment's keys. */
+  private static final Pattern URI_ATTRIBUTE_PATTERN =
+      Pattern.compile("(?:URI|X-ASSET-LIST)\\s*=\\s*(?:\"([^\"]*)\"|([^,]*))");
+
+  /** These hold a key's data or identifier, and name no file. */
+  private static final Pattern OPAQUE_URI_PATTERN = Pattern.compile("(?i)data:|skd:");
+
+  private final PackageDirectory directory;
+  private final TitleBuilder builder;
+
+  HlsReader(PackageDirectory directory, TitleBuilder builder) {
+    this.directory = directory;
+    this.builder = builder;
+  }
+
+  static boolean isPlaylist(String path) {
+    return path.toLowerCase(Locale.ROOT).endsWith(".m3u8");
+  }
+
+  boolean isMasterPlaylist(String path) throws IOException {
+    return MASTER_PATTERN.matcher(readText(path)).find();
+  }
+
+  void readEntryPlaylist(String path) throws IOException {
+    readPlaylist(path, true);
+  }
+
+  private void readPlaylist(String path, boolean isEntry) throws IOException {
+    if (builder.containsPath(path)) {
+      return;
+    }
+    String text = readText(path);
+    builder.addPlaylist(path, text.getBytes(UTF_8));
+    String trimmedText = text.lines().map(String::strip).collect(Collectors.joining("\n"));
+    try {
+      if (!MASTER_PATTERN.matcher(text).find()) {
+        addSegments(path, new MediaPlaylistParser(ParsingMode.LENIENT).readPlaylist(trimmedText));
+      } else if (isEntry) {
+        addRenditions(
+            path, new MasterPlaylistParser(ParsingMode.LENIENT).readPlaylist(trimmedText));
+      } else {
+        throw new IOException("expected a media playlist, not a master playlist");
+      }
+      addAttributeFiles(path, trimmedText, isEntry);
+    } catch (IOException | RuntimeException e) {
+      // The parser reports bad input with several unchecked exceptions.
+      throw new IOException(
+          "in " + PackageDirectory.quoteText(path) + ": " + PackageReader.describeFailure(e), e);
+    }
+  }
+
+  private void addRenditions(String path, MasterPlaylist master) throws IOException {
+    List<String> uris = new ArrayList<>(master.variants().stream().map(Variant::uri).toList());
+    for (AlternativeRendition rendition : master.alternativeRenditions()) {
+      rendition.uri().ifPresent(uris::add);
+    }
+    for (String uri : uris) {
+      readPlaylist(PackageDirectory.resolveReference(path, uri), false);
+    }
+  }
+
+  private void addSegments(String path, MediaPlaylist playlist) throws IOException {
+    if (playlist.ongoing() && !playlist.playlistType().equals(Optional.of(PlaylistType.VOD))) {
+      throw new IOException("#EXT-X-ENDLIST is missing, so the playlist is live or incomplete");
+    }
+    if (playlist.mediaSegments().isEmpty()) {
+      throw new IOException("the playlist has no segment");
+    }
+    Rendition rendition = builder.addRendition();
+    long endOffset = 0;
+    for (MediaSegment segment : playlist.mediaSegments()) {
+      if (segment.segmentMap().isPresent()) {
+        SegmentMap map = segment.segmentMap().get();
+        rendition.addHead(
+            PackageDirectory.resolveReference(path, map.uri()), getEndOffset(map.byteRange(), 0));
+      }
+      String segmentPath = PackageDirectory.resolveReference(path, segment.uri());
+      endOffset = getEndOffset(segment.byteRange(), endOffset);
+      if (!segment.gap()) {
+        rendition.addSegment(segmentPath, endOffset, segment.duration());
+      }
+    }
+  }
+
+  /** Adds keys, session data, partial segments, and I-frame and thumbnail playlists. */
+  private void addAttributeFiles(String path, String text, boolean isEntry) throws IOException {
+    List<String> uris =
+        text.lines()
+            .filter(line -> line.startsWith("#EXT") && !line.startsWith("#EXTINF"))
+            .flatMap(line -> URI_ATTRIBUTE_PATTERN.matcher(line).results())
+            .map(match -> Objects.requireNonNullElse(match.group(1), match.group(2)))
+            .filter(uri -> !OPAQUE_URI_PATTERN.matcher(uri).lookingAt())
+            .toList();
+    Rendition extras = builder.addRendition();
+    for (String uri : uris) {
+      String namedPath = PackageDirectory.resolveReference(path, uri);
+      if (isEntry && isPlaylist(namedPath)) {
+        readPlaylist(namedPath, false);
+      } else if (!builder.containsPath(namedPath)) {
+        extras.addAuxiliaryFile(namedPath);
+      }
+    }
+  }
+
+  private static long getEndOffset(Optional<ByteRange> range, long previousEndOffset) {
+    return range.map(value -> value.offset().orElse(previousEndOffset) + value.length()).orElse(0L);
+  }
+
+  /** Players need UTF-8 without a byte order mark, whatever an editor has saved. */
+  private String readText(String path) throws IOException {
+    try (BOMInputStream input =
+        BOMInputStream.builder()
+            .setByteArray(directory.readPlaylist(path))
+            .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+            .get()) {
+      Charset charset = input.hasBOM() ? Charset.forName(input.getBOMCharsetName()) : UTF_8;
+      return charset.newDecoder().decode(ByteBuffer.wrap(input.readAllBytes())).toString();
+    } catch (CharacterCodingException e) {
+      throw new IOException(PackageDirectory.quoteText(path) + " is not valid UTF-8", e);
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package com.sowatch.server.media;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import javax.xml.parsers.DocumentBuilder;
+import javax.xml.parsers.DocumentBuilderFactory;
+import javax.xml.parsers.ParserConfigurationException;
+import org.w3c.dom.Element;
+import org.w3c.dom.Node;
+import org.w3c.dom.NodeList;
+import org.xml.sax.SAXException;
+import org.xml.sax.SAXParseException;
+import org.xml.sax.helpers.DefaultHandler;
+
+/** An element of an MPD. Names are matched in any namespace, as players do. */
+record MpdElement(Element element) {
+  static MpdElement parseDocument(byte[] bytes) throws IOException {
+    try {
+      DocumentBuilderFactory factory = DocumentBuilderFactory.newDefaultNSInstance();
+      // An entity could name any file.
+      factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
+      DocumentBuilder parser = factory.newDocumentBuilder();
+      parser.setErrorHandler(new DefaultHandler());
+      return new MpdElement(parser.parse(new ByteArrayInputStream(bytes)).getDocumentElement());
+    } catch (SAXParseException e) {
+      throw new IOException("line " + e.getLineNumber() + ": " + e.getMessage(), e);
+    } catch (SAXException | ParserConfigurationException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  String getName() {
+    return element.getLocalName();
+  }
+
+  String getText() {
+    return element.getTextContent();
+  }
+
+  Optional<String> findAttribute(String name) {
+    return Optional.of(element.getAttribute(name).strip()).filter(value -> !value.isEmpty());
+  }
+
+  boolean hasRemoteContent() {
+    return element.hasAttributeNS("http://www.w3.org/1999/xlink", "href");
+  }
+
+  List<MpdElement> listChildren(String name) {
+    return Stream.iterate(element.getFirstChild(), Objects::nonNull, Node::getNextSibling)
+        .filter(node -> node instanceof Element && name.equals(node.getLocalName()))
+        .map(node -> new MpdElement((Element) node))
+        .toList();
+  }
+
+  List<MpdElement> listDescendants() {
+    NodeList nodes = element.getElementsByTagName("*");
+    return IntStream.range(0, nodes.getLength())
+        .mapToObj(index -> new MpdElement((Element) nodes.item(index)))
+        .toList();
+  }
+}

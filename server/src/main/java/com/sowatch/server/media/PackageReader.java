@@ -1,0 +1,101 @@
+package com.sowatch.server.media;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Finds the playlists that players open in a packager's output, and reads what they name. */
+final class PackageReader {
+  private static final int MAX_SEARCH_DEPTH = 3;
+
+  private PackageReader() {}
+
+  static boolean isPlaylist(String path) {
+    return HlsReader.isPlaylist(path) || isMpd(path);
+  }
+
+  /**
+   * Reads a directory, or a playlist in it. Of output with both a master playlist and an MPD, both
+   * are published, and the master playlist is first.
+   */
+  static TitleSource readPackage(Path path, int pieceBytes) throws IOException {
+    boolean isDirectory = Files.isDirectory(path);
+    Path root =
+        isDirectory ? path.toRealPath() : Objects.requireNonNull(path.toAbsolutePath().getParent());
+    var directory = new PackageDirectory(root);
+    var builder = new TitleBuilder(directory);
+    var hls = new HlsReader(directory, builder);
+    try {
+      List<String> entryPaths =
+          isDirectory ? findEntryPaths(root, hls) : List.of(path.getFileName().toString());
+      for (String entryPath : entryPaths) {
+        if (isMpd(entryPath)) {
+          DashReader.readMpd(directory, builder, entryPath);
+        } else {
+          hls.readEntryPlaylist(entryPath);
+        }
+      }
+      return builder.buildTitle(pieceBytes);
+    } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
+      throw new IOException("cannot publish " + path + ": " + describeFailure(e), e);
+    }
+  }
+
+  /** The message of a file system's exception may be only the path. */
+  static String describeFailure(Exception failure) {
+    return failure instanceof FileSystemException
+        ? failure.toString()
+        : String.valueOf(failure.getMessage());
+  }
+
+  private static boolean isMpd(String path) {
+    return path.toLowerCase(Locale.ROOT).endsWith(".mpd");
+  }
+
+  private static List<String> findEntryPaths(Path root, HlsReader hls) throws IOException {
+    List<String> masters = new ArrayList<>();
+    List<String> mpds = new ArrayList<>();
+    List<String> mediaPlaylists = new ArrayList<>();
+    for (String path : listShallowestPlaylists(root)) {
+      (isMpd(path) ? mpds : hls.isMasterPlaylist(path) ? masters : mediaPlaylists).add(path);
+    }
+    List<List<String>> kinds =
+        masters.isEmpty() && mpds.isEmpty() ? List.of(mediaPlaylists) : List.of(masters, mpds);
+    for (List<String> candidates : kinds) {
+      if (candidates.size() > 1) {
+        throw new IOException(
+            "it is ambiguous whether players should open %s or %s; publish that file instead"
+                .formatted(
+                    PackageDirectory.quoteText(candidates.get(0)),
+                    PackageDirectory.quoteText(candidates.get(1))));
+      }
+    }
+    return kinds.stream().flatMap(List::stream).toList();
+  }
+
+  private static List<String> listShallowestPlaylists(Path root) throws IOException {
+    for (int depth = 1; depth <= MAX_SEARCH_DEPTH; depth++) {
+      try (Stream<Path> files = Files.find(root, depth, (_, file) -> !file.isDirectory())) {
+        List<String> paths =
+            files
+                .map(file -> root.relativize(file).toString().replace(File.separatorChar, '/'))
+                // Hidden files include the ._NAME that macOS leaves beside each file.
+                .filter(path -> isPlaylist(path) && !("/" + path).contains("/."))
+                .sorted()
+                .toList();
+        if (!paths.isEmpty()) {
+          return paths;
+        }
+      }
+    }
+    throw new IOException("the directory has no .m3u8 or .mpd file");
+  }
+}

@@ -1,0 +1,189 @@
+package com.sowatch.server.media;
+
+import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.content.FileIndex;
+import com.sowatch.protocol.content.Manifest;
+import com.sowatch.protocol.content.Track;
+import com.sowatch.server.media.TitleSource.Extent;
+import com.sowatch.source.storage.FileIo;
+import com.sowatch.source.storage.FileStamp;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Collects the files that playlists name, and lays them out as one title. A rendition's files are
+ * consecutive and in playback order. A file belongs to the first rendition that names it.
+ */
+final class TitleBuilder {
+  /** Initialization data is usually 1 KB, and a segment index 12 bytes for each segment. */
+  private static final int MAX_HEAD_BYTES = 1 << 20;
+
+  private static final int MAX_SMALL_FILE_BYTES = 4_096;
+  private static final int MAX_PIECE_DURATION_MS = 3_600_000;
+  private static final int MAX_SEGMENT_COUNT = 1_000_000;
+
+  private final PackageDirectory directory;
+  private final Map<String, byte[]> playlists = new LinkedHashMap<>();
+  private final Map<String, MediaFile> filesByPath = new HashMap<>();
+  private final List<Rendition> renditions = new ArrayList<>();
+  private int segmentCount;
+
+  private static final class MediaFile {
+    final String path;
+    final Path file;
+    final FileStamp stamp;
+    final Rendition rendition;
+    int headLength;
+
+    MediaFile(String path, Path file, Rendition rendition) throws IOException {
+      this.path = path;
+      this.file = file;
+      this.rendition = rendition;
+      stamp = FileStamp.readStamp(file);
+    }
+
+    long getTailLength() {
+      return stamp.byteCount() - headLength;
+    }
+  }
+
+  /** The files of one media playlist or DASH representation. */
+  final class Rendition {
+    private final List<MediaFile> files = new ArrayList<>();
+    private double durationSeconds;
+
+    /** Adds a segment that ends at {@code endOffset} of its file, or 0 for a whole file. */
+    void addSegment(String path, long endOffset, double seconds) throws IOException {
+      if (++segmentCount > MAX_SEGMENT_COUNT) {
+        throw new IOException("the title has more than " + MAX_SEGMENT_COUNT + " segments");
+      }
+      if (!(seconds >= 0 && Double.isFinite(seconds))) {
+        throw new IOException(
+            PackageDirectory.quoteText(path) + " has the duration " + seconds + " s");
+      }
+      if (addFile(path, endOffset).rendition == this) {
+        durationSeconds += seconds;
+      }
+    }
+
+    /** Adds what players need before any segment: a file up to {@code endOffset}, or 0 for all. */
+    void addHead(String path, long endOffset) throws IOException {
+      MediaFile file = addFile(path, endOffset);
+      long length = endOffset == 0 ? file.stamp.byteCount() : endOffset;
+      if (length <= MAX_HEAD_BYTES) {
+        file.headLength = Math.max(file.headLength, (int) length);
+      }
+    }
+
+    /** Adds a file without a duration. A small one, such as a key, is kept out of the pieces. */
+    void addAuxiliaryFile(String path) throws IOException {
+      if (addFile(path, 0).stamp.byteCount() <= MAX_SMALL_FILE_BYTES) {
+        addHead(path, 0);
+      }
+    }
+
+    private MediaFile addFile(String path, long endOffset) throws IOException {
+      MediaFile file = filesByPath.get(path);
+      if (file == null) {
+        file = new MediaFile(path, directory.locateFile(path), this);
+        filesByPath.put(path, file);
+        files.add(file);
+      }
+      if (endOffset < 0 || endOffset > file.stamp.byteCount()) {
+        throw new IOException(
+            "%s has %d bytes, but a byte range ends at %d"
+                .formatted(PackageDirectory.quoteText(path), file.stamp.byteCount(), endOffset));
+      }
+      return file;
+    }
+
+    private long getTailLength() {
+      return files.stream().mapToLong(MediaFile::getTailLength).sum();
+    }
+
+    private int computePieceDurationMs(int pieceBytes) {
+      long durationMs = Math.round(1_000 * durationSeconds * pieceBytes / getTailLength());
+      return durationSeconds == 0
+          ? MAX_PIECE_DURATION_MS
+          : Math.clamp(durationMs, 1, MAX_PIECE_DURATION_MS);
+    }
+  }
+
+  TitleBuilder(PackageDirectory directory) {
+    this.directory = directory;
+  }
+
+  /** The first playlist is the one that players open. */
+  void addPlaylist(String path, byte[] bytes) {
+    playlists.put(path, bytes);
+  }
+
+  boolean containsPath(String path) {
+    return playlists.containsKey(path) || filesByPath.containsKey(path);
+  }
+
+  Rendition addRendition() {
+    renditions.add(new Rendition());
+    return renditions.getLast();
+  }
+
+  /**
+   * A rendition starts a new piece, and so a track, unless it fits into the rest of the current
+   * one. Playback then starts with whole pieces of its own, and a short title is not padded.
+   */
+  TitleSource buildTitle(int pieceBytes) throws IOException {
+    List<FileIndex.Entry> entries = new ArrayList<>();
+    playlists.forEach(
+        (path, bytes) -> entries.add(new FileIndex.Entry(path, ByteBuffer.wrap(bytes), 0, 0)));
+    List<Track> tracks = new ArrayList<>();
+    List<Extent> extents = new ArrayList<>();
+    long offset = 0;
+    long headBytes = 0;
+    for (Rendition rendition : renditions) {
+      long alignedOffset = Math.ceilDiv(offset, pieceBytes) * pieceBytes;
+      if (offset + rendition.getTailLength() > alignedOffset) {
+        offset = alignedOffset;
+        var layout = new Manifest.Layout(offset + rendition.getTailLength(), pieceBytes, 0);
+        tracks.add(
+            new Track(
+                (int) (offset / pieceBytes),
+                layout.getPieceCount(),
+                rendition.computePieceDurationMs(pieceBytes)));
+      }
+      for (MediaFile file : rendition.files) {
+        headBytes += file.headLength;
+        Arguments.checkRange(
+            "the length of the file index", headBytes, 0, FileIndex.MAX_ENCODED_BYTES);
+        entries.add(new FileIndex.Entry(file.path, readHead(file), offset, file.getTailLength()));
+        if (file.getTailLength() > 0) {
+          extents.add(new Extent(file.file, file.stamp, file.headLength, offset));
+          offset += file.getTailLength();
+        }
+      }
+    }
+    if (offset == 0) {
+      throw new IOException("the playlists name no media segment");
+    }
+    var index = new FileIndex(tracks, entries);
+    return new TitleSource(
+        new Manifest.Layout(offset, pieceBytes, index.getEncodedLength()), extents, index);
+  }
+
+  private static ByteBuffer readHead(MediaFile file) throws IOException {
+    ByteBuffer head = ByteBuffer.allocate(file.headLength);
+    if (file.headLength > 0) {
+      try (FileChannel channel = FileChannel.open(file.file, LinkOption.NOFOLLOW_LINKS)) {
+        FileIo.readFully(channel, 0, head);
+      }
+    }
+    return head;
+  }
+}

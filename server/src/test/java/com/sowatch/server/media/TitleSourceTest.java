@@ -1,0 +1,298 @@
+package com.sowatch.server.media;
+
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import com.sowatch.protocol.content.FileIndex;
+import com.sowatch.protocol.content.Manifest;
+import com.sowatch.protocol.content.Track;
+import com.sowatch.server.content.ContentDirectory;
+import com.sowatch.server.content.StagedTitle;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TitleSourceTest {
+  private static final int PIECE_BYTES = 1_000;
+
+  @TempDir private Path parent;
+  private Path root;
+
+  @BeforeEach
+  void createDirectory() throws IOException {
+    root = Files.createDirectory(parent.resolve("output"));
+    Files.writeString(parent.resolve("secret"), "not to be published");
+  }
+
+  @Test
+  void renditionsBecomeTracksWithTheirOwnPace() throws IOException {
+    writeText(
+        "master.m3u8",
+        """
+        #EXTM3U
+        #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="en",URI="audio.m3u8"
+        #EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="s",NAME="en",URI="text.m3u8"
+        #EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=1,URI="hi%20gh/frames.m3u8"
+        #EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO="a",X-VENDOR=1
+        hi gh/ü+.m3u8?token=1
+        """);
+    writePlaylist(
+        "hi gh/ü+.m3u8",
+        "#EXT-X-KEY:METHOD=AES-128,URI=\"../key\"\n#EXT-X-MAP:URI=\"init.mp4\"\n"
+            + "#EXTINF:2,\n2.m4s\n#EXTINF:3,\n./10.m4s");
+    writePlaylist("hi gh/frames.m3u8", "#EXTINF:5,\n#EXT-X-BYTERANGE:9@0\n2.m4s");
+    writePlaylist(
+        "audio.m3u8",
+        "#EXT-X-MAP:URI=\"a.mp4\",BYTERANGE=\"100@0\"\n"
+            + "#EXTINF:4,\n#EXT-X-BYTERANGE:800@100\na.mp4\n"
+            + "#EXTINF:4,\n#EXT-X-BYTERANGE:800\na.mp4");
+    writePlaylist("text.m3u8", "#EXTINF:5,\n1.vtt\n#EXT-X-GAP\n#EXTINF:5,\nmissing.vtt");
+    writeFiles(16, "key", "hi gh/init.mp4", "1.vtt", "unnamed.keyinfo", "._master.m3u8");
+    writeFiles(1_250, "hi gh/2.m4s", "hi gh/10.m4s");
+    writeFiles(1_700, "a.mp4");
+
+    FileIndex index = publishDirectory();
+
+    assertThat(index.tracks()).containsExactly(new Track(0, 3, 2_000), new Track(3, 5, 5_000));
+    assertThat(index.files().getFirst().path()).isEqualTo("master.m3u8");
+    assertThat(listPathsInPieces(index))
+        .containsExactly("hi gh/2.m4s", "hi gh/10.m4s", "a.mp4", "1.vtt");
+    assertThat(index.files()).hasSize(11).noneMatch(file -> file.path().contains("unnamed"));
+    assertThat(TitleSource.readPath(root, PIECE_BYTES).findBitsPerSecond()).hasValue(4_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          <SegmentTemplate media="$RepresentationID$/$Number%02d$" duration="4" startNumber="9"/> | v/09 v/10 v/11
+          <SegmentTemplate media="$Bandwidth$$$$Time$" timescale="2"><SegmentTimeline><S t="2" d="6" r="1"/><S d="8"/></SegmentTimeline></SegmentTemplate> | 77$2 77$8 77$14
+          <SegmentTemplate media="$Number$"><SegmentTimeline><S d="5" r="-1"/></SegmentTimeline></SegmentTemplate> | 1 2
+          <BaseURL>x/</BaseURL><SegmentList><SegmentURL media="b"/><SegmentURL media="../a"/></SegmentList> | x/b a
+          <BaseURL>one.mp4</BaseURL> | one.mp4
+          """)
+  void mpdNamesItsSegmentsInPlaybackOrder(String addressing, String paths) throws IOException {
+    writeMpd(addressing);
+    String[] expected = paths.split(" ");
+    writeFiles(6_000 / expected.length, expected);
+
+    FileIndex index = publishDirectory();
+
+    assertThat(listPathsInPieces(index)).containsExactly(expected);
+    assertThat(index.tracks()).containsExactly(new Track(0, 6, 1_667));
+  }
+
+  @Test
+  void segmentIndexOfASingleFileNeedsNoPiece() throws IOException {
+    writeMpd(
+        "<BaseURL>v.mp4</BaseURL>"
+            + "<SegmentBase indexRange='50-79'><Initialization range='0-49'/></SegmentBase>");
+    writeFiles(2_080, "v.mp4");
+
+    assertThat(publishDirectory().files().getLast().head().remaining()).isEqualTo(80);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "../secret",
+        "sub/../../secret",
+        "%2e%2e/secret",
+        "..%2Fsecret",
+        "..\\secret",
+        "ABSOLUTE",
+        "file://ABSOLUTE",
+        "//localhost/1.ts",
+        "http://localhost/1.ts",
+        "1.ts%00",
+        "link",
+        "linked/secret"
+      })
+  void playlistCannotNameAFileOutsideItsDirectory(String template) throws IOException {
+    String reference = template.replace("ABSOLUTE", parent.resolve("secret").toString());
+    Files.createSymbolicLink(root.resolve("link"), parent.resolve("secret"));
+    Files.createSymbolicLink(root.resolve("linked"), parent);
+    writeFiles(10, "1.ts");
+    String causes = "(?s).*(outside the published|absolute path|backslash).*";
+
+    for (String lines :
+        List.of(
+            "#EXTINF:1,\n%s",
+            "#EXT-X-MAP:URI=\"%s\"\n#EXTINF:1,\n1.ts",
+            "#EXT-X-KEY:METHOD=AES-128,URI=\"%s\"\n#EXT-X-KEY:METHOD=NONE\n#EXTINF:1,\n1.ts",
+            "#EXT-X-STREAM-INF:BANDWIDTH=1\n%s")) {
+      writePlaylist("a.m3u8", lines.formatted(reference));
+      assertThatThrownBy(this::publishDirectory).as(lines).hasMessageMatching(causes);
+    }
+    Files.delete(root.resolve("a.m3u8"));
+    for (String addressing :
+        List.of(
+            "<BaseURL>%s</BaseURL>",
+            "<BaseURL>1.ts</BaseURL><BaseURL>%s</BaseURL>",
+            "<SegmentTemplate media='1.ts' initialization='%s'/>",
+            "<SegmentList><SegmentURL media='%s'/></SegmentList>")) {
+      writeMpd(addressing.formatted(reference));
+      assertThatThrownBy(this::publishDirectory).as(addressing).hasMessageMatching(causes);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a.m3u8 | #EXTM3U;#EXT-X-TARGETDURATION:1;#EXTINF:1,;1.ts | live or incomplete
+          a.m3u8 | #EXTM3U;#EXT-X-TARGETDURATION:1;#EXTINF:1,;2.ts;#EXT-X-ENDLIST | does not exist
+          a.m3u8 | #EXTM3U;#EXT-X-TARGETDURATION:1;#EXTINF:NaN,;1.ts;#EXT-X-ENDLIST | duration NaN
+          a.m3u8 | #EXTM3U;#EXT-X-TARGETDURATION:1;#EXTINF:1,;#EXT-X-BYTERANGE:9@2;1.ts;#EXT-X-ENDLIST | ends at 11
+          a.m3u8 | #EXTM3U;#EXT-X-STREAM-INF:BANDWIDTH=1;a.m3u8 | no media segment
+          a.m3u8 | text | in 'a.m3u8'
+          a.mpd | <MPD type="dynamic"/> | live or incomplete
+          a.mpd | <!DOCTYPE MPD [<!ENTITY e SYSTEM "../secret">]><MPD>&e</MPD> | DOCTYPE
+          a.mpd | <MPD><Location>x</Location></MPD> | outside the published
+          a.mpd | <MPD mediaPresentationDuration="9"><Period/></MPD> | expected a duration
+          a.mpd | <MPD> | line 1
+          a.txt | text | no .m3u8 or .mpd
+          """)
+  void badOutputGetsAClearError(String path, String text, String expected) throws IOException {
+    writeText(path, text.replace(';', '\n'));
+    writeFiles(10, "1.ts");
+
+    assertThatThrownBy(this::publishDirectory)
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining(expected);
+  }
+
+  @Test
+  void severalEntryPlaylistsAreAmbiguousUntilOneIsNamed() throws IOException {
+    writePlaylist("a.m3u8", "#EXTINF:1,\n1.ts");
+    writePlaylist("b.m3u8", "#EXTINF:1,\n1.ts");
+    writeFiles(10, "1.ts");
+
+    assertThatThrownBy(this::publishDirectory).hasMessageContaining("'a.m3u8' or 'b.m3u8'");
+    assertThat(TitleSource.readPath(root.resolve("b.m3u8"), PIECE_BYTES).index().files())
+        .extracting(FileIndex.Entry::path)
+        .containsExactly("b.m3u8", "1.ts");
+  }
+
+  @Test
+  void playlistSavedByAnEditorNamesTheSameFiles() throws IOException {
+    writePlaylist("a.m3u8", "#EXTINF:1,\né.ts");
+    writeFiles(10, "é.ts");
+    FileIndex expected = publishDirectory();
+    String text = Files.readString(root.resolve("a.m3u8"));
+
+    for (byte[] bytes : List.of(("\uFEFF" + text).getBytes(UTF_8), text.getBytes(UTF_16))) {
+      Files.write(root.resolve("a.m3u8"), bytes);
+      assertThat(TitleSource.readPath(root, PIECE_BYTES).index()).isEqualTo(expected);
+    }
+    writeText("a.m3u8", text.replace("\n", " \r\n"));
+    assertThat(listPathsInPieces(TitleSource.readPath(root, PIECE_BYTES).index()))
+        .containsExactly("é.ts");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-f mp4",
+        "-f mp4 -movflags empty_moov",
+        "-f mp4 -g 25 -movflags frag_keyframe",
+        "-f matroska",
+        "-f mpegts"
+      })
+  void bitrateOfASingleFileComesFromTheFile(String options) throws Exception {
+    Path file = root.resolve("-video");
+    var command = new ArrayList<>(List.of("ffmpeg", "-v", "error", "-f", "lavfi", "-i"));
+    command.addAll(List.of(("testsrc=size=64x64:duration=8 -c:v mpeg4 " + options).split(" ")));
+    command.add(file.toString());
+    assertThat(new ProcessBuilder(command).redirectError(Redirect.INHERIT).start().waitFor())
+        .isZero();
+
+    // A plain MP4 needs no ffprobe, which is not run for one piece.
+    int pieceBytes = options.equals("-f mp4") ? 1_000_000 : PIECE_BYTES;
+    assertThat(TitleSource.readPath(file, pieceBytes).findBitsPerSecond().orElseThrow())
+        .isCloseTo(Files.size(file), withinPercentage(2));
+  }
+
+  @Test
+  void fileOfAnUnknownFormatHasNoBitrate() throws IOException {
+    writeFiles(5_000, "random");
+
+    assertThat(TitleSource.readPath(root.resolve("random"), PIECE_BYTES).findBitsPerSecond())
+        .isEmpty();
+  }
+
+  /** Also checks that a server's copy of every file equals the original. */
+  private FileIndex publishDirectory() throws IOException {
+    Path contentDirectory = parent.resolve("content");
+    try (var staged =
+        StagedTitle.stageTitle(TitleSource.readPath(root, PIECE_BYTES), contentDirectory)) {
+      staged.commit(0);
+    }
+    var content = new ContentDirectory(contentDirectory, Runnable::run);
+    content.scanFiles();
+    Manifest manifest = content.findManifest(0);
+    var pieces = new ByteArrayOutputStream();
+    for (int piece = 0; piece < manifest.getPieceCount(); piece++) {
+      pieces.write(content.findPiece(0, piece).readVerifiedBytes());
+    }
+    for (FileIndex.Entry file : manifest.findFileIndex().files()) {
+      ByteBuffer bytes = ByteBuffer.allocate((int) file.getLength()).put(file.head());
+      bytes.put(pieces.toByteArray(), (int) file.tailOffset(), (int) file.tailLength());
+      assertThat(root.resolve(file.path())).hasBinaryContent(bytes.array());
+    }
+    return manifest.findFileIndex();
+  }
+
+  private static List<String> listPathsInPieces(FileIndex index) {
+    return index.files().stream()
+        .filter(file -> file.tailLength() > 0)
+        .map(FileIndex.Entry::path)
+        .toList();
+  }
+
+  private void writePlaylist(String path, String lines) throws IOException {
+    writeText(path, "#EXTM3U\n#EXT-X-TARGETDURATION:5\n" + lines + "\n#EXT-X-ENDLIST\n");
+  }
+
+  private void writeMpd(String addressing) throws IOException {
+    writeText(
+        "a.mpd",
+        """
+        <MPD xmlns="urn:mpeg:dash:schema:mpd:2011" mediaPresentationDuration="P0Y0M0DT0H0M10S">
+          <Period><AdaptationSet>%s<Representation id="v" bandwidth="77"/></AdaptationSet></Period>
+        </MPD>
+        """
+            .formatted(addressing));
+  }
+
+  private void writeText(String path, String text) throws IOException {
+    Files.createDirectories(root.resolve(path).getParent());
+    Files.writeString(root.resolve(path), text);
+  }
+
+  private void writeFiles(int byteCount, String... paths) throws IOException {
+    for (String path : paths) {
+      byte[] bytes = new byte[byteCount];
+      new Random(path.hashCode()).nextBytes(bytes);
+      Files.createDirectories(root.resolve(path).getParent());
+      Files.write(root.resolve(path), bytes);
+    }
+  }
+}
