@@ -39,6 +39,8 @@ final class ScriptedClient {
 
   private final ShardFixture fixture;
   private long sequence;
+  private int acceptedPieceCount;
+  private int latePieceCount;
   private HoldingsUpdate update = new HoldingsUpdate(0, 0, true, List.of());
   private List<SourceFailure> failures = List.of();
 
@@ -95,6 +97,17 @@ final class ScriptedClient {
     return reply;
   }
 
+  /** Reports one piece from the current leases, of which {@code lateCount} were late. */
+  void reportDelivery(int lateCount, int nextPiece) {
+    leases = leases.stream().map(lease -> new HeldLease(lease.leaseId(), 2_000)).toList();
+    acceptedPieceCount = 1;
+    latePieceCount = lateCount;
+    requestList(Purpose.HEARTBEAT, nextPiece);
+    leases = leases.stream().map(lease -> new HeldLease(lease.leaseId(), 0)).toList();
+    acceptedPieceCount = 0;
+    latePieceCount = 0;
+  }
+
   Demand buildDemand(int piece, int pieceCount, int neededSlotCount) {
     return new Demand(
         ShardFixture.TITLE, piece, pieceCount, neededSlotCount, minMapVersion, isUrgent, false);
@@ -121,7 +134,7 @@ final class ScriptedClient {
         1,
         offer,
         demand,
-        new Usage(leases, failures, 0, 0, 0),
+        new Usage(leases, failures, acceptedPieceCount, latePieceCount, 0),
         0);
   }
 

@@ -229,7 +229,7 @@ class ShardRankingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {60_000})
+  @ValueSource(ints = {60_000, 390_000})
   void corruptionCountsAfterAPartitionThatOutlastsTheLease(int partitionMs) {
     long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
     List<ScriptedClient> viewers = List.of(fixture.addViewer(0), fixture.addViewer(0));
@@ -249,6 +249,7 @@ class ShardRankingTest {
     for (int i = 0; i < 2; i++) {
       ScriptedClient viewer = fixture.addViewer(0);
       viewer.requestList(Purpose.JOIN, 5);
+      viewer.reportFailure(peerId, FailureKind.SUSPECTED, 5);
       viewer.reportFailure(peerId, FailureKind.SLOW, 5);
     }
     assertThat(fixture.findSourceId(0, 5)).isZero();

@@ -159,7 +159,9 @@ public final class LeaseLedger {
           if (nowMs < lease.expiryMs) {
             expiries.schedule(lease, lease.expiryMs);
           } else {
-            lease.viewer.account.hasExpiredLease = true;
+            if (!lease.source.isServer) {
+              lease.source.account.recordExpiredLease(lease.viewer.peerId);
+            }
             endLease(lease, nowMs);
           }
         });

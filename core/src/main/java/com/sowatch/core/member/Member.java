@@ -5,6 +5,7 @@ import com.sowatch.core.index.IndexState;
 import com.sowatch.core.index.Location;
 import com.sowatch.core.lease.ClaimState;
 import com.sowatch.core.lease.LeaseAccount;
+import com.sowatch.core.reputation.AccuserHistory;
 import com.sowatch.core.reputation.AvoidedSources;
 import com.sowatch.core.reputation.Reputation;
 import com.sowatch.protocol.AddressFamily;
@@ -36,6 +37,7 @@ public final class Member {
   public int watchedTitleId = -1;
   public @Nullable Reputation reputation;
   public @Nullable AvoidedSources avoidedSources;
+  public @Nullable AccuserHistory accuserHistory;
 
   public Member(long peerId, long lastExchangeMs) {
     this.peerId = peerId;

@@ -28,9 +28,6 @@ public final class MemberRegistry {
    */
   private static final int TOMBSTONE_MS = Timing.STAMP_VALIDITY_MS + 5_000;
 
-  /** A viewer that was cut off during a lease can accuse its peer for this long. */
-  private static final int LATE_REPORT_MS = 120_000;
-
   /** A peer that is accused of corruption cannot clear its record by a shorter silence. */
   private static final int OFFENDER_RETENTION_MS = 86_400_000;
 
@@ -192,9 +189,8 @@ public final class MemberRegistry {
     // An empty record is an acknowledged eviction, which a delayed exchange must not undo.
     boolean isRetained = member.record.hasRecord || member.record.isBanned;
 
-    int silenceMs = member.account.hasExpiredLease ? LATE_REPORT_MS : TOMBSTONE_MS;
     long removalMs =
-        member.session.lastExchangeMs + (isRetained ? Timing.HOLDINGS_RETENTION_MS : silenceMs);
+        member.session.lastExchangeMs + (isRetained ? Timing.HOLDINGS_RETENTION_MS : TOMBSTONE_MS);
     if (nowMs < removalMs || member.account.leaseCount > 0 || member.account.leases.length > 0) {
       expiries.schedule(member, Math.max(removalMs, nowMs + 5_000));
       return;

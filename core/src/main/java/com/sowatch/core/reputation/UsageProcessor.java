@@ -65,6 +65,13 @@ public final class UsageProcessor {
       if (source.index.site != null) {
         source.index.site.reputation.recordSuccess(nowMs);
       }
+      if (viewer.accuserHistory != null) {
+        boolean isTimely = usage.pieceCount() > 0 && usage.latePieceCount() == 0;
+        Member slowSource = viewer.accuserHistory.recordDelivery(source, isTimely, nowMs);
+        if (slowSource != null) {
+          blameSource(viewer, slowSource, FailureKind.SLOW, nowMs);
+        }
+      }
     }
     observer.onDelivery(
         locator.getTopology(),
@@ -77,6 +84,7 @@ public final class UsageProcessor {
   /** A source that was abandoned earlier can still turn out to have sent corrupt bytes. */
   private static boolean wasAssigned(Member viewer, Member source, long nowMs) {
     return viewer.isAvoiding(source, nowMs)
+        || source.account.hasExpiredLeaseOf(viewer.peerId)
         || viewer.account.lastReleasedSourceId == source.peerId
         || Arrays.stream(viewer.account.leases).anyMatch(lease -> lease.source == source);
   }
@@ -91,9 +99,15 @@ public final class UsageProcessor {
         LeaseLedger.setRetired(lease, true);
       }
     }
-    if (kind == FailureKind.SUSPECTED) {
-      return;
+    if (viewer.accuserHistory == null) {
+      viewer.accuserHistory = new AccuserHistory();
     }
+    if (viewer.accuserHistory.recordFailure(source, kind, nowMs)) {
+      blameSource(viewer, source, kind, nowMs);
+    }
+  }
+
+  private void blameSource(Member viewer, Member source, FailureKind kind, long nowMs) {
     if (source.reputation == null) {
       source.reputation = new Reputation();
     }
