@@ -121,6 +121,10 @@
       <field id="85" name="macHigh" type="int64"/>
       <field id="86" name="macLow" type="int64"/>
     </group>
+    <!-- Part of the offer. Only dual-stack servers send it; others may omit the group's header. -->
+    <group id="90" name="alternateEndpoint">
+      <field id="91" name="endpoint" type="Endpoint"/>
+    </group>
   </sbe:message>
 
   <sbe:message name="Reply" id="2">

@@ -37,4 +37,8 @@ public record Offer(
       int port, int budget, int leaseLimit, int loadPercent, long clockMs, HoldingsUpdate update) {
     this(port, budget, leaseLimit, loadPercent, clockMs, update, null);
   }
+
+  public Offer withAlternateEndpoint(@Nullable Endpoint endpoint) {
+    return new Offer(port, budget, leaseLimit, loadPercent, clockMs, update, endpoint);
+  }
 }

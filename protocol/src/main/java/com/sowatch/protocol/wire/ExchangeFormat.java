@@ -2,6 +2,7 @@ package com.sowatch.protocol.wire;
 
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Demand;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.HeldLease;
@@ -38,6 +39,8 @@ final class ExchangeFormat {
   private final ExchangeDecoder decoder = new ExchangeDecoder();
   private final ByteBuffer scratch = ByteBuffer.allocate(Limits.MAX_HOLDINGS_BYTES);
 
+  private @Nullable AccessPass accessPass;
+
   /** Returns the number of bytes written. */
   int encodeExchange(Exchange exchange, @Nullable AccessPass pass, MutableDirectBuffer buffer) {
     Usage usage = exchange.usage();
@@ -68,6 +71,10 @@ final class ExchangeFormat {
       failures.next().sourceId(failure.sourceId()).kind(FAILURE_KINDS.encodeValue(failure.kind()));
     }
     encodeAccessPass(pass);
+    Endpoint alternate = exchange.offer() == null ? null : exchange.offer().alternateEndpoint();
+    if (alternate != null) {
+      Fields.encodeEndpoint(encoder.alternateEndpointCount(1).next().endpoint(), alternate);
+    }
     return encoder.limit();
   }
 
@@ -77,6 +84,10 @@ final class ExchangeFormat {
     Arguments.checkRange(
         "templateId", templateId, ExchangeDecoder.TEMPLATE_ID, ExchangeDecoder.TEMPLATE_ID);
     decoder.wrapAndApplyHeader(buffer, 0, headerDecoder);
+    Offer offer = decodeOffer();
+    Demand demand = decodeDemand();
+    Usage usage = decodeUsage();
+    accessPass = decodeAccessPass();
     return new Exchange(
         decoder.shardId(),
         decoder.incarnation(),
@@ -84,15 +95,30 @@ final class ExchangeFormat {
         PURPOSES.decodeValue(decoder.purpose()),
         Fields.decodeStamp(decoder.echo()),
         decoder.routingVersion(),
-        decodeOffer(),
-        decodeDemand(),
-        decodeUsage(),
+        offer == null ? null : addAlternateEndpoint(offer),
+        demand,
+        usage,
         decoder.auditFirstScope(),
         Fields.decodeBoolean(decoder.isRetry()));
   }
 
   /** Returns the pass that follows the exchange that {@link #decodeExchange} has just read. */
-  @Nullable AccessPass decodeAccessPass() {
+  @Nullable AccessPass getAccessPass() {
+    return accessPass;
+  }
+
+  private Offer addAlternateEndpoint(Offer offer) {
+    if (decoder.buffer().capacity() - decoder.limit()
+        < ExchangeDecoder.AlternateEndpointDecoder.sbeHeaderSize()) {
+      return offer;
+    }
+    var group = decoder.alternateEndpoint();
+    return Fields.isPresent("alternate endpoint count", group.count())
+        ? offer.withAlternateEndpoint(Fields.decodeEndpoint(group.next().endpoint()))
+        : offer;
+  }
+
+  private @Nullable AccessPass decodeAccessPass() {
     var group = decoder.accessPass();
     if (!Fields.isPresent("access pass count", group.count())) {
       return null;

@@ -57,7 +57,7 @@ public final class TrackerCodec {
     Exchange exchange;
     try {
       exchange = exchangeFormat.decodeExchange(plaintext);
-      pass = exchangeFormat.decodeAccessPass();
+      pass = exchangeFormat.getAccessPass();
       Arguments.checkRange(
           "padded length",
           datagram.remaining(),
