@@ -49,6 +49,12 @@ final class HoldingsLog {
     changes.get(changes.size() - 1).sequence = latestSequence;
   }
 
+  /** Gives the unchanged holdings a new number, which the shard logs, and returns it. */
+  long advanceSequence() {
+    latestSequence = counter.takeNext();
+    return latestSequence;
+  }
+
   boolean containsScope(int scope) {
     int index = findIndex(scope);
     return index >= 0 && !changes.get(index).items.isEmpty();

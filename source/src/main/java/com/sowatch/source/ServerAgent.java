@@ -48,7 +48,7 @@ public final class ServerAgent implements TrackerClient.Delegate {
     client =
         new TrackerClient(
             incarnation, port, slotCount, true, directory, transport, this, random, nowMs);
-    client.keepMinimumBudgets();
+    client.actAsServer();
     for (int shardId = 0; shardId < directory.getShardCount(); shardId++) {
       client.openLink(directory.getRoute(shardId), nowMs);
     }
@@ -69,8 +69,7 @@ public final class ServerAgent implements TrackerClient.Delegate {
           registerHoldings(link, holdings, nowMs);
         } else {
           holdings.forEach(link.holdings::putHolding);
-          long reportMs = Math.max(link.notBeforeMs, nowMs + random.nextInt(ADDITION_SPREAD_MS));
-          link.dueMs = Math.min(link.dueMs, reportMs);
+          link.schedule.requestSend(nowMs + random.nextInt(ADDITION_SPREAD_MS));
         }
       }
     }
@@ -107,7 +106,7 @@ public final class ServerAgent implements TrackerClient.Delegate {
   @Override
   public void onReply(
       TrackerLink link, Exchange exchange, long firstSentMs, Reply reply, long nowMs) {
-    Route route = link.route;
+    Route route = link.search.getRoute();
     for (int shardId = client.getLinks().size();
         shardId < route.shardCount() && !isStopping;
         shardId++) {

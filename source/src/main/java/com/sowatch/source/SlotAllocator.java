@@ -136,9 +136,14 @@ final class SlotAllocator {
     }
   }
 
-  /** Sets and reserves the budget and the lease limit for the share's next exchange. */
-  void offerSlots(Share share, long nowMs) {
+  /**
+   * Sets and reserves the budget and the lease limit for the share's next exchange. Returns whether
+   * either is lower than in the previous one.
+   */
+  boolean offerSlots(Share share, long nowMs) {
     reclaimExpiredShares(nowMs);
+    int previousBudget = share.budget;
+    int previousLeaseLimit = share.leaseLimit;
     int leasedCount = 0;
     for (Share other : shares) {
       leasedCount += other.leaseCount;
@@ -156,10 +161,11 @@ final class SlotAllocator {
           Numbers.clamp(countAvailableSlots(share), share.ownedCount, share.reservedCount);
     }
     share.leaseLimit = Math.min(share.ownedCount, renewableCount);
+    return share.budget < previousBudget || share.leaseLimit < previousLeaseLimit;
   }
 
   /** Returns whether an exchange now would give a shard that has no free slot at least one. */
-  boolean canRelieve(Share share, long nowMs) {
+  boolean canGainFreeSlot(Share share, long nowMs) {
     return !share.hasFreeSlot()
         && share.getWeight() > 0
         && computeBudget(share, nowMs) > share.leaseCount;

@@ -4,7 +4,6 @@ import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Exchange;
-import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RangeSet;
@@ -40,6 +39,9 @@ public final class TrackerClient {
     void onReply(TrackerLink link, Exchange exchange, long firstSentMs, Reply reply, long nowMs);
   }
 
+  /** A replica holds an exchange during an election, which usually ends within this time. */
+  private static final int ELECTION_MS = 300;
+
   private final long incarnation;
   private final int port;
   private final TrackerTransport transport;
@@ -48,10 +50,13 @@ public final class TrackerClient {
   private final SlotAllocator allocator;
   private final SequenceCounter holdingsCounter = new SequenceCounter();
   private final List<TrackerLink> links = new ArrayList<>(1);
+  private SendBudget budget = SendBudget.createForViewer();
   private TrackerDirectory directory;
   private long lastSequence;
+  private long lastReplyMs = Long.MIN_VALUE;
   private int loadPercent;
   private boolean isSource;
+  private boolean isServer;
 
   /**
    * Creates a client without links.
@@ -108,7 +113,9 @@ public final class TrackerClient {
   public TrackerLink openLink(Route route, long nowMs) {
     TrackerLink link = findLink(route.shardId());
     if (link == null) {
-      link = new TrackerLink(route, new HoldingsLog(holdingsCounter), allocator.addShare(), nowMs);
+      link =
+          new TrackerLink(
+              route, new HoldingsLog(holdingsCounter), allocator.addShare(), budget, random, nowMs);
       links.add(link);
     }
     link.isClosing = false;
@@ -123,6 +130,7 @@ public final class TrackerClient {
       link.setPriority(0);
       link.getScopes().forEach(scope -> link.putHolding(scope, RangeSet.EMPTY));
       link.requestExchange(nowMs);
+      link.schedule.scheduleLeaveNotice(nowMs);
     }
   }
 
@@ -145,8 +153,10 @@ public final class TrackerClient {
     loadPercent = newLoadPercent;
   }
 
-  /** See {@link SlotAllocator#keepMinimumBudgets}. */
-  void keepMinimumBudgets() {
+  /** Call before the first link is opened. */
+  void actAsServer() {
+    isServer = true;
+    budget = SendBudget.createForServer(directory.getShardCount());
     allocator.keepMinimumBudgets();
   }
 
@@ -165,14 +175,36 @@ public final class TrackerClient {
     long nextMs = Long.MAX_VALUE;
     for (int i = links.size() - 1; i >= 0; i--) {
       TrackerLink link = links.get(i);
-      if (nowMs >= link.dueMs && !(link.isClosing && link.isUnknownToShard())) {
+      if (nowMs >= link.schedule.getTimeoutMs()) {
+        link.onTimeout(lastReplyMs, nowMs);
+        repeatIfUrgent(link, nowMs);
+      }
+      if (nowMs >= link.schedule.getSendMs() && !(link.isClosing && link.isUnknownToShard())) {
         sendExchange(link, nowMs);
       }
-      if (!removeIfClosed(link, link.isUnreachable(nowMs) || !link.hasStamp())) {
-        nextMs = Math.min(nextMs, link.dueMs);
+      if (!removeIfClosed(link, link.schedule.isUnreachable(nowMs) || !link.hasStamp())) {
+        nextMs =
+            Math.min(nextMs, Math.min(link.schedule.getSendMs(), link.schedule.getTimeoutMs()));
       }
     }
     return nextMs;
+  }
+
+  /**
+   * Repeats early only what a deadline depends on: a request for a missing source, and the
+   * heartbeat of a server whose registration can still be saved. A refresh is repeated until the
+   * successor has been asked. Any other exchange waits for the link's schedule.
+   */
+  private void repeatIfUrgent(TrackerLink link, long timeMs) {
+    Purpose purpose = link.pendingExchange == null ? null : link.pendingExchange.purpose();
+    boolean isUrgent =
+        purpose == Purpose.JOIN
+            || purpose == Purpose.REPAIR
+            || (purpose == Purpose.REFRESH && link.search.isSuccessorUntried())
+            || isServer;
+    if (isUrgent && !link.schedule.isUnreachable(timeMs)) {
+      link.schedule.requestSend(timeMs);
+    }
   }
 
   /**
@@ -188,20 +220,25 @@ public final class TrackerClient {
         || nowMs - link.firstSentMs >= Timing.REPLY_TIMEOUT_MS) {
       return;
     }
+    lastReplyMs = nowMs;
     Route route = reply.route();
-    if (route != null
-        && route.shardId() == link.getShardId()
-        && route.routingVersion() >= link.route.routingVersion()) {
-      link.route = route;
+    if (route != null && route.shardId() == link.getShardId()) {
+      link.search.updateRoute(route);
     }
     Refusal refusal = reply.refusal();
-    if (refusal != null && refusal.reason() == RefusalReason.NOT_LEADER) {
-      link.onNotLeader(refusal.retryAfterMs(), nowMs);
+    if (refusal != null
+        && (refusal.reason() == RefusalReason.NOT_LEADER
+            || refusal.reason() == RefusalReason.NO_QUORUM)) {
+      link.onRefusedByNonLeader(refusal, nowMs);
+      repeatIfUrgent(link, nowMs + refusal.retryAfterMs());
+      link.schedule.pause(reply.paceMs(), nowMs);
       return;
     }
     long firstSentMs = link.firstSentMs;
-    link.onAnswered(nowMs);
+    link.onAnswered(reply.paceMs(), nowMs);
     if (reply.acknowledgement() != null) {
+      link.schedule.onAcknowledged(
+          firstSentMs, reply.acknowledgement().intervalMs(), refusal != null);
       onAcknowledged(link, exchange, reply.acknowledgement(), nowMs);
     } else if (refusal != null) {
       onRefused(link, exchange, refusal, nowMs);
@@ -216,7 +253,7 @@ public final class TrackerClient {
       for (TrackerLink other : links) {
         if (other.pendingExchange == null
             && other.isEchoFresh
-            && allocator.canRelieve(other.share, nowMs)) {
+            && allocator.canGainFreeSlot(other.share, nowMs)) {
           other.requestExchange(nowMs);
         }
       }
@@ -227,15 +264,13 @@ public final class TrackerClient {
       TrackerLink link, Exchange exchange, Acknowledgement acknowledgement, long nowMs) {
     link.setStamp(acknowledgement.stamp(), nowMs);
     link.isEchoFresh = acknowledgement.isEchoFresh();
-    link.intervalMs = acknowledgement.intervalMs();
-    link.heartbeatDueMs = link.firstSentMs + link.intervalMs;
-    link.dueMs = link.heartbeatDueMs;
     Offer offer = exchange.offer();
     if (offer == null) {
       link.isEchoFresh = true;
       return;
     }
-    if (acknowledgement.isEchoFresh()) {
+    if (acknowledgement.isEchoFresh()
+        && acknowledgement.holdingsSequence() >= link.reductionSequence) {
       link.share.onConfirmed(acknowledgement);
     }
     link.holdings.onAcknowledged(acknowledgement.holdingsSequence());
@@ -253,45 +288,55 @@ public final class TrackerClient {
     if (refusal.reason() == RefusalReason.ECHO_REQUIRED) {
       link.setStamp(refusal.stamp(), nowMs);
     }
-    link.dueMs = nowMs + refusal.retryAfterMs();
-    if (exchange.purpose().isListRequest()) {
-      // The reports can still get through in a heartbeat, but an extra one would add to an
-      // overload.
-      link.dueMs = Numbers.clamp(link.heartbeatDueMs, nowMs, link.dueMs);
-    } else {
-      link.notBeforeMs = link.dueMs;
+    link.schedule.requestSend(nowMs + refusal.retryAfterMs());
+    // After a refused list request, the reports can still get through in a scheduled heartbeat.
+    if (!exchange.purpose().isListRequest()) {
+      link.schedule.pause(refusal.retryAfterMs(), nowMs);
     }
   }
 
   private void sendExchange(TrackerLink link, long nowMs) {
-    Exchange exchange = link.pendingExchange;
-    if (exchange == null || !link.isRetransmissionDue(nowMs)) {
-      Request request = delegate.buildRequest(link, nowMs);
-      if (request == null) {
-        link.pendingExchange = null;
-        link.dueMs = nowMs + link.intervalMs;
-        return;
-      }
-      exchange =
-          new Exchange(
-              link.getShardId(),
-              incarnation,
-              ++lastSequence,
-              request.purpose(),
-              link.getStamp(),
-              link.route.routingVersion(),
-              isSource ? buildOffer(link, nowMs) : null,
-              request.demand(),
-              request.usage(),
-              0);
+    Exchange exchange = link.findRetransmission(nowMs);
+    if (exchange == null) {
+      exchange = buildExchange(link, nowMs);
       link.beginExchange(exchange, nowMs);
     }
-    transport.send(link.selectTarget(directory, random, nowMs), exchange);
+    SendSchedule schedule = link.schedule;
+    if (exchange == null) {
+      schedule.skipSend(nowMs);
+      return;
+    }
+    schedule.onSent(
+        schedule.getReplyTimeoutMs(exchange.purpose().isListRequest())
+            + (link.search.isAskingAlternate() && !isServer ? ELECTION_MS : 0),
+        random,
+        nowMs);
+    transport.send(
+        link.search.selectTarget(directory, random), exchange.withRetry(schedule.hasTimedOut()));
+  }
+
+  private @Nullable Exchange buildExchange(TrackerLink link, long nowMs) {
+    Request request = delegate.buildRequest(link, nowMs);
+    return request == null
+        ? null
+        : new Exchange(
+            link.getShardId(),
+            incarnation,
+            ++lastSequence,
+            request.purpose(),
+            link.buildEcho(nowMs),
+            link.search.getRoute().routingVersion(),
+            isSource ? buildOffer(link, nowMs) : null,
+            request.demand(),
+            request.usage(),
+            0);
   }
 
   private Offer buildOffer(TrackerLink link, long nowMs) {
-    link.share.isResponsive &= !link.isUnreachable(nowMs);
-    allocator.offerSlots(link.share, nowMs);
+    link.share.isResponsive &= !link.schedule.isUnreachable(nowMs);
+    if (allocator.offerSlots(link.share, nowMs)) {
+      link.reductionSequence = link.holdings.advanceSequence();
+    }
     return new Offer(
         port,
         link.share.getBudget(),

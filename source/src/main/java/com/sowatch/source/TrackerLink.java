@@ -1,85 +1,71 @@
 package com.sowatch.source;
 
-import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Holding;
-import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Refusal;
+import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Route;
 import com.sowatch.protocol.Stamp;
-import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.protocol.Timing;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A client's conversation with one shard: one exchange at a time, retransmitted to find the leader.
- */
+/** A client's session with one shard: one exchange at a time, repeated until a leader answers. */
 public final class TrackerLink {
-  private static final int MIN_TIMEOUT_MS = 250;
-  private static final int MAX_TIMEOUT_MS = 1_500;
-
-  /** A viewer may be waiting for a list, so its first retransmission comes earlier. */
-  private static final int MIN_LIST_TIMEOUT_MS = 100;
-
   /**
    * An unanswered exchange is replaced by a current one, well before its reply would be too late.
    */
   private static final int MAX_EXCHANGE_AGE_MS = 2_000;
 
-  /** Longer than a failover. */
-  private static final int UNREACHABLE_AFTER_MS = 4_000;
-
-  /** A link to an unreachable shard sends no more often than one to a shard that answers. */
-  private static final int MAX_BACKOFF_MS = 6_000;
-
-  private static final long NEVER = Long.MAX_VALUE;
+  /**
+   * A shard counts as down after this many to twice as many timeouts while other trackers answer.
+   * The spread moves its viewers gradually.
+   */
+  private static final int MIN_OUTAGE_EVIDENCE = 4;
 
   private final int shardId;
   final HoldingsLog holdings;
   final SlotAllocator.Share share;
-  Route route;
+  final LeaderSearch search;
+  final SendSchedule schedule;
   boolean isEchoFresh;
   boolean isClosing;
   @Nullable Exchange pendingExchange;
   long firstSentMs;
-  int intervalMs = UNREACHABLE_AFTER_MS;
 
-  /** When the pending exchange is retransmitted, or else the next one is sent. */
-  long dueMs;
+  /**
+   * The holdings sequence of the latest offer that was lower than its predecessor. Once the shard
+   * has stored it, no later leader accepts a delayed, higher offer.
+   */
+  long reductionSequence;
 
-  /** When the shard next expects a heartbeat, by its last acknowledgement. */
-  long heartbeatDueMs = Long.MAX_VALUE;
+  /** The pending exchange, if any, no longer states the client's condition. */
+  private boolean isExchangeRequested;
 
-  /** No exchange is sent before this time, because the tracker refused a heartbeat. */
-  long notBeforeMs = Long.MIN_VALUE;
+  private final int outageThreshold;
+  private int outageEvidence;
 
   // The latest stamp. As an object, it would be a cache miss at each exchange.
   private long stampTerm;
   private long stampTimeMs;
   private long stampCookie;
+  private long stampReceivedMs;
 
-  private Endpoint target;
-
-  /** The replica that most recently timed out in this search for the leader. */
-  private @Nullable Endpoint silentTarget;
-
-  private boolean hasTargetRefused;
-  private int sendCount;
-  private int backoffMs;
-  private long lastSentMs;
-  private int smoothedRoundTripMs;
-  private long unansweredSinceMs = NEVER;
-  private boolean hasFollowedHint;
-  private boolean isOutageExpected;
-
-  TrackerLink(Route route, HoldingsLog holdings, SlotAllocator.Share share, long nowMs) {
+  TrackerLink(
+      Route route,
+      HoldingsLog holdings,
+      SlotAllocator.Share share,
+      SendBudget budget,
+      RandomGenerator random,
+      long nowMs) {
     shardId = route.shardId();
-    this.route = route;
     this.holdings = holdings;
     this.share = share;
-    target = route.replicas().get(0);
-    dueMs = nowMs;
+    search = new LeaderSearch(route);
+    schedule = new SendSchedule(budget, nowMs);
+    outageThreshold = random.nextInt(MIN_OUTAGE_EVIDENCE, 2 * MIN_OUTAGE_EVIDENCE + 1);
   }
 
   public int getShardId() {
@@ -115,31 +101,24 @@ public final class TrackerLink {
     return stampTerm != 0;
   }
 
-  /** Returns whether no leader has answered for longer than a failover takes. */
-  public boolean isUnreachable(long nowMs) {
-    return unansweredSinceMs != NEVER && nowMs - unansweredSinceMs >= UNREACHABLE_AFTER_MS;
+  /**
+   * Returns whether there is evidence that the shard is down: a replica has reported no quorum, or
+   * it stays silent while other trackers answer. Silence alone may be an overload or a fault of the
+   * client's network, which a move to another shard would only spread.
+   */
+  public boolean isShardDown() {
+    return outageEvidence >= outageThreshold;
   }
 
-  /** Until a leader answers, retransmits as slowly as to an unreachable shard. */
-  public void expectOutage() {
-    isOutageExpected = true;
-    sendCount = Math.max(sendCount, 1);
+  /** Until a leader answers, only checks now and then whether the shard is back. */
+  public void startProbing() {
+    schedule.startProbing();
   }
 
-  private boolean isBackedOff(long nowMs) {
-    return isOutageExpected || isUnreachable(nowMs);
-  }
-
-  /** Sends a new exchange at the next poll, superseding any pending one. */
+  /** Sends a new exchange, superseding any pending one, as soon as the send budget allows. */
   public void requestExchange(long nowMs) {
-    if (!isBackedOff(nowMs)) {
-      // The search for the leader continues, but the interrupted send has not timed out.
-      if (pendingExchange != null && nowMs < Math.min(dueMs, lastSentMs + getTimeoutMs())) {
-        sendCount = Math.max(0, sendCount - 1);
-      }
-      pendingExchange = null;
-      dueMs = Math.max(nowMs, notBeforeMs);
-    }
+    isExchangeRequested = true;
+    schedule.requestSend(nowMs);
   }
 
   /**
@@ -147,113 +126,82 @@ public final class TrackerLink {
    * this locks heartbeats to piece completions, so that new pieces are reported without delay.
    */
   public void advanceHeartbeat(long nowMs) {
-    if (pendingExchange == null && (!isEchoFresh || nowMs - firstSentMs >= 2L * intervalMs / 3)) {
+    schedule.advanceHeartbeat(nowMs);
+    if (pendingExchange == null && !isEchoFresh && hasStamp()) {
       requestExchange(nowMs);
     }
   }
 
   /** Returns whether the shard can have stored nothing: it has at most refused exchanges. */
   boolean isUnknownToShard() {
-    return !hasStamp() && unansweredSinceMs == NEVER;
+    return !hasStamp() && schedule.getUnansweredSinceMs() == SendSchedule.NEVER;
   }
 
-  /** Returns whether the due send repeats the pending exchange. */
-  boolean isRetransmissionDue(long nowMs) {
-    return pendingExchange != null && nowMs - firstSentMs < MAX_EXCHANGE_AGE_MS;
+  /** Returns the pending exchange if the due datagram repeats it. */
+  @Nullable Exchange findRetransmission(long nowMs) {
+    return !isExchangeRequested && nowMs - firstSentMs < MAX_EXCHANGE_AGE_MS
+        ? pendingExchange
+        : null;
   }
 
-  void beginExchange(Exchange exchange, long nowMs) {
+  void beginExchange(@Nullable Exchange exchange, long nowMs) {
     pendingExchange = exchange;
     firstSentMs = nowMs;
-    unansweredSinceMs = Math.min(unansweredSinceMs, nowMs);
-  }
-
-  /** Returns where to send the pending exchange now, and sets its timeout. */
-  Endpoint selectTarget(TrackerDirectory directory, RandomGenerator random, long nowMs) {
-    // One timeout is probably a lost datagram; after two, the leader has probably failed.
-    if (sendCount++ >= 2) {
-      switchTarget(directory, random, nowMs);
-    }
-    hasTargetRefused = false;
-    lastSentMs = nowMs;
-    backoffMs = drawBackoffMs(random, nowMs);
-    // The last timeout before a switch is doubled, so that a busy leader keeps its clients.
-    int timeoutMs = Math.min(MAX_TIMEOUT_MS, getTimeoutMs() * (sendCount == 2 ? 2 : 1));
-    if (sendCount == 1
-        && smoothedRoundTripMs > 0
-        && pendingExchange != null
-        && pendingExchange.purpose().isListRequest()) {
-      timeoutMs = Numbers.clamp(2L * smoothedRoundTripMs, MIN_LIST_TIMEOUT_MS, timeoutMs);
-    }
-    dueMs = nowMs + Math.max(timeoutMs, backoffMs);
-    return target;
-  }
-
-  private void switchTarget(TrackerDirectory directory, RandomGenerator random, long nowMs) {
-    if (!hasTargetRefused) {
-      silentTarget = target;
-    }
-    // Every replica of a stale route may be gone, and any tracker knows the current route.
-    boolean isAnyTracker = isUnreachable(nowMs) && random.nextInt(3) == 0;
-    List<Endpoint> replicas =
-        isAnyTracker
-            ? directory.shardReplicas().get(random.nextInt(directory.getShardCount()))
-            : route.replicas();
-    List<Endpoint> candidates =
-        replicas.stream()
-            .filter(each -> !each.equals(target) && !each.equals(silentTarget))
-            .toList();
-    if (!candidates.isEmpty()) {
-      target = candidates.get(random.nextInt(candidates.size()));
-    }
-  }
-
-  /** Grows with the time without an answer, so that a slow shard does not get a growing load. */
-  private int drawBackoffMs(RandomGenerator random, long nowMs) {
-    int minMs = isOutageExpected ? UNREACHABLE_AFTER_MS : 0;
-    int limitMs = Numbers.clamp(nowMs - unansweredSinceMs, minMs, MAX_BACKOFF_MS);
-    return limitMs == 0 ? 0 : random.nextInt(limitMs / 2, limitMs);
-  }
-
-  private int getTimeoutMs() {
-    return Numbers.clamp(2L * smoothedRoundTripMs, MIN_TIMEOUT_MS, MAX_TIMEOUT_MS);
+    isExchangeRequested = false;
   }
 
   /**
-   * Follows a hint at once, unless it names a replica that has just timed out, or the previous send
-   * also followed a hint. A tracker that knows no leader names itself.
+   * The latest datagram is lost.
+   *
+   * @param lastReplyMs when the client last had a reply from any tracker, on any link
    */
-  void onNotLeader(int retryAfterMs, long nowMs) {
-    Endpoint hint = route.replicas().get(0);
-    boolean isNewHint = !hint.equals(target);
-    target = hint;
-    hasTargetRefused = true;
-    sendCount = isNewHint ? 1 : 2;
-    hasFollowedHint = isNewHint && !hasFollowedHint && !hint.equals(silentTarget);
-    dueMs = hasFollowedHint ? nowMs : nowMs + Math.max(Math.max(retryAfterMs, 100), backoffMs);
+  void onTimeout(long lastReplyMs, long nowMs) {
+    outageEvidence += lastReplyMs > schedule.getUnansweredSinceMs() ? 1 : 0;
+    search.onTimeout();
+    schedule.onTimeout(lastReplyMs, nowMs);
   }
 
-  void onAnswered(long nowMs) {
-    // The cap keeps a failover from inflating the estimate, yet lets it grow to fit a long path.
-    int sampleMs = (int) Math.min(nowMs - firstSentMs, 2L * getTimeoutMs());
-    smoothedRoundTripMs += (sampleMs - smoothedRoundTripMs) / (smoothedRoundTripMs == 0 ? 1 : 4);
-    sendCount = 0;
-    silentTarget = null;
-    hasFollowedHint = false;
-    isOutageExpected = false;
+  void onRefusedByNonLeader(Refusal refusal, long nowMs) {
+    if (refusal.reason() == RefusalReason.NO_QUORUM) {
+      outageEvidence += MIN_OUTAGE_EVIDENCE;
+      search.onLeaderUnknown();
+      schedule.onRedirected(false, refusal.retryAfterMs(), nowMs);
+      schedule.pause(refusal.retryAfterMs(), nowMs);
+    } else {
+      schedule.onRedirected(search.followHint(), refusal.retryAfterMs(), nowMs);
+    }
+  }
+
+  void onAnswered(int paceMs, long nowMs) {
     pendingExchange = null;
-    unansweredSinceMs = NEVER;
-    dueMs = firstSentMs + intervalMs;
+    outageEvidence = 0;
+    search.onAnswered();
+    schedule.onAnswered(firstSentMs, paceMs, nowMs);
+    if (isExchangeRequested) {
+      schedule.requestSend(nowMs);
+    }
   }
 
-  Stamp getStamp() {
-    return new Stamp(stampTerm, stampTimeMs, stampCookie);
+  /**
+   * Returns the stamp, advanced by the time for which it was held, so that the leader gets a lower
+   * bound on when the echo was sent. The advance stops when the heartbeat is due, so that the slots
+   * of a shard that no longer answers can be reclaimed.
+   */
+  Stamp buildEcho(long nowMs) {
+    if (!hasStamp()) {
+      return Stamp.NONE;
+    }
+    long echoedMs = Math.max(stampReceivedMs, Math.min(nowMs, schedule.getHeartbeatDueMs()));
+    share.onStamp(echoedMs);
+    long heldMs = Timing.discountDrift(echoedMs - stampReceivedMs);
+    return new Stamp(stampTerm, stampTimeMs + heldMs, stampCookie);
   }
 
   void setStamp(Stamp stamp, long nowMs) {
     stampTerm = stamp.term();
     stampTimeMs = stamp.timeMs();
     stampCookie = stamp.cookie();
+    stampReceivedMs = nowMs;
     share.onStamp(nowMs);
     share.isResponsive = true;
   }

@@ -12,6 +12,7 @@ import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Route;
 import com.sowatch.protocol.Stamp;
+import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.TrackerDirectory;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -40,6 +41,11 @@ class ServerAgentTest {
           0);
   private int shardCount = 2;
   private int firstShardWeight = 2;
+  private final Random lossRandom = new Random(1);
+  private final Map<Integer, Long> answeredMsByShardId = new HashMap<>();
+  private double lossShare;
+  private long longestSilenceMs;
+  private int sentCount;
   private long nowMs;
 
   @Test
@@ -91,6 +97,27 @@ class ServerAgentTest {
     assertThat(storedHoldings).containsEntry(0, RangeSet.of(0, 2));
   }
 
+  @Test
+  void staysRegisteredWhileTwoThirdsOfDatagramsAreLost() {
+    answerExchanges(50);
+    lossShare = 2 / 3.0;
+
+    answerExchanges(6_000);
+
+    assertThat(longestSilenceMs).isLessThan(Timing.STAMP_VALIDITY_MS);
+  }
+
+  @Test
+  void outageAddsFewDatagrams() {
+    answerExchanges(50);
+    lossShare = 1;
+    sentCount = 0;
+
+    answerExchanges(600);
+
+    assertThat(sentCount).isLessThan(2 * 60);
+  }
+
   /** Each round takes 100 ms. Only the second shard's holdings are recorded. */
   private void answerExchanges(int roundCount) {
     for (int round = 0; round < roundCount; round++, nowMs += 100) {
@@ -98,6 +125,13 @@ class ServerAgentTest {
       while (!unanswered.isEmpty()) {
         Exchange exchange = unanswered.removeFirst();
         int shardId = exchange.shardId();
+        sentCount++;
+        long silenceMs = nowMs - answeredMsByShardId.getOrDefault(shardId, 0L);
+        longestSilenceMs = Math.max(longestSilenceMs, silenceMs);
+        if (lossRandom.nextDouble() < lossShare) {
+          continue;
+        }
+        answeredMsByShardId.put(shardId, nowMs);
         Offer offer = requireNonNull(exchange.offer());
         latestOffers.put(shardId, offer);
         if (shardId == 1) {

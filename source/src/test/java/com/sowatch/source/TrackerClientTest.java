@@ -64,12 +64,158 @@ class TrackerClientTest {
   }
 
   @Test
-  void retransmitsEqualExchangeThenTriesAnotherReplica() {
-    runFor(750);
+  void repeatsRefreshOnceAtSuccessorAndThenWaits() {
+    registerLink();
+    sent.clear();
+    request = new TrackerClient.Request(Purpose.REFRESH, REPAIR.demand(), Usage.NONE);
+    link.requestExchange(nowMs);
 
-    assertThat(sent).hasSize(3).extracting(Datagram::exchange).containsOnly(getLastExchange());
-    assertThat(sent.get(1).target()).isEqualTo(REPLICAS.getFirst());
-    assertThat(sent.get(2).target()).isNotEqualTo(REPLICAS.getFirst());
+    runFor(INTERVAL_MS);
+
+    assertThat(sent).extracting(Datagram::target).isEqualTo(REPLICAS.subList(0, 2));
+    assertThat(getLastExchange()).isEqualTo(sent.getFirst().exchange().withRetry(true));
+    assertThat(sent.getFirst().exchange().isRetry()).isFalse();
+  }
+
+  @Test
+  void lossUnderLiveLeaderSparesFollowersTheNextRetransmission() {
+    registerLink();
+    request = REPAIR;
+    link.requestExchange(nowMs);
+    runFor(250);
+    var notLeader = new Refusal(RefusalReason.NOT_LEADER, 150);
+    deliverReply(Reply.refuse(getLastExchange(), notLeader, DIRECTORY.getRoute(0)));
+    deliverReply(createAcknowledgement(getLastExchange(), 0));
+    sent.clear();
+
+    link.requestExchange(nowMs);
+    runFor(500);
+
+    assertThat(sent).hasSize(2).extracting(Datagram::target).containsOnly(REPLICAS.getFirst());
+  }
+
+  @Test
+  void lostHeartbeatWaitsForMostOfAnInterval() {
+    registerLink();
+    runFor(INTERVAL_MS);
+    sent.clear();
+
+    runFor(INTERVAL_MS * 3 / 4 - 1);
+    assertThat(sent).isEmpty();
+    runFor(1);
+    assertThat(sent).extracting(Datagram::target).containsExactly(REPLICAS.get(1));
+  }
+
+  @Test
+  void silentShardGetsOnlyScheduledDatagramsHoweverOftenListIsNeeded() {
+    registerLink();
+    sent.clear();
+    request = REPAIR;
+
+    while (nowMs < 60_000) {
+      link.requestExchange(nowMs);
+      runFor(500);
+    }
+
+    assertThat(sent.size()).isLessThanOrEqualTo(5 + 60_000 / INTERVAL_MS);
+    assertThat(sent.stream().filter(datagram -> datagram.target().equals(REPLICAS.getFirst())))
+        .hasSizeGreaterThanOrEqualTo(sent.size() / 2);
+  }
+
+  @Test
+  void answeredListRequestsAreNeverThrottled() {
+    registerLink();
+    sent.clear();
+    request = REPAIR;
+
+    for (int i = 0; i < 50; i++) {
+      link.requestExchange(nowMs);
+      runFor(30);
+      deliverReply(createAcknowledgement(getLastExchange(), 0));
+    }
+
+    assertThat(sent).hasSize(50);
+  }
+
+  @Test
+  void paceDelaysEverythingButLeaveNotice() {
+    registerLink();
+    runFor(INTERVAL_MS);
+    deliverReply(createAcknowledgement(getLastExchange(), 0).withPace(12_000));
+    sent.clear();
+    request = REPAIR;
+    link.requestExchange(nowMs);
+    link.advanceHeartbeat(nowMs);
+
+    runFor(11_999);
+    assertThat(sent).isEmpty();
+    runFor(1);
+    assertThat(sent).hasSize(1);
+
+    deliverReply(createAcknowledgement(getLastExchange(), 0).withPace(12_000));
+    client.closeLink(link, nowMs);
+    runFor(0);
+    assertThat(sent).hasSize(2);
+  }
+
+  @Test
+  void echoAdvancesMoreSlowlyThanAnyLeadersClockUntilHeartbeatIsDue() {
+    registerLink();
+
+    runFor(INTERVAL_MS);
+    long echoMs = getLastExchange().echo().timeMs();
+    assertThat(echoMs).isBetween(INTERVAL_MS * 90L / 100, INTERVAL_MS * 96L / 100);
+    runFor(20_000);
+    assertThat(getLastExchange().echo().timeMs()).isEqualTo(echoMs);
+  }
+
+  @Test
+  void reclaimsSlotsOnlyAfterAdvancedEchoAndItsLeasesHaveExpired() {
+    registerLink();
+    runFor(INTERVAL_MS);
+    client.closeLink(link, nowMs);
+
+    runFor(Timing.BUDGET_RECLAIM_MS - 1);
+
+    assertThat(link.hasReservedSlots()).isTrue();
+  }
+
+  @Test
+  void lowerOfferFreesSlotsOnlyOnceShardHasStoredItsNumber() {
+    registerLink();
+    Exchange higher = getLastExchange();
+    link.setPriority(0);
+    runFor(INTERVAL_MS);
+    Exchange lower = getLastExchange();
+    Reply unstored = createAcknowledgement(higher, 0);
+
+    deliverReply(new Reply(0, 7, lower.sequence(), unstored.acknowledgement(), null, null, null));
+    assertThat(link.hasReservedSlots()).isTrue();
+    deliverReply(createAcknowledgement(getLastExchange(), 0));
+    assertThat(link.hasReservedSlots()).isFalse();
+  }
+
+  @Test
+  void silenceAloneIsNoEvidenceOfOutage() {
+    registerLink();
+
+    runFor(300_000);
+
+    assertThat(link.isShardDown()).isFalse();
+  }
+
+  @Test
+  void reportsOfNoQuorumAreEvidenceOfOutage() {
+    registerLink();
+
+    assertThat(link.isShardDown()).isFalse();
+
+    for (int i = 0; i < 2; i++) {
+      runFor(i == 0 ? INTERVAL_MS : 5_000);
+      refuseLastExchange(RefusalReason.NO_QUORUM, 5_000);
+    }
+
+    assertThat(link.isShardDown()).isTrue();
   }
 
   @Test
@@ -104,6 +250,7 @@ class TrackerClientTest {
 
   @Test
   void backsOffWhileReplicasKnowNoLeader() {
+    request = REPAIR;
     runWithHints(4_000, target -> target);
 
     assertThat(sent).hasSizeBetween(5, 10);
@@ -111,6 +258,7 @@ class TrackerClientTest {
 
   @Test
   void backsOffWhileReplicasNameSilentLeader() {
+    request = REPAIR;
     Endpoint leader = REPLICAS.getFirst();
 
     runWithHints(4_000, target -> target.equals(leader) ? null : leader);
@@ -120,6 +268,7 @@ class TrackerClientTest {
 
   @Test
   void doesNotReturnToSilentReplicaDuringElection() {
+    request = REPAIR;
     Endpoint dead = REPLICAS.getFirst();
 
     runWithHints(3_900, target -> target.equals(dead) ? null : target);
@@ -146,7 +295,6 @@ class TrackerClientTest {
 
     runFor(60_000);
 
-    assertThat(link.isUnreachable(nowMs)).isTrue();
     assertThat(sent).hasSizeBetween(10, 20);
   }
 

@@ -119,7 +119,7 @@ final class SwarmMembership {
       endDrain(nowMs);
     }
     TrackerDirectory directory = client.getDirectory();
-    if (primary == null || !primary.isUnreachable(nowMs) || directory.getShardCount() == 1) {
+    if (primary == null || !primary.isShardDown() || directory.getShardCount() == 1) {
       return false;
     }
     TrackerLink home = unreachableHome == null ? primary : unreachableHome;
@@ -134,11 +134,12 @@ final class SwarmMembership {
       withdrawTitle(primary, nowMs);
     }
     unreachableHome = home;
+    home.startProbing();
     TrackerLink fallback = openLink(titleId, fallbackRank, nowMs);
     setPrimary(fallback, nowMs);
     if (hasFallbackFailed) {
       // Every shard may be down. Searching each at the pace of a failover would be a retry storm.
-      fallback.expectOutage();
+      fallback.startProbing();
     }
     return true;
   }

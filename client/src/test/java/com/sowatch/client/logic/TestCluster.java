@@ -239,8 +239,13 @@ final class TestCluster {
   }
 
   void sendExchange(TestNode sender, Exchange exchange) {
+    sendExchange(sender, directory.getRoute(exchange.shardId()).replicas().getFirst(), exchange);
+  }
+
+  void sendExchange(TestNode sender, Endpoint tracker, Exchange exchange) {
     checker.onExchangeSent(sender, exchange, nowMs);
-    sendDatagram(() -> shards.get(exchange.shardId()).receiveExchange(sender, exchange));
+    TestShard shard = shards.get(directory.shardReplicas().indexOf(List.of(tracker)));
+    sendDatagram(() -> shard.receiveExchange(sender, exchange));
   }
 
   private void sendDatagram(Runnable delivery) {

@@ -51,7 +51,7 @@ abstract class TestNode implements Sender, TrackerTransport {
   @Override
   public final void send(Endpoint tracker, Exchange exchange) {
     sentExchanges.add(exchange);
-    cluster.sendExchange(this, exchange);
+    cluster.sendExchange(this, tracker, exchange);
   }
 
   final void receiveReply(Reply reply) {

@@ -74,8 +74,10 @@ class TrackerFailureTest extends ClusterFixture {
 
     largeCluster.runFor(100_000);
 
-    // One probe of the home shard and one of a fallback, each about every 2 s.
-    assertThat(node.sentExchanges).hasSizeBetween(50, 150);
+    assertThat(node.sentExchanges).hasSizeBetween(12, 25);
+    assertThat(node.sentExchanges)
+        .extracting(Exchange::shardId)
+        .containsOnly(largeCluster.directory.findShard(TITLE.id(), 0));
   }
 
   @Test

@@ -25,10 +25,11 @@ final class HostPrefetcher {
               """
               identity.address clock downlink.downloads probe profile
               inventory.reportedRuns.* inventory.expiringKeys inventory.listener
-              logic.agent.fetcher.monitor.latency logic.agent.fetcher.queue.bufferPolicy
-              logic.agent.fetcher.queue.jobs logic.agent.fetcher.queue.playback
+              logic.agent.fetcher.monitor.latency
+              logic.agent.fetcher.queue.jobs logic.agent.fetcher.downlink
               logic.agent.requester.membership logic.agent.client.allocator.shares
               logic.agent.client.links.*.holdings.changes.* logic.agent.client.links.*.share
+              logic.agent.client.links.*.schedule.budget logic.agent.client.links.*.search
               logic.agent.leaseBook.leases.*.assignment.ticket
               recorder.links.records.* recorder.cache.ranges recorder.playback.fetches.records.*
               recorder.lists.leases.records.*

@@ -76,7 +76,8 @@ final class MessageGenerator {
         isPresent() ? generateOffer() : null,
         purpose.isListRequest() || isPresent() ? generateDemand() : null,
         usage,
-        pickInt(0, Limits.MAX_TITLE_ID));
+        pickInt(0, Limits.MAX_TITLE_ID),
+        random.nextBoolean());
   }
 
   /** Returns a reply with no more assignments and extensions than {@code slotCount}. */
@@ -93,7 +94,8 @@ final class MessageGenerator {
         !isAcknowledged || isPresent()
             ? new Refusal(pickValue(RefusalReason.values()), pickInt(0, 65_535), generateStamp())
             : null,
-        isPresent() ? generateRoute() : null);
+        isPresent() ? generateRoute() : null,
+        pickInt(0, 65_535));
   }
 
   private Offer generateOffer() {

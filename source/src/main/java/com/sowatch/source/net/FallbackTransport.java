@@ -17,6 +17,7 @@ import java.net.http.HttpClient;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class FallbackTransport implements TrackerTransport, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FallbackTransport.class);
 
-  /** A link tries a second replica with its third datagram, so a failover stays below this. */
+  /** A failover stays below this, and a viewer takes about 10 s to reach it. */
   private static final int MIN_UNANSWERED_COUNT = 4;
 
   private static final int MIN_SILENCE_MS = 1_000;
@@ -48,11 +49,16 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
   private final Set<Endpoint> probeTargets = new LinkedHashSet<>();
 
   private volatile Credential credential;
+  private volatile boolean isClosed;
   private @Nullable AccessPass accessPass;
   private int unansweredCount;
   private long silentSinceMs;
   private long nextProbeMs;
   private boolean isUsingHttps;
+  private boolean hasUdpReply;
+
+  /** The latest list request, while UDP has never worked and a timer is running for it. */
+  private @Nullable Exchange firstListRequest;
 
   /**
    * Binds a socket, from any thread. There is no fallback until {@link #setUrls}.
@@ -108,6 +114,7 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
     if (!isSilent || !https.trySend(credential, accessPass, exchange)) {
       unansweredCount = Math.min(unansweredCount + 1, MIN_UNANSWERED_COUNT);
       udp.send(tracker, exchange);
+      watchFirstListRequest(exchange);
     } else if (!isUsingHttps) {
       LOGGER.info("No tracker answers over UDP; trying HTTPS");
       isUsingHttps = true;
@@ -118,9 +125,29 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
     }
   }
 
+  /** A viewer behind a firewall that blocks UDP cannot wait for four datagrams to start playing. */
+  private void watchFirstListRequest(Exchange exchange) {
+    if (hasUdpReply || !exchange.purpose().isListRequest()) {
+      return;
+    }
+    if (firstListRequest == null) {
+      var unused = loop.schedule(this::postFirstListRequest, MIN_SILENCE_MS, TimeUnit.MILLISECONDS);
+    }
+    firstListRequest = exchange;
+  }
+
+  private void postFirstListRequest() {
+    if (!hasUdpReply && !isClosed && firstListRequest != null) {
+      unansweredCount = MIN_UNANSWERED_COUNT;
+      https.trySend(credential, accessPass, firstListRequest);
+    }
+    firstListRequest = null;
+  }
+
   /** May be called from any thread. */
   @Override
   public void close() {
+    isClosed = true;
     udp.close();
     if (!loop.isShuttingDown()) {
       loop.execute(https::close);
@@ -152,12 +179,14 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
         LOGGER.info("A tracker answers over UDP again");
       }
       isUsingHttps = false;
+      hasUdpReply = true;
       unansweredCount = 0;
       listener.onReply(reply);
     }
 
     @Override
     public void onCredentialRejected() {
+      hasUdpReply = true;
       unansweredCount = 0;
       listener.onCredentialRejected();
     }

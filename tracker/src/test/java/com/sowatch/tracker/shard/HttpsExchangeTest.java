@@ -233,6 +233,36 @@ class HttpsExchangeTest {
   }
 
   @Test
+  void firstListRequestIsPostedAfterOneUnansweredDatagram() throws Exception {
+    EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, UdpSocket.createIoHandlerFactory());
+    EventLoop loop = loops.next();
+    try (var silentSocket = new DatagramSocket(DataPlaneCluster.ANY_LOOPBACK_PORT);
+        var viewer = new TestClient(cluster.issueCredential(Role.VIEWER, 31));
+        var transport =
+            new FallbackTransport(
+                loop,
+                DataPlaneCluster.ANY_LOOPBACK_PORT,
+                viewer.credential,
+                () -> httpClient,
+                () -> 0,
+                viewer)) {
+      Endpoint blocked =
+          Endpoint.fromAddress(silentSocket.getLocalAddress(), silentSocket.getLocalPort());
+
+      loop.execute(() -> {
+        transport.setUrls(List.of(cluster.getFollowers().getFirst().getUrl()));
+        transport.send(blocked, createExchange(Purpose.JOIN, 1));
+      });
+
+      Reply reply =
+          waitForValue("a reply", () -> viewer.getUnreadReplies().stream().findAny().orElse(null));
+      assertThat(reply.sequence()).isOne();
+    } finally {
+      loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).sync();
+    }
+  }
+
+  @Test
   void credentialIsNeverPostedInTheClearBeyondLoopback() {
     ExchangeJson.checkUrl(URI.create("http://127.0.0.1:80"));
     for (String url :

@@ -1,0 +1,109 @@
+package com.sowatch.source;
+
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Route;
+import com.sowatch.protocol.TrackerDirectory;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * Chooses the tracker for a link's next datagram. While the leader is silent, every second datagram
+ * goes to an alternate: first the successor that the route names, then the other replicas, and then
+ * any tracker, because every replica of a stale route may be gone.
+ */
+final class LeaderSearch {
+  /** After a timeout under a live leader, the path or the leader is probably dropping datagrams. */
+  private static final int LOSS_MEMORY_COUNT = 8;
+
+  private Route route;
+  private Endpoint leader;
+  private Endpoint target;
+  private boolean isAskingAlternate;
+  private int alternateIndex;
+  private int timeoutCount;
+
+  /** For this many more answers, a first timeout is taken for a lost datagram. */
+  private int lossyAnswerCount;
+
+  LeaderSearch(Route route) {
+    this.route = route;
+    leader = route.replicas().get(0);
+    target = leader;
+  }
+
+  Route getRoute() {
+    return route;
+  }
+
+  void updateRoute(Route newRoute) {
+    if (newRoute.routingVersion() >= route.routingVersion()) {
+      route = newRoute;
+    }
+  }
+
+  boolean isAskingAlternate() {
+    return isAskingAlternate;
+  }
+
+  boolean isSuccessorUntried() {
+    return alternateIndex == 0;
+  }
+
+  Endpoint selectTarget(TrackerDirectory directory, RandomGenerator random) {
+    target = leader;
+    if (isAskingAlternate) {
+      List<Endpoint> alternates =
+          route.replicas().stream().filter(replica -> !replica.equals(leader)).toList();
+      int index = alternateIndex % (alternates.size() + 1);
+      if (index == alternates.size()) {
+        int shardCount = directory.getShardCount();
+        int otherShardId = route.shardId() + 1 + random.nextInt(Math.max(1, shardCount - 1));
+        alternates = directory.shardReplicas().get(otherShardId % shardCount);
+        index = random.nextInt(alternates.size());
+      }
+      target = alternates.get(index);
+    }
+    return target;
+  }
+
+  void onTimeout() {
+    if (++timeoutCount == 1 && lossyAnswerCount > 0) {
+      return;
+    }
+    alternateIndex += isAskingAlternate ? 1 : 0;
+    isAskingAlternate = !isAskingAlternate;
+  }
+
+  /**
+   * Adopts the route's first replica as the leader. Returns false if that is the one just asked.
+   */
+  boolean followHint() {
+    Endpoint hint = route.replicas().get(0);
+    if (hint.equals(target)) {
+      onLeaderUnknown();
+      return false;
+    }
+    alternateIndex = hint.equals(leader) ? alternateIndex : 0;
+    leader = hint;
+    isAskingAlternate = false;
+    return true;
+  }
+
+  /** The tracker that was asked may be cut off from the others, so the search goes on. */
+  void onLeaderUnknown() {
+    alternateIndex += isAskingAlternate ? 1 : 0;
+    isAskingAlternate = true;
+  }
+
+  /** A late answer from an earlier target misleads only until the next hint or timeout. */
+  void onAnswered() {
+    lossyAnswerCount =
+        timeoutCount > 0 && leader.equals(target)
+            ? LOSS_MEMORY_COUNT
+            : Math.max(0, lossyAnswerCount - 1);
+    timeoutCount = 0;
+    leader = target;
+    isAskingAlternate = false;
+    alternateIndex = 0;
+  }
+}
