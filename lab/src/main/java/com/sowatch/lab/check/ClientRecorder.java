@@ -56,6 +56,7 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
         link.audit = new Audit(link, tracker, exchange);
       }
     }
+    partition.answers.onExchangeSent(link, nowMs);
     List<Holding> changes = List.of();
     if (exchange.sequence() > link.latestSequence) {
       if (exchange.offer() == null || nowMs - link.firstSentMs >= MAX_LIVE_INTERVAL_MS) {
@@ -104,6 +105,7 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
     }
     if (nowMs - link.firstSentMs < REPLY_TIMEOUT_MS) {
       link.pendingExchange = null;
+      partition.answers.onAnswered(link, exchange, reply, this instanceof ServerRecorder, nowMs);
       onAnswered(exchange, link.firstSentMs, reply, nowMs);
     } else {
       onStaleReply(reply, nowMs);
@@ -157,6 +159,9 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
   public final void close(long nowMs) {
     if (!isClosed) {
       isClosed = true;
+      for (int i = 0; i < links.size(); i++) {
+        partition.answers.onClosed(links.get(i), nowMs);
+      }
       onClosed(nowMs);
       partition.removeClient(this);
     }

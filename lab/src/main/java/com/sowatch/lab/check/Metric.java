@@ -37,6 +37,22 @@ public enum Metric {
   SENT_EXCHANGES,
   ACKNOWLEDGED_EXCHANGES,
   REFUSED_EXCHANGES,
+  /** Acknowledgements that their client used: the goodput. */
+  TIMELY_ACKNOWLEDGEMENTS,
+  PACED_REPLIES,
+  /** Waits for a leader's reply, in the second in which they began; see {@link AnswerChecker}. */
+  ANSWER_NEEDS,
+  /** The part of {@link #ANSWER_NEEDS} that took more than 3 s. */
+  UNANSWERED_NEEDS,
+  /** The time for which peers kept offering slots to a shard. */
+  PEER_MS,
+  /**
+   * The part of {@link #PEER_MS} in which the last acknowledgement was older than a stamp lasts.
+   */
+  EXPIRED_PEER_MS,
+  // Such periods, whether loss or pacing caused them.
+  PEER_EXPIRIES,
+  SERVER_EXPIRIES,
   /** Sources whose echo ran out under one leader, although they kept sending. */
   EXPIRED_LIVE_SOURCES,
   /** Assignments and range extensions that were checked against their source's record. */

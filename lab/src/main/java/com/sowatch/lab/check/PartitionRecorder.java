@@ -21,6 +21,8 @@ public final class PartitionRecorder {
   /** The highest map version served to each viewer that has gone, in case it restarts. */
   final Long2LongHashMap closedMapVersions = new Long2LongHashMap(0);
 
+  final AnswerChecker answers;
+
   private final ObservationRouter router;
   private final int index;
   private final SourceChecker checker;
@@ -41,6 +43,7 @@ public final class PartitionRecorder {
     this.router = router;
     this.index = index;
     measurements = new Measurements(settings);
+    answers = new AnswerChecker(measurements);
     checkMeasurements = new Measurements(settings);
     checker = new SourceChecker(checkMeasurements);
   }

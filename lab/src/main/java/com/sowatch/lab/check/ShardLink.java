@@ -27,6 +27,13 @@ final class ShardLink {
   /** Exchanges above this number carry a change of slots that has not been acknowledged. */
   long slotsChangedSequence = Long.MAX_VALUE;
 
+  // The state of the AnswerChecker.
+  long needStartMs = Long.MAX_VALUE;
+  long answeredMs;
+  int returnDelayMs;
+  long unacknowledgedMs;
+  boolean isOffering;
+
   int auditedFaultCount;
   @Nullable Audit audit;
 

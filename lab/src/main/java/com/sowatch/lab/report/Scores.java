@@ -47,6 +47,13 @@ final class Scores {
         "refused_transfer_share",
         measurements.getTotal(Metric.REFUSED_TRANSFERS),
         measurements.getTotal(Metric.TRANSFERS));
+    long needCount = measurements.getTotal(Metric.ANSWER_NEEDS);
+    putShare(report, "unanswered_share", measurements.getTotal(Metric.UNANSWERED_NEEDS), needCount);
+    putShare(
+        report,
+        "expired_peer_share",
+        measurements.getTotal(Metric.EXPIRED_PEER_MS),
+        measurements.getTotal(Metric.PEER_MS));
     var listLatency = new Histogram(2);
     measurements.getListLatencies().forEach(listLatency::add);
     putPercentiles(report, "list", listLatency);
