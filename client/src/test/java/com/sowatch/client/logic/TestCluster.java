@@ -154,7 +154,7 @@ final class TestCluster {
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::timeMs).thenComparingLong(Event::order));
   private long eventCount;
-  private final NodeContext context = new NodeContext(1, _ -> null);
+  private final NodeContext context = new NodeContext(1, _ -> null, 0);
 
   TestCluster(int shardCount, long seed) {
     random = new Random(seed);

@@ -55,13 +55,15 @@ final class DatagramQueue<D extends ReceivedDatagram> {
     entries.addLast(datagram);
   }
 
-  /** Handles up to {@link #GROUP_SIZE} datagrams, and discards those whose reply would be late. */
-  void handleGroup(long nowMs) {
+  /**
+   * Handles up to {@code maxCount} of a group, and discards datagrams whose reply would be late.
+   */
+  void handleGroup(int maxCount, long nowMs) {
     while (getOldestAgeMs(nowMs) >= Timing.REPLY_TIMEOUT_MS) {
       discardOldest();
     }
     boolean isFifo = getOldestAgeMs(nowMs) <= MAX_FIFO_DELAY_MS;
-    int count = Math.min(GROUP_SIZE, entries.size());
+    int count = Math.min(Math.min(maxCount, GROUP_SIZE), entries.size());
     for (int i = 0; i < count; i++) {
       D datagram = isFifo ? entries.removeFirst() : entries.removeLast();
       group.add(datagram);

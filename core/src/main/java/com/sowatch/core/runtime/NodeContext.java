@@ -7,13 +7,11 @@ import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Limits;
-import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Route;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,37 +34,28 @@ public final class NodeContext {
   public volatile @Nullable RoutingTable routing;
 
   final int batchIntervalMs;
+  final NodeAdmission admission;
   private final LeaderHints hints;
-  private volatile @Nullable AdmissionController admission;
 
   /** A shard proposes at most one batch in {@code batchIntervalMs}, unless it is very busy. */
-  public NodeContext(int batchIntervalMs, LeaderHints hints) {
+  public NodeContext(int batchIntervalMs, LeaderHints hints, long nowMs) {
     this.batchIntervalMs = batchIntervalMs;
     this.hints = hints;
+    admission = new NodeAdmission(nowMs);
   }
 
   /**
    * Sets a fixed limit for the whole tracker. Shards are loaded unevenly, so a fixed share for each
-   * thread would refuse exchanges below that limit.
+   * thread would slow clients below that limit.
    */
-  public void limitAdmission(double exchangesPerSecond, RandomGenerator random, long nowMs) {
-    admission = new AdmissionController(exchangesPerSecond, random, nowMs);
+  public void limitAdmission(double exchangesPerSecond) {
+    admission.setFixedLimit(exchangesPerSecond);
   }
 
   /** Returns NOT_LEADER, with the shard's route if this tracker knows one. */
   public Reply refuseAsNonLeader(Exchange exchange) {
     var refusal = new Refusal(RefusalReason.NOT_LEADER, NOT_LEADER_RETRY_MS);
     return Reply.refuse(exchange, refusal, findRoute(exchange.shardId()));
-  }
-
-  @Nullable Refusal admitExchange(Purpose purpose, long nowMs) {
-    AdmissionController controller = admission;
-    if (controller == null) {
-      return null;
-    }
-    synchronized (controller) {
-      return controller.admitExchange(purpose, nowMs);
-    }
   }
 
   private @Nullable Route findRoute(int shardId) {

@@ -83,9 +83,9 @@ public final class ShardLeader {
   }
 
   /** Returns a refusal to send at once, or null if any reply follows a commit. */
-  @Nullable Reply handleExchange(Sender sender, Exchange exchange, long nowMs) {
+  @Nullable Reply handleExchange(Sender sender, Exchange exchange, int paceMs, long nowMs) {
     try {
-      Reply refusal = shard.handleExchange(sender, exchange, nowMs);
+      Reply refusal = shard.handleExchange(sender, exchange, paceMs, nowMs);
       if (++batchExchangeCount >= MAX_BATCH_EXCHANGE_COUNT) {
         proposeBatch(nowMs);
       }

@@ -7,10 +7,8 @@ import com.sowatch.core.Shard;
 import com.sowatch.core.ShardObserver;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Exchange;
-import com.sowatch.protocol.Purpose;
-import com.sowatch.protocol.Refusal;
-import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Timing;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -49,7 +47,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   private final RandomGenerator random;
   private final int readPauseMs;
   private final LoadMeter meter;
-  private final SaturationDetector saturation;
+  private final OverloadController overload;
   private final DatagramQueue<D> received;
   private final Map<Integer, ShardLeader> leaders = new ConcurrentHashMap<>();
   private volatile ThreadLoad load = ThreadLoad.IDLE;
@@ -79,10 +77,10 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     readPauseMs = Math.clamp(maxReadPauseMs, 1, node.batchIntervalMs);
     lastCycleMs = scheduler.readMs();
     meter = new LoadMeter(observer::onBusy, lastCycleMs);
-    saturation = new SaturationDetector(meter, random);
+    overload = new OverloadController(meter, node.admission, lastCycleMs);
     received =
         new DatagramQueue<>(
-            this::prefetchMembers, transport::openDatagram, observer::onDatagramDiscarded);
+            this::prefetchMembers, this::handleDatagram, observer::onDatagramDiscarded);
   }
 
   /**
@@ -152,9 +150,14 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     return load;
   }
 
+  /** May be called from any thread. It is current only while the thread leads a shard. */
+  public Admission getAdmission() {
+    return overload.getAdmission();
+  }
+
   /** Queues a datagram of the current read. */
   public void addDatagram(D datagram) {
-    meter.startBacklog(datagram.getReceivedMs());
+    meter.recordReceipt(datagram.getReceivedMs());
     received.addDatagram(datagram);
   }
 
@@ -167,6 +170,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   /** Handles an authenticated exchange that did not arrive as a datagram. */
   public void submitExchange(Sender sender, Exchange exchange) {
     meter.recordIdleTime(scheduler.readMs());
+    meter.recordHandling();
     handleExchange(sender, exchange);
     requestCycle(0);
     meter.recordBusyTime(scheduler.readMs());
@@ -174,11 +178,9 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
 
   /** Handles an authenticated exchange, during {@link ClientTransport#openDatagram}. */
   public void handleExchange(Sender sender, Exchange exchange) {
+    overload.recordExchange();
     Reply refusal = dispatchExchange(sender, exchange, scheduler.readMs());
-    if (refusal == null) {
-      meter.recordAdmission(exchange.purpose());
-    } else {
-      meter.recordRefusal();
+    if (refusal != null) {
       transport.sendReply(sender, refusal, null);
     }
   }
@@ -186,16 +188,12 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   /** Returns OVERLOADED with a jittered retry time. */
   public static Reply refuseAsOverloaded(Exchange exchange, RandomGenerator random) {
     return Reply.refuse(
-        exchange, AdmissionController.createRefusal(exchange.purpose(), random), null);
+        exchange, OverloadController.createRefusal(exchange.purpose(), random), null);
   }
 
   void sendReplies(Iterable<Batch.AddressedReply> replies) {
     meter.recordIdleTime(scheduler.readMs());
     for (Batch.AddressedReply addressed : replies) {
-      Refusal refusal = addressed.reply().refusal();
-      if (refusal != null && refusal.reason() == RefusalReason.NO_SOURCE) {
-        meter.recordShortage();
-      }
       transport.sendReply(addressed.recipient(), addressed.reply(), addressed.datagram());
     }
     transport.flush();
@@ -203,8 +201,11 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   }
 
   private void serveQueue() {
+    // A slow thread takes smaller groups, or its commits and its newest datagrams would wait.
+    double groupMs = (double) node.batchIntervalMs / MAX_GROUP_COUNT_PER_READ;
+    int groupSize = (int) Math.max(1, groupMs / meter.getRequestCostMs());
     for (int i = 0; i < MAX_GROUP_COUNT_PER_READ && !isReadUnfinished && !received.isEmpty(); i++) {
-      received.handleGroup(scheduler.readMs());
+      received.handleGroup(groupSize, scheduler.readMs());
       meter.recordBusyTime(scheduler.readMs());
     }
     transport.flush();
@@ -254,6 +255,11 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
         resumeMs - nowMs);
   }
 
+  private void handleDatagram(D datagram) {
+    meter.recordHandling();
+    transport.openDatagram(datagram);
+  }
+
   private void prefetchMembers(long[] peerIds, int count) {
     for (ShardLeader leader : leaders.values()) {
       leader.prefetchMembers(peerIds, count);
@@ -263,36 +269,28 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   private @Nullable Reply dispatchExchange(Sender sender, Exchange exchange, long nowMs) {
     ShardLeader leader = findLeader(exchange.shardId());
     if (leader == null || leader.isStalled(nowMs)) {
-      // A hint costs as much as a refusal, and would bring the join back at once.
-      Refusal refusal =
-          exchange.purpose() == Purpose.JOIN ? saturation.findMisdirectedJoinRefusal() : null;
-      return refusal == null
-          ? node.refuseAsNonLeader(exchange)
-          : Reply.refuse(exchange, refusal, null);
+      return node.refuseAsNonLeader(exchange);
     }
     leader.exchangeCount++;
+    overload.recordLoss(exchange);
     // Every join of a split title comes to its home shard first. A redirect costs as much as a
     // refusal and adds no member, so it is not shed.
     Reply redirect = leader.redirectJoin(sender, exchange);
     if (redirect != null) {
       return redirect;
     }
-    if (leader.isBacklogged(nowMs)) {
-      return refuseAsOverloaded(exchange, random);
-    }
-    Refusal refusal = saturation.findRefusal(exchange.purpose(), sender.getPeerId());
-    if (refusal == null) {
-      refusal = node.admitExchange(exchange.purpose(), nowMs);
-    }
-    return refusal == null
-        ? leader.handleExchange(sender, exchange, nowMs)
-        : Reply.refuse(exchange, refusal, null);
+    int paceMs = overload.getPaceMs(sender);
+    Reply refusal =
+        leader.isBacklogged(nowMs) || !overload.tryAdmitExchange(exchange.purpose())
+            ? refuseAsOverloaded(exchange, random)
+            : leader.handleExchange(sender, exchange, paceMs, nowMs);
+    return refusal == null ? null : refusal.withPace(paceMs);
   }
 
   /** Runs a cycle now if one is due within {@code maxAdvanceMs}, else schedules it. */
   private void requestCycle(int maxAdvanceMs) {
     long nowMs = scheduler.readMs();
-    long delayMs = lastCycleMs + (long) node.batchIntervalMs * saturation.getBatchFactor() - nowMs;
+    long delayMs = lastCycleMs + node.batchIntervalMs - nowMs;
     if (delayMs <= maxAdvanceMs) {
       runCycle(nowMs);
     } else if (!isCycleScheduled) {
@@ -322,6 +320,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
 
   private void runCycle(long nowMs) {
     lastCycleMs = nowMs;
+    overload.updateAdmission(nowMs);
     for (ShardLeader leader : leaders.values()) {
       leader.runCycle(nowMs);
     }
@@ -334,7 +333,12 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
       leader.exchangeCount = 0;
     }
     meter.recordIdleTime(nowMs);
-    load = new ThreadLoad(meter.getUtilization(), Map.copyOf(rates));
+    int paceMs = overload.getAdmission().paceMs();
+    double utilization =
+        paceMs == 0
+            ? meter.getUtilization()
+            : Math.max(1, (double) paceMs / Timing.PIECE_DEADLINE_MS);
+    load = new ThreadLoad(utilization, Map.copyOf(rates));
     loadPublishedMs = nowMs;
   }
 }

@@ -44,7 +44,7 @@ class DatagramQueueTest {
     addDatagrams(0, 1_000, 0);
     addDatagrams(1_000, 1_000 + GROUP_SIZE, 500);
 
-    queue.handleGroup(500);
+    queue.handleGroup(GROUP_SIZE, 500);
     assertThat(handledIndexes).isEqualTo(listIndexes(1_000, 1_000 + GROUP_SIZE));
 
     drainQueue(600);
@@ -81,7 +81,7 @@ class DatagramQueueTest {
 
   private void drainQueue(long nowMs) {
     while (!queue.isEmpty()) {
-      queue.handleGroup(nowMs);
+      queue.handleGroup(GROUP_SIZE, nowMs);
     }
   }
 

@@ -122,7 +122,7 @@ final class TrackerNode {
 
   void limitAdmission(double exchangesPerSecond) {
     admissionLimit = exchangesPerSecond;
-    context.limitAdmission(exchangesPerSecond, random, getThread(0).readMs());
+    context.limitAdmission(exchangesPerSecond);
   }
 
   /** Schedules the arrival of {@code datagram}. */
@@ -163,11 +163,15 @@ final class TrackerNode {
   }
 
   private NodeContext startProcess(RoutingTable routing, Topology topology) {
-    var newContext = new NodeContext(DataPlaneSettings.DEFAULT_BATCH_INTERVAL_MS, hints);
+    HostClock clock = HostClock.createRandom(world.scenario().network().clockDrift(), random);
+    var newContext =
+        new NodeContext(
+            DataPlaneSettings.DEFAULT_BATCH_INTERVAL_MS,
+            hints,
+            clock.toLocalTime(wheel.getNowMs()));
     newContext.routing = routing;
     newContext.topology = topology;
     newContext.policy = createPolicy(world.scenario().trackers().serverPrice());
-    HostClock clock = HostClock.createRandom(world.scenario().network().clockDrift(), random);
     threads.clear();
     while (threads.size() < THREAD_COUNT) {
       threads.add(new SimulatedThread(this, newContext, clock, random));

@@ -6,7 +6,6 @@ import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -20,10 +19,12 @@ final class NodeState {
 
   NodeState(DataPlaneSettings settings, KeyRing keyRing) {
     this.keyRing = keyRing;
-    context = new NodeContext(settings.batchIntervalMs(), this::findLeaderEndpoint);
+    context =
+        new NodeContext(
+            settings.batchIntervalMs(), this::findLeaderEndpoint, MonotonicClock.readMs());
     Integer limit = settings.maxExchangesPerSecond();
     if (limit != null) {
-      context.limitAdmission(limit, new SplittableRandom(), MonotonicClock.readMs());
+      context.limitAdmission(limit);
     }
   }
 

@@ -1,0 +1,116 @@
+package com.sowatch.core.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Members return after their interval or their pace, to a resource for 1,000 exchanges a second.
+ */
+class PacerTest {
+  private static final int CYCLE_MS = 20;
+  private static final int CYCLES_PER_SECOND = 1_000 / CYCLE_MS;
+  private static final int INTERVAL_MS = 4_000;
+  private static final int MEMBER_CAPACITY = 4_000;
+
+  private final Pacer pacer = new Pacer(0);
+  private final int[] dueCounts = new int[400 * CYCLES_PER_SECOND];
+  private Admission admission = Admission.OPEN;
+  private int cycle;
+  private int maxPaceMs;
+  private int admittedCount;
+  private int refusedCount;
+
+  @Test
+  void loadThatFitsIsNeitherPacedNorRefused() {
+    addMembers(MEMBER_CAPACITY * 7 / 10);
+
+    runSeconds(10, 1);
+
+    assertThat(maxPaceMs).isZero();
+    assertThat(refusedCount).isZero();
+    assertThat(admission.joinShare()).isOne();
+  }
+
+  @Test
+  void burstAfterPauseIsNotPaced() {
+    addMembers(MEMBER_CAPACITY / 2);
+    dueCounts[100] += 900;
+
+    runSeconds(10, 0);
+
+    assertThat(maxPaceMs).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {1.2, 1.5, 3})
+  void excessMembersAreSpacedEvenlyBelowTheCapacity(double load) {
+    addMembers((int) (load * MEMBER_CAPACITY));
+    runSeconds(30, 0);
+
+    for (int second = 0; second < 30; second++) {
+      assertThat(runSeconds(1, 0)).isBetween(900, 1_000);
+    }
+    assertThat((double) admission.paceMs()).isCloseTo(load * INTERVAL_MS / 0.95, within(300.0));
+    assertThat(admission.joinAllowance()).isZero();
+  }
+
+  @Test
+  void joinsFillOnlyWhatMembersLeaveAndPaceNobodyBeyondTheirStamp() {
+    addMembers(MEMBER_CAPACITY / 2);
+
+    runSeconds(60, 3 * 1_000 / CYCLES_PER_SECOND);
+
+    assertThat(admittedCount).isBetween(1, MEMBER_CAPACITY * 4 / 10);
+    assertThat(maxPaceMs).isLessThan(10_000);
+    assertThat(admission.joinShare()).isLessThan(0.01);
+  }
+
+  @Test
+  void crowdIsAdmittedUpToTheReserve() {
+    runSeconds(120, 1);
+
+    assertThat(admittedCount).isBetween(MEMBER_CAPACITY * 8 / 10, MEMBER_CAPACITY * 9 / 10);
+    assertThat(maxPaceMs).isLessThan(INTERVAL_MS);
+  }
+
+  @Test
+  void everyLimitEndsAfterTheStorm() {
+    addMembers(MEMBER_CAPACITY / 2);
+    runSeconds(20, 3 * 1_000 / CYCLES_PER_SECOND);
+
+    runSeconds(45, 0);
+
+    assertThat(admission.paceMs()).isZero();
+    assertThat(admission.joinAllowance()).isPositive();
+    assertThat(admission.joinShare()).isOne();
+  }
+
+  private void addMembers(int count) {
+    for (int i = 0; i < count; i++) {
+      dueCounts[i % (INTERVAL_MS / CYCLE_MS)]++;
+    }
+  }
+
+  /** Returns the number of exchanges of members. The joins ignore the join share. */
+  private int runSeconds(int secondCount, int joinsPerCycle) {
+    int memberExchangeCount = 0;
+    for (int end = cycle + secondCount * CYCLES_PER_SECOND; cycle < end; cycle++) {
+      var sample = new TrafficSample();
+      sample.exchangeCount = dueCounts[cycle] + joinsPerCycle;
+      sample.admittedJoinCount = Math.min(joinsPerCycle, admission.joinAllowance());
+      sample.refusedJoinCount = joinsPerCycle - sample.admittedJoinCount;
+      dueCounts[cycle + Math.max(INTERVAL_MS, admission.paceMs()) / CYCLE_MS] +=
+          dueCounts[cycle] + sample.admittedJoinCount;
+      admission = pacer.addSample(sample, 1, 0, (cycle + 1L) * CYCLE_MS);
+      maxPaceMs = Math.max(maxPaceMs, admission.paceMs());
+      admittedCount += sample.admittedJoinCount;
+      refusedCount += sample.refusedJoinCount;
+      memberExchangeCount += dueCounts[cycle];
+    }
+    return memberExchangeCount;
+  }
+}
