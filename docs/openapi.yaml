@@ -4,7 +4,7 @@ info:
   version: 0.1.0
   description: >
     The admin API, and the exchange over HTTPS. Any tracker answers any request.
-    `x-access` is the least role that an operation needs: public, server, or by default operator.
+    `x-access` is the least role that an operation needs: public, account, server, or by default operator.
     Every write may be repeated. Source ids are 64-bit integers.
 servers:
   - url: http://127.0.0.1:7402
@@ -91,7 +91,7 @@ paths:
   /v1/directory:
     get:
       summary: The datagram addresses of every shard, its leader first.
-      x-access: server
+      x-access: account
       responses:
         '200':
           description: OK
@@ -100,7 +100,7 @@ paths:
   /v1/titles:
     get:
       summary: The catalogue, by name.
-      x-access: server
+      x-access: account
       responses:
         '200':
           description: OK
@@ -120,7 +120,7 @@ paths:
   /v1/titles/{name}:
     get:
       summary: One entry.
-      x-access: server
+      x-access: account
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
       responses:
@@ -128,18 +128,82 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/CatalogueEntry'}}}
         default: {$ref: '#/components/responses/Error'}
+    delete:
+      summary: Delete the title, and those that it replaced.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/TitleRecord'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/catalogue/registrations:
+    post:
+      summary: Register up to 500 titles. Returns the entry that each name then has.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/RegistrationBatch'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/CatalogueEntry'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/catalogue/records:
+    get:
+      summary: The state of every title id.
+      x-access: account
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/TitleRecord'}}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      summary: Return records that a restore has lost. Returns the rejected ids.
+      x-access: account
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/SignedTitleRecord'}}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: array, items: {type: integer}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/catalogue/changes:
+    get:
+      summary: The records that have changed after a revision.
+      x-access: account
+      parameters:
+        - {name: after, in: query, schema: {type: integer}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/CatalogueChanges'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/viewer-verifications:
+    post:
+      summary: Whether a viewer's credential is authentic, whatever its expiry.
+      x-access: account
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, properties: {credential: {type: string}}}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: boolean}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/titles/{name}/location:
     get:
       summary: What a viewer at an IP address needs to start the title.
-      x-access: server
+      x-access: account
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: address, in: query, required: true, schema: {type: string}}
+        - {name: id, in: query, description: An earlier title of the name., schema: {type: integer}}
       responses:
         '200':
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/Location'}}}
-        '410': {description: The title is withdrawn.}
+        '410': {description: The title is withdrawn or deleted.}
         default: {$ref: '#/components/responses/Error'}
   /v1/titles/{name}/explanation:
     get:
@@ -504,6 +568,7 @@ paths:
   /v1/exchange:
     servers:
       - {url: 'https://tracker.example', description: The listener at exchange.address.}
+      - {url: 'https://tracker.example/passes/{pass}', variables: {pass: {default: ACCESS_PASS}}, description: 'With the access pass that a demand needs, as in the descriptor.'}
     post:
       summary: A viewer's or server's exchange, with its own credential. protocol.md specifies every field.
       x-access: viewer
@@ -541,6 +606,32 @@ components:
         name: {type: string}
         title: {$ref: '#/components/schemas/Title'}
         manifest_digest: {type: string}
+    RegistrationBatch:
+      type: object
+      properties:
+        titles: {type: array, items: {$ref: '#/components/schemas/Registration'}}
+        replaced_retention_seconds: {type: [integer, 'null'], description: 'If set, other content replaces a title, which is deleted this much later.'}
+    TitleRecord:
+      type: object
+      properties:
+        entry: {$ref: '#/components/schemas/CatalogueEntry'}
+        state: {enum: [available, withdrawn, deleted]}
+        deletion_epoch_second: {type: integer, description: 0 unless the title has been replaced.}
+        version: {type: integer}
+    SignedTitleRecord:
+      type: object
+      properties:
+        record: {$ref: '#/components/schemas/TitleRecord'}
+        signature: {type: string}
+    CatalogueChanges:
+      type: object
+      properties:
+        records: {type: array, items: {$ref: '#/components/schemas/SignedTitleRecord'}}
+        revision: {type: integer}
+        is_last: {type: boolean}
+        checksum: {type: integer}
+        key_id: {type: integer}
+        is_current: {type: boolean}
     Title:
       type: object
       properties:

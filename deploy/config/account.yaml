@@ -1,8 +1,8 @@
 listen_address: 10.0.0.4:7420
 tls:
-  certificate_file: /etc/sowatch/tls.pem
-  key_file: /etc/sowatch/tls.key
-key_ring_file: /etc/sowatch/cluster.keys
+  certificate_file: /etc/sowatch/account-tls.pem
+  key_file: /etc/sowatch/account-tls.key
+account_keys_file: /etc/sowatch/account.keys
 trackers:
   urls: [https://10.0.0.1:7402, https://10.0.0.2:7402, https://10.0.0.3:7402]
   trust_file: /etc/sowatch/tls.pem

@@ -1,5 +1,6 @@
 listen_address: 10.0.1.1:7410
 content_directory: /var/lib/sowatch/content
+copied_titles: ['*']
 slot_count: 1000
 credential_file: /etc/sowatch/server.credential
 access_keys_file: /etc/sowatch/access.keys

@@ -75,6 +75,47 @@ public final class AdminClient implements AutoCloseable {
         TitleLocation.class);
   }
 
+  /** Like {@link #locateTitle}, for one id of the name, which may have been replaced. */
+  public TitleLocation locateTitle(String name, int titleId, InetAddress viewerAddress)
+      throws IOException {
+    return getJson(
+        "/v1/titles/%s/location?id=%d&address=%s"
+            .formatted(encodeText(name), titleId, encodeText(viewerAddress.getHostAddress())),
+        TitleLocation.class);
+  }
+
+  /**
+   * Returns the entry that each name has afterwards. It differs from a conflicting registration.
+   */
+  public List<CatalogueEntry> registerTitles(RegistrationBatch batch) throws IOException {
+    return List.of(sendJson("POST", "/v1/catalogue/registrations", batch, CatalogueEntry[].class));
+  }
+
+  /** Returns the record of every title id, by name and then by id. */
+  public List<TitleRecord> listTitleRecords() throws IOException {
+    return List.of(getJson("/v1/catalogue/records", TitleRecord[].class));
+  }
+
+  public CatalogueChanges fetchCatalogueChanges(long afterRevision) throws IOException {
+    return getJson("/v1/catalogue/changes?after=" + afterRevision, CatalogueChanges.class);
+  }
+
+  /** Returns records to a catalogue that has lost them, and returns the ids that it rejects. */
+  public List<Integer> returnRecords(List<SignedTitleRecord> records) throws IOException {
+    return List.of(sendJson("POST", "/v1/catalogue/records", records, Integer[].class));
+  }
+
+  /** Returns whether {@code credential} is an authentic viewer's, whatever its expiry. */
+  public boolean verifyViewerCredential(String credential) throws IOException {
+    return sendJson(
+        "POST", "/v1/viewer-verifications", new ViewerVerification(credential), Boolean.class);
+  }
+
+  /** Makes the next request start at another tracker. */
+  public void preferNextTracker() {
+    preferredIndex = (preferredIndex + 1) % urls.size();
+  }
+
   /** Returns the routes to all shards, with the current leaders first. */
   public TrackerDirectory getDirectory() throws IOException {
     return getJson("/v1/directory", TrackerDirectory.class);

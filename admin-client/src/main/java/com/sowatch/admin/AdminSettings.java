@@ -2,6 +2,8 @@ package com.sowatch.admin;
 
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,5 +24,12 @@ public record AdminSettings(List<URI> urls, @Nullable Path trustFile) {
         throw new IllegalArgumentException("urls has " + url + "; expected http[s]://HOST:PORT");
       }
     }
+  }
+
+  /** Returns these settings in a random order, which spreads many clients over the trackers. */
+  public AdminSettings shuffleUrls() {
+    List<URI> shuffled = new ArrayList<>(urls);
+    Collections.shuffle(shuffled);
+    return new AdminSettings(shuffled, trustFile);
   }
 }

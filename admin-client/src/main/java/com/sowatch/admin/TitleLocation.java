@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param servers one live server of each site that holds the title, nearest first; empty while no
  *     shard has heard from any
+ * @param version of the title's {@link TitleRecord}
  */
 public record TitleLocation(
-    CatalogueEntry entry, TrackerDirectory directory, List<ServerAddress> servers) {}
+    CatalogueEntry entry, TrackerDirectory directory, List<ServerAddress> servers, long version) {}

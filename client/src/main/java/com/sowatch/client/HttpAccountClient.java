@@ -53,13 +53,24 @@ public final class HttpAccountClient implements AccountClient {
   @Override
   public TitleDescriptor fetchDescriptor(String titleName, Credential credential)
       throws IOException {
-    String path = "/v1/descriptor?title=" + URLEncoder.encode(titleName, UTF_8);
+    return sendRequest(
+        "GET", formatDescriptorPath(titleName), credential, TitleDescriptor::fromJson);
+  }
+
+  @Override
+  public TitleDescriptor renewDescriptor(TitleDescriptor previous, Credential credential)
+      throws IOException {
+    String path = formatDescriptorPath(previous.name()) + "&id=" + previous.title().id();
     return sendRequest("GET", path, credential, TitleDescriptor::fromJson);
   }
 
   @Override
   public HttpClient getHttpClient() {
     return httpClient;
+  }
+
+  private static String formatDescriptorPath(String titleName) {
+    return "/v1/descriptor?title=" + URLEncoder.encode(titleName, UTF_8);
   }
 
   private <T> T sendRequest(

@@ -29,4 +29,9 @@ public record ShardPolicy(
     serverOnlyIsps = Set.copyOf(serverOnlyIsps);
     drainedGroupNames = Set.copyOf(drainedGroupNames);
   }
+
+  public ShardPolicy withWithdrawnTitleIds(Set<Integer> titleIds) {
+    return new ShardPolicy(
+        serverPrice, excludedSourceIds, titleIds, serverOnlyIsps, drainedGroupNames);
+  }
 }

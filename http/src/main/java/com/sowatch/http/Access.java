@@ -6,12 +6,19 @@ import com.sowatch.protocol.Role;
 public enum Access {
   /** Anyone who can connect. */
   PUBLIC,
+  /** The account service, and the bearer of a server's or an operator's credential. */
+  ACCOUNT,
   /** The bearer of a server's or an operator's credential. */
   SERVER,
   /** The bearer of an operator's credential. */
   OPERATOR;
 
   boolean allowsRole(Role role) {
-    return this == PUBLIC || role == Role.OPERATOR || (this == SERVER && role == Role.SERVER);
+    return switch (role) {
+      case OPERATOR -> true;
+      case SERVER -> this != OPERATOR;
+      case ACCOUNT -> this == ACCOUNT || this == PUBLIC;
+      case VIEWER -> this == PUBLIC;
+    };
   }
 }

@@ -6,7 +6,10 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.AccessKeys;
 import com.sowatch.protocol.auth.Credential;
+import com.sowatch.server.catalogue.CatalogueFollower;
+import com.sowatch.server.catalogue.TitleSynchronizer;
 import com.sowatch.server.content.ContentDirectory;
+import com.sowatch.server.content.TitleCopier;
 import com.sowatch.source.http.PieceServer;
 import com.sowatch.source.http.UploadAdmission;
 import com.sowatch.source.net.LogThrottle;
@@ -19,8 +22,11 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.BitSet;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -42,12 +48,16 @@ public final class ContentServer implements AutoCloseable {
   /** Enough concurrent reads for a disk array or an NVMe queue. */
   private static final int DISK_THREAD_COUNT = 16;
 
+  /** A title may have been withdrawn while the server was down. */
+  private static final Duration FIRST_POLL_TIMEOUT = Duration.ofSeconds(3);
+
   private final ServerConfig config;
   private final CloseStack resources;
   private final long incarnation = new SecureRandom().nextLong();
   private final ReloadingSecret<Credential> credential;
   private final ReloadingSecret<AccessKeys> accessKeys;
   private final ContentDirectory content;
+  private final CatalogueFollower catalogue;
   private final UploadAdmission admission;
   private final PieceServer pieceServer;
   private final TrackerSession session;
@@ -70,6 +80,15 @@ public final class ContentServer implements AutoCloseable {
     admission =
         new UploadAdmission(incarnation, config.slotCount(), credential.readValue().sessionKey());
     admission.setAccessKeys(accessKeys.readValue());
+    AdminClient admin =
+        resources.push(
+            new AdminClient(
+                config.trackers().shuffleUrls(), () -> credential.readValue().toText()));
+    long serverId = credential.readValue().token().peerId();
+    Path catalogueFile = config.contentDirectory().resolve(".catalogue-" + serverId + ".gz");
+    catalogue = resources.push(new CatalogueFollower(admin, catalogueFile));
+    catalogue.startPolling(FIRST_POLL_TIMEOUT);
+    admission.setWithdrawalCheck(this::checkWithdrawal);
     InetSocketAddress address = config.listenAddress().toSocketAddress();
     pieceServer =
         resources.push(
@@ -86,8 +105,7 @@ public final class ContentServer implements AutoCloseable {
     HealthRoutes.addRoutes(
         health, config.slotCount(), content, admission, session, credential::readValue);
     health.start();
-    AdminClient admin = new AdminClient(config.trackers(), () -> credential.readValue().toText());
-    resources.push(admin);
+    startSynchronizer(admin, serverId);
     resources.<AutoCloseable>push(Thread.startVirtualThread(() -> joinTrackers(admin))::interrupt);
     resources.<AutoCloseable>push(Thread.startVirtualThread(this::scanUntilInterrupted)::interrupt);
     LOGGER.info("Serving {} on {}", config.contentDirectory(), getAddress());
@@ -131,6 +149,30 @@ public final class ContentServer implements AutoCloseable {
     return parsed;
   }
 
+  private void startSynchronizer(AdminClient admin, long serverId) {
+    var settings =
+        new TitleSynchronizer.Settings(
+            config.compileCopiedTitles(),
+            serverId,
+            Objects.requireNonNullElse(
+                    credential.readValue().token().attestedAddress(), config.listenAddress())
+                .toSocketAddress()
+                .getAddress(),
+            accessKeys::readValue,
+            content::getIntactTitleIds);
+    resources.push(
+        new TitleSynchronizer(
+            catalogue, admin, new TitleCopier(config.contentDirectory()), settings));
+  }
+
+  private boolean checkWithdrawal(int titleId) {
+    boolean isUnavailable = catalogue.isUnavailable(titleId);
+    if (isUnavailable) {
+      catalogue.requestPoll(Duration.ZERO);
+    }
+    return isUnavailable;
+  }
+
   private void joinTrackers(AdminClient admin) {
     while (!Thread.currentThread().isInterrupted()) {
       try {
@@ -162,7 +204,9 @@ public final class ContentServer implements AutoCloseable {
     admission.setSessionKey(current.sessionKey());
     admission.setAccessKeys(accessKeys.readValue());
     session.setCredential(current);
-    session.reportState(content.getIntactTitleIds(), admission.getDirectLoadPercent());
+    BitSet titleIds = content.getIntactTitleIds();
+    titleIds.stream().filter(catalogue::isUnavailable).boxed().toList().forEach(titleIds::clear);
+    session.reportState(titleIds, admission.getDirectLoadPercent());
   }
 
   /** Only an {@link Error} ends the calling loop, and the process with it. */

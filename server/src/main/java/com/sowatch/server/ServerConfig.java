@@ -7,6 +7,10 @@ import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Limits;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +20,13 @@ import org.jspecify.annotations.Nullable;
  * @param slotCount concurrent uploads; the uplink must carry 8 Mbit/s for each
  * @param credentialFile a credential with the role SERVER; read again when it changes
  * @param accessKeysFile verifies access passes; read again when it changes
- * @param trackers the admin API, which is asked for the shards' addresses at startup
+ * @param trackers the admin API, which is asked for the shards' addresses and the catalogue
  * @param drainSeconds how long a stop waits for viewers to move to other sources
  * @param healthAddress serves {@code /healthz}, {@code /readyz} and {@code /metrics}
  * @param healthTls required if {@code healthAddress} is not on loopback
+ * @param copiedTitles patterns, with {@code *} for any text, of the titles that the server copies
+ *     from other servers. Empty by default, because a catalogue can exceed the disk; set {@code
+ *     ["*"]} on a server that is to hold everything. See journal/title-lifecycle.md
  */
 public record ServerConfig(
     @Default("127.0.0.1:7410") Endpoint listenAddress,
@@ -30,11 +37,24 @@ public record ServerConfig(
     AdminSettings trackers,
     @Default("35") int drainSeconds,
     @Default("127.0.0.1:7411") Endpoint healthAddress,
-    @Nullable TlsFiles healthTls) {
+    @Nullable TlsFiles healthTls,
+    @Default("[]") List<String> copiedTitles) {
   public static final String ROLE = "server";
 
   public ServerConfig {
     Arguments.checkRange("slotCount", slotCount, 1, Limits.MAX_SLOT_COUNT);
     Arguments.checkRange("drainSeconds", drainSeconds, 0, 3_600);
+  }
+
+  /** Returns a pattern that matches the names that {@link #copiedTitles} selects. */
+  Pattern compileCopiedTitles() {
+    return Pattern.compile(
+        copiedTitles.stream()
+            .map(glob ->
+                Arrays.stream(glob.split("\\*", -1))
+                    .map(Pattern::quote)
+                    .collect(Collectors.joining(".*")))
+            .collect(Collectors.joining("|")),
+        Pattern.DOTALL);
   }
 }

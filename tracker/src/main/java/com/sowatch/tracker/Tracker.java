@@ -10,11 +10,14 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.replication.ClusterIdentity;
 import com.sowatch.replication.HostSettings;
 import com.sowatch.replication.ReplicationHost;
+import com.sowatch.tracker.admin.CatalogueRoutes;
 import com.sowatch.tracker.admin.ClusterRoutes;
+import com.sowatch.tracker.admin.CredentialRoutes;
 import com.sowatch.tracker.admin.MonitoringRoutes;
 import com.sowatch.tracker.admin.PolicyRoutes;
 import com.sowatch.tracker.admin.TitleRoutes;
 import com.sowatch.tracker.admin.TrafficRecorder;
+import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.RepeatingTask;
 import com.sowatch.tracker.map.ControlMapCluster;
@@ -90,6 +93,7 @@ public final class Tracker implements AutoCloseable {
         ClusterIdentity.deriveFromSecrets(keys.getKeyRing().deriveSecrets(IDENTITY_PURPOSE));
     ReplicationHost host = addPart(ReplicationHost.start(createHostSettings(identity)));
     ControlPlane plane = addPart(new ControlPlane(config.createControlSettings(), host, dataPlane));
+    boolean isRestart = plane.getLayout().hasValue();
     control = plane;
     plane.reportKeyIds(keys.listKeyIds());
     AdminSettings adminSettings = config.admin().createClientSettings();
@@ -108,6 +112,8 @@ public final class Tracker implements AutoCloseable {
             new HttpService(
                 admin.address().toSocketAddress(), admin.tls(), keys::verifyCredential));
     new TitleRoutes(plane, dataPlane, maps::getTopology).addRoutes(http);
+    new CatalogueRoutes(plane.getStore(), keys::getKeyRing, isRestart).addRoutes(http);
+    CredentialRoutes.addRoutes(http, keys::getKeyRing);
     new ClusterRoutes(config.clusterId(), plane).addRoutes(http);
     new PolicyRoutes(plane, maps::getTopology).addRoutes(http);
     addPart(new MonitoringRoutes(plane, dataPlane.getMetrics(), traffic)).addRoutes(http);
@@ -116,6 +122,8 @@ public final class Tracker implements AutoCloseable {
     http.start();
     addPart(new RepeatingTask("certificate", Duration.ofSeconds(5), certificateCheck)).start();
 
+    RepeatingTask.Step deleteTitles = new Catalogue(plane.getStore())::deleteExpiredTitles;
+    addPart(new RepeatingTask("title-deletion", Duration.ofSeconds(1), deleteTitles)).start();
     RepeatingTask.Step reloadKeys =
         () -> {
           if (keys.reloadKeys()) {

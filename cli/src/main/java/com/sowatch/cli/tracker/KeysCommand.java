@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,6 +38,14 @@ public final class KeysCommand {
 
     void writeKeys(KeyRing keyRing) throws IOException {
       SecretFiles.writeSecret(file, keyRing.toText());
+      printKeys(keyRing);
+    }
+
+    void writeDerivedKeys(Path outputFile, Function<KeyRing, String> derivation)
+        throws IOException {
+      KeyRing keyRing = readKeys();
+      checkDistinct(outputFile, file);
+      SecretFiles.writeSecret(outputFile, derivation.apply(keyRing));
       printKeys(keyRing);
     }
 
@@ -88,10 +97,16 @@ public final class KeysCommand {
           Path outputFile,
       @Mixin KeyFileOptions keys)
       throws IOException {
-    KeyRing keyRing = keys.readKeys();
-    checkDistinct(outputFile, keys.file);
-    SecretFiles.writeSecret(outputFile, keyRing.deriveAccessKeys().toText());
-    keys.printKeys(keyRing);
+    keys.writeDerivedKeys(outputFile, keyRing -> keyRing.deriveAccessKeys().toText());
+  }
+
+  @Command(name = "account", description = "Derive the keys that the account service gets instead.")
+  void writeAccountKeys(
+      @Option(names = "--output", required = true, paramLabel = "FILE", description = "The target.")
+          Path outputFile,
+      @Mixin KeyFileOptions keys)
+      throws IOException {
+    keys.writeDerivedKeys(outputFile, keyRing -> keyRing.deriveAccountKeys().toText());
   }
 
   @Command(name = "certificate", description = "Create a self-signed TLS certificate and its key.")

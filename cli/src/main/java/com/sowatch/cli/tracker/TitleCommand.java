@@ -3,31 +3,87 @@ package com.sowatch.cli.tracker;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.SplitRequest;
+import com.sowatch.admin.TitleRecord;
 import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
 import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.protocol.Title;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Reads the catalogue, and splits titles by hand. */
-@Command(name = "title", description = "List titles, or split one ahead of a premiere.")
+/** Reads the catalogue, deletes titles, and splits titles by hand. */
+@Command(name = "title", description = "List or delete titles, or split one ahead of a premiere.")
 public final class TitleCommand {
-  @Command(name = "list", description = "List the catalogue.")
-  void listTitles(@Mixin AdminOptions admin, @Mixin OutputOptions output) throws IOException {
-    try (AdminClient client = admin.createClient()) {
-      List<CatalogueEntry> entries = client.listTitles();
-      var table = new TextTable("ID", "BYTES", "PIECES", "NAME");
-      for (CatalogueEntry entry : entries) {
-        Title title = entry.title();
-        table.addRow(title.id(), title.byteCount(), title.getPieceCount(), entry.name());
-      }
-      output.printResult(entries, table.toString());
+  /** A catalogue entry with its state: available, withdrawn, replaced or deleted. */
+  private record Row(
+      String name,
+      Title title,
+      String manifestDigest,
+      String state,
+      @Nullable String deletionTime) {
+    static Row fromRecord(TitleRecord record) {
+      CatalogueEntry entry = record.entry();
+      boolean isReplaced = !record.isCurrent() && record.state() != TitleRecord.State.DELETED;
+      return new Row(
+          entry.name(),
+          entry.title(),
+          entry.manifestDigest(),
+          isReplaced && record.isAvailable()
+              ? "replaced"
+              : record.state().name().toLowerCase(Locale.ROOT),
+          isReplaced ? Instant.ofEpochSecond(record.deletionEpochSecond()).toString() : null);
     }
+  }
+
+  @Command(name = "list", description = "List the catalogue.")
+  void listTitles(
+      @Option(names = "--withdrawn", description = "Only the withdrawn titles.")
+          boolean isWithdrawnOnly,
+      @Option(names = "--all", description = "Replaced and deleted titles too.")
+          boolean includesAll,
+      @Mixin AdminOptions admin,
+      @Mixin OutputOptions output)
+      throws IOException {
+    try (AdminClient client = admin.createClient()) {
+      printRecords(
+          client.listTitleRecords().stream()
+              .filter(record -> includesAll || record.isCurrent())
+              .filter(record -> !isWithdrawnOnly || record.state() == TitleRecord.State.WITHDRAWN)
+              .toList(),
+          output);
+    }
+  }
+
+  @Command(
+      name = "delete",
+      description = "Stop a title for good, delete its files from the servers, and free its name.")
+  void deleteTitle(
+      @Parameters(paramLabel = "TITLE", description = "The title's name.") String name,
+      @Mixin AdminOptions admin,
+      @Mixin OutputOptions output)
+      throws IOException {
+    try (AdminClient client = admin.createClient()) {
+      String path = "/v1/titles/" + AdminClient.encodeText(name);
+      printRecords(List.of(client.sendJson("DELETE", path, Map.of(), TitleRecord[].class)), output);
+    }
+  }
+
+  private static void printRecords(List<TitleRecord> records, OutputOptions output) {
+    List<Row> rows = records.stream().map(Row::fromRecord).toList();
+    var table = new TextTable("ID", "BYTES", "PIECES", "STATE", "NAME");
+    for (Row row : rows) {
+      table.addRow(
+          row.title.id(), row.title.byteCount(), row.title.getPieceCount(), row.state, row.name);
+    }
+    output.printResult(rows, table.toString());
   }
 
   @Command(name = "split", description = "Spread a title's viewers over shards, by location.")

@@ -339,6 +339,7 @@ class DeliveryTest {
         new AccountConfig(
             Endpoint.parse("127.0.0.1:0"),
             tls,
+            null,
             cluster.getKeyFile(),
             cluster.getAdminSettings(),
             600,
@@ -390,7 +391,8 @@ class DeliveryTest {
                 shared.trackers(),
                 drainSeconds,
                 anyPort,
-                null));
+                null,
+                List.of()));
     Path file = directory.resolve("random");
     Publisher.publishFile(cluster.getAdminClient(), file, ownContent, "drained", 2_000_000, 5e6);
 

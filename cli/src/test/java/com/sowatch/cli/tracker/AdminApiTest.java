@@ -79,15 +79,23 @@ class AdminApiTest {
     assertRefused(
         KeyRing.generate().issueCredential(Role.OPERATOR, 0, future, null),
         401,
+        Access.ACCOUNT,
         Access.SERVER,
         Access.OPERATOR);
     assertRefused(
         keys.issueCredential(Role.OPERATOR, 0, Instant.now(), null),
         401,
+        Access.ACCOUNT,
         Access.SERVER,
         Access.OPERATOR);
     assertRefused(
-        keys.issueCredential(Role.VIEWER, 1, future, null), 403, Access.SERVER, Access.OPERATOR);
+        keys.issueCredential(Role.VIEWER, 1, future, null),
+        403,
+        Access.ACCOUNT,
+        Access.SERVER,
+        Access.OPERATOR);
+    assertRefused(
+        keys.issueCredential(Role.ACCOUNT, 0, future, null), 403, Access.SERVER, Access.OPERATOR);
     assertRefused(keys.issueCredential(Role.SERVER, 1, future, null), 403, Access.OPERATOR);
   }
 
@@ -110,6 +118,8 @@ class AdminApiTest {
       for (String route :
           List.of(
               "POST /v1/titles",
+              "POST /v1/catalogue/registrations",
+              "POST /v1/viewer-verifications",
               "PUT /v1/policy/server-price",
               "PUT /v1/nodes/1/state",
               "POST /v1/recovery")) {

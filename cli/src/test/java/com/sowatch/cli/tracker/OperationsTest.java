@@ -127,6 +127,8 @@ class OperationsTest {
         cluster.getDirectory().resolve("access.keys"));
     runLocal("keys", "activate", 2, "--key-file", cluster.getKeyFile());
     cluster.waitForStatus(s -> s.nodes().stream().allMatch(n -> n.keyIds().equals(List.of(2, 1))));
+    Path accountKeysFile = cluster.getDirectory().resolve("account.keys");
+    runLocal("keys", "account", "--key-file", cluster.getKeyFile(), "--output", accountKeysFile);
   }
 
   private void replaceTracker(int nodeId) throws Exception {

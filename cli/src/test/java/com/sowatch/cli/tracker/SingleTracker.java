@@ -20,7 +20,8 @@ import java.util.List;
 /** A cluster of one tracker in this process, set up with the commands that an operator uses. */
 final class SingleTracker implements AutoCloseable {
   final Path directory;
-  final Tracker tracker;
+  private final TrackerConfig config;
+  Tracker tracker;
   final AdminSettings settings;
   final AdminClient client;
   final CommandRunner runner;
@@ -28,7 +29,7 @@ final class SingleTracker implements AutoCloseable {
 
   SingleTracker(Path directory, boolean usesTls) throws Exception {
     this(directory, usesTls, "127.0.0.1");
-    await().atMost(Duration.ofSeconds(90)).until(() -> runner.tryCommand("status").status() == 0);
+    waitUntilReady();
   }
 
   /** Advertises {@code adminHost} to other trackers, and does not wait until it is ready. */
@@ -68,14 +69,29 @@ final class SingleTracker implements AutoCloseable {
                     ports.getAddress(1),
                     usesTls ? "{certificate_file: tls.pem, key_file: tls.key}" : "null",
                     scheme + adminHost + ":" + ports.getAddress(1).port()));
-    var config = ConfigLoader.loadConfig(configFile, TrackerConfig.ROLE, TrackerConfig.class);
-    tracker = Tracker.start(config);
+    config = ConfigLoader.loadConfig(configFile, TrackerConfig.ROLE, TrackerConfig.class);
+    startTracker();
     settings =
         new AdminSettings(
             List.of(URI.create(scheme + ports.getAddress(1))),
             config.admin().createClientSettings().trustFile());
     client = createClient(Files.readString(credentialFile));
     runner = new CommandRunner(settings.urls(), credentialFile, settings.trustFile());
+  }
+
+  void startTracker() throws IOException {
+    tracker = Tracker.start(config);
+  }
+
+  void stopTracker() {
+    if (tracker != null) {
+      tracker.close();
+      tracker = null;
+    }
+  }
+
+  void waitUntilReady() {
+    await().atMost(Duration.ofSeconds(90)).until(() -> runner.tryCommand("status").status() == 0);
   }
 
   Path getKeyFile() {
@@ -89,7 +105,7 @@ final class SingleTracker implements AutoCloseable {
   @Override
   public void close() throws IOException {
     client.close();
-    tracker.close();
+    stopTracker();
     ports.close();
   }
 }

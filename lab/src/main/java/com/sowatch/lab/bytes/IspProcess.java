@@ -137,7 +137,8 @@ final class IspProcess {
             context.services().trackers(),
             0,
             Endpoint.fromAddress(InetAddress.getLoopbackAddress(), 0),
-            null);
+            null,
+            List.of());
     context.content().fillContentDirectory(config.contentDirectory(), titleIds);
     SecretFiles.writeSecret(
         config.credentialFile(), context.issueCredential(Role.SERVER, server.serverId()).toText());

@@ -38,11 +38,14 @@ public final class LocalDelivery {
     this.cluster = cluster;
     Endpoint address = cluster.reservePorts().getAddress(0);
     accountUri = URI.create("http://" + address);
+    Path keysFile = cluster.getDirectory().resolve("account.keys");
+    SecretFiles.writeSecret(keysFile, cluster.getKeyRing().deriveAccountKeys().toText());
     var config =
         new AccountConfig(
             address,
             null,
-            cluster.getKeyFile(),
+            keysFile,
+            null,
             cluster.getAdminSettings(),
             3_600,
             false,
@@ -100,7 +103,8 @@ public final class LocalDelivery {
             cluster.getAdminSettings(),
             2,
             ports.getAddress(1),
-            null);
+            null,
+            List.of());
     servers.add(startRole(ServerConfig.ROLE, name, config));
     processesByProbe.put(
         URI.create("http://" + config.healthAddress() + "/readyz"), servers.getLast());

@@ -29,12 +29,15 @@ public record Token(
   private static final int ADDRESS_BYTES = 16;
   static final int MAX_BYTES = FIXED_BYTES + ADDRESS_BYTES;
   private static final Role[] ROLES_BY_CODE = {
-    Role.VIEWER, Role.SERVER, Role.OPERATOR, Role.VIEWER, Role.ACCOUNT
+    Role.VIEWER, Role.SERVER, Role.OPERATOR, Role.ACCOUNT
   };
-  private static final int FIRST_ACCOUNT_CODE = 3;
+
+  /** In a viewer's key id, so that clients that know only the first three roles can parse it. */
+  private static final int ACCOUNT_SECRET_FLAG = 0x8000;
 
   public Token {
-    Arguments.checkRange("keyId", keyId, 1, SecretSet.MAX_KEY_ID);
+    Arguments.checkRange(
+        "keyId", keyId, 1, role == Role.VIEWER ? ACCOUNT_SECRET_FLAG - 1 : SecretSet.MAX_KEY_ID);
     Arguments.checkRange("expiryEpochSecond", expiryEpochSecond, 0, MAX_EPOCH_SECOND);
     if (role != Role.VIEWER && usesAccountSecret != (role == Role.ACCOUNT)) {
       throw new IllegalArgumentException(
@@ -84,12 +87,13 @@ public record Token(
   public void encode(ByteBuffer buffer) {
     int roleCode =
         switch (role) {
-          case VIEWER -> usesAccountSecret ? FIRST_ACCOUNT_CODE : 0;
+          case VIEWER -> 0;
           case SERVER -> 1;
           case OPERATOR -> 2;
-          case ACCOUNT -> FIRST_ACCOUNT_CODE + 1;
+          case ACCOUNT -> 3;
         };
-    buffer.putLong(peerId).putInt((int) expiryEpochSecond).putShort((short) keyId);
+    int flag = role == Role.VIEWER && usesAccountSecret ? ACCOUNT_SECRET_FLAG : 0;
+    buffer.putLong(peerId).putInt((int) expiryEpochSecond).putShort((short) (keyId | flag));
     buffer.put((byte) roleCode).put((byte) (getEncodedLength() - FIXED_BYTES));
     if (attestedAddress != null) {
       buffer.putLong(attestedAddress.addressHigh()).putLong(attestedAddress.addressLow());
@@ -111,12 +115,9 @@ public record Token(
       Arguments.checkRange("address length", addressLength, 0, buffer.remaining());
       address = new Endpoint(buffer.getLong(), buffer.getLong(), 0);
     }
+    Role role = ROLES_BY_CODE[roleCode];
+    int flag = role == Role.VIEWER ? keyId & ACCOUNT_SECRET_FLAG : 0;
     return new Token(
-        keyId,
-        ROLES_BY_CODE[roleCode],
-        peerId,
-        expiryEpochSecond,
-        address,
-        roleCode >= FIRST_ACCOUNT_CODE);
+        keyId - flag, role, peerId, expiryEpochSecond, address, flag != 0 || role == Role.ACCOUNT);
   }
 }

@@ -33,6 +33,24 @@ class KeyRingTest {
   }
 
   @Test
+  void noSecretOfTheAccountKeysDerivesAServersOrAnOperatorsKey() throws RejectedException {
+    String text = ring.deriveAccountKeys().toText();
+    assertThat(AccountKeys.parse(text).verifyCredential(credential.toText(), NOW))
+        .isEqualTo(credential);
+
+    for (SecretSet secrets :
+        SecretSet.parseSets(text, "sowatch-account-keys/1", List.of("session", "access"))) {
+      for (SecretSet guess : List.of(secrets, secrets.deriveSet("sowatch/1 session"))) {
+        for (Role role : List.of(Role.SERVER, Role.OPERATOR)) {
+          String forged =
+              new SessionKeyDeriver(guess, guess).issueCredential(role, 1, EXPIRY, null).toText();
+          assertRejected(RejectionCause.FORGED, () -> ring.verifyCredential(forged, NOW));
+        }
+      }
+    }
+  }
+
+  @Test
   void everyAlteredClaimInvalidatesTheSessionKey() {
     long expiry = EXPIRY.getEpochSecond();
     Endpoint address = credential.token().attestedAddress();

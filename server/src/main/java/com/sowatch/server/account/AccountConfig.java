@@ -15,8 +15,10 @@ import org.jspecify.annotations.Nullable;
  * The configuration of {@code sowatch account}.
  *
  * @param tls required if {@code listenAddress} is not on loopback
- * @param keyRingFile the cluster's master keys; read again when it changes
- * @param credentialSeconds the validity of credentials and access passes
+ * @param accountKeysFile the output of {@code sowatch keys account}; read again when it changes
+ * @param keyRingFile in place of {@code accountKeysFile}, the cluster's master keys, from which the
+ *     service derives its own. Whoever can read them can act as an operator
+ * @param credentialSeconds the validity of credentials, and up to an hour of access passes
  * @param attestsRequestedAddresses lets a caller claim any address, and so advertise any host as a
  *     source; only for a service whose callers are trusted proxies
  * @param exchangeUrls the public URLs of the trackers' exchange listeners, for viewers without UDP
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 public record AccountConfig(
     @Default("127.0.0.1:7420") Endpoint listenAddress,
     @Nullable TlsFiles tls,
-    Path keyRingFile,
+    @Nullable Path accountKeysFile,
+    @Nullable Path keyRingFile,
     AdminSettings trackers,
     @Default("3600") int credentialSeconds,
     @Default("false") boolean attestsRequestedAddresses,
@@ -32,6 +35,10 @@ public record AccountConfig(
   public static final String ROLE = "account";
 
   public AccountConfig {
+    if ((accountKeysFile == null) == (keyRingFile == null)) {
+      throw new IllegalArgumentException(
+          "set account_keys_file, from `sowatch keys account`, and omit key_ring_file");
+    }
     Arguments.checkRange("credentialSeconds", credentialSeconds, 120, 7 * 86_400);
     exchangeUrls.forEach(ExchangeJson::checkUrl);
   }

@@ -3,6 +3,7 @@ package com.sowatch.server.account;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleLocation;
+import com.sowatch.admin.TitleRecord;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
@@ -10,13 +11,14 @@ import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.AccessPass;
+import com.sowatch.protocol.auth.AccountKeys;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
-import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.auth.Token;
 import com.sowatch.protocol.content.CredentialGrant;
 import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.protocol.wire.ExchangeJson;
+import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.source.storage.ReloadingSecret;
@@ -28,6 +30,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,9 +48,13 @@ public final class AccountService implements AutoCloseable {
   /** Smaller ids are left to servers and operators. */
   private static final long MIN_VIEWER_ID = 1L << 32;
 
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+
   private final AccountConfig config;
   private final CloseStack resources;
-  private final ReloadingSecret<KeyRing> keyRing;
+  private final ReloadingSecret<AccountKeys> keys;
+  private final ViewerAuthenticator authenticator;
+  private final CatalogueFollower catalogue;
   private final LocationCache locations;
   private final HttpService http;
   private final SecureRandom random = new SecureRandom();
@@ -55,9 +62,12 @@ public final class AccountService implements AutoCloseable {
   private AccountService(AccountConfig config, CloseStack resources) throws IOException {
     this.config = config;
     this.resources = resources;
-    keyRing = new ReloadingSecret<>(config.keyRingFile(), KeyRing::parse);
+    keys = loadKeys(config);
     AdminClient admin =
         resources.push(new AdminClient(config.trackers(), this::issueOwnCredential));
+    authenticator = new ViewerAuthenticator(keys::readValue, admin);
+    catalogue = resources.push(new CatalogueFollower(admin, null));
+    catalogue.startPolling(Duration.ZERO);
     locations = resources.push(new LocationCache(admin, MonotonicClock::readMs));
     http =
         resources.push(
@@ -84,9 +94,21 @@ public final class AccountService implements AutoCloseable {
     resources.close();
   }
 
+  private static ReloadingSecret<AccountKeys> loadKeys(AccountConfig config) throws IOException {
+    if (config.keyRingFile() == null) {
+      return new ReloadingSecret<>(
+          Objects.requireNonNull(config.accountKeysFile()), AccountKeys::parse);
+    }
+    LOGGER.warn(
+        "key_ring_file lets this host issue operators' credentials; replace it with"
+            + " account_keys_file, from `sowatch keys account`");
+    return new ReloadingSecret<>(
+        config.keyRingFile(), text -> KeyRing.parse(text).deriveAccountKeys());
+  }
+
   private String issueOwnCredential() {
     Instant expiry = Instant.now().plusSeconds(config.credentialSeconds());
-    return keyRing.readValue().issueCredential(Role.SERVER, 0, expiry, null).toText();
+    return keys.readValue().issueCredential(Role.ACCOUNT, 0, expiry, null).toText();
   }
 
   /** Only the session key of an earlier credential can claim a peer id. */
@@ -98,17 +120,17 @@ public final class AccountService implements AutoCloseable {
     Endpoint attested =
         address == null ? null : Endpoint.fromAddress(InetAddress.ofLiteral(address), 0);
     Instant now = Instant.now();
-    Token previous = findViewerToken(call, now.minus(RENEWAL_GRACE));
+    Token previous =
+        authenticator.findViewerToken(call.findBearerCredential(), now.minus(RENEWAL_GRACE));
     long peerId =
         previous != null ? previous.peerId() : random.nextLong(MIN_VIEWER_ID, Long.MAX_VALUE);
     Instant expiry = now.plusSeconds(config.credentialSeconds());
-    Credential credential =
-        keyRing.readValue().issueCredential(Role.VIEWER, peerId, expiry, attested);
+    Credential credential = keys.readValue().issueCredential(Role.VIEWER, peerId, expiry, attested);
     sendSecret(call, new CredentialGrant(credential, config.credentialSeconds()).toJson());
   }
 
   private void sendDescriptor(HttpCall call) throws IOException, InterruptedException {
-    Token viewer = findViewerToken(call, Instant.now());
+    Token viewer = authenticator.findViewerToken(call.findBearerCredential(), Instant.now());
     if (viewer == null) {
       call.setResponseHeader("WWW-Authenticate", "Bearer");
       throw new HttpError(401, "an unexpired viewer credential is required");
@@ -120,16 +142,15 @@ public final class AccountService implements AutoCloseable {
     Endpoint attested = viewer.attestedAddress();
     InetSocketAddress address =
         attested != null ? attested.toSocketAddress() : call.getRemoteAddress();
-    TitleLocation location = locations.locateTitle(name, address.getAddress());
+    TitleLocation location = locateTitle(name, parseTitleId(call), address.getAddress());
     CatalogueEntry entry = location.entry();
     long expiryEpochSecond =
         Math.min(
             viewer.expiryEpochSecond(),
             Instant.now().plus(AccessPass.MAX_VALIDITY).getEpochSecond());
     AccessPass pass =
-        keyRing
-            .readValue()
-            .deriveAccessKeys()
+        keys.readValue()
+            .getAccessKeys()
             .createSigner()
             .signPass(viewer.peerId(), entry.title().id(), expiryEpochSecond);
     var descriptor =
@@ -146,14 +167,39 @@ public final class AccountService implements AutoCloseable {
     sendSecret(call, descriptor.toJson());
   }
 
-  /** Returns the token of the request's viewer credential, if that was valid at {@code time}. */
-  private @Nullable Token findViewerToken(HttpCall call, Instant time) {
-    String text = call.findBearerCredential();
-    try {
-      Token token = text == null ? null : keyRing.readValue().verifyCredential(text, time).token();
-      return token != null && token.role() == Role.VIEWER ? token : null;
-    } catch (RejectedException e) {
-      return null;
+  private static @Nullable Integer parseTitleId(HttpCall call) throws HttpError {
+    String text = call.getQueryParameter("id");
+    if (text != null && !text.matches("[0-9]{1,7}")) {
+      throw new HttpError(400, "the query parameter id is not a title id");
+    }
+    return text == null ? null : Integer.valueOf(text);
+  }
+
+  /** A cached location, or a restored tracker's, may be that of a withdrawn title. */
+  private TitleLocation locateTitle(String name, @Nullable Integer titleId, InetAddress address)
+      throws IOException, InterruptedException {
+    TitleRecord record = titleId == null ? null : catalogue.findRecord(titleId);
+    if (record != null && record.entry().name().equals(name)) {
+      checkAvailable(record.getId());
+    }
+    TitleLocation location = null;
+    if (titleId == null || (record != null && record.isCurrent())) {
+      location = locations.locateTitle(new TitleSelector(name, null), address);
+    }
+    if (location == null || (titleId != null && location.entry().title().id() != titleId)) {
+      location = locations.locateTitle(new TitleSelector(name, titleId), address);
+    }
+    checkAvailable(location.entry().title().id());
+    return location;
+  }
+
+  private void checkAvailable(int titleId) throws HttpError {
+    if (catalogue.isUnavailable(titleId)) {
+      catalogue.requestPoll(POLL_TIMEOUT);
+    }
+    TitleRecord record = catalogue.findRecord(titleId);
+    if (record != null && !record.isAvailable()) {
+      throw new HttpError(410, record.describeState());
     }
   }
 

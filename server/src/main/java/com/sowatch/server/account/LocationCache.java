@@ -71,7 +71,7 @@ final class LocationCache implements AutoCloseable {
   private static final int MAX_WAITER_COUNT_PER_TITLE = 256;
 
   private record CachedTitle(
-      CatalogueEntry entry, List<ServerAddress> servers, AtomicLong nextQueryMs) {
+      CatalogueEntry entry, List<ServerAddress> servers, long version, AtomicLong nextQueryMs) {
     boolean tryAcquireQuery(long nowMs) {
       long earliestMs = nowMs - (MAX_QUERY_BURST - 1) * QUERY_INTERVAL_MS;
       long dueMs = nextQueryMs.get();
@@ -82,8 +82,9 @@ final class LocationCache implements AutoCloseable {
 
   private final AdminClient admin;
   private final LongSupplier clockMs;
-  private final Map<String, CachedTitle> titles = new ConcurrentHashMap<>();
-  private final Map<String, CompletableFuture<TitleLocation>> lookups = new ConcurrentHashMap<>();
+  private final Map<TitleSelector, CachedTitle> titles = new ConcurrentHashMap<>();
+  private final Map<TitleSelector, CompletableFuture<TitleLocation>> lookups =
+      new ConcurrentHashMap<>();
   private final Semaphore refreshPermits = new Semaphore(MAX_CONCURRENT_QUERY_COUNT);
   private final Semaphore lookupPermits = new Semaphore(MAX_CONCURRENT_QUERY_COUNT, true);
   private final WaiterLimit lookupWaiters =
@@ -102,16 +103,16 @@ final class LocationCache implements AutoCloseable {
   }
 
   /** Throws {@link HttpError} 404 or 410 as the catalogue does, or 503 if no server is known. */
-  TitleLocation locateTitle(String name, InetAddress viewerAddress)
+  TitleLocation locateTitle(TitleSelector title, InetAddress viewerAddress)
       throws IOException, InterruptedException {
     long nowMs = clockMs.getAsLong();
-    CachedTitle known = titles.get(name);
+    CachedTitle known = titles.get(title);
     if (known != null
         && nowMs >= nextAttemptMs
         && known.tryAcquireQuery(nowMs)
         && refreshPermits.tryAcquire()) {
       Future<TitleLocation> fresh =
-          executor.submit(() -> fetchAndRelease(name, viewerAddress, refreshPermits));
+          executor.submit(() -> fetchAndRelease(title, viewerAddress, refreshPermits));
       try {
         TitleLocation location = fresh.get(FRESH_TIMEOUT_MS, TimeUnit.MILLISECONDS);
         if (!location.servers().isEmpty()) {
@@ -119,14 +120,14 @@ final class LocationCache implements AutoCloseable {
         }
       } catch (ExecutionException | TimeoutException e) {
         // A title that the catalogue refused has left the cache; that is no outage.
-        if (titles.containsKey(name)) {
+        if (titles.containsKey(title)) {
           nextAttemptMs = clockMs.getAsLong() + OUTAGE_BACKOFF_MS;
           logOutage(e);
         }
       }
     }
-    TitleLocation cached = findCachedLocation(name);
-    return cached == null ? waitForServers(name, viewerAddress) : cached;
+    TitleLocation cached = findCachedLocation(title);
+    return cached == null ? waitForServers(title, viewerAddress) : cached;
   }
 
   @Override
@@ -134,34 +135,36 @@ final class LocationCache implements AutoCloseable {
     executor.shutdownNow();
   }
 
-  private @Nullable TitleLocation findCachedLocation(String name) {
-    CachedTitle cached = titles.get(name);
+  private @Nullable TitleLocation findCachedLocation(TitleSelector title) {
+    CachedTitle cached = titles.get(title);
     return cached == null
         ? null
-        : new TitleLocation(cached.entry(), Objects.requireNonNull(directory), cached.servers());
+        : new TitleLocation(
+            cached.entry(), Objects.requireNonNull(directory), cached.servers(), cached.version());
   }
 
-  private TitleLocation waitForServers(String name, InetAddress viewerAddress)
+  private TitleLocation waitForServers(TitleSelector title, InetAddress viewerAddress)
       throws IOException, InterruptedException {
     long deadlineMs = clockMs.getAsLong() + SERVER_WAIT_MS;
     TitleLocation location;
-    try (var _ = lookupWaiters.addWaiter(name, "too many requests are waiting for the trackers")) {
-      location = awaitLookup(name, viewerAddress);
+    try (var _ =
+        lookupWaiters.addWaiter(title.name(), "too many requests are waiting for the trackers")) {
+      location = awaitLookup(title, viewerAddress);
     }
     if (!location.servers().isEmpty()) {
       return location;
     }
-    try (var _ = serverWaiters.addWaiter(name, NO_SERVER_MESSAGE)) {
+    try (var _ = serverWaiters.addWaiter(title.name(), NO_SERVER_MESSAGE)) {
       while (location.servers().isEmpty()) {
         if (clockMs.getAsLong() >= deadlineMs) {
           throw new HttpError(503, NO_SERVER_MESSAGE);
         }
         Thread.sleep(POLL_INTERVAL_MS);
-        location = Objects.requireNonNullElse(findCachedLocation(name), location);
+        location = Objects.requireNonNullElse(findCachedLocation(title), location);
         // Repeated queries leave half of the permits to titles that have not been asked for yet.
         if (location.servers().isEmpty()
             && lookupPermits.availablePermits() > MAX_CONCURRENT_QUERY_COUNT / 2) {
-          location = awaitLookup(name, viewerAddress);
+          location = awaitLookup(title, viewerAddress);
         }
       }
     }
@@ -169,12 +172,12 @@ final class LocationCache implements AutoCloseable {
   }
 
   /** Joins the title's current query, or starts one. */
-  private TitleLocation awaitLookup(String name, InetAddress viewerAddress)
+  private TitleLocation awaitLookup(TitleSelector title, InetAddress viewerAddress)
       throws HttpError, InterruptedException {
     var created = new CompletableFuture<TitleLocation>();
-    CompletableFuture<TitleLocation> running = lookups.putIfAbsent(name, created);
+    CompletableFuture<TitleLocation> running = lookups.putIfAbsent(title, created);
     if (running == null) {
-      executor.execute(() -> runLookup(name, viewerAddress, created));
+      executor.execute(() -> runLookup(title, viewerAddress, created));
     }
     try {
       return Objects.requireNonNullElse(running, created).get();
@@ -187,50 +190,63 @@ final class LocationCache implements AutoCloseable {
   }
 
   private void runLookup(
-      String name, InetAddress viewerAddress, CompletableFuture<TitleLocation> result) {
+      TitleSelector title, InetAddress viewerAddress, CompletableFuture<TitleLocation> result) {
     try {
       if (!lookupPermits.tryAcquire(SERVER_WAIT_MS, TimeUnit.MILLISECONDS)) {
         throw new HttpError(503, OUTAGE_MESSAGE);
       }
-      TitleLocation location = fetchAndRelease(name, viewerAddress, lookupPermits);
+      TitleLocation location = fetchAndRelease(title, viewerAddress, lookupPermits);
       if (location.servers().isEmpty()) {
         result.complete(location);
         Thread.sleep(POLL_INTERVAL_MS);
       }
-      lookups.remove(name);
+      lookups.remove(title);
       result.complete(location);
     } catch (HttpError | InterruptedException | RuntimeException e) {
-      lookups.remove(name);
+      lookups.remove(title);
       result.completeExceptionally(e);
     }
   }
 
-  private TitleLocation fetchAndRelease(String name, InetAddress viewerAddress, Semaphore permits)
-      throws HttpError {
+  private TitleLocation fetchAndRelease(
+      TitleSelector title, InetAddress viewerAddress, Semaphore permits) throws HttpError {
     try {
-      return fetchLocation(name, viewerAddress);
+      return fetchLocation(title, viewerAddress);
     } finally {
       permits.release();
     }
   }
 
-  private TitleLocation fetchLocation(String name, InetAddress viewerAddress) throws HttpError {
+  private TitleLocation fetchLocation(TitleSelector title, InetAddress viewerAddress)
+      throws HttpError {
     try {
-      TitleLocation location = admin.locateTitle(name, viewerAddress);
+      TitleLocation location =
+          title.titleId() == null
+              ? admin.locateTitle(title.name(), viewerAddress)
+              : admin.locateTitle(title.name(), title.titleId(), viewerAddress);
       directory = location.directory();
       if (!location.servers().isEmpty()) {
         titles.compute(
-            name,
+            title,
             (_, old) ->
                 new CachedTitle(
                     location.entry(),
                     location.servers(),
+                    location.version(),
                     old == null ? new AtomicLong() : old.nextQueryMs()));
+      } else {
+        // After a withdrawal is undone or a name is reused, servers must report the title anew.
+        titles.computeIfPresent(
+            title,
+            (_, old) ->
+                old.version() == location.version() && old.entry().equals(location.entry())
+                    ? old
+                    : null);
       }
       return location;
     } catch (IOException e) {
       if (e instanceof HttpError error && (error.getStatus() == 404 || error.getStatus() == 410)) {
-        titles.remove(name);
+        titles.remove(title);
         throw error;
       }
       logOutage(e);
@@ -242,7 +258,7 @@ final class LocationCache implements AutoCloseable {
     while (!Thread.currentThread().isInterrupted()) {
       try {
         for (CatalogueEntry entry : admin.listTitles()) {
-          warmTitle(entry.name());
+          warmTitle(new TitleSelector(entry.name(), null));
         }
       } catch (IOException | RuntimeException e) {
         LOGGER.debug("Cannot warm the cache of title locations", e);
@@ -251,10 +267,10 @@ final class LocationCache implements AutoCloseable {
     }
   }
 
-  private void warmTitle(String name) throws HttpError {
+  private void warmTitle(TitleSelector title) throws HttpError {
     try {
-      if (!titles.containsKey(name)) {
-        fetchLocation(name, InetAddress.getLoopbackAddress());
+      if (!titles.containsKey(title)) {
+        fetchLocation(title, InetAddress.getLoopbackAddress());
       }
     } catch (HttpError e) {
       if (e.getStatus() == 503) {

@@ -72,7 +72,7 @@ class LocationCacheTest {
             call.sendJson(
                 isReported.get()
                     ? full
-                    : new TitleLocation(full.entry(), full.directory(), List.of()));
+                    : new TitleLocation(full.entry(), full.directory(), List.of(), 0));
           });
       tracker.start();
       URI url = URI.create("http://" + Endpoint.fromSocketAddress(tracker.getLocalAddress()));
@@ -81,7 +81,9 @@ class LocationCacheTest {
           var cache = new LocationCache(admin, nowMs::get)) {
         long startNs = System.nanoTime();
         List<Future<TitleLocation>> joins =
-            Stream.generate(() -> viewers.submit(() -> cache.locateTitle("pending", LOOPBACK)))
+            Stream.generate(() ->
+                    viewers.submit(
+                        () -> cache.locateTitle(new TitleSelector("pending", null), LOOPBACK)))
                 .limit(5_000)
                 .toList();
         try {
@@ -107,7 +109,11 @@ class LocationCacheTest {
   }
 
   private static long locateServerId(LocationCache cache) throws Exception {
-    return cache.locateTitle("film", LOOPBACK).servers().getFirst().serverId();
+    return cache
+        .locateTitle(new TitleSelector("film", null), LOOPBACK)
+        .servers()
+        .getFirst()
+        .serverId();
   }
 
   /** The server's id is the number of the query. */
@@ -116,6 +122,7 @@ class LocationCacheTest {
     return new TitleLocation(
         new CatalogueEntry("film", new Title(0, 1, 1, 1), "0".repeat(64)),
         new TrackerDirectory(1, List.of(List.of(address))),
-        List.of(new ServerAddress(queryCount.incrementAndGet(), address)));
+        List.of(new ServerAddress(queryCount.incrementAndGet(), address)),
+        0);
   }
 }

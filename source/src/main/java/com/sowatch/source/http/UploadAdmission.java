@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Checks each request's ticket or access pass, and puts it through the gate. Thread-safe. */
@@ -29,6 +30,7 @@ public final class UploadAdmission {
   private final TicketVerifier ticketVerifier;
   private final LongAdder unauthorizedCount = new LongAdder();
   private volatile @Nullable AccessKeys accessKeys;
+  private volatile IntPredicate withdrawalCheck = titleId -> false;
   private int peakActiveCount;
   private long ticketedCount;
   private long directCount;
@@ -45,6 +47,11 @@ public final class UploadAdmission {
   /** Opens the direct path and the manifests, as a server does, or adopts rotated keys. */
   public void setAccessKeys(AccessKeys newAccessKeys) {
     accessKeys = newAccessKeys;
+  }
+
+  /** Refuses every ticket and pass for the titles that {@code check} accepts. It must not block. */
+  public void setWithdrawalCheck(IntPredicate check) {
+    withdrawalCheck = check;
   }
 
   /** See {@link TicketVerifier#setSessionKey}. */
@@ -74,6 +81,15 @@ public final class UploadAdmission {
 
   /** Verifies the ticket or access pass in an Authorization header. */
   Requester authenticateRequest(String authorization, int titleId) throws RefusedException {
+    Requester requester = verifyAuthorization(authorization, titleId);
+    if (withdrawalCheck.test(titleId)) {
+      unauthorizedCount.increment();
+      throw new RefusedException(410, "the title is withdrawn");
+    }
+    return requester;
+  }
+
+  private Requester verifyAuthorization(String authorization, int titleId) throws RefusedException {
     AccessKeys keys = accessKeys;
     try {
       if (authorization.startsWith(PieceProtocol.TICKET_PREFIX)) {

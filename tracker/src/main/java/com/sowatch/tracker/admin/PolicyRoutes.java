@@ -2,6 +2,7 @@ package com.sowatch.tracker.admin;
 
 import static com.sowatch.tracker.admin.Routes.addJsonRoute;
 
+import com.sowatch.admin.TitleRecord;
 import com.sowatch.alto.Topology;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.http.Access;
@@ -50,7 +51,8 @@ public final class PolicyRoutes {
   }
 
   public void addRoutes(HttpService http) {
-    addJsonRoute(http, "GET", "/v1/policy", Access.OPERATOR, _ -> policy.getValue());
+    addJsonRoute(
+        http, "GET", "/v1/policy", Access.OPERATOR, _ -> describePolicy(policy.getValue()));
     addJsonRoute(
         http,
         "PUT",
@@ -68,11 +70,8 @@ public final class PolicyRoutes {
             Long.toString(
                 Routes.parseNumber(
                     "id", call.getPathParameter("id"), Long.MIN_VALUE, Long.MAX_VALUE)));
-    addSetRoutes(
-        http,
-        "withdrawn-titles/{name}",
-        "withdrawn_title_ids",
-        call -> Routes.requireTitle(catalogue, call).title().id());
+    addWithdrawalRoute(http, "PUT", TitleRecord.State.WITHDRAWN);
+    addWithdrawalRoute(http, "DELETE", TitleRecord.State.AVAILABLE);
     addSetRoutes(
         http,
         "server-only-isps/{name}",
@@ -83,6 +82,23 @@ public final class PolicyRoutes {
         "drained-groups/{name}",
         "drained_group_names",
         call -> parseMapName(call, "PID", Topology::getGroupName));
+  }
+
+  private void addWithdrawalRoute(HttpService http, String method, TitleRecord.State state) {
+    addJsonRoute(
+        http,
+        method,
+        "/v1/policy/withdrawn-titles/{name}",
+        Access.OPERATOR,
+        call -> {
+          catalogue.changeState(Routes.requireTitle(catalogue, call).name(), state);
+          return describePolicy(policy.getValue());
+        });
+  }
+
+  /** The catalogue stores the withdrawals. */
+  private ShardPolicy describePolicy(ShardPolicy stored) {
+    return stored.withWithdrawnTitleIds(catalogue.findWithdrawnIds());
   }
 
   private void addSetRoutes(
@@ -103,15 +119,16 @@ public final class PolicyRoutes {
   /** Changes one field in the policy's JSON form, so that every lever shares this code. */
   private ShardPolicy updateField(String field, Function<JsonNode, Object> change)
       throws InterruptedException {
-    return policy.updateValue(old -> {
-      ObjectNode tree = Json.MAPPER.valueToTree(old);
-      tree.set(field, Json.MAPPER.valueToTree(change.apply(tree.required(field))));
-      try {
-        return Json.MAPPER.treeToValue(tree, ShardPolicy.class);
-      } catch (JacksonException e) {
-        throw new IllegalArgumentException(Json.describeError(e), e);
-      }
-    });
+    return describePolicy(
+        policy.updateValue(old -> {
+          ObjectNode tree = Json.MAPPER.valueToTree(old);
+          tree.set(field, Json.MAPPER.valueToTree(change.apply(tree.required(field))));
+          try {
+            return Json.MAPPER.treeToValue(tree, ShardPolicy.class);
+          } catch (JacksonException e) {
+            throw new IllegalArgumentException(Json.describeError(e), e);
+          }
+        }));
   }
 
   private static Set<JsonNode> changeSet(

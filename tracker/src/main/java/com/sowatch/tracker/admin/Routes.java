@@ -47,9 +47,13 @@ final class Routes {
     String name = call.getPathParameter("name");
     CatalogueEntry entry = catalogue.findTitle(name);
     if (entry == null) {
-      throw new HttpError(404, "title \"" + name + "\" is not in the catalogue");
+      throw describeUnknownTitle(name);
     }
     return entry;
+  }
+
+  static HttpError describeUnknownTitle(String name) {
+    return new HttpError(404, "title \"" + name + "\" is not in the catalogue");
   }
 
   static String toLowerCase(Enum<?> value) {

@@ -2,10 +2,9 @@ package com.sowatch.tracker.admin;
 
 import static com.sowatch.tracker.admin.Routes.addJsonRoute;
 
-import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.SplitRequest;
 import com.sowatch.admin.TitleLocation;
-import com.sowatch.admin.TitleRegistration;
+import com.sowatch.admin.TitleRecord;
 import com.sowatch.alto.Topology;
 import com.sowatch.core.ranking.Explanation;
 import com.sowatch.core.routing.LocalityKey;
@@ -15,6 +14,7 @@ import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.TrackerDirectory;
@@ -32,7 +32,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 
-/** The catalogue, and what the shards know about a title. */
+/** What the shards know about a title. */
 public final class TitleRoutes {
   private static final NodeRpc.Method<Query, ServerAddress[]> FIND_SERVERS =
       new NodeRpc.Method<>(
@@ -81,44 +81,51 @@ public final class TitleRoutes {
 
   public void addRoutes(HttpService http) {
     addJsonRoute(
-        http, "GET", "/v1/directory", Access.SERVER, _ -> control.getRouting().directory());
-    addJsonRoute(http, "GET", "/v1/titles", Access.SERVER, _ -> catalogue.listTitles());
-    addJsonRoute(http, "POST", "/v1/titles", Access.OPERATOR, this::registerTitle);
-    addJsonRoute(
-        http,
-        "GET",
-        "/v1/titles/{name}",
-        Access.SERVER,
-        call -> Routes.requireTitle(catalogue, call));
-    addJsonRoute(http, "GET", "/v1/titles/{name}/location", Access.SERVER, this::locateTitle);
+        http, "GET", "/v1/directory", Access.ACCOUNT, _ -> control.getRouting().directory());
+
+    addJsonRoute(http, "GET", "/v1/titles/{name}/location", Access.ACCOUNT, this::locateTitle);
     addJsonRoute(http, "GET", "/v1/titles/{name}/explanation", Access.OPERATOR, this::explainTitle);
     addJsonRoute(http, "PUT", "/v1/titles/{name}/split", Access.OPERATOR, this::splitTitle);
   }
 
-  private CatalogueEntry registerTitle(HttpCall call) throws IOException, InterruptedException {
-    TitleRegistration registration = call.readJson(TitleRegistration.class);
-    CatalogueEntry entry = catalogue.registerTitle(registration);
-    if (!entry.equals(registration.createEntry(entry.title().id()))) {
-      throw new HttpError(
-          409, "title \"" + entry.name() + "\" is registered with other content; use a new name");
-    }
-    return entry;
-  }
-
+  /** Until a server has a name's new title, viewers get the one that it replaced. */
   private TitleLocation locateTitle(HttpCall call) throws IOException, InterruptedException {
-    CatalogueEntry entry = Routes.requireTitle(catalogue, call);
-    int titleId = entry.title().id();
-    if (control.getPolicy().getValue().withdrawnTitleIds().contains(titleId)) {
-      throw new HttpError(410, "title \"" + entry.name() + "\" is withdrawn");
+    String name = call.getPathParameter("name");
+    String idText = call.getQueryParameter("id");
+    int titleId =
+        idText == null
+            ? Routes.requireTitle(catalogue, call).title().id()
+            : (int) Routes.parseNumber("id", idText, 0, Limits.MAX_TITLE_ID);
+    TitleRecord record = catalogue.findRecord(titleId);
+    if (record == null || !record.entry().name().equals(name)) {
+      throw Routes.describeUnknownTitle(name);
+    }
+    if (!record.isAvailable()) {
+      throw new HttpError(410, record.describeState());
     }
     Endpoint address = parseAddress(call);
+    TitleLocation location = locateRecord(record, address);
+    if (idText == null && location.servers().isEmpty()) {
+      for (TitleRecord replaced : catalogue.listReplacedRecords(name).reversed()) {
+        TitleLocation earlier = replaced.isAvailable() ? locateRecord(replaced, address) : location;
+        if (!earlier.servers().isEmpty()) {
+          return earlier;
+        }
+      }
+    }
+    return location;
+  }
+
+  private TitleLocation locateRecord(TitleRecord record, Endpoint address)
+      throws InterruptedException {
+    int titleId = record.getId();
     TrackerDirectory directory = control.getRouting().directory();
     List<ServerAddress> servers = List.of();
     int attemptCount = Math.min(MAX_SHARD_ATTEMPTS, directory.getShardCount());
     for (int rank = 0; rank < attemptCount && servers.isEmpty(); rank++) {
       servers = findServers(new Query(directory.findShard(titleId, rank), address, titleId, 0));
     }
-    return new TitleLocation(entry, directory, servers);
+    return new TitleLocation(record.entry(), directory, servers, record.version());
   }
 
   private List<ServerAddress> findServers(Query query) throws InterruptedException {

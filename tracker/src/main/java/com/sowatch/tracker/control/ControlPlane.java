@@ -205,7 +205,8 @@ public final class ControlPlane implements AutoCloseable {
       routing = newRouting;
       dataPlane.setRouting(newRouting);
     }
-    dataPlane.setPolicy(policy.getValue());
+    dataPlane.setPolicy(
+        policy.getValue().withWithdrawnTitleIds(store.getCatalogueIndex().getUnavailableIds()));
     if (current.number() != appliedRevision) {
       dataPlane.setNodeEndpoints(
           current.value().getMembers().stream()

@@ -2,10 +2,7 @@ package com.sowatch.tracker.control;
 
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicationException;
-import com.sowatch.replication.storage.DurableFiles;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,20 +17,19 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The control table as any tracker uses it. Reads come from a local copy, which is stored on disk
  * and so outlasts the control group. Writes go to that group's leader. Thread-safe.
  */
 public final class ControlStore implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(ControlStore.class);
+
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(8);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
 
   private final ControlTable copy = new ControlTable();
-  private final Path file;
+  private final CatalogueIndex catalogueIndex = new CatalogueIndex(copy);
+  private final TableFile file;
   private final NodeRpc rpc;
   private final ControlServer server;
   private final Supplier<List<Integer>> contactIds;
@@ -44,7 +40,6 @@ public final class ControlStore implements AutoCloseable {
   private final RepeatingTask follower;
   private final RepeatingTask saver;
   private volatile int lastLeaderId = Replica.NO_LEADER;
-  private long savedRevision;
 
   /** The reads and writes of one attempt at a transaction. */
   public final class Draft {
@@ -73,10 +68,10 @@ public final class ControlStore implements AutoCloseable {
 
   /** {@code contactIds} gives the nodes to ask while the leader is unknown. */
   ControlStore(Path file, NodeRpc rpc, Supplier<List<Integer>> contactIds) throws IOException {
-    this.file = file;
+    this.file = new TableFile(file, copy);
     this.rpc = rpc;
     this.contactIds = contactIds;
-    loadCopy();
+    this.file.loadTable();
     server = new ControlServer(rpc, copy);
     follower = new RepeatingTask("control-follower", RETRY_INTERVAL, this::followLeader);
     saver = new RepeatingTask("control-saver", Duration.ofSeconds(1), this::saveCopy);
@@ -171,6 +166,15 @@ public final class ControlStore implements AutoCloseable {
     return server;
   }
 
+  CatalogueIndex getCatalogueIndex() {
+    return catalogueIndex;
+  }
+
+  /** Returns whether the latest fetch came from the leader, so that the copy is current. */
+  boolean isFollowingLeader() {
+    return lastLeaderId != Replica.NO_LEADER;
+  }
+
   ControlTable getCopy() {
     return copy;
   }
@@ -179,11 +183,7 @@ public final class ControlStore implements AutoCloseable {
   void saveCopy() throws IOException {
     fileLock.lock();
     try {
-      if (copy.getRevision() != savedRevision) {
-        ControlTable.Page content = copy.readAll();
-        DurableFiles.writeAtomically(file, TableFormat.encodeTable(content));
-        savedRevision = content.endRevision();
-      }
+      file.saveTable();
     } finally {
       fileLock.unlock();
     }
@@ -198,20 +198,6 @@ public final class ControlStore implements AutoCloseable {
       return () -> {
         throw e;
       };
-    }
-  }
-
-  private void loadCopy() throws IOException {
-    if (!Files.exists(file)) {
-      return;
-    }
-    try (InputStream input = Files.newInputStream(file)) {
-      copy.applyPage(TableFormat.decodeTable(input), true);
-      savedRevision = copy.getRevision();
-    } catch (IllegalArgumentException e) {
-      throw new IOException(file + ": " + e.getMessage(), e);
-    } catch (IOException e) {
-      LOG.warn("{} is damaged ({}); fetching the table from other trackers", file, e.getMessage());
     }
   }
 

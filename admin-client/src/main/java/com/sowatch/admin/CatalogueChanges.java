@@ -1,0 +1,19 @@
+package com.sowatch.admin;
+
+import java.util.List;
+
+/**
+ * One page of the records that have changed after a revision.
+ *
+ * @param revision where the next request continues
+ * @param checksum the sum of {@link TitleRecord#computeChecksum} over the whole catalogue
+ * @param keyId the key that signed the records
+ * @param isCurrent false if this tracker is cut off from the control group's leader
+ */
+public record CatalogueChanges(
+    List<SignedTitleRecord> records,
+    long revision,
+    boolean isLast,
+    int checksum,
+    int keyId,
+    boolean isCurrent) {}

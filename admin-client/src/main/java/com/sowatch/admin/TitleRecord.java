@@ -1,0 +1,65 @@
+package com.sowatch.admin;
+
+import com.sowatch.protocol.Hashing;
+import java.util.Locale;
+import java.util.Objects;
+
+/**
+ * The catalogue's state of one title id. Of two records for an id, the higher version is current.
+ *
+ * @param deletionEpochSecond when a title that another has replaced under its name is deleted; 0 if
+ *     it has not been replaced
+ * @param version 0 at registration, then the Unix time in ms of the latest change, so that changes
+ *     before and after a restore are ordered too
+ */
+public record TitleRecord(
+    CatalogueEntry entry, State state, long deletionEpochSecond, long version) {
+  /** Whether a title may be delivered. */
+  public enum State {
+    AVAILABLE,
+    /** Not delivered, until the withdrawal is undone. */
+    WITHDRAWN,
+    /** Never delivered again. Servers delete its file. */
+    DELETED
+  }
+
+  public TitleRecord {
+    if (entry == null || entry.title() == null || state == null) {
+      throw new IllegalArgumentException("a title record needs an entry and a state");
+    }
+  }
+
+  /** Returns the record of a title that has not changed since its registration. */
+  public static TitleRecord fromEntry(CatalogueEntry entry) {
+    return new TitleRecord(entry, State.AVAILABLE, 0, 0);
+  }
+
+  public int getId() {
+    return entry.title().id();
+  }
+
+  public boolean isAvailable() {
+    return state == State.AVAILABLE;
+  }
+
+  /** Returns whether the title's name refers to this id. */
+  public boolean isCurrent() {
+    return state != State.DELETED && deletionEpochSecond == 0;
+  }
+
+  /** Returns a sentence such as {@code title "film" is withdrawn}. */
+  public String describeState() {
+    return "title \"%s\" is %s".formatted(entry.name(), state.name().toLowerCase(Locale.ROOT));
+  }
+
+  /** A deletion is final, whatever the clocks were. */
+  public boolean isNewerThan(TitleRecord other) {
+    boolean isDeleted = state == State.DELETED;
+    return isDeleted == (other.state == State.DELETED) ? version > other.version : isDeleted;
+  }
+
+  /** Returns this record's term of a catalogue's checksum, which is their sum. */
+  public int computeChecksum() {
+    return (int) Hashing.mixBits(version << 20 ^ Objects.hash(getId(), entry.manifestDigest()));
+  }
+}

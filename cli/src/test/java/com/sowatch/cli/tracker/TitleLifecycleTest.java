@@ -1,0 +1,315 @@
+package com.sowatch.cli.tracker;
+
+import static com.sowatch.cli.CommandRunner.runLocal;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleRecord;
+import com.sowatch.client.HttpAccountClient;
+import com.sowatch.client.OpenTitle;
+import com.sowatch.client.TitleWithdrawnException;
+import com.sowatch.client.Viewer;
+import com.sowatch.configuration.ConfigLoader;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Role;
+import com.sowatch.protocol.auth.AccountKeys;
+import com.sowatch.protocol.auth.Credential;
+import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.auth.SecretFiles;
+import com.sowatch.protocol.auth.SessionKey;
+import com.sowatch.protocol.auth.Token;
+import com.sowatch.protocol.content.TitleDescriptor;
+import com.sowatch.server.ContentServer;
+import com.sowatch.server.ServerConfig;
+import com.sowatch.server.account.AccountConfig;
+import com.sowatch.server.account.AccountService;
+import com.sowatch.source.runtime.CloseStack;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.channels.Channels;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ConditionFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A tracker, servers and an account service in this process, operated through the commands. */
+@Timeout(180)
+class TitleLifecycleTest {
+  private static final HttpClient HTTP = HttpClient.newHttpClient();
+
+  private final CloseStack resources = new CloseStack();
+  @TempDir private Path directory;
+  private SingleTracker single;
+  private HttpAccountClient account;
+  private Credential credential;
+
+  @BeforeEach
+  void startTrackerAndAccountService() throws Exception {
+    single = resources.push(new SingleTracker(directory, false));
+    Path keyFile = single.getKeyFile();
+    runLocal("keys", "access", "--key-file", keyFile, "--output", directory.resolve("access.keys"));
+    runLocal(
+        "keys", "account", "--key-file", keyFile, "--output", directory.resolve("account.keys"));
+    Path file = writeConfig("account", "account_keys_file: account.keys");
+    var config = ConfigLoader.loadConfig(file, AccountConfig.ROLE, AccountConfig.class);
+    AccountService service = AccountService.start(config);
+    resources.push(service);
+    account = new HttpAccountClient(service.getUri());
+    credential = account.fetchCredential(null).credential();
+  }
+
+  @AfterEach
+  void closeResources() {
+    resources.close();
+  }
+
+  @Test
+  void serverRefusesAWithdrawnTitleToAnUnexpiredPassEvenAfterARestartWithoutTrackers()
+      throws Exception {
+    ContentServer server = startServer(1, "[]");
+    publishTitle("film", 1);
+    publishTitle("other", 2);
+    TitleDescriptor film = account.fetchDescriptor("film", credential);
+    TitleDescriptor other = account.fetchDescriptor("other", credential);
+
+    single.runner.runCommand("policy", "withdraw-title", "film");
+    awaitCondition().until(() -> requestStatus(server.getAddress(), film, "pieces/0") == 410);
+    assertThat(requestStatus(server.getAddress(), film, "manifest")).isEqualTo(410);
+    assertThat(single.runner.runCommand("title", "list", "--withdrawn"))
+        .contains("film")
+        .doesNotContain("other");
+
+    single.runner.runCommand("policy", "withdraw-title", "film", "--undo");
+    assertThat(readTitle(startViewer().openTitle("film"))).isEqualTo(createContent(1));
+
+    single.runner.runCommand("policy", "withdraw-title", "film");
+    awaitCondition().until(() -> requestStatus(server.getAddress(), film, "pieces/0") == 410);
+
+    server.close();
+    single.stopTracker();
+    ContentServer restarted = startServer(1, "[]");
+    assertThat(requestStatus(restarted.getAddress(), film, "pieces/0")).isEqualTo(410);
+    assertThat(requestStatus(restarted.getAddress(), other, "pieces/0")).isEqualTo(200);
+  }
+
+  @Test
+  void accountServiceKnowsAWithdrawalThroughATrackerOutage() throws Exception {
+    startServer(1, "[]");
+    publishTitle("film", 1);
+    publishTitle("other", 2);
+    TitleDescriptor film = account.fetchDescriptor("film", credential);
+    account.fetchDescriptor("other", credential);
+
+    single.runner.runCommand("policy", "withdraw-title", "film");
+    // Longer than a poll's interval. A request would itself empty the cache of locations.
+    Thread.sleep(Duration.ofSeconds(10));
+    single.stopTracker();
+
+    assertThatThrownBy(() -> account.fetchDescriptor("film", credential))
+        .isInstanceOf(TitleWithdrawnException.class);
+    assertThatThrownBy(() -> account.renewDescriptor(film, credential))
+        .isInstanceOf(TitleWithdrawnException.class);
+    assertThat(account.fetchDescriptor("other", credential).servers()).hasSize(1);
+  }
+
+  @Test
+  void restoreNeitherOffersAWithdrawnTitleNorReusesAnId() throws Exception {
+    ContentServer server = startServer(1, "[]");
+    publishTitle("film", 1);
+    TitleDescriptor film = account.fetchDescriptor("film", credential);
+    single.stopTracker();
+    byte[] backup = Files.readAllBytes(directory.resolve("data/control-table.gz"));
+    single.startTracker();
+    single.waitUntilReady();
+    publishTitle("later", 2);
+    single.runner.runCommand("policy", "withdraw-title", "film");
+    awaitCondition().until(() -> requestStatus(server.getAddress(), film, "manifest") == 410);
+
+    single.stopTracker();
+    Files.move(directory.resolve("data"), directory.resolve("lost"));
+    Files.write(
+        Files.createDirectory(directory.resolve("data")).resolve("control-table.gz"), backup);
+    single.startTracker();
+    awaitCondition()
+        .untilAsserted(() -> single.runner.runCommand("node", "recover", "--accept-data-loss"));
+    single.waitUntilReady();
+    publishTitle("new", 3);
+
+    assertThat(single.client.getTitle("new").title().id()).isGreaterThan(60_000);
+    awaitCondition()
+        .untilAsserted(() ->
+            assertThat(single.runner.runCommand("title", "list", "--withdrawn")).contains("film"));
+    assertThatThrownBy(() -> account.fetchDescriptor("film", credential))
+        .isInstanceOf(TitleWithdrawnException.class);
+    assertThat(single.client.getTitle("later").title().id()).isOne();
+  }
+
+  @Test
+  void catalogueTakesBackOnlyItsOwnRecordsAndNoOlderOnes() throws Exception {
+    publishTitle("film", 1);
+    SignedTitleRecord old = single.client.fetchCatalogueChanges(0).records().getFirst();
+    single.runner.runCommand("policy", "withdraw-title", "film");
+    var altered =
+        new TitleRecord(old.record().entry(), TitleRecord.State.DELETED, 0, Long.MAX_VALUE);
+
+    assertThat(single.client.returnRecords(List.of(old))).isEmpty();
+    assertThat(
+            single.client.returnRecords(List.of(new SignedTitleRecord(altered, old.signature()))))
+        .containsExactly(0);
+    assertThat(single.client.listTitleRecords())
+        .extracting(TitleRecord::state)
+        .containsExactly(TitleRecord.State.WITHDRAWN);
+  }
+
+  @Test
+  void accountKeysActAsNeitherAServerNorAnOperator() throws Exception {
+    Path file = directory.resolve("account.keys");
+    AccountKeys keys = SecretFiles.readSecret(file, AccountKeys::parse);
+    Instant expiry = Instant.now().plusSeconds(600);
+    Credential own = keys.issueCredential(Role.ACCOUNT, 0, expiry, null);
+
+    try (AdminClient client = single.createClient(own.toText())) {
+      assertThat(client.listTitles()).isEmpty();
+      for (String path : List.of("/v1/policy", "/alto/network-map")) {
+        assertThatThrownBy(() -> client.getJson(path, Object.class))
+            .hasMessageContaining("role ACCOUNT");
+      }
+    }
+    for (Role role : List.of(Role.SERVER, Role.OPERATOR)) {
+      assertThatThrownBy(() -> keys.issueCredential(role, 1, expiry, null))
+          .hasMessageContaining("do not cover");
+    }
+  }
+
+  @Test
+  void viewerKeepsItsIdWithACredentialUnderTheClusterSecret() throws Exception {
+    KeyRing ring = SecretFiles.readSecret(single.getKeyFile(), KeyRing::parse);
+    var token = new Token(1, Role.VIEWER, 77, Instant.now().getEpochSecond() - 60, null, false);
+    var stored = new Credential(token, ring.createDeriver().deriveKey(token));
+    var forged = new Credential(token, new SessionKey(1, 2, 3, 4));
+
+    assertThat(account.fetchCredential(stored).credential().token().peerId()).isEqualTo(77);
+    assertThat(account.fetchCredential(forged).credential().token().peerId()).isNotEqualTo(77);
+    single.stopTracker();
+    assertThatThrownBy(() -> account.fetchCredential(stored)).hasMessageContaining("cannot verify");
+  }
+
+  @Test
+  void serverCopiesTheSelectedTitlesAndDeletesTheDeletedOnes() throws Exception {
+    ContentServer origin = startServer(1, "[]");
+    startServer(2, "['film*']");
+    publishTitle("series", 1);
+    publishTitle("film 1", 2);
+    publishTitle("film 2", 3);
+    awaitCondition()
+        .until(() -> account.fetchDescriptor("film 1", credential).servers().size() == 2);
+    awaitCondition()
+        .until(() -> account.fetchDescriptor("film 2", credential).servers().size() == 2);
+    assertThat(directory.resolve("content-2/0.title")).doesNotExist();
+    TitleDescriptor deleted = account.fetchDescriptor("film 2", credential);
+
+    assertThat(single.runner.runCommand("title", "delete", "film 2")).contains("deleted");
+    awaitCondition()
+        .until(() ->
+            Files.notExists(directory.resolve("content-1/2.title"))
+                && Files.notExists(directory.resolve("content-2/2.title")));
+    assertThatThrownBy(() -> account.renewDescriptor(deleted, credential))
+        .isInstanceOf(TitleWithdrawnException.class);
+    assertThat(single.runner.runCommand("title", "list")).doesNotContain("film 2");
+    assertThat(single.runner.tryCommand("title", "delete", "typo").errors())
+        .contains("not in the catalogue");
+    publishTitle("film 2", 4);
+    assertThat(single.client.getTitle("film 2").title().id()).isEqualTo(3);
+
+    origin.close();
+    assertThat(readTitle(startViewer().openTitle("film 1"))).isEqualTo(createContent(2));
+  }
+
+  private static ConditionFactory awaitCondition() {
+    return Awaitility.await().atMost(Duration.ofSeconds(60));
+  }
+
+  private static byte[] createContent(int seed) {
+    byte[] content = new byte[250_000];
+    new Random(seed).nextBytes(content);
+    return content;
+  }
+
+  private void publishTitle(String name, int seed, String... options) throws IOException {
+    Path file = Files.write(directory.resolve("video"), createContent(seed));
+    List<Object> arguments =
+        new ArrayList<>(List.of("publish", file, "--name", name, "--piece-bytes=100000"));
+    arguments.add("--content-directory=" + directory.resolve("content-1"));
+    arguments.addAll(List.of(options));
+    single.runner.runCommand(arguments.toArray());
+  }
+
+  private ContentServer startServer(int serverId, String copiedTitles) throws IOException {
+    Path credentialFile = directory.resolve(serverId + ".credential");
+    runLocal(
+        "token",
+        "server",
+        "--id",
+        serverId,
+        "--key-file",
+        single.getKeyFile(),
+        "--output",
+        credentialFile);
+    Path file =
+        writeConfig(
+            "server",
+            """
+            health_address: 127.0.0.1:0
+            content_directory: content-%1$d
+            credential_file: %1$d.credential
+            access_keys_file: access.keys
+            drain_seconds: 0
+            copied_titles: %2$s
+            """
+                .formatted(serverId, copiedTitles));
+    return resources.push(
+        ContentServer.start(ConfigLoader.loadConfig(file, ServerConfig.ROLE, ServerConfig.class)));
+  }
+
+  private Path writeConfig(String role, String text) throws IOException {
+    String common =
+        "listen_address: 127.0.0.1:0\ntrackers: {urls: ['%s']}\n"
+            .formatted(single.settings.urls().getFirst());
+    return Files.writeString(directory.resolve(role + ".yaml"), common + text);
+  }
+
+  private Viewer startViewer() throws IOException {
+    return resources.push(
+        Viewer.createBuilder(account, Files.createTempDirectory(directory, "viewer")).start());
+  }
+
+  private static byte[] readTitle(OpenTitle title) throws IOException {
+    return Channels.newInputStream(title.openChannel()).readAllBytes();
+  }
+
+  private static int requestStatus(Endpoint server, TitleDescriptor descriptor, String resource)
+      throws Exception {
+    URI url =
+        URI.create(
+            "http://%s/v1/titles/%d/%s".formatted(server, descriptor.title().id(), resource));
+    var request =
+        HttpRequest.newBuilder(url)
+            .header("Authorization", "Sowatch-Pass " + descriptor.accessPass());
+    return HTTP.send(request.build(), HttpResponse.BodyHandlers.discarding()).statusCode();
+  }
+}

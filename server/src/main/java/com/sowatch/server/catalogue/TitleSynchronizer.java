@@ -1,0 +1,201 @@
+package com.sowatch.server.catalogue;
+
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.TitleRecord;
+import com.sowatch.protocol.ServerAddress;
+import com.sowatch.protocol.auth.AccessKeys;
+import com.sowatch.protocol.content.Manifest;
+import com.sowatch.server.content.TitleCopier;
+import com.sowatch.source.net.LogThrottle;
+import com.sowatch.source.runtime.MonotonicClock;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a server's content directory in line with the catalogue: it deletes the files of deleted
+ * titles, and copies the selected titles that it lacks from other servers.
+ */
+public final class TitleSynchronizer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TitleSynchronizer.class);
+
+  /** A server allows one requester 8 direct uploads. */
+  private static final int COPY_THREAD_COUNT = 4;
+
+  private static final int ROUND_INTERVAL_MS = 1_000;
+  private static final int MIN_BACKOFF_MS = 2_000;
+  private static final int MAX_BACKOFF_MS = 120_000;
+
+  /**
+   * The server's part in copying.
+   *
+   * @param namePattern matches the names of the titles to copy
+   * @param address locates the server, so that it copies from the nearest others
+   * @param reportedTitleIds the titles that are known to have a file
+   */
+  public record Settings(
+      Pattern namePattern,
+      long serverId,
+      InetAddress address,
+      Supplier<AccessKeys> accessKeys,
+      Supplier<BitSet> reportedTitleIds) {}
+
+  private record Backoff(long endMs, int durationMs) {}
+
+  private final CatalogueFollower catalogue;
+  private final AdminClient admin;
+  private final TitleCopier copier;
+  private final Settings settings;
+  private final HttpClient client =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .connectTimeout(Duration.ofSeconds(3))
+          .build();
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("title-copier").daemon().factory());
+  private final LogThrottle throttle = new LogThrottle();
+
+  /** The newest title goes first, so a premiere does not wait for a back catalogue. */
+  private final PriorityBlockingQueue<Integer> queue =
+      new PriorityBlockingQueue<>(16, Comparator.<Integer>reverseOrder());
+
+  private final Set<Integer> pendingIds = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Backoff> backoffs = new ConcurrentHashMap<>();
+  private final BitSet deletedIds = new BitSet();
+
+  public TitleSynchronizer(
+      CatalogueFollower catalogue, AdminClient admin, TitleCopier copier, Settings settings) {
+    this.catalogue = catalogue;
+    this.admin = admin;
+    this.copier = copier;
+    this.settings = settings;
+    executor.execute(this::planUntilInterrupted);
+    for (int i = 0; i < COPY_THREAD_COUNT; i++) {
+      executor.execute(this::copyUntilInterrupted);
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    client.shutdownNow();
+  }
+
+  private void planUntilInterrupted() {
+    try {
+      while (true) {
+        BitSet reportedIds = settings.reportedTitleIds.get();
+        for (TitleRecord record : catalogue.listRecords()) {
+          planTitle(record, reportedIds.get(record.getId()));
+        }
+        Thread.sleep(ROUND_INTERVAL_MS);
+      }
+    } catch (InterruptedException e) {
+      LOGGER.debug("The synchronization of titles has ended");
+    }
+  }
+
+  private void planTitle(TitleRecord record, boolean isReported) {
+    int titleId = record.getId();
+    if (pendingIds.contains(titleId)) {
+      return;
+    }
+    if (record.state() == TitleRecord.State.DELETED) {
+      if (isReported || !deletedIds.get(titleId)) {
+        deletedIds.set(titleId);
+        deleteTitle(record.entry());
+      }
+    } else if (!isReported
+        && record.isAvailable()
+        && settings.namePattern.matcher(record.entry().name()).matches()
+        && !isBackingOff(titleId)
+        && !copier.hasFile(titleId)) {
+      pendingIds.add(titleId);
+      queue.add(titleId);
+    }
+  }
+
+  private void deleteTitle(CatalogueEntry entry) {
+    try {
+      if (!isBackingOff(entry.title().id()) && copier.deleteTitle(entry)) {
+        LOGGER.info("Deleted the file of title {}", entry.title().id());
+      }
+    } catch (IOException e) {
+      recordFailure("delete", entry.title().id(), e);
+    }
+  }
+
+  private void copyUntilInterrupted() {
+    try {
+      while (true) {
+        int titleId = queue.take();
+        try {
+          copyTitle(titleId);
+          backoffs.remove(titleId);
+        } catch (IOException | RuntimeException e) {
+          recordFailure("copy", titleId, e);
+        }
+        pendingIds.remove(titleId);
+      }
+    } catch (InterruptedException e) {
+      LOGGER.debug("The copying of titles has ended");
+    }
+  }
+
+  private void copyTitle(int titleId) throws IOException, InterruptedException {
+    TitleRecord record = catalogue.findRecord(titleId);
+    if (record == null || !record.isAvailable() || copier.hasFile(titleId)) {
+      return;
+    }
+    CatalogueEntry entry = record.entry();
+    List<ServerAddress> servers =
+        admin.locateTitle(entry.name(), titleId, settings.address).servers().stream()
+            .filter(server -> server.serverId() != settings.serverId)
+            .toList();
+    var download = new TitleDownload(client, entry, servers, () -> issuePass(titleId));
+    Manifest manifest = download.fetchManifest();
+    copier.copyTitle(titleId, manifest, piece -> download.fetchPiece(manifest, piece));
+  }
+
+  private String issuePass(int titleId) {
+    return settings
+        .accessKeys
+        .get()
+        .issuePass(settings.serverId, titleId, Instant.now().plusSeconds(600));
+  }
+
+  private boolean isBackingOff(int titleId) {
+    Backoff backoff = backoffs.get(titleId);
+    return backoff != null && MonotonicClock.readMs() < backoff.endMs;
+  }
+
+  /** The first failure is routine: a title is registered before any server reports it. */
+  private void recordFailure(String action, int titleId, Exception failure) {
+    Backoff previous = backoffs.get(titleId);
+    int durationMs =
+        previous == null ? MIN_BACKOFF_MS : Math.min(MAX_BACKOFF_MS, 2 * previous.durationMs);
+    long endMs =
+        MonotonicClock.readMs() + ThreadLocalRandom.current().nextInt(durationMs / 2, durationMs);
+    backoffs.put(titleId, new Backoff(endMs, durationMs));
+    if (previous != null && !executor.isShutdown() && throttle.tryAcquire()) {
+      LOGGER.warn("Cannot {} title {}; retrying: {}", action, titleId, failure.getMessage());
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package com.sowatch.tracker.admin;
+
+import static com.sowatch.tracker.admin.Routes.addJsonRoute;
+
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.RegistrationBatch;
+import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleRecord;
+import com.sowatch.admin.TitleRegistration;
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpCall;
+import com.sowatch.http.HttpError;
+import com.sowatch.http.HttpService;
+import com.sowatch.protocol.auth.DocumentSigner;
+import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.tracker.control.Catalogue;
+import com.sowatch.tracker.control.ControlStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalogue: registration, deletion, and the changes that servers and account services follow.
+ */
+public final class CatalogueRoutes {
+  /**
+   * A tracker may have restarted from an old copy of its disk. Within this time every follower of
+   * the catalogue polls, and returns the ids that the copy lacks.
+   */
+  private static final Duration RESTART_HOLD = Duration.ofSeconds(7);
+
+  private final Catalogue catalogue;
+  private final Supplier<KeyRing> keyRing;
+  private final long registrationStartNs;
+
+  /** {@code isRestart} is whether the tracker has started with data. */
+  public CatalogueRoutes(ControlStore store, Supplier<KeyRing> keyRing, boolean isRestart) {
+    this.keyRing = keyRing;
+    catalogue = new Catalogue(store);
+    registrationStartNs = System.nanoTime() + (isRestart ? RESTART_HOLD.toNanos() : 0);
+  }
+
+  public void addRoutes(HttpService http) {
+    addJsonRoute(
+        http,
+        "GET",
+        "/v1/titles",
+        Access.ACCOUNT,
+        _ ->
+            catalogue.listRecords().stream()
+                .filter(TitleRecord::isCurrent)
+                .map(TitleRecord::entry)
+                .toList());
+    addJsonRoute(http, "POST", "/v1/titles", Access.OPERATOR, this::registerTitle);
+    addJsonRoute(
+        http,
+        "GET",
+        "/v1/titles/{name}",
+        Access.ACCOUNT,
+        call -> Routes.requireTitle(catalogue, call));
+    addJsonRoute(http, "DELETE", "/v1/titles/{name}", Access.OPERATOR, this::deleteTitle);
+    addJsonRoute(http, "POST", "/v1/catalogue/registrations", Access.OPERATOR, this::registerBatch);
+    addJsonRoute(
+        http, "GET", "/v1/catalogue/records", Access.ACCOUNT, _ -> catalogue.listRecords());
+    addJsonRoute(http, "POST", "/v1/catalogue/records", Access.ACCOUNT, this::mergeRecords);
+    addJsonRoute(
+        http,
+        "GET",
+        "/v1/catalogue/changes",
+        Access.ACCOUNT,
+        call -> {
+          String after = Objects.requireNonNullElse(call.getQueryParameter("after"), "0");
+          return catalogue.readChanges(
+              Routes.parseNumber("after", after, 0, Long.MAX_VALUE), createSigner());
+        });
+  }
+
+  private CatalogueEntry registerTitle(HttpCall call) throws IOException, InterruptedException {
+    TitleRegistration registration = call.readJson(TitleRegistration.class);
+    CatalogueEntry entry = registerTitles(List.of(registration), null).getFirst();
+    if (!entry.equals(registration.createEntry(entry.title().id()))) {
+      throw new HttpError(
+          409, "title \"" + entry.name() + "\" is registered with other content; use a new name");
+    }
+    return entry;
+  }
+
+  private List<CatalogueEntry> registerBatch(HttpCall call)
+      throws IOException, InterruptedException {
+    RegistrationBatch batch = call.readJson(RegistrationBatch.class);
+    Integer seconds = batch.replacedRetentionSeconds();
+    return registerTitles(batch.titles(), seconds == null ? null : Duration.ofSeconds(seconds));
+  }
+
+  private List<CatalogueEntry> registerTitles(
+      List<TitleRegistration> registrations, @Nullable Duration retention)
+      throws InterruptedException {
+    TimeUnit.NANOSECONDS.sleep(registrationStartNs - System.nanoTime());
+    return catalogue.registerTitles(registrations, retention);
+  }
+
+  /** Succeeds for a name that is already deleted, so that it can be repeated. */
+  private List<TitleRecord> deleteTitle(HttpCall call) throws IOException, InterruptedException {
+    String name = call.getPathParameter("name");
+    List<TitleRecord> records = catalogue.changeState(name, TitleRecord.State.DELETED);
+    if (records.isEmpty()) {
+      throw Routes.describeUnknownTitle(name);
+    }
+    return records;
+  }
+
+  private List<Integer> mergeRecords(HttpCall call) throws IOException, InterruptedException {
+    List<SignedTitleRecord> records = Arrays.asList(call.readJson(SignedTitleRecord[].class));
+    if (records.contains(null)) {
+      throw new HttpError(400, "the request body has a null; expected signed records");
+    }
+    return catalogue.mergeRecords(records, createSigner());
+  }
+
+  private DocumentSigner createSigner() {
+    return new DocumentSigner(keyRing.get(), "catalogue");
+  }
+}

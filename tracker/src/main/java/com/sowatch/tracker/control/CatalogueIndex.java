@@ -1,0 +1,164 @@
+package com.sowatch.tracker.control;
+
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.TitleRecord;
+import com.sowatch.core.ShardPolicy;
+import com.sowatch.protocol.Json;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The titles in a tracker's copy of the control table, by id and in the order of their changes.
+ * Each read first applies the table's changes. Thread-safe.
+ */
+final class CatalogueIndex {
+  /** By name, the entry of the current title. */
+  static final String ENTRY_PREFIX = "titles/entry/";
+
+  /** By id, the record of a title that has changed since its registration. */
+  static final String RECORD_PREFIX = "titles/record/";
+
+  /** Release 0.1 stored withdrawals here. They count as records of version 1. */
+  private static final String POLICY_KEY = "policy";
+
+  /** Whole revisions, as in {@link ControlTable.Page}. */
+  record Page(List<TitleRecord> records, long endRevision, boolean isLast, int checksum) {}
+
+  private record Change(long revision, int titleId, TitleRecord record) {}
+
+  private final ControlTable table;
+  private final Map<Integer, Change> changesById = new HashMap<>();
+  private final TreeSet<Change> changes =
+      new TreeSet<>(Comparator.comparingLong(Change::revision).thenComparingInt(Change::titleId));
+  private final Set<Integer> replacedIds = new TreeSet<>();
+  private final Set<Integer> unavailableIds = new HashSet<>();
+  private @Nullable Set<Integer> unavailableIdsCopy;
+  private Set<Integer> policyWithdrawnIds = Set.of();
+  private long revision;
+  private int checksum;
+
+  CatalogueIndex(ControlTable table) {
+    this.table = table;
+  }
+
+  synchronized @Nullable TitleRecord findRecord(int titleId) {
+    applyChanges();
+    Change change = changesById.get(titleId);
+    return change == null ? null : change.record;
+  }
+
+  synchronized List<TitleRecord> listRecords() {
+    applyChanges();
+    return changes.stream().map(Change::record).toList();
+  }
+
+  /** Returns the titles that have been replaced and not yet deleted, by id. */
+  synchronized List<TitleRecord> listReplacedRecords() {
+    applyChanges();
+    return replacedIds.stream()
+        .map(id -> Objects.requireNonNull(changesById.get(id)).record)
+        .toList();
+  }
+
+  /** Returns the withdrawn and deleted ids: the same instance while they do not change. */
+  synchronized Set<Integer> getUnavailableIds() {
+    applyChanges();
+    if (unavailableIdsCopy == null) {
+      unavailableIdsCopy = Set.copyOf(unavailableIds);
+    }
+    return unavailableIdsCopy;
+  }
+
+  synchronized Page readPage(long afterRevision, int minRecordCount) {
+    applyChanges();
+    List<TitleRecord> records = new ArrayList<>();
+    long endRevision = afterRevision;
+    if (afterRevision < revision && !changes.isEmpty()) {
+      for (Change change :
+          changes.tailSet(new Change(afterRevision + 1, -1, changes.first().record))) {
+        if (records.size() >= minRecordCount && change.revision != endRevision) {
+          return new Page(records, endRevision, false, checksum);
+        }
+        records.add(change.record);
+        endRevision = change.revision;
+      }
+    }
+    return new Page(records, revision, true, checksum);
+  }
+
+  private void applyChanges() {
+    if (table.getRevision() == revision) {
+      return;
+    }
+    ControlTable.Page page = table.readPage(revision, Long.MAX_VALUE);
+    Set<Integer> withdrawnIds = readPolicyWithdrawals(page, policyWithdrawnIds);
+    if (ControlTable.getEpoch(page.endRevision()) != ControlTable.getEpoch(revision)
+        || !withdrawnIds.equals(policyWithdrawnIds)) {
+      page = table.readAll();
+      policyWithdrawnIds = readPolicyWithdrawals(page, Set.of());
+      changesById.clear();
+      changes.clear();
+      replacedIds.clear();
+      unavailableIds.clear();
+      unavailableIdsCopy = null;
+      checksum = 0;
+    }
+    for (ControlTable.Entry entry : page.entries()) {
+      if (entry.value() != null && entry.key().startsWith(RECORD_PREFIX)) {
+        addRecord(Json.MAPPER.readValue(entry.value(), TitleRecord.class), entry.revision());
+      } else if (entry.value() != null && entry.key().startsWith(ENTRY_PREFIX)) {
+        addEntry(Json.MAPPER.readValue(entry.value(), CatalogueEntry.class), entry.revision());
+      }
+    }
+    revision = page.endRevision();
+  }
+
+  private static Set<Integer> readPolicyWithdrawals(ControlTable.Page page, Set<Integer> previous) {
+    for (ControlTable.Entry entry : page.entries()) {
+      if (entry.key().equals(POLICY_KEY) && entry.value() != null) {
+        return Json.MAPPER.readValue(entry.value(), ShardPolicy.class).withdrawnTitleIds();
+      }
+    }
+    return previous;
+  }
+
+  private void addEntry(CatalogueEntry entry, long entryRevision) {
+    addRecord(
+        policyWithdrawnIds.contains(entry.title().id())
+            ? new TitleRecord(entry, TitleRecord.State.WITHDRAWN, 0, 1)
+            : TitleRecord.fromEntry(entry),
+        entryRevision);
+  }
+
+  private void addRecord(TitleRecord record, long recordRevision) {
+    int titleId = record.getId();
+    Change previous = changesById.get(titleId);
+    if (previous != null) {
+      if (!record.isNewerThan(previous.record)) {
+        return;
+      }
+      changes.remove(previous);
+      checksum -= previous.record.computeChecksum();
+    }
+    var change = new Change(recordRevision, titleId, record);
+    changesById.put(titleId, change);
+    changes.add(change);
+    checksum += record.computeChecksum();
+    if (record.isAvailable() ? unavailableIds.remove(titleId) : unavailableIds.add(titleId)) {
+      unavailableIdsCopy = null;
+    }
+    if (record.isCurrent() || record.state() == TitleRecord.State.DELETED) {
+      replacedIds.remove(titleId);
+    } else {
+      replacedIds.add(titleId);
+    }
+  }
+}

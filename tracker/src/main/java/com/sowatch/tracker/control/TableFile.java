@@ -1,0 +1,87 @@
+package com.sowatch.tracker.control;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.sowatch.replication.storage.DurableFiles;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A tracker's stored copy of the control table: the whole table, then pages of later changes, each
+ * a gzip member. Any prefix of the members is a consistent table, so the file can be copied at any
+ * time. Not thread-safe.
+ */
+final class TableFile {
+  private static final Logger LOG = LoggerFactory.getLogger(TableFile.class);
+
+  /** How the JDK starts a member. At 9 bytes, it does not occur in compressed data. */
+  private static final String MEMBER_HEADER = "\u001f\u008b\b\0\0\0\0\0\0";
+
+  private final Path file;
+  private final ControlTable table;
+  private long savedRevision;
+
+  /** What may be appended before a rewrite is cheaper; 0 if the file's end is not known good. */
+  private long appendableBytes;
+
+  TableFile(Path file, ControlTable table) {
+    this.file = file;
+    this.table = table;
+  }
+
+  /** Loads the members up to the first damaged one. */
+  void loadTable() throws IOException {
+    if (!Files.exists(file)) {
+      return;
+    }
+    byte[] bytes = Files.readAllBytes(file);
+    String text = new String(bytes, ISO_8859_1);
+    try {
+      int start = 0;
+      do {
+        int next = text.indexOf(MEMBER_HEADER, start + 1);
+        int end = next < 0 ? bytes.length : next;
+        var member = new ByteArrayInputStream(bytes, start, end - start);
+        table.applyPage(TableFormat.decodeTable(member), start == 0);
+        savedRevision = table.getRevision();
+        start = end;
+      } while (start < bytes.length);
+    } catch (IllegalArgumentException e) {
+      throw new IOException(file + ": " + e.getMessage(), e);
+    } catch (IOException e) {
+      LOG.warn(
+          "{} is damaged after revision {} ({}); fetching the rest from other trackers",
+          file,
+          savedRevision,
+          e.getMessage());
+    }
+  }
+
+  /** Makes the table durable, at an amortized cost that is proportional to its changes. */
+  void saveTable() throws IOException {
+    if (table.getRevision() == savedRevision) {
+      return;
+    }
+    long remainingBytes = appendableBytes;
+    appendableBytes = 0;
+    ControlTable.Page page = table.readPage(savedRevision, Long.MAX_VALUE);
+    if (remainingBytes > 0
+        && ControlTable.getEpoch(page.endRevision()) == ControlTable.getEpoch(savedRevision)
+        && Files.exists(file)) {
+      byte[] member = TableFormat.encodeTable(page);
+      Files.write(file, member, StandardOpenOption.APPEND, StandardOpenOption.SYNC);
+      appendableBytes = remainingBytes - member.length;
+    } else {
+      page = table.readAll();
+      byte[] member = TableFormat.encodeTable(page);
+      DurableFiles.writeAtomically(file, member);
+      appendableBytes = member.length;
+    }
+    savedRevision = page.endRevision();
+  }
+}
