@@ -41,6 +41,8 @@ final class ScenarioSupport {
     }
     Viewers viewers = scenario.viewers();
     refuseIf(!scenario.trackers().splitHotTitles(), "trackers.split_hot_titles: false");
+    refuseIf(scenario.trackers().packetLimit() != null, "trackers.packet_limit");
+    refuseIf(scenario.trackers().cpuLimit() != null, "trackers.cpu_limit");
     refuseIf(!viewers.shareCachedTitles(), "viewers.share_cached_titles: false");
     refuseIf(
         Math.round(viewers.slotMbit() * 1e6) != ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND,

@@ -56,6 +56,9 @@ public final class ClusterRun {
     this.host = host;
     this.fleet = fleet;
     scenario = world.scenario();
+    if (scenario.trackers().cpuLimit() != null) {
+      throw new IllegalArgumentException("cluster mode cannot set cpu_limit; use --tracker-cpus");
+    }
     double viewerSeconds = scenario.getViewerCount() * scenario.getEndMs() / 1e3;
     settings =
         new RecorderSettings(
@@ -142,6 +145,7 @@ public final class ClusterRun {
         var jobs = new JobGroup()) {
       var clockFuture = new CompletableFuture<RunClock>();
       var time = new HostTime(host.threadCount(), mesh == null);
+      var policer = new TrackerPolicer(scenario, monitor::findTrackerName);
       var unprepared = new CountDownLatch(host.threadCount());
       for (int thread = 0; thread < host.threadCount(); thread++) {
         int threadIndex = thread;
@@ -151,7 +155,7 @@ public final class ClusterRun {
             "generator-" + thread,
             () -> {
               try (var generator =
-                  new Generator(world, fleet.getKeyRing(), state, partition, port)) {
+                  new Generator(world, fleet.getKeyRing(), state, policer, partition, port)) {
                 unprepared.countDown();
                 generator.runGroup(clockFuture.get(), time, threadIndex);
               }

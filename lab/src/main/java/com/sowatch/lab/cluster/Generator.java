@@ -56,6 +56,7 @@ final class Generator implements HostRuntime, AutoCloseable {
 
   private final long endMs;
   private final RunState state;
+  private final TrackerPolicer policer;
   private final PartitionRecorder recorder;
   private final TransferRouter.Port port;
   private final DatagramModel datagrams;
@@ -72,10 +73,12 @@ final class Generator implements HostRuntime, AutoCloseable {
       World world,
       KeyRing keyRing,
       RunState state,
+      TrackerPolicer policer,
       PartitionRecorder recorder,
       TransferRouter.Port port)
       throws IOException {
     this.state = state;
+    this.policer = policer;
     this.recorder = recorder;
     this.port = port;
     endMs = world.scenario().getEndMs();
@@ -163,8 +166,13 @@ final class Generator implements HostRuntime, AutoCloseable {
 
   private void sendCopy(
       HostIdentity sender, Endpoint tracker, Exchange exchange, long nowMs, int delayMs) {
-    if (delayMs != DatagramModel.LOST) {
+    if (delayMs == DatagramModel.LOST) {
+      return;
+    }
+    if (policer.tryPassPacket(tracker, nowMs)) {
       departures.addDatagram(socket.sealExchange(sender, exchange), tracker, nowMs, delayMs);
+    } else {
+      recorder.getMeasurements().add(Metric.SENT_EXCHANGES, nowMs, 1);
     }
   }
 
