@@ -38,6 +38,9 @@ final class ListRequester implements TrackerClient.Delegate {
   /** The wait for another list after a map version could not be stored. */
   private static final int STORAGE_RETRY_MS = 10_000;
 
+  /** After a join delay, a viewer that gets no new descriptor in this time joins without it. */
+  private static final int DESCRIPTOR_TIMEOUT_MS = 2_000;
+
   private final PieceFetcher fetcher;
   private final LeaseBook leaseBook;
   private final ViewerEnvironment environment;
@@ -56,6 +59,8 @@ final class ListRequester implements TrackerClient.Delegate {
 
   private long listNotBeforeMs = Long.MIN_VALUE;
   private boolean isListRefused;
+  private long joinNotBeforeMs = Long.MIN_VALUE;
+  private long descriptorDueMs = Long.MAX_VALUE;
 
   // What the latest list request was about, so that the same need is not asked for twice.
   private int requestedPiece = -1;
@@ -112,6 +117,11 @@ final class ListRequester implements TrackerClient.Delegate {
     }
   }
 
+  void delayJoin(int delayMs, long nowMs) {
+    descriptorDueMs = delayMs == 0 ? Long.MAX_VALUE : nowMs + delayMs;
+    joinNotBeforeMs = delayMs == 0 ? Long.MIN_VALUE : descriptorDueMs + DESCRIPTOR_TIMEOUT_MS;
+  }
+
   /** Withdraws from every shard, until the next title is set. */
   void leave(long nowMs) {
     title = null;
@@ -123,7 +133,13 @@ final class ListRequester implements TrackerClient.Delegate {
     if (membership.poll(nowMs)) {
       onMoved();
     }
-    long nextMs = Long.MAX_VALUE;
+    if (nowMs >= descriptorDueMs) {
+      descriptorDueMs = Long.MAX_VALUE;
+      if (title != null && !isJoined) {
+        environment.requestDescriptor();
+      }
+    }
+    long nextMs = descriptorDueMs;
     TrackerLink primary = membership.getPrimary();
     if (primary != null && leaseBook.getBlockedPiece() >= 0) {
       boolean isNewNeed =
@@ -131,13 +147,13 @@ final class ListRequester implements TrackerClient.Delegate {
               || leaseBook.getDiscardCount() != requestedDiscardCount;
       long requestMs =
           Math.max(
-              listNotBeforeMs,
+              getListNotBeforeMs(),
               isNewNeed || isListRefused ? nowMs : requestedMs + REPAIR_SPACING_MS);
       if (isNewNeed || !isListRequestPending) {
         if (nowMs >= requestMs) {
           primary.requestExchange(nowMs);
         } else {
-          nextMs = requestMs;
+          nextMs = Math.min(nextMs, requestMs);
         }
       }
     }
@@ -188,8 +204,12 @@ final class ListRequester implements TrackerClient.Delegate {
         purpose, demand, leaseBook.takeUsage(shardId, fetcher.takeUsage(), nowMs));
   }
 
+  private long getListNotBeforeMs() {
+    return isJoined ? listNotBeforeMs : Math.max(listNotBeforeMs, joinNotBeforeMs);
+  }
+
   private Purpose choosePurpose(int shardId, boolean isBlocked, long nowMs) {
-    if (nowMs < listNotBeforeMs) {
+    if (nowMs < getListNotBeforeMs()) {
       return Purpose.HEARTBEAT;
     }
     if (!isJoined) {

@@ -71,6 +71,11 @@ public final class ViewerAgent {
     fetcher.setDirectServers(servers);
   }
 
+  /** Applies the {@code joinDelayMs} of the descriptor that was just adopted, also if it is 0. */
+  public void delayJoin(int delayMs, long nowMs) {
+    requester.delayJoin(delayMs, nowMs);
+  }
+
   /** Joins a title or seeks in it: the turn of {@code piece} is now, and later ones follow. */
   public void play(Title title, int piece, long nowMs) {
     fetcher.play(title, piece, nowMs);

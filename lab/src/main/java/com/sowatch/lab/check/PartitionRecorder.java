@@ -80,6 +80,14 @@ public final class PartitionRecorder {
     trackerFaultCount++;
   }
 
+  /** A descriptor's join delay is a refusal with a time to return. */
+  public void recordJoinDelay(long nowMs) {
+    answers.countNeed(nowMs, 0);
+    measurements.add(Metric.LIST_REQUESTS, nowMs, 1);
+    measurements.add(Metric.REFUSED_LIST_REQUESTS, nowMs, 1);
+    measurements.add(measurements.getSeries(Measurements.REFUSAL_PREFIX + "JOIN_DELAY"), nowMs, 1);
+  }
+
   /** Returns what this partition's own thread adds to. */
   public Measurements getMeasurements() {
     return measurements;

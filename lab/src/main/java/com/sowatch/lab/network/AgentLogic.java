@@ -32,6 +32,11 @@ final class AgentLogic implements ViewerLogic {
   }
 
   @Override
+  public void delayJoin(int delayMs, long nowMs) {
+    agent.delayJoin(delayMs, nowMs);
+  }
+
+  @Override
   public void play(Title title, int piece, long nowMs) {
     agent.play(title, piece, nowMs);
   }

@@ -1,5 +1,6 @@
 package com.sowatch.lab.network;
 
+import com.sowatch.admin.JoinShares;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.TrackerDirectory;
@@ -8,6 +9,11 @@ import com.sowatch.protocol.TrackerDirectory;
 public interface HostRuntime {
   /** Returns the routes that a descriptor would carry now. */
   TrackerDirectory getDirectory();
+
+  /** Returns what the account service knows now about overloaded shards. */
+  default JoinShares getJoinShares() {
+    return JoinShares.OPEN;
+  }
 
   /** Sends an exchange. The runtime applies the delay and the faults of datagrams. */
   void sendExchange(HostIdentity sender, Endpoint tracker, Exchange exchange, long nowMs);

@@ -43,6 +43,8 @@ public interface ViewerLogic {
   /** Adopts the servers of the descriptor of the title that is about to be played. */
   void applyDescriptor(List<ServerAddress> servers);
 
+  default void delayJoin(int delayMs, long nowMs) {}
+
   void play(Title title, int piece, long nowMs);
 
   void leave(long nowMs);

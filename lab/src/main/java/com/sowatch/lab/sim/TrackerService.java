@@ -1,5 +1,6 @@
 package com.sowatch.lab.sim;
 
+import com.sowatch.admin.JoinShares;
 import com.sowatch.lab.network.HostGroup;
 import com.sowatch.lab.network.HostIdentity;
 import com.sowatch.lab.network.ViewerLogic;
@@ -24,6 +25,10 @@ interface TrackerService {
 
   default TrackerDirectory getDirectory() {
     throw new UnsupportedOperationException("the policy has no shards");
+  }
+
+  default JoinShares getJoinShares() {
+    return JoinShares.OPEN;
   }
 
   /** Takes an exchange on its host group's thread. */

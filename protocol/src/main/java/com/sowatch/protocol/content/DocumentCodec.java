@@ -6,10 +6,12 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
-/** The JSON of the account service's answers. Every field is required; unknown ones are ignored. */
+/** The JSON of the account service's answers. Unknown fields are ignored. */
 final class DocumentCodec {
   private static final JsonMapper MAPPER =
       RecordJson.createMapperBuilder(new EndpointDeserializer())
@@ -23,9 +25,16 @@ final class DocumentCodec {
     return MAPPER.writeValueAsBytes(document);
   }
 
-  static <T> T decodeDocument(byte[] json, Class<T> type) {
+  /** {@code optionalKeys} are numbers that default to 0. */
+  static <T> T decodeDocument(byte[] json, Class<T> type, String... optionalKeys) {
     try {
-      T document = MAPPER.readValue(json, type);
+      JsonNode tree = MAPPER.readValue(json, JsonNode.class);
+      for (String key : optionalKeys) {
+        if (tree instanceof ObjectNode object && !object.has(key)) {
+          object.put(key, 0);
+        }
+      }
+      T document = MAPPER.treeToValue(tree, type);
       if (document == null) {
         throw new IllegalArgumentException("malformed " + type.getSimpleName() + ": null");
       }

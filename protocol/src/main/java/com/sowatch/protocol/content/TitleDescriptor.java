@@ -1,5 +1,7 @@
 package com.sowatch.protocol.content;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.TrackerDirectory;
@@ -15,6 +17,8 @@ import java.util.regex.Pattern;
  * @param exchangeUrls where trackers take exchanges over HTTPS, if UDP is blocked; may be empty
  * @param servers servers that hold the title and its manifest, in several clusters, best first
  * @param accessPass the text of the {@code AccessPass} that grants this viewer the title; a secret
+ * @param joinDelayMs unless 0, the title's shard is overloaded: a viewer that has not joined it
+ *     uses servers, and asks for a new descriptor after this time
  */
 public record TitleDescriptor(
     String name,
@@ -23,11 +27,13 @@ public record TitleDescriptor(
     TrackerDirectory trackers,
     List<URI> exchangeUrls,
     List<ServerAddress> servers,
-    String accessPass) {
+    String accessPass,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int joinDelayMs) {
   private static final Pattern PASS_PATTERN = Pattern.compile("[A-Za-z0-9_-]{1,256}");
 
   public TitleDescriptor {
     Manifest.checkDigest(manifestDigest);
+    Arguments.checkRange("joinDelayMs", joinDelayMs, 0, 600_000);
     exchangeUrls = List.copyOf(exchangeUrls);
     exchangeUrls.forEach(ExchangeJson::checkUrl);
     servers = List.copyOf(servers);
@@ -36,9 +42,21 @@ public record TitleDescriptor(
     }
   }
 
+  /** Creates a descriptor that lets its viewer join at once. */
+  public TitleDescriptor(
+      String name,
+      Title title,
+      String manifestDigest,
+      TrackerDirectory trackers,
+      List<URI> exchangeUrls,
+      List<ServerAddress> servers,
+      String accessPass) {
+    this(name, title, manifestDigest, trackers, exchangeUrls, servers, accessPass, 0);
+  }
+
   /** Throws {@link IllegalArgumentException} if {@code json} is malformed. */
   public static TitleDescriptor fromJson(byte[] json) {
-    return DocumentCodec.decodeDocument(json, TitleDescriptor.class);
+    return DocumentCodec.decodeDocument(json, TitleDescriptor.class, "join_delay_ms");
   }
 
   public byte[] toJson() {

@@ -30,6 +30,17 @@ class TitleDescriptorTest {
     assertThat(descriptor.toString()).doesNotContain("c2VjcmV0");
   }
 
+  @Test
+  void joinDelayIsOptional() {
+    String delayed = JSON.replace("V0\"}", "V0\",\"join_delay_ms\":7000}");
+
+    TitleDescriptor descriptor = TitleDescriptor.fromJson(delayed.getBytes(UTF_8));
+
+    assertThat(descriptor.joinDelayMs()).isEqualTo(7_000);
+    assertThat(new String(descriptor.toJson(), UTF_8)).isEqualTo(delayed);
+    assertThat(TitleDescriptor.fromJson(JSON.getBytes(UTF_8)).joinDelayMs()).isZero();
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
