@@ -237,9 +237,14 @@ def fetch_piece(account_url: str, title_name: str, piece_index: int) -> tuple[in
         f"Sowatch-Pass {descriptor['access_pass']}",
     )
     verify_digest("the manifest", manifest, bytes.fromhex(descriptor["manifest_digest"]))
-    if not manifest.startswith(b"SWMF\0\0\0\1"):
+    magic, version, byte_count, piece_bytes = struct.unpack_from(">4sIQI", manifest)
+    if magic != b"SWMF" or version not in (1, 2):
         raise ProtocolError(f"unsupported manifest header {manifest[:8]!r}")
-    piece_digests = [digest for (digest,) in struct.iter_unpack("32s", manifest[20:])]
+    hashes_start = 20 if version == 1 else 24
+    hashes_end = hashes_start + 32 * -(-byte_count // piece_bytes)
+    piece_digests = [
+        digest for (digest,) in struct.iter_unpack("32s", manifest[hashes_start:hashes_end])
+    ]
     if not 0 <= piece_index < len(piece_digests):
         raise ProtocolError(f"piece_index must be from 0 to {len(piece_digests) - 1}")
 
