@@ -7,6 +7,7 @@ import com.sowatch.client.storage.PieceCache.PieceId;
 import com.sowatch.client.transfer.Download;
 import com.sowatch.lab.check.ViewerRecorder;
 import com.sowatch.lab.network.ViewerPlan;
+import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.lab.workload.ViewerProfile;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Title;
@@ -59,8 +60,13 @@ final class ViewerProbe extends SourceProbe<ViewerRecorder> implements ViewerInt
     Topology topology = context.topology();
     boolean isCrossIsp =
         topology.getIsp(transfer.getSource().getSourceId()) != topology.getIsp(plan.peerId());
-    recordEvent((recorder, nowMs) ->
-        recorder.onTransferEnded(transfer, byteCount, isCorrupt, isCrossIsp, failure, nowMs));
+    int sourceLocation = PeerIds.getLocation(transfer.getSource().getSourceId());
+    recordEvent((recorder, nowMs) -> {
+      float mapCost =
+          topology.world.getMap(nowMs).getCost(sourceLocation, plan.profile().location());
+      recorder.recordMapCost(byteCount, mapCost, nowMs);
+      recorder.onTransferEnded(transfer, byteCount, isCorrupt, isCrossIsp, failure, nowMs);
+    });
   }
 
   @Override

@@ -20,6 +20,10 @@ public enum Metric {
   CROSS_ISP_PEER_BYTES,
   LOCAL_SERVER_BYTES,
   CROSS_ISP_SERVER_BYTES,
+  /** Received bytes that were not played: of failed copies, or unplayed at a seek or departure. */
+  EXTRA_BYTES,
+  /** The sum over all transfers of their received kilobytes times their map cost. */
+  MAP_COST_KILOBYTES,
   TRANSFERS,
   REFUSED_TRANSFERS,
   /** Transfers that failed for another reason, or were cancelled. */

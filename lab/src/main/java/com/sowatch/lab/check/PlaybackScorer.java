@@ -38,6 +38,9 @@ final class PlaybackScorer {
     long acceptedMs;
     boolean isDirect;
 
+    /** Received in all attempts, until the piece is played. */
+    long unplayedBytes;
+
     /** A search for a server runs several transfers at once. */
     int runningCount;
 
@@ -56,6 +59,7 @@ final class PlaybackScorer {
       laterGaps = List.of();
       acceptedMs = NEVER;
       isDirect = false;
+      unplayedBytes = 0;
       runningCount = 0;
       completedTransfers = List.of();
       corruptTransfers = List.of();
@@ -126,6 +130,11 @@ final class PlaybackScorer {
       scorePiece(fetch, turnMs, fetch == null ? turnMs : fetch.acceptedMs);
       long stallMs = 0;
       if (fetch != null) {
+        measurements.add(
+            Metric.EXTRA_BYTES,
+            turnMs,
+            Math.max(0, fetch.unplayedBytes - title.getPieceLength(nextPiece)));
+        fetch.unplayedBytes = 0;
         // A running fetch of an accepted piece replaces an evicted copy, and is still to be
         // checked.
         if (fetch.runningCount == 0) {
@@ -155,6 +164,7 @@ final class PlaybackScorer {
     measurements.add(Metric.STALL_MS, nowMs - 1, stallMs);
     for (int i = 0; i < fetches.size(); i++) {
       Fetch fetch = fetches.get(i);
+      measurements.add(Metric.EXTRA_BYTES, nowMs, isEndOfRun ? 0 : fetch.unplayedBytes);
       long fetchTurnMs =
           fetch.piece == nextPiece
               ? turnMs

@@ -83,6 +83,7 @@ public final class ViewerRecorder extends ClientRecorder {
             ? (isCrossIsp ? Metric.CROSS_ISP_SERVER_BYTES : Metric.LOCAL_SERVER_BYTES)
             : (isCrossIsp ? Metric.CROSS_ISP_PEER_BYTES : Metric.LOCAL_PEER_BYTES);
     measurements.add(bytesMetric, nowMs, receivedBytes);
+
     measurements.add(Metric.TRANSFERS, nowMs, 1);
     boolean isComplete = receivedBytes == transfer.getLength();
     if (!isComplete) {
@@ -95,8 +96,10 @@ public final class ViewerRecorder extends ClientRecorder {
     }
     PlaybackScorer.Fetch fetch = playback == null ? null : playback.findFetch(transfer);
     if (fetch == null) {
+      measurements.add(Metric.EXTRA_BYTES, nowMs, receivedBytes);
       return;
     }
+    fetch.unplayedBytes += receivedBytes;
     fetch.runningCount = Math.max(0, fetch.runningCount - 1);
     if (isComplete) {
       fetch.completedTransfers = appendTransfer(fetch.completedTransfers, transfer);
@@ -112,6 +115,11 @@ public final class ViewerRecorder extends ClientRecorder {
         }
       }
     }
+  }
+
+  /** Call when a transfer ends, with the map's cost from its source to this viewer. */
+  public void recordMapCost(int receivedBytes, double mapCost, long nowMs) {
+    measurements.add(Metric.MAP_COST_KILOBYTES, nowMs, Math.round(mapCost * receivedBytes / 1_000));
   }
 
   /** The viewer accepted the piece that {@code transfer} completed. */

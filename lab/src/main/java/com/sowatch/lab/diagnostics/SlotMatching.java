@@ -2,9 +2,7 @@ package com.sowatch.lab.diagnostics;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 import org.agrona.collections.IntArrayList;
-import org.agrona.collections.LongArrayList;
 
 /**
  * An exact maximum matching of viewers' next pieces to the slots of peers that hold them.
@@ -13,7 +11,7 @@ import org.agrona.collections.LongArrayList;
  * the graph's edges are never listed. Matching intervals in order of their end is optimal if every
  * source has one interval. Augmenting paths (Pothen and Fan's depth-first phases) do the rest.
  */
-final class SlotMatching {
+public final class SlotMatching {
   private final int demandCount;
   private final int[] freeSlotCounts;
 
@@ -50,14 +48,10 @@ final class SlotMatching {
     }
   }
 
-  private SlotMatching(
-      List<SupplySnapshot> snapshots,
-      Function<SupplySnapshot, LongArrayList> getDemandKeys,
-      long keyMask) {
+  private SlotMatching(List<SupplySnapshot> snapshots) {
     long[] demandKeys =
         snapshots.stream()
-            .flatMapToLong(snapshot -> Arrays.stream(getDemandKeys.apply(snapshot).toLongArray()))
-            .map(key -> key & keyMask)
+            .flatMapToLong(snapshot -> Arrays.stream(snapshot.demandKeys.toLongArray()))
             .toArray();
     Arrays.sort(demandKeys);
     demandCount = demandKeys.length;
@@ -79,32 +73,23 @@ final class SlotMatching {
         firstIntervals[source + 1] = firstIntervals[source] + snapshot.sources.getInt(i + 1);
       }
       for (int i = 0; i < snapshot.rangeKeys.size(); i += 2, interval++) {
-        intervalStarts[interval] =
-            countKeysBelow(demandKeys, snapshot.rangeKeys.getLong(i) & keyMask);
-        intervalEnds[interval] =
-            countKeysBelow(demandKeys, snapshot.rangeKeys.getLong(i + 1) & keyMask);
+        intervalStarts[interval] = countKeysBelow(demandKeys, snapshot.rangeKeys.getLong(i));
+        intervalEnds[interval] = countKeysBelow(demandKeys, snapshot.rangeKeys.getLong(i + 1));
       }
     }
   }
 
-  /**
-   * Returns the number of demands that a maximum matching leaves.
-   *
-   * @param isWithinIsp whether a source serves only the viewers of its own ISP
-   */
-  static int countUnmatchedDemands(
-      List<SupplySnapshot> snapshots,
-      Function<SupplySnapshot, LongArrayList> getDemandKeys,
-      boolean isWithinIsp) {
-    var matching =
-        new SlotMatching(snapshots, getDemandKeys, isWithinIsp ? -1 : SupplySnapshot.ANY_ISP_MASK);
+  /** Returns the share of all viewers that a maximum matching leaves; NaN if there are none. */
+  public static double computeUnmatchedShare(List<SupplySnapshot> snapshots) {
+    var matching = new SlotMatching(snapshots);
     matching.matchGreedily();
     int previousCount;
     do {
       previousCount = matching.unmatchedCount;
       matching.runPhase();
     } while (matching.unmatchedCount < previousCount);
-    return matching.unmatchedCount;
+    return (double) matching.unmatchedCount
+        / snapshots.stream().mapToInt(snapshot -> snapshot.viewerCount).sum();
   }
 
   private void matchGreedily() {

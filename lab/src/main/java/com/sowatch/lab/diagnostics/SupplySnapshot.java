@@ -15,17 +15,9 @@ public final class SupplySnapshot {
 
   private static final int TITLE_SHIFT =
       Integer.SIZE - Integer.numberOfLeadingZeros(Limits.MAX_PIECE_COUNT);
-  private static final int ISP_SHIFT =
-      TITLE_SHIFT + Integer.SIZE - Integer.numberOfLeadingZeros(Limits.MAX_TITLE_ID);
-
-  /** Removes the ISP from a key. */
-  static final long ANY_ISP_MASK = (1L << ISP_SHIFT) - 1;
 
   /** The key of each viewer's next piece. */
   final LongArrayList demandKeys = new LongArrayList();
-
-  /** Those of the viewers whose ISP has no server with the title. */
-  final LongArrayList demandKeysWithoutLocalServer = new LongArrayList();
 
   /** For each source, its slots and then its number of ranges. */
   final IntArrayList sources = new IntArrayList();
@@ -46,33 +38,22 @@ public final class SupplySnapshot {
    * Adds a viewer whose current turn is {@code piece}, and returns whether it needs a source.
    *
    * @param slotCount 0 unless it is an honest, reachable source
-   * @param hasLocalServer whether a server in {@code isp} holds {@code title}
    */
-  public boolean addViewer(
-      Title title,
-      int piece,
-      PieceInventory inventory,
-      int slotCount,
-      int isp,
-      boolean hasLocalServer) {
+  public boolean addViewer(Title title, int piece, PieceInventory inventory, int slotCount) {
     viewerCount++;
     int nextPiece = inventory.getReportedPieces(title.id()).findNextAbsent(piece);
     boolean isFetching =
         nextPiece < title.getPieceCount() && nextPiece - piece <= MAX_PREFETCHED_PIECE_COUNT;
     if (isFetching) {
-      long key = createKey(isp, title.id(), nextPiece);
-      demandKeys.addLong(key);
-      if (!hasLocalServer) {
-        demandKeysWithoutLocalServer.addLong(key);
-      }
+      demandKeys.addLong(createKey(title.id(), nextPiece));
     }
     if (slotCount > 0) {
       int rangeCount = 0;
       for (int titleId : includesCachedTitles ? inventory.getTitleIds() : List.of(title.id())) {
         RangeSet pieces = inventory.getReportedPieces(titleId);
         for (int range = 0; range < pieces.getRangeCount(); range++, rangeCount++) {
-          rangeKeys.addLong(createKey(isp, titleId, pieces.getStart(range)));
-          rangeKeys.addLong(createKey(isp, titleId, pieces.getEnd(range)));
+          rangeKeys.addLong(createKey(titleId, pieces.getStart(range)));
+          rangeKeys.addLong(createKey(titleId, pieces.getEnd(range)));
         }
       }
       sources.addInt(slotCount);
@@ -81,8 +62,8 @@ public final class SupplySnapshot {
     return isFetching;
   }
 
-  /** Keys sort by ISP, then by title, then by piece. */
-  private static long createKey(int isp, int titleId, int piece) {
-    return (long) isp << ISP_SHIFT | (long) titleId << TITLE_SHIFT | piece;
+  /** Keys sort by title, then by piece. */
+  private static long createKey(int titleId, int piece) {
+    return (long) titleId << TITLE_SHIFT | piece;
   }
 }

@@ -1,6 +1,7 @@
 package com.sowatch.lab.network;
 
 import com.sowatch.lab.check.PartitionRecorder;
+import com.sowatch.lab.diagnostics.DemandLog;
 import com.sowatch.lab.diagnostics.Diagnostics;
 import com.sowatch.lab.diagnostics.Outcome;
 import com.sowatch.lab.diagnostics.SupplySnapshot;
@@ -14,9 +15,11 @@ import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Timing;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A random share of a run's viewers and servers, with their arrivals and timeline events. It reads
@@ -63,6 +66,7 @@ public final class HostGroup {
   final RandomGenerator random;
 
   private final DatagramReplayer replayer;
+  private @Nullable DemandLog demandLog;
   private int nextTransferId;
   private long exchangeCount;
 
@@ -174,7 +178,7 @@ public final class HostGroup {
     var snapshot = new SupplySnapshot(world.scenario().viewers().shareCachedTitles());
     for (ViewerHost viewer : viewers) {
       Session.Step step = viewer.session.findStep(nowMs);
-      int isp = world.geography().getIsp(viewer.profile.location());
+
       int turnPiece = step.getPieceAt(nowMs);
       int bufferedCount = Math.max(0, viewer.probe.getLastFetchedPiece() - turnPiece);
       boolean isFetching =
@@ -183,9 +187,7 @@ public final class HostGroup {
               // A viewer that has filled a buffer still needs a slot for its next piece.
               turnPiece + bufferedCount,
               viewer.inventory,
-              viewer.isUsableSource(nowMs) ? viewer.profile.slotCount() : 0,
-              isp,
-              world.servers().hasServerInIsp(step.title().id(), isp, nowMs));
+              viewer.isUsableSource(nowMs) ? viewer.profile.slotCount() : 0);
       // While it drains that buffer, it has no list that could be from an old map.
       viewer.probe.countViewer(
           isFetching && bufferedCount <= SupplySnapshot.MAX_PREFETCHED_PIECE_COUNT,
@@ -195,6 +197,32 @@ public final class HostGroup {
     return snapshot;
   }
 
+  /** Starts the input of the bound on delivery cost. */
+  public void startDemandLog() {
+    demandLog = new DemandLog();
+    viewers.forEach(this::restartPresence);
+  }
+
+  public DemandLog finishDemandLog() {
+    viewers.forEach(this::endPresence);
+    return Objects.requireNonNull(demandLog);
+  }
+
+  /** Call after a change of the viewer's profile. */
+  void restartPresence(ViewerHost viewer) {
+    if (demandLog != null) {
+      endPresence(viewer);
+      viewer.presence = viewer.createPresence(getNowMs());
+    }
+  }
+
+  private void endPresence(ViewerHost viewer) {
+    if (demandLog != null && viewer.presence != null) {
+      demandLog.addViewer(viewer.presence, viewer.session, getNowMs());
+      viewer.presence = null;
+    }
+  }
+
   void startViewer(ViewerPlan plan, long nowMs) {
     if (nowMs < plan.session().endMs()) {
       var viewer = new ViewerHost(this, plan, nowMs);
@@ -202,6 +230,7 @@ public final class HostGroup {
       viewer.listIndex = viewers.size();
       viewers.add(viewer);
       addHost(viewer);
+      restartPresence(viewer);
       viewer.followSession(nowMs);
     }
   }
@@ -213,6 +242,7 @@ public final class HostGroup {
   void removeHost(Host host) {
     hosts.removeHost(host);
     if (host instanceof ViewerHost viewer) {
+      endPresence(viewer);
       ViewerHost last = viewers.getLast();
       last.listIndex = viewer.listIndex;
       viewers.set(last.listIndex, last);

@@ -6,6 +6,7 @@ import com.sowatch.client.logic.ViewerAgent;
 import com.sowatch.client.logic.ViewerEnvironment;
 import com.sowatch.client.logic.ViewerSettings;
 import com.sowatch.lab.check.ViewerRecorder;
+import com.sowatch.lab.diagnostics.DemandLog;
 import com.sowatch.lab.diagnostics.Outcome;
 import com.sowatch.lab.diagnostics.ViewerProbe;
 import com.sowatch.lab.scenario.ViewerEvent.Counterpart;
@@ -40,6 +41,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   ViewerProfile profile;
   Session session;
   long mapVersion;
+  DemandLog.@Nullable Presence presence;
 
   /** The index in the group's list of viewers, or -1 once the viewer has gone. */
   int listIndex;
@@ -126,19 +128,42 @@ final class ViewerHost extends Host implements ViewerEnvironment {
 
   /** Returns what a later process of this viewer starts from. */
   ViewerPlan createRestartPlan() {
+    return new ViewerPlan(
+        peerId, ViewerPlan.Kind.RESTART, profile, session, listCachedRuns(false), mapVersion);
+  }
+
+  DemandLog.Presence createPresence(long nowMs) {
+    // A corrupt peer also sends sound pieces.
+    boolean canUpload = profile.slotCount() > 0 && profile.behaviour() != Behaviour.UNREACHABLE;
+    return new DemandLog.Presence(
+        nowMs,
+        group.world.geography().getIsp(profile.location()),
+        canUpload ? profile.uplinkMbit() : 0,
+        listCachedRuns(true));
+  }
+
+  /** Returns the reported runs, optionally with the pieces before them that await eviction. */
+  private List<Session.Run> listCachedRuns(boolean includesUnreported) {
     List<Session.Run> cache = new ArrayList<>();
     for (int cachedTitleId : inventory.getTitleIds().reversed()) {
       RangeSet pieces = inventory.getReportedPieces(cachedTitleId);
       for (int range = 0; range < pieces.getRangeCount(); range++) {
-        cache.add(new Session.Run(cachedTitleId, pieces.getStart(range), pieces.getEnd(range)));
+        int start = pieces.getStart(range);
+        while (includesUnreported
+            && start > 0
+            && inventory.containsPiece(cachedTitleId, start - 1)) {
+          start--;
+        }
+        cache.add(new Session.Run(cachedTitleId, start, pieces.getEnd(range)));
       }
     }
-    return new ViewerPlan(peerId, ViewerPlan.Kind.RESTART, profile, session, cache, mapVersion);
+    return cache;
   }
 
   void changeProfile(ViewerProfile newProfile, long nowMs) {
     boolean haveSlotsChanged = newProfile.slotCount() != profile.slotCount();
     profile = newProfile;
+    group.restartPresence(this);
     uplink.reconfigure(profile.slotCount(), nowMs);
     downlink.setCapacity(profile.downlinkMbit(), nowMs);
     inventory.setCapacity(profile.cachePieceCount());
@@ -367,6 +392,12 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     if (downlink.endDownload(download, nowMs)) {
       int byteCount = download.getReceivedBytes(nowMs);
       boolean isCrossIsp = download.proximity == Geography.Proximity.OTHER_ISP;
+      float mapCost =
+          group
+              .world
+              .getMap(nowMs)
+              .getCost(PeerIds.getLocation(download.sourceId), profile.location());
+      recorder.recordMapCost(byteCount, mapCost, nowMs);
       recorder.onTransferEnded(
           download.transfer, byteCount, download.isCorrupt, isCrossIsp, failure, nowMs);
       probe.onTransferEnded(

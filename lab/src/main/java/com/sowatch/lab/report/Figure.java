@@ -23,6 +23,8 @@ record Figure(String label, String pointer, DoubleFunction<String> formatter) {
           new Figure("Cross-ISP share", "/cross_isp_share", Figure::formatShare),
           new Figure("Delivery cost", "/delivery_cost", Figure::formatShare),
           new Figure("Delivery cost bound", "/delivery_cost_bound", Figure::formatShare),
+          new Figure("Bytes never played", "/extra_byte_share", Figure::formatShare),
+          new Figure("Map cost per byte", "/map_cost_per_byte", Figure::formatNumber),
           new Figure("Pieces by direct admission", "/direct_share", Figure::formatShare),
           new Figure(
               "Transfers refused by sources", "/refused_transfer_share", Figure::formatShare),

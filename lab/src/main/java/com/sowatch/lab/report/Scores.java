@@ -32,6 +32,12 @@ final class Scores {
     putShare(report, "server_share", serverBytes, playedBytes);
     putShare(report, "cross_isp_share", crossIspBytes, playedBytes);
     putShare(report, "delivery_cost", serverBytes + crossIspBytes, playedBytes);
+    putShare(report, "extra_byte_share", measurements.getTotal(Metric.EXTRA_BYTES), playedBytes);
+    putShare(
+        report,
+        "map_cost_per_byte",
+        measurements.getTotal(Metric.MAP_COST_KILOBYTES),
+        playedBytes / 1_000);
     putShare(
         report,
         "refused_share",

@@ -1,11 +1,14 @@
 package com.sowatch.lab.sim;
 
 import com.sowatch.lab.baseline.Policy;
+import com.sowatch.lab.check.Measurements;
+import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.check.RecorderSettings;
 import com.sowatch.lab.check.RunRecorder;
+import com.sowatch.lab.diagnostics.DeliveryCostBound;
 import com.sowatch.lab.diagnostics.Diagnostics;
 import com.sowatch.lab.diagnostics.DiagnosticsReport;
-import com.sowatch.lab.diagnostics.MatchingBounds;
+import com.sowatch.lab.diagnostics.SlotMatching;
 import com.sowatch.lab.diagnostics.SupplySnapshot;
 import com.sowatch.lab.network.HostGroup;
 import com.sowatch.lab.network.HostIdentity;
@@ -18,6 +21,7 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.TrackerDirectory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +48,7 @@ public final class Simulation {
   private final TrackerService trackers;
   private final Mailbox<TransferMessage> transfers;
   private final HostGroup[] groups;
-  private final List<ForkJoinTask<MatchingBounds>> bounds = new ArrayList<>();
+  private final List<ForkJoinTask<Double>> bounds = new ArrayList<>();
 
   private final class GroupRuntime implements HostRuntime {
     private final int groupIndex;
@@ -168,7 +172,11 @@ public final class Simulation {
     var snapshots = new SupplySnapshot[groups.length];
     runner.runTasks(groups.length, index -> snapshots[index] = groups[index].takeCensus());
     if (isScored) {
-      bounds.add(runner.getPool().submit(() -> MatchingBounds.computeBounds(List.of(snapshots))));
+      if (bounds.isEmpty()) {
+        runner.runTasks(groups.length, index -> groups[index].startDemandLog());
+      }
+      bounds.add(
+          runner.getPool().submit(() -> SlotMatching.computeUnmatchedShare(List.of(snapshots))));
     }
   }
 
@@ -180,20 +188,21 @@ public final class Simulation {
 
   private RunResult createResult() {
     Map<String, Object> extras = new LinkedHashMap<>();
-    List<MatchingBounds> boundSeries =
-        bounds.stream()
-            .map(ForkJoinTask::join)
-            .filter(bound -> Double.isFinite(bound.serverShare()))
-            .toList();
-    if (!boundSeries.isEmpty()) {
+    List<Double> boundSeries =
+        bounds.stream().map(ForkJoinTask::join).filter(Double::isFinite).toList();
+    Measurements measurements = recorder.finish();
+    long playedBytes = measurements.getTotal(Metric.PLAYED_BYTES);
+    if (!boundSeries.isEmpty() && playedBytes > 0) {
       extras.put(
           "server_share_bound",
-          boundSeries.stream().collect(Collectors.averagingDouble(MatchingBounds::serverShare)));
-      extras.put(
-          "delivery_cost_bound",
-          boundSeries.stream().collect(Collectors.averagingDouble(MatchingBounds::deliveryCost)));
+          boundSeries.stream().collect(Collectors.averagingDouble(share -> share)));
+      double boundBytes =
+          DeliveryCostBound.computeBytes(
+              Arrays.stream(groups).map(HostGroup::finishDemandLog).toList(),
+              titleId -> world.titles().getTitle(titleId).pieceBytes(),
+              world.servers()::hasServerInIsp);
+      extras.put("delivery_cost_bound", boundBytes / playedBytes);
     }
-
     var sums = new Diagnostics(world);
     for (HostGroup group : groups) {
       sums.merge(group.getDiagnostics());
@@ -202,12 +211,9 @@ public final class Simulation {
     diagnostics.put("cohorts", DiagnosticsReport.describeCohorts(sums));
     diagnostics.put(
         "server_share_bound_each_10s",
-        boundSeries.stream()
-            .map(MatchingBounds::serverShare)
-            .map(DiagnosticsReport::roundValue)
-            .toList());
+        boundSeries.stream().map(DiagnosticsReport::roundValue).toList());
     diagnostics.putAll(trackers.describeLoad());
     extras.put("diagnostics", diagnostics);
-    return new RunResult(recorder.finish(), extras, List.of());
+    return new RunResult(measurements, extras, List.of());
   }
 }

@@ -86,11 +86,11 @@ public final class ServerFleet {
     return placements.floorEntry(nowMs).getValue().get(cluster.index());
   }
 
-  /** Returns whether a cluster inside {@code isp} holds the title, even if it is down. */
-  public boolean hasServerInIsp(int titleId, int isp, long nowMs) {
-    List<BitSet> placement = placements.floorEntry(nowMs).getValue();
+  /** Returns whether a cluster inside {@code isp} ever holds the title. */
+  public boolean hasServerInIsp(int titleId, int isp) {
     for (Cluster cluster : clustersByIsp.getOrDefault(isp, List.of())) {
-      if (placement.get(cluster.index()).get(titleId)) {
+      if (placements.values().stream()
+          .anyMatch(placement -> placement.get(cluster.index()).get(titleId))) {
         return true;
       }
     }

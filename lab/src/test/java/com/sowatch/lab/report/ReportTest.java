@@ -36,6 +36,8 @@ class ReportTest {
             "late_share",
             "late_share_worst_10s",
             "server_share",
+            "extra_byte_share",
+            "map_cost_per_byte",
             "refused_share",
             "list_p99_ms",
             "server_share_bound",

@@ -104,9 +104,10 @@ class SimulationTest {
       assertThat(report.get("late_share").asDouble()).as(policy.getName()).isLessThan(0.001);
       if (policy == Policy.SOWATCH) {
         assertThat(report.get("server_share_bound").asDouble()).isBetween(0.01, serverShare);
-        assertThat(report.get("delivery_cost_bound").asDouble())
-            .isStrictlyBetween(report.get("server_share_bound").asDouble(), cost);
       }
+      assertThat(report.get("delivery_cost_bound").asDouble())
+          .as(policy.getName())
+          .isStrictlyBetween(0.01, cost);
       previousCost = cost;
     }
   }
@@ -132,6 +133,23 @@ class SimulationTest {
 
     assertThat(measurements.getHistogram(Measurements.FETCH_TIME).getValueAtPercentile(50))
         .isCloseTo(2 * 60 + 160, within(2L));
+  }
+
+  @Test
+  void extraBytesAreThoseReceivedAndNotPlayed() throws IOException {
+    String overrides =
+        ONE_SERVER
+            .formatted(10_000, 200)
+            .replace("seeks_per_hour: 0}", "seeks_per_hour: 120}, cache_pieces: 8");
+
+    JsonNode report = createReport(loadScenario("steady", overrides), Policy.SERVERS_ONLY, 1, 1);
+
+    double receivedShare = report.get("server_share").asDouble();
+    assertThat(receivedShare).isGreaterThan(1.1);
+    // They differ by the change in buffered pieces.
+    assertThat(report.get("extra_byte_share").asDouble())
+        .isCloseTo(receivedShare - 1, within(0.02));
+    assertThat(report.get("map_cost_per_byte").asDouble() / receivedShare).isBetween(40.0, 60.0);
   }
 
   @Test

@@ -10,10 +10,10 @@ import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 
-class MatchingBoundsTest {
-  private record Demand(int titleId, int piece, int isp, boolean hasLocalServer) {}
+class SlotMatchingTest {
+  private record Demand(int titleId, int piece) {}
 
-  private record Slot(PieceInventory inventory, int isp) {
+  private record Slot(PieceInventory inventory) {
     boolean holdsPiece(Demand demand) {
       return inventory.containsPiece(demand.titleId(), demand.piece());
     }
@@ -36,33 +36,19 @@ class MatchingBoundsTest {
         var title = new Title(random.nextInt(2), 100, 1, 4_000);
         int piece = inventory.getReportedPieces(title.id()).findNextAbsent(random.nextInt(30));
         int slotCount = random.nextInt(3);
-        var demand = new Demand(title.id(), piece, random.nextInt(3), random.nextBoolean());
-        snapshot.addViewer(
-            title, piece, inventory, slotCount, demand.isp(), demand.hasLocalServer());
+        var demand = new Demand(title.id(), piece);
+        snapshot.addViewer(title, piece, inventory, slotCount);
         demands.add(demand);
         for (int slot = 0; slot < slotCount; slot++) {
-          slots.add(new Slot(inventory, demand.isp()));
+          slots.add(new Slot(inventory));
         }
       }
 
       long withoutPeerCount = countUnmatched(demands, slots, Slot::holdsPiece);
-      long withoutLocalPeerCount =
-          countUnmatched(
-              demands,
-              slots,
-              (slot, demand) -> slot.isp() == demand.isp() && slot.holdsPiece(demand));
-      long onRemoteServerCount =
-          countUnmatched(
-              demands.stream().filter(demand -> !demand.hasLocalServer()).toList(),
-              slots,
-              Slot::holdsPiece);
 
-      assertThat(MatchingBounds.computeBounds(List.of(snapshot)))
+      assertThat(SlotMatching.computeUnmatchedShare(List.of(snapshot)))
           .as("seed %d", seed)
-          .isEqualTo(
-              new MatchingBounds(
-                  (double) withoutPeerCount / viewerCount,
-                  (double) (withoutLocalPeerCount + onRemoteServerCount) / viewerCount));
+          .isEqualTo((double) withoutPeerCount / viewerCount);
     }
   }
 

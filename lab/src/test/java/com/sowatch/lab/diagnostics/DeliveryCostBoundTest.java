@@ -1,0 +1,75 @@
+package com.sowatch.lab.diagnostics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.lab.workload.Session;
+import com.sowatch.protocol.Title;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Every viewer must play pieces 0 to 9, of 1 MB each, in 44 s. Only ISP 0 has a server. */
+class DeliveryCostBoundTest {
+  private static final int PIECE_BYTES = 1_000_000;
+  private static final long END_MS = 44_000;
+  private static final Title TITLE = new Title(0, 100L * PIECE_BYTES, PIECE_BYTES, 4_000);
+
+  private final DemandLog log = new DemandLog();
+
+  @Test
+  void pieceEntersEachIspOnce() {
+    addViewer(0, 100, 0);
+    addViewer(0, 100, 0);
+    addViewer(1, 100, 0);
+
+    assertThat(computePieceCount()).isEqualTo(20);
+  }
+
+  @Test
+  void firstCopyFromAServerInAnotherIspCostsTwice() {
+    addViewer(1, 100, 0);
+    addViewer(2, 100, 0);
+
+    assertThat(computePieceCount()).isEqualTo(30);
+  }
+
+  @Test
+  void uploadersCacheServesItsIspAndReplacesTheServer() {
+    addViewer(1, 100, 4);
+    addViewer(1, 100, 0);
+    addViewer(2, 100, 0);
+
+    assertThat(computePieceCount()).isEqualTo(6 + 10 + 6);
+  }
+
+  @Test
+  void cacheWithoutUplinkServesOnlyItsOwner() {
+    addViewer(0, 0, 10);
+    assertThat(computePieceCount()).isZero();
+
+    addViewer(0, 100, 0);
+    assertThat(computePieceCount()).isEqualTo(10);
+  }
+
+  @Test
+  void bytesBeyondTheUplinksComeFromOutside() {
+    addViewer(0, 2, 10);
+    addViewer(0, 0, 0);
+    addViewer(0, 0, 0);
+
+    assertThat(computePieceCount()).isEqualTo(20 - 11);
+  }
+
+  private void addViewer(int isp, double uplinkMbit, int cachedCount) {
+    List<Session.Run> cache =
+        cachedCount == 0 ? List.of() : List.of(new Session.Run(0, 0, cachedCount));
+    log.addViewer(
+        new DemandLog.Presence(0, isp, uplinkMbit, cache),
+        new Session(List.of(new Session.Step(0, TITLE, 0)), END_MS, true),
+        END_MS);
+  }
+
+  private double computePieceCount() {
+    return DeliveryCostBound.computeBytes(List.of(log), _ -> PIECE_BYTES, (_, isp) -> isp == 0)
+        / PIECE_BYTES;
+  }
+}
