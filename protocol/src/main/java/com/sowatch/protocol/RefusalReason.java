@@ -25,5 +25,10 @@ public enum RefusalReason {
   /** The exchange has a demand, and no valid access pass of its sender for that title. */
   NOT_GRANTED,
   /** This replica has known no leader for longer than an election takes. */
-  NO_QUORUM
+  NO_QUORUM;
+
+  /** Returns whether the exchange has not reached a leader, and is still pending. */
+  public boolean isFromNonLeader() {
+    return this == NOT_LEADER || this == NO_QUORUM;
+  }
 }

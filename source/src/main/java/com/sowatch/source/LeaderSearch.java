@@ -5,6 +5,7 @@ import com.sowatch.protocol.Route;
 import com.sowatch.protocol.TrackerDirectory;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the tracker for a link's next datagram. While the leader is silent, every second datagram
@@ -18,6 +19,10 @@ final class LeaderSearch {
   private Route route;
   private Endpoint leader;
   private Endpoint target;
+
+  /** The latest alternate that was asked, unless a tracker has replied since. */
+  private @Nullable Endpoint silentAlternate;
+
   private boolean isAskingAlternate;
   private int alternateIndex;
   private int timeoutCount;
@@ -41,8 +46,9 @@ final class LeaderSearch {
     }
   }
 
-  boolean isAskingAlternate() {
-    return isAskingAlternate;
+  /** Returns whether the next target may hold the exchange until it has been elected. */
+  boolean isElectionPossible() {
+    return isAskingAlternate && lossyAnswerCount == 0;
   }
 
   boolean isSuccessorUntried() {
@@ -62,6 +68,7 @@ final class LeaderSearch {
         index = random.nextInt(alternates.size());
       }
       target = alternates.get(index);
+      silentAlternate = target;
     }
     return target;
   }
@@ -79,6 +86,7 @@ final class LeaderSearch {
    */
   boolean followHint() {
     Endpoint hint = route.replicas().get(0);
+    silentAlternate = null;
     if (hint.equals(target)) {
       onLeaderUnknown();
       return false;
@@ -91,12 +99,18 @@ final class LeaderSearch {
 
   /** The tracker that was asked may be cut off from the others, so the search goes on. */
   void onLeaderUnknown() {
+    silentAlternate = null;
     alternateIndex += isAskingAlternate ? 1 : 0;
     isAskingAlternate = true;
   }
 
-  /** A late answer from an earlier target misleads only until the next hint or timeout. */
-  void onAnswered() {
+  /**
+   * A reply does not name its sender, and may answer an earlier copy of the exchange. A wrong guess
+   * lasts only until the next hint or timeout.
+   */
+  void onAnswered(boolean isNewTerm) {
+    target = isNewTerm && silentAlternate != null ? silentAlternate : target;
+    silentAlternate = null;
     lossyAnswerCount =
         timeoutCount > 0 && leader.equals(target)
             ? LOSS_MEMORY_COUNT

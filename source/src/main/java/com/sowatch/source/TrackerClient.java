@@ -226,16 +226,14 @@ public final class TrackerClient {
       link.search.updateRoute(route);
     }
     Refusal refusal = reply.refusal();
-    if (refusal != null
-        && (refusal.reason() == RefusalReason.NOT_LEADER
-            || refusal.reason() == RefusalReason.NO_QUORUM)) {
+    if (refusal != null && refusal.reason().isFromNonLeader()) {
       link.onRefusedByNonLeader(refusal, nowMs);
       repeatIfUrgent(link, nowMs + refusal.retryAfterMs());
       link.schedule.pause(reply.paceMs(), nowMs);
       return;
     }
     long firstSentMs = link.firstSentMs;
-    link.onAnswered(reply.paceMs(), nowMs);
+    link.onAnswered(reply, nowMs);
     if (reply.acknowledgement() != null) {
       link.schedule.onAcknowledged(
           firstSentMs, reply.acknowledgement().intervalMs(), refusal != null);
@@ -308,7 +306,7 @@ public final class TrackerClient {
     }
     schedule.onSent(
         schedule.getReplyTimeoutMs(exchange.purpose().isListRequest())
-            + (link.search.isAskingAlternate() && !isServer ? ELECTION_MS : 0),
+            + (link.search.isElectionPossible() ? ELECTION_MS : 0),
         random,
         nowMs);
     transport.send(

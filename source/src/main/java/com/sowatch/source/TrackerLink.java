@@ -5,6 +5,7 @@ import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Route;
 import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Timing;
@@ -172,11 +173,14 @@ public final class TrackerLink {
     }
   }
 
-  void onAnswered(int paceMs, long nowMs) {
+  void onAnswered(Reply reply, long nowMs) {
     pendingExchange = null;
     outageEvidence = 0;
-    search.onAnswered();
-    schedule.onAnswered(firstSentMs, paceMs, nowMs);
+    search.onAnswered(
+        reply.acknowledgement() != null
+            && hasStamp()
+            && reply.acknowledgement().stamp().term() > stampTerm);
+    schedule.onAnswered(firstSentMs, reply.paceMs(), nowMs);
     if (isExchangeRequested) {
       schedule.requestSend(nowMs);
     }

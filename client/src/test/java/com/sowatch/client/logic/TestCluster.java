@@ -88,7 +88,14 @@ final class TestCluster {
     void electLeader() {
       runtime.startLeadership(
           runtime.createLeader(
-              shardId, ++term, table, this, new NullAuthenticator(), ShardObserver.NONE, random));
+              shardId,
+              ++term,
+              table,
+              List.of(),
+              this,
+              new NullAuthenticator(),
+              ShardObserver.NONE,
+              random));
     }
 
     @Override

@@ -20,14 +20,12 @@ public final class NodeContext {
   /** What this tracker knows about the leaders of shards. */
   @FunctionalInterface
   public interface LeaderHints {
-    /**
-     * Returns the leader's endpoint; this tracker's if its replica knows no leader, which tells the
-     * client to wait; or null if it has no replica.
-     */
-    @Nullable Endpoint findLeaderEndpoint(int shardId);
+    /** Returns null if this tracker has no replica of the shard. */
+    @Nullable LeaderHint findHint(int shardId);
   }
 
   private static final int NOT_LEADER_RETRY_MS = 150;
+  private static final int NO_QUORUM_RETRY_MS = 4_000;
 
   public volatile Topology topology = MapTopology.EMPTY;
   public volatile ShardPolicy policy = ShardPolicy.DEFAULT;
@@ -52,24 +50,32 @@ public final class NodeContext {
     admission.setFixedLimit(exchangesPerSecond);
   }
 
-  /** Returns NOT_LEADER, with the shard's route if this tracker knows one. */
+  /** Returns NOT_LEADER or NO_QUORUM, with the shard's route if this tracker knows one. */
   public Reply refuseAsNonLeader(Exchange exchange) {
-    var refusal = new Refusal(RefusalReason.NOT_LEADER, NOT_LEADER_RETRY_MS);
-    return Reply.refuse(exchange, refusal, findRoute(exchange.shardId()));
+    LeaderHint hint = hints.findHint(exchange.shardId());
+    Refusal refusal =
+        hint != null && hint.isQuorumLost()
+            ? new Refusal(RefusalReason.NO_QUORUM, NO_QUORUM_RETRY_MS)
+            : new Refusal(RefusalReason.NOT_LEADER, NOT_LEADER_RETRY_MS);
+    return Reply.refuse(exchange, refusal, findRoute(exchange.shardId(), hint));
   }
 
-  private @Nullable Route findRoute(int shardId) {
+  boolean isElectionLikely(int shardId) {
+    LeaderHint hint = hints.findHint(shardId);
+    return hint != null && hint.isElectionLikely();
+  }
+
+  private @Nullable Route findRoute(int shardId, @Nullable LeaderHint hint) {
     RoutingTable table = routing;
     if (table == null || shardId >= table.directory().getShardCount()) {
       return null;
     }
     Route route = table.directory().getRoute(shardId);
-    Endpoint hint = hints.findLeaderEndpoint(shardId);
     if (hint == null) {
       return route;
     }
     List<Endpoint> endpoints =
-        Stream.concat(Stream.of(hint), route.replicas().stream())
+        Stream.concat(Stream.of(hint.endpoint()), route.replicas().stream())
             .distinct()
             .limit(Limits.MAX_REPLICA_COUNT)
             .toList();

@@ -5,11 +5,13 @@ import com.sowatch.core.Batch;
 import com.sowatch.core.Sender;
 import com.sowatch.core.Shard;
 import com.sowatch.core.ShardObserver;
+import com.sowatch.core.member.ClockReading;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Timing;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -29,6 +31,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   public static final int QUEUE_CAPACITY = DatagramQueue.CAPACITY;
 
   private static final int IDLE_CYCLE_MS = 100;
+  private static final int RELEASE_INTERVAL_MS = 5;
   private static final int LOAD_PERIOD_MS = 1_000;
 
   /** A timer that fires later than this has waited for a processor. */
@@ -49,11 +52,13 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   private final LoadMeter meter;
   private final OverloadController overload;
   private final DatagramQueue<D> received;
+  private final HeldExchanges held = new HeldExchanges();
   private final Map<Integer, ShardLeader> leaders = new ConcurrentHashMap<>();
   private volatile ThreadLoad load = ThreadLoad.IDLE;
   private long loadPublishedMs;
   private long lastCycleMs;
   private boolean isCycleScheduled;
+  private boolean isReleaseScheduled;
   private boolean isIdleTimerRunning;
   private boolean isReadPaused;
   private boolean isQueueTaskScheduled;
@@ -91,6 +96,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
       int shardId,
       long term,
       ShardTable table,
+      List<ClockReading> readings,
       ShardLog log,
       Authenticator authenticator,
       ShardObserver shardObserver,
@@ -107,6 +113,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
             shardObserver,
             shardRandom,
             nowMs);
+    shard.inheritStamps(readings);
     return new ShardLeader(shardId, shard, log, this, nowMs);
   }
 
@@ -179,9 +186,12 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   /** Handles an authenticated exchange, during {@link ClientTransport#openDatagram}. */
   public void handleExchange(Sender sender, Exchange exchange) {
     overload.recordExchange();
-    Reply refusal = dispatchExchange(sender, exchange, scheduler.readMs());
-    if (refusal != null) {
-      transport.sendReply(sender, refusal, null);
+    if (!isAwaitingLeader(exchange.shardId())
+        || !held.tryHold(sender, exchange, scheduler.readMs())) {
+      answerExchange(sender, exchange);
+    } else if (!isReleaseScheduled) {
+      isReleaseScheduled = true;
+      scheduler.scheduleTask(this::releaseHeldExchanges, RELEASE_INTERVAL_MS);
     }
   }
 
@@ -263,6 +273,30 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   private void prefetchMembers(long[] peerIds, int count) {
     for (ShardLeader leader : leaders.values()) {
       leader.prefetchMembers(peerIds, count);
+    }
+  }
+
+  private boolean isAwaitingLeader(int shardId) {
+    return findLeader(shardId) == null && node.isElectionLikely(shardId);
+  }
+
+  private void releaseHeldExchanges() {
+    meter.recordIdleTime(scheduler.readMs());
+    boolean hasMore =
+        held.releaseExchanges(this::isAwaitingLeader, this::answerExchange, scheduler.readMs());
+    transport.flush();
+    requestCycle(0);
+    meter.recordBusyTime(scheduler.readMs());
+    isReleaseScheduled = !held.isEmpty();
+    if (isReleaseScheduled) {
+      scheduler.scheduleTask(this::releaseHeldExchanges, hasMore ? 0 : RELEASE_INTERVAL_MS);
+    }
+  }
+
+  private void answerExchange(Sender sender, Exchange exchange) {
+    Reply refusal = dispatchExchange(sender, exchange, scheduler.readMs());
+    if (refusal != null) {
+      transport.sendReply(sender, refusal, null);
     }
   }
 

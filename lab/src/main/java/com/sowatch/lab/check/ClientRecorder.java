@@ -90,7 +90,7 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
           : null;
     }
     Exchange exchange = link.pendingExchange;
-    if (reply.refusal() != null && reply.refusal().reason() == RefusalReason.NOT_LEADER) {
+    if (reply.refusal() != null && reply.refusal().reason().isFromNonLeader()) {
       return reply;
     }
     if (exchange == null
@@ -234,7 +234,7 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
         transmit(audit.tracker, audit.withheldExchange, nowMs);
       }
       // After any other refusal, the client's next retransmission repeats the request.
-      return refusal.reason() == RefusalReason.NOT_LEADER
+      return refusal.reason().isFromNonLeader()
           ? Reply.refuse(audit.withheldExchange, refusal, reply.route())
           : null;
     }

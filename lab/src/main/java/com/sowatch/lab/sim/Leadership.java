@@ -3,6 +3,7 @@ package com.sowatch.lab.sim;
 import com.sowatch.core.Authenticator;
 import com.sowatch.core.Sender;
 import com.sowatch.core.ShardObserver;
+import com.sowatch.core.member.ClockReading;
 import com.sowatch.core.routing.ShardLoad;
 import com.sowatch.core.runtime.ShardLeader;
 import com.sowatch.core.runtime.ShardLog;
@@ -10,6 +11,7 @@ import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Hashing;
 import com.sowatch.protocol.Ticket;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -48,7 +50,13 @@ final class Leadership implements ShardLog {
   private final Queue<Proposal> proposals = new ArrayDeque<>();
   private boolean hasQuorum;
 
-  Leadership(int shardId, long term, TrackerNode node, ShardTable table, long seed) {
+  Leadership(
+      int shardId,
+      long term,
+      TrackerNode node,
+      ShardTable table,
+      List<ClockReading> readings,
+      long seed) {
     this.shardId = shardId;
     this.node = node;
     this.table = table;
@@ -58,6 +66,7 @@ final class Leadership implements ShardLog {
             shardId,
             term,
             table,
+            readings,
             this,
             AUTHENTICATOR,
             ShardObserver.NONE,

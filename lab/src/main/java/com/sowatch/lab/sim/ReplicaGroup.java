@@ -1,5 +1,8 @@
 package com.sowatch.lab.sim;
 
+import com.sowatch.core.member.ClockReading;
+import com.sowatch.core.member.ClockReadings;
+import com.sowatch.core.runtime.LeaderHint;
 import com.sowatch.core.runtime.NodeContext;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.lab.scenario.Trackers;
@@ -30,6 +33,11 @@ final class ReplicaGroup {
     long catchUpEndMs = NEVER;
     long healthySinceMs;
     @Nullable Leadership leadership;
+    @Nullable TrackerNode knownLeader;
+    long leaderContactMs;
+    long silenceMs;
+    ClockReadings readings = new ClockReadings();
+    long readingDueMs;
 
     Replica(TrackerNode node) {
       this.node = node;
@@ -69,15 +77,15 @@ final class ReplicaGroup {
   }
 
   /** Returns what {@code node} would tell a client; see {@link NodeContext.LeaderHints}. */
-  @Nullable Endpoint findLeaderEndpoint(TrackerNode node) {
-    long nowMs = node.wheel.getNowMs();
-    Leadership committing = findCommittingLeader(nowMs);
-    if (committing != null && node.isConnected(nowMs)) {
-      return TrackerNode.getEndpoint(committing.node.index);
+  @Nullable LeaderHint findHint(TrackerNode node) {
+    for (Replica replica : replicas) {
+      if (replica.node == node) {
+        TrackerNode hinted = replica.knownLeader == null ? node : replica.knownLeader;
+        return new LeaderHint(
+            TrackerNode.getEndpoint(hinted.index), hinted == node, replica.silenceMs);
+      }
     }
-    return replicas.stream().anyMatch(replica -> replica.node == node)
-        ? TrackerNode.getEndpoint(node.index)
-        : null;
+    return null;
   }
 
   /** Returns the leader of the latest term, if it can commit. */
@@ -120,14 +128,41 @@ final class ReplicaGroup {
       startTerm(preferred, nowMs);
     } else if (electionMs == NEVER || !hasQuorum(nowMs)) {
       long timeoutMs = timing.electionTimeout().toMillis();
-      electionMs = nowMs + timeoutMs + random.nextLong(timeoutMs);
+      // As in replication, a paused leader is kept longer than a dead or unreachable one.
+      boolean isPaused = leader != null && leader.isProcessAlive() && !leader.node.isActive(nowMs);
+      electionMs =
+          nowMs + (isPaused ? 2 * timeoutMs : timeoutMs / 2) + random.nextLong(timeoutMs / 2);
     } else if (nowMs >= electionMs) {
       List<Replica> voters = new ArrayList<>(replicas);
       voters.removeIf(replica -> !canVote(replica, nowMs));
-      startTerm(voters.get(random.nextInt(voters.size())), nowMs);
+      // The first voter is the successor that the route names, and it usually wins.
+      startTerm(voters.get(random.nextInt(10) > 0 ? 0 : random.nextInt(voters.size())), nowMs);
     }
     if (leader != null) {
       leader.setQuorum(leader == findCommittingLeader(nowMs), nowMs);
+    }
+    replicas.forEach(replica -> updateLeaderContact(replica, nowMs));
+  }
+
+  private void updateLeaderContact(Replica replica, long nowMs) {
+    Leadership committing = findCommittingLeader(nowMs);
+    if (committing != null && replica.node.isConnected(nowMs)) {
+      replica.knownLeader = committing.node;
+      replica.leaderContactMs = nowMs;
+      if (nowMs >= replica.readingDueMs) {
+        replica.readingDueMs = nowMs + ClockReadings.INTERVAL_MS;
+        replica.readings.addReading(
+            new ClockReading(
+                term,
+                committing.node.getThread(shardId).toLocalTime(nowMs),
+                replica.node.getThread(shardId).toLocalTime(nowMs)));
+      }
+    } else if (replica.leadership != null) {
+      replica.leaderContactMs = nowMs;
+    }
+    replica.silenceMs = nowMs - replica.leaderContactMs;
+    if (replica.silenceMs >= timing.electionTimeout().toMillis()) {
+      replica.knownLeader = null;
     }
   }
 
@@ -136,6 +171,9 @@ final class ReplicaGroup {
     if (replica.generation != replica.node.generation) {
       replica.generation = replica.node.generation;
       replica.isVoter = false;
+      replica.knownLeader = null;
+      replica.leaderContactMs = nowMs;
+      replica.readings = new ClockReadings();
       replica.catchUpEndMs = NEVER;
     }
     if (!replica.isVoter) {
@@ -180,7 +218,9 @@ final class ReplicaGroup {
       leader.setQuorum(false, nowMs);
       leader.handOverProposals(table, random);
     }
-    leader = new Leadership(shardId, ++term, winner.node, table, random.nextLong());
+    leader =
+        new Leadership(
+            shardId, ++term, winner.node, table, winner.readings.getReadings(), random.nextLong());
     winner.leadership = leader;
     electionMs = NEVER;
   }

@@ -82,6 +82,10 @@ final class SimulatedThread implements Scheduler, ClientTransport<SimulatedThrea
     scheduleLoop();
   }
 
+  long toLocalTime(long runTimeMs) {
+    return clock.toLocalTime(runTimeMs);
+  }
+
   @Override
   public long readMs() {
     return clock.toLocalTime(getRunTimeMs());

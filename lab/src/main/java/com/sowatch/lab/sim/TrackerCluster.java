@@ -58,7 +58,7 @@ final class TrackerCluster implements TrackerService {
               world,
               index,
               routing,
-              shardId -> shards.get(shardId).findLeaderEndpoint(nodes.get(index)),
+              shardId -> shards.get(shardId).findHint(nodes.get(index)),
               reply ->
                   replies.send(index, PeerIds.findHostGroup(reply.peerId(), groupCount), reply)));
     }

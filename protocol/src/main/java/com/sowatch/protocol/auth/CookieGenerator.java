@@ -4,11 +4,15 @@ import com.sowatch.protocol.Endpoint;
 import java.nio.ByteBuffer;
 
 /**
- * Computes the cookies of stamps. A stamp is valid only for the leader that issued it, so the key
- * is random and never stored, and key rotation does not affect it. Not thread-safe.
+ * Computes the cookies of stamps. Every tracker derives the same key, so that a new leader can
+ * check its predecessor's. Not thread-safe.
  */
 public final class CookieGenerator {
-  private final Hmac hmac = new Hmac().setKey(KeyRing.generateSecret());
+  private final Hmac hmac;
+
+  public CookieGenerator(KeyRing keyRing) {
+    hmac = new Hmac().setKey(keyRing.deriveSecrets("cookie").get(0));
+  }
 
   /** The port of {@code address} is ignored. */
   public long computeCookie(long peerId, Endpoint address) {

@@ -72,16 +72,16 @@ class TicketAndPassTest {
   }
 
   @Test
-  void cookieDependsOnPeerAddressAndGeneratorButNotPort() {
-    CookieGenerator cookies = new CookieGenerator();
+  void cookieDependsOnPeerAddressAndKeyRingButNotPort() {
+    CookieGenerator cookies = new CookieGenerator(ring);
     Endpoint address = Endpoint.fromIpv4(1, 80);
 
     assertThat(cookies.computeCookie(1, address))
-        .isEqualTo(cookies.computeCookie(1, address.withPort(81)))
+        .isEqualTo(new CookieGenerator(ring).computeCookie(1, address.withPort(81)))
         .isNotIn(
             cookies.computeCookie(2, address),
             cookies.computeCookie(1, Endpoint.fromIpv4(2, 80)),
-            new CookieGenerator().computeCookie(1, address));
+            new CookieGenerator(KeyRing.generate()).computeCookie(1, address));
   }
 
   private SessionKey issueKey(long peerId) {

@@ -3,6 +3,7 @@ package com.sowatch.tracker.shard;
 import com.sowatch.alto.Topology;
 import com.sowatch.core.ShardObserver;
 import com.sowatch.core.ShardPolicy;
+import com.sowatch.core.member.ClockReadings;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.runtime.ShardFunction;
 import com.sowatch.core.runtime.ThreadLoad;
@@ -42,6 +43,7 @@ public final class DataPlane implements AutoCloseable {
   private final List<ServingPort> ports = new ArrayList<>();
   private AddressMonitor addressMonitor = new AddressMonitor(List.of());
   private final int nodeId;
+  private boolean isClockReaderStarted;
 
   private DataPlane(
       int nodeId,
@@ -109,6 +111,7 @@ public final class DataPlane implements AutoCloseable {
     Replica replica = host.startGroup(getGroupId(shardId), initialMemberIds, shard);
     shard.setReplica(replica);
     node.replicas.put(shardId, shard);
+    startClockReader(host.getMessenger());
     return replica;
   }
 
@@ -200,6 +203,22 @@ public final class DataPlane implements AutoCloseable {
     EventLoop loop = loops.next();
     ports.add(new ServingPort(loop, address));
     threads.add(new ServingThread(node, loop, ports.getLast()));
+  }
+
+  boolean hasClockReading(int shardId, long term) {
+    ShardReplica replica = node.replicas.get(shardId);
+    return replica != null
+        && replica.readings.getReadings().stream().anyMatch(reading -> reading.term() == term);
+  }
+
+  private synchronized void startClockReader(Messenger messenger) {
+    if (!isClockReaderStarted) {
+      isClockReaderStarted = true;
+      var reader = new LeaderClockReader(node.replicas, messenger);
+      var _ =
+          loops.scheduleWithFixedDelay(
+              reader::requestReadings, 0, ClockReadings.INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
   }
 
   private ServingThread getThread(int shardId) {

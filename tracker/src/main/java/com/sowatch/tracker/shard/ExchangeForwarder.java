@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Json;
-import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Route;
 import com.sowatch.protocol.auth.AccessPass;
@@ -111,7 +110,7 @@ final class ExchangeForwarder {
   }
 
   private static boolean isNotLeader(Reply reply) {
-    return reply.refusal() != null && reply.refusal().reason() == RefusalReason.NOT_LEADER;
+    return reply.refusal() != null && reply.refusal().reason().isFromNonLeader();
   }
 
   private static @Nullable Reply awaitReply(CompletableFuture<Reply> future)

@@ -1,5 +1,6 @@
 package com.sowatch.tracker.shard;
 
+import com.sowatch.core.runtime.LeaderHint;
 import com.sowatch.core.runtime.NodeContext;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.auth.KeyRing;
@@ -19,19 +20,15 @@ final class NodeState {
 
   NodeState(DataPlaneSettings settings, KeyRing keyRing) {
     this.keyRing = keyRing;
-    context =
-        new NodeContext(
-            settings.batchIntervalMs(), this::findLeaderEndpoint, MonotonicClock.readMs());
+    context = new NodeContext(settings.batchIntervalMs(), this::findHint, MonotonicClock.readMs());
     Integer limit = settings.maxExchangesPerSecond();
     if (limit != null) {
       context.limitAdmission(limit);
     }
   }
 
-  private @Nullable Endpoint findLeaderEndpoint(int shardId) {
+  private @Nullable LeaderHint findHint(int shardId) {
     ShardReplica replica = replicas.get(shardId);
-    List<Endpoint> hintedNode =
-        replica == null ? null : endpointsByNodeId.get(replica.getHintedNodeId());
-    return hintedNode == null ? null : DataPlane.selectEndpoint(hintedNode, shardId);
+    return replica == null ? null : replica.findHint(endpointsByNodeId);
   }
 }

@@ -117,6 +117,10 @@ final class ServingThread
     port.startReceiving(this);
   }
 
+  KeyRing getKeyRing() {
+    return node.keyRing;
+  }
+
   void stopLeadership(int shardId) {
     execute(() -> runtime.stopLeadership(shardId));
   }

@@ -10,12 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The cookies, ticket MACs and sealed replies of one leadership. */
 final class ShardAuthenticator implements Authenticator {
-  private final CookieGenerator cookies = new CookieGenerator();
+  private final CookieGenerator cookies;
   private final TicketSigner signer = new TicketSigner();
   private final ServingThread thread;
 
   ShardAuthenticator(ServingThread thread) {
     this.thread = thread;
+    cookies = new CookieGenerator(thread.getKeyRing());
   }
 
   @Override

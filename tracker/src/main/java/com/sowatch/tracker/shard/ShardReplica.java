@@ -1,9 +1,12 @@
 package com.sowatch.tracker.shard;
 
 import com.sowatch.core.ShardObserver;
+import com.sowatch.core.member.ClockReadings;
+import com.sowatch.core.runtime.LeaderHint;
 import com.sowatch.core.runtime.ShardLeader;
 import com.sowatch.core.runtime.ShardLog;
 import com.sowatch.core.table.ShardTable;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.StateMachine;
 import com.sowatch.source.runtime.MonotonicClock;
@@ -11,9 +14,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +30,11 @@ final class ShardReplica implements StateMachine {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
 
   final int shardId;
+  final ClockReadings readings = new ClockReadings();
+
+  /** The latest term in which this process has issued stamps, or 0. */
+  volatile long ledTerm;
+
   private final int nodeId;
   private final ServingThread thread;
   private final ShardObserver observer;
@@ -44,10 +54,21 @@ final class ShardReplica implements StateMachine {
     replica.complete(started);
   }
 
-  /** Returns the leader; or this node if none is known, which tells the client to wait. */
+  /** Returns the leader; or this node if none is known. */
   int getHintedNodeId() {
     int leaderId = replica.isDone() ? replica.join().getLeaderId() : Replica.NO_LEADER;
     return leaderId == Replica.NO_LEADER ? nodeId : leaderId;
+  }
+
+  @Nullable LeaderHint findHint(Map<Integer, List<Endpoint>> endpointsByNodeId) {
+    int hintedNodeId = getHintedNodeId();
+    List<Endpoint> endpoints = endpointsByNodeId.get(hintedNodeId);
+    return endpoints == null
+        ? null
+        : new LeaderHint(
+            DataPlane.selectEndpoint(endpoints, shardId),
+            hintedNodeId == nodeId,
+            replica.isDone() ? replica.join().getLeaderSilenceMs() : 0);
   }
 
   @Override
@@ -69,11 +90,13 @@ final class ShardReplica implements StateMachine {
   @Override
   public void onLeaderStart(long term) {
     long startMs = MonotonicClock.readMs();
+    ledTerm = term;
     ShardLeader leader =
         thread.runtime.createLeader(
             shardId,
             term,
             table,
+            readings.getReadings(),
             new TermLog(term),
             new ShardAuthenticator(thread),
             observer,

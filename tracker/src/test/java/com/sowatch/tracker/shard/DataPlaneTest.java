@@ -81,6 +81,34 @@ class DataPlaneTest {
   }
 
   @Test
+  void newLeaderAcceptsStampOfItsPredecessor() throws Exception {
+    startCluster(10_000);
+    TestClient peer = startClient(1);
+    long term =
+        peer.callLeader(cluster, Purpose.HEARTBEAT, TestClient.OFFER)
+            .acknowledgement()
+            .stamp()
+            .term();
+    waitUntil(
+        "a reading on every node",
+        () ->
+            cluster.getNodes().stream()
+                .allMatch(node -> node.dataPlane().hasClockReading(0, term)));
+    Exchange heartbeat = peer.createExchange(Purpose.HEARTBEAT, TestClient.OFFER);
+
+    cluster.stopNode(cluster.waitForLeader());
+
+    Acknowledgement acknowledgement =
+        DataPlaneCluster.waitForValue(
+            "an acknowledgement",
+            () ->
+                peer.callTracker(cluster.waitForLeader().getEndpoint(), heartbeat)
+                    .acknowledgement());
+    assertThat(acknowledgement.stamp().term()).isGreaterThan(term);
+    assertThat(acknowledgement.isEchoFresh()).isTrue();
+  }
+
+  @Test
   void leaderWithoutQuorumAcknowledgesNothing() throws Exception {
     startCluster(10_000);
     TestClient peer = startClient(1);

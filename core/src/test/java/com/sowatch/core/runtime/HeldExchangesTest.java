@@ -1,0 +1,178 @@
+package com.sowatch.core.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.core.Authenticator;
+import com.sowatch.core.Sender;
+import com.sowatch.core.ShardObserver;
+import com.sowatch.core.routing.RoutingTable;
+import com.sowatch.core.table.ShardTable;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Role;
+import com.sowatch.protocol.Stamp;
+import com.sowatch.protocol.Ticket;
+import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.protocol.Usage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** What a replica that does not lead does with an exchange. */
+class HeldExchangesTest {
+  private static final Endpoint LOCAL = Endpoint.fromIpv4(1, 1);
+  private static final Endpoint LEADER = Endpoint.fromIpv4(2, 1);
+  private static final Endpoint SUCCESSOR = Endpoint.fromIpv4(3, 1);
+
+  private record FixedSender(long getPeerId, Role getRole, Endpoint getAddress) implements Sender {}
+
+  private record Task(long timeMs, Runnable action) {}
+
+  private final class Environment
+      implements Scheduler, ClientTransport<ReceivedDatagram>, ShardLog, Authenticator {
+    @Override
+    public long readMs() {
+      return nowMs;
+    }
+
+    @Override
+    public void scheduleTask(Runnable task, long delayMs) {
+      tasks.add(new Task(nowMs + delayMs, task));
+    }
+
+    @Override
+    public void openDatagram(ReceivedDatagram datagram) {}
+
+    @Override
+    public void sendReply(Sender recipient, Reply reply, byte @Nullable [] sealed) {
+      replies.add(reply);
+    }
+
+    @Override
+    public void setReading(boolean isReading) {}
+
+    @Override
+    public void proposeRecords(byte[] records, Consumer<Boolean> callback) {
+      scheduleTask(() -> callback.accept(true), 1);
+    }
+
+    @Override
+    public void stepDown(RuntimeException failure) {
+      throw failure;
+    }
+
+    @Override
+    public long computeCookie(Sender sender) {
+      return 0;
+    }
+
+    @Override
+    public Ticket signTicket(Sender source, Ticket ticket) {
+      return ticket;
+    }
+  }
+
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(Comparator.comparingLong(Task::timeMs));
+  private final List<Reply> replies = new ArrayList<>();
+  private final Environment environment = new Environment();
+  private final ShardRuntime<ReceivedDatagram> runtime;
+  private LeaderHint hint = new LeaderHint(LEADER, false, 100);
+  private long nowMs;
+
+  HeldExchangesTest() {
+    var context = new NodeContext(10, _ -> hint, 0);
+    var directory = new TrackerDirectory(1, List.of(List.of(LEADER, LOCAL, SUCCESSOR)));
+    context.routing = new RoutingTable(directory, Map.of());
+    runtime =
+        new ShardRuntime<>(
+            context, environment, environment, 1, RuntimeObserver.NONE, new Random(1));
+  }
+
+  @Test
+  void followerOfLiveLeaderNamesItAtOnce() {
+    hint = new LeaderHint(LEADER, false, 10);
+
+    submitHeartbeat(1, Role.VIEWER);
+
+    assertThat(replies.getFirst().route().replicas()).startsWith(LEADER);
+  }
+
+  @Test
+  void followerNamesNextLeaderInsteadOfSilentOne() {
+    submitHeartbeat(1, Role.VIEWER);
+    runFor(500);
+    assertThat(replies).isEmpty();
+
+    hint = new LeaderHint(SUCCESSOR, false, 0);
+    runFor(10);
+
+    assertThat(replies.getFirst().route().replicas()).startsWith(SUCCESSOR);
+  }
+
+  @Test
+  void electedReplicaAcknowledgesServersFirstAndThenEveryViewer() {
+    for (int peerId = 1; peerId <= 3_000; peerId++) {
+      submitHeartbeat(peerId, peerId == 3_000 ? Role.SERVER : Role.VIEWER);
+    }
+    hint = new LeaderHint(LOCAL, true, 0);
+    runFor(300);
+
+    runtime.startLeadership(
+        runtime.createLeader(
+            0,
+            2,
+            new ShardTable(),
+            List.of(),
+            environment,
+            environment,
+            ShardObserver.NONE,
+            new Random(1)));
+    runFor(50);
+
+    assertThat(replies).hasSize(3_000).allMatch(reply -> reply.acknowledgement() != null);
+    assertThat(replies.getFirst().incarnation()).isEqualTo(3_000);
+  }
+
+  @Test
+  void exchangeIsRefusedBeforeItsReplyWouldBeTooLate() {
+    submitHeartbeat(1, Role.VIEWER);
+
+    runFor(HeldExchanges.MAX_HOLD_MS + 10);
+
+    assertThat(replies.getFirst().refusal().reason()).isEqualTo(RefusalReason.NOT_LEADER);
+  }
+
+  @Test
+  void replicaThatHasLongBeenWithoutLeaderReportsNoQuorum() {
+    hint = new LeaderHint(LOCAL, true, 3_000);
+
+    submitHeartbeat(1, Role.VIEWER);
+
+    assertThat(replies.getFirst().refusal().reason()).isEqualTo(RefusalReason.NO_QUORUM);
+  }
+
+  private void submitHeartbeat(int peerId, Role role) {
+    runtime.submitExchange(
+        new FixedSender(peerId, role, Endpoint.fromIpv4(peerId, 0)),
+        new Exchange(0, peerId, 1, Purpose.HEARTBEAT, Stamp.NONE, 1, null, null, Usage.NONE, 0));
+  }
+
+  private void runFor(long durationMs) {
+    long endMs = nowMs + durationMs;
+    while (!tasks.isEmpty() && tasks.element().timeMs() <= endMs) {
+      nowMs = tasks.element().timeMs();
+      tasks.remove().action().run();
+    }
+    nowMs = endMs;
+  }
+}
