@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param sequence increases with each distinct exchange of an incarnation, across all shards
  * @param routingVersion the version of the sender's route to this shard
  * @param auditFirstScope for {@link Purpose#AUDIT}, the lowest scope to return
- * @param isRetry whether a datagram was lost since this shard's leader last answered. The share of
- *     such exchanges shows a tracker the loss in front of its socket
+ * @param isRetry whether a datagram to this tracker was lost since the shard last answered. The
+ *     share of such exchanges shows a tracker the loss in front of its socket
  */
 public record Exchange(
     int shardId,

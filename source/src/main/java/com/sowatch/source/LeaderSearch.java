@@ -19,6 +19,7 @@ final class LeaderSearch {
   private Route route;
   private Endpoint leader;
   private Endpoint target;
+  private @Nullable Endpoint silentLeader;
 
   /** The latest alternate that was asked, unless a tracker has replied since. */
   private @Nullable Endpoint silentAlternate;
@@ -73,7 +74,13 @@ final class LeaderSearch {
     return target;
   }
 
+  /** Returns whether the latest target has already missed a datagram as the presumed leader. */
+  boolean isRetryingLeader() {
+    return target.equals(silentLeader);
+  }
+
   void onTimeout() {
+    silentLeader = target.equals(leader) ? leader : silentLeader;
     if (++timeoutCount == 1 && lossyAnswerCount > 0) {
       return;
     }
@@ -116,6 +123,7 @@ final class LeaderSearch {
             ? LOSS_MEMORY_COUNT
             : Math.max(0, lossyAnswerCount - 1);
     timeoutCount = 0;
+    silentLeader = null;
     leader = target;
     isAskingAlternate = false;
     alternateIndex = 0;

@@ -47,7 +47,7 @@ final class SendBudget {
    * Forfeits the tokens in an outage. Every client would otherwise spend them when its leases end,
    * or when the trackers return.
    *
-   * @param silenceMs for how long the client has been sending without a reply from any tracker
+   * @param silenceMs for how long the client has been sending without a reply from any leader
    */
   void onTimeout(long silenceMs) {
     tokenCount = silenceMs >= OUTAGE_SILENCE_MS ? 0 : tokenCount;

@@ -41,6 +41,7 @@ final class SendSchedule {
   private boolean isProbing;
 
   private boolean isLastDatagramLost;
+  private boolean isHalfRate;
 
   SendSchedule(SendBudget budget, long nowMs) {
     this.budget = budget;
@@ -66,11 +67,6 @@ final class SendSchedule {
     return unansweredSinceMs;
   }
 
-  /** Returns whether a datagram was lost since a leader last answered. */
-  boolean hasTimedOut() {
-    return hasTimedOut;
-  }
-
   /** Returns whether no leader has answered for so long that the link's stamp has expired. */
   boolean isUnreachable(long nowMs) {
     return unansweredSinceMs != NEVER && nowMs - unansweredSinceMs >= Timing.STAMP_VALIDITY_MS;
@@ -83,7 +79,7 @@ final class SendSchedule {
 
   /** Moves the heartbeat to now if most of its interval has passed. */
   void advanceHeartbeat(long nowMs) {
-    if (unansweredSinceMs == NEVER && nowMs >= scheduledMs - intervalMs / 3) {
+    if (unansweredSinceMs == NEVER && !isHalfRate && nowMs >= scheduledMs - intervalMs / 3) {
       scheduledMs = Math.min(scheduledMs, nowMs);
     }
   }
@@ -103,6 +99,15 @@ final class SendSchedule {
       scheduledMs = Math.max(scheduledMs, lastSentMs + 2 * BACKOFF_SPACING_MS);
       requestedMs = NEVER;
     }
+  }
+
+  void stopProbing() {
+    isProbing = false;
+  }
+
+  /** Sets whether to skip every second heartbeat. */
+  void setHalfRate(boolean newIsHalfRate) {
+    isHalfRate = newIsHalfRate;
   }
 
   /** The due datagram has nothing to say. */
@@ -146,12 +151,12 @@ final class SendSchedule {
         2L * smoothedRoundTripMs, isUrgent ? MIN_LIST_TIMEOUT_MS : MIN_TIMEOUT_MS, MAX_TIMEOUT_MS);
   }
 
-  /** {@code lastReplyMs} is when the client last had a reply from any tracker. */
-  void onTimeout(long lastReplyMs, long nowMs) {
+  /** {@code lastAnswerMs} is when the client last had a reply from any shard's leader. */
+  void onTimeout(long lastAnswerMs, long nowMs) {
     timeoutMs = NEVER;
     isLastDatagramLost = true;
     hasTimedOut = true;
-    budget.onTimeout(nowMs - Math.max(lastReplyMs, unansweredSinceMs));
+    budget.onTimeout(nowMs - Math.max(lastAnswerMs, unansweredSinceMs));
   }
 
   /** A tracker that does not lead has replied. Only its first hint is followed at once. */
@@ -190,7 +195,7 @@ final class SendSchedule {
   }
 
   void onAcknowledged(long firstSentMs, int newIntervalMs, boolean isRefused) {
-    intervalMs = newIntervalMs;
+    intervalMs = isHalfRate ? 2 * newIntervalMs : newIntervalMs;
     scheduledMs = firstSentMs + intervalMs;
     heartbeatDueMs = Math.max(scheduledMs, notBeforeMs);
     if (!isRefused) {

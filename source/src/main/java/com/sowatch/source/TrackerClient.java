@@ -3,6 +3,7 @@ package com.sowatch.source;
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Demand;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Purpose;
@@ -54,6 +55,7 @@ public final class TrackerClient {
   private TrackerDirectory directory;
   private long lastSequence;
   private long lastReplyMs = Long.MIN_VALUE;
+  private long lastAnswerMs = Long.MIN_VALUE;
   private int loadPercent;
   private boolean isSource;
   private boolean isServer;
@@ -119,6 +121,7 @@ public final class TrackerClient {
       links.add(link);
     }
     link.isClosing = false;
+    link.setHalfRate(false);
     link.setPriority(1);
     return link;
   }
@@ -176,7 +179,7 @@ public final class TrackerClient {
     for (int i = links.size() - 1; i >= 0; i--) {
       TrackerLink link = links.get(i);
       if (nowMs >= link.schedule.getTimeoutMs()) {
-        link.onTimeout(lastReplyMs, nowMs);
+        link.onTimeout(lastReplyMs, lastAnswerMs, nowMs);
         repeatIfUrgent(link, nowMs);
       }
       if (nowMs >= link.schedule.getSendMs() && !(link.isClosing && link.isUnknownToShard())) {
@@ -232,6 +235,7 @@ public final class TrackerClient {
       link.schedule.pause(reply.paceMs(), nowMs);
       return;
     }
+    lastAnswerMs = nowMs;
     long firstSentMs = link.firstSentMs;
     link.onAnswered(reply, nowMs);
     if (reply.acknowledgement() != null) {
@@ -309,8 +313,8 @@ public final class TrackerClient {
             + (link.search.isElectionPossible() ? ELECTION_MS : 0),
         random,
         nowMs);
-    transport.send(
-        link.search.selectTarget(directory, random), exchange.withRetry(schedule.hasTimedOut()));
+    Endpoint target = link.search.selectTarget(directory, random);
+    transport.send(target, exchange.withRetry(link.search.isRetryingLeader()));
   }
 
   private @Nullable Exchange buildExchange(TrackerLink link, long nowMs) {

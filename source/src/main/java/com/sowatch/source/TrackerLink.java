@@ -26,6 +26,8 @@ public final class TrackerLink {
    */
   private static final int MIN_OUTAGE_EVIDENCE = 4;
 
+  private static final int MAX_OUTAGE_EVIDENCE = 64;
+
   private final int shardId;
   final HoldingsLog holdings;
   final SlotAllocator.Share share;
@@ -45,7 +47,7 @@ public final class TrackerLink {
   /** The pending exchange, if any, no longer states the client's condition. */
   private boolean isExchangeRequested;
 
-  private final int outageThreshold;
+  private int outageThreshold;
   private int outageEvidence;
 
   // The latest stamp. As an object, it would be a cache miss at each exchange.
@@ -116,6 +118,20 @@ public final class TrackerLink {
     schedule.startProbing();
   }
 
+  /**
+   * Ends the probing because no fallback has answered. The next attempt needs twice the evidence.
+   */
+  public void stopProbing() {
+    schedule.stopProbing();
+    outageThreshold = Math.min(2 * outageThreshold, MAX_OUTAGE_EVIDENCE);
+    outageEvidence = 0;
+  }
+
+  /** Sets whether to skip every second heartbeat, because the shard need not list the source. */
+  public void setHalfRate(boolean isHalfRate) {
+    schedule.setHalfRate(isHalfRate);
+  }
+
   /** Sends a new exchange, superseding any pending one, as soon as the send budget allows. */
   public void requestExchange(long nowMs) {
     isExchangeRequested = true;
@@ -155,11 +171,12 @@ public final class TrackerLink {
    * The latest datagram is lost.
    *
    * @param lastReplyMs when the client last had a reply from any tracker, on any link
+   * @param lastAnswerMs the same, from any leader
    */
-  void onTimeout(long lastReplyMs, long nowMs) {
+  void onTimeout(long lastReplyMs, long lastAnswerMs, long nowMs) {
     outageEvidence += lastReplyMs > schedule.getUnansweredSinceMs() ? 1 : 0;
     search.onTimeout();
-    schedule.onTimeout(lastReplyMs, nowMs);
+    schedule.onTimeout(lastAnswerMs, nowMs);
   }
 
   void onRefusedByNonLeader(Refusal refusal, long nowMs) {

@@ -73,8 +73,7 @@ class TrackerClientTest {
     runFor(INTERVAL_MS);
 
     assertThat(sent).extracting(Datagram::target).isEqualTo(REPLICAS.subList(0, 2));
-    assertThat(getLastExchange()).isEqualTo(sent.getFirst().exchange().withRetry(true));
-    assertThat(sent.getFirst().exchange().isRetry()).isFalse();
+    assertThat(getLastExchange()).isEqualTo(sent.getFirst().exchange());
   }
 
   @Test
@@ -92,6 +91,9 @@ class TrackerClientTest {
     runFor(500);
 
     assertThat(sent).hasSize(2).extracting(Datagram::target).containsOnly(REPLICAS.getFirst());
+    assertThat(sent)
+        .extracting(datagram -> datagram.exchange().isRetry())
+        .containsExactly(false, true);
   }
 
   @Test

@@ -104,9 +104,14 @@ final class SwarmMembership {
       endDrain(nowMs);
     } else if (link == unreachableHome) {
       unreachableHome = null;
-      fallbackRank = 0;
       moveTo(link, nowMs);
+      if (draining != null) {
+        // Every viewer of the shard is returning, so two full heartbeat streams would be too many.
+        draining.setHalfRate(draining.getScopes().size() <= 1);
+      }
       return true;
+    } else if (link == primary && unreachableHome == null) {
+      fallbackRank = 0;
     } else if (link != primary && link != draining && link.getScopes().isEmpty()) {
       closeLink(link, nowMs);
     }
@@ -122,25 +127,21 @@ final class SwarmMembership {
     if (primary == null || !primary.isShardDown() || directory.getShardCount() == 1) {
       return false;
     }
-    TrackerLink home = unreachableHome == null ? primary : unreachableHome;
+    TrackerLink home = unreachableHome;
+    if (home != null) {
+      // Every shard may be down. Viewers that waited at home need not move when all return.
+      withdrawTitle(primary, nowMs);
+      unreachableHome = null;
+      home.stopProbing();
+      setPrimary(home, nowMs);
+      return true;
+    }
     do {
       fallbackRank++;
-    } while (directory.findShard(titleId, fallbackRank) == home.getShardId());
-    if (directory.findShard(titleId, fallbackRank) == primary.getShardId()) {
-      return false;
-    }
-    boolean hasFallbackFailed = primary != home;
-    if (hasFallbackFailed) {
-      withdrawTitle(primary, nowMs);
-    }
-    unreachableHome = home;
-    home.startProbing();
-    TrackerLink fallback = openLink(titleId, fallbackRank, nowMs);
-    setPrimary(fallback, nowMs);
-    if (hasFallbackFailed) {
-      // Every shard may be down. Searching each at the pace of a failover would be a retry storm.
-      fallback.startProbing();
-    }
+    } while (directory.findShard(titleId, fallbackRank) == primary.getShardId());
+    unreachableHome = primary;
+    primary.startProbing();
+    setPrimary(openLink(titleId, fallbackRank, nowMs), nowMs);
     return true;
   }
 
@@ -173,6 +174,7 @@ final class SwarmMembership {
     }
     primary = link;
     link.setPriority(PRIMARY_PRIORITY);
+    link.setHalfRate(false);
     registerTitle(link, titleId);
     link.requestExchange(nowMs);
   }
