@@ -1,5 +1,6 @@
 package com.sowatch.client;
 
+import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.CredentialGrant;
 import com.sowatch.protocol.content.TitleDescriptor;
@@ -36,6 +37,14 @@ public interface AccountClient {
   default TitleDescriptor renewDescriptor(TitleDescriptor previous, Credential credential)
       throws IOException {
     return fetchDescriptor(previous.name(), credential);
+  }
+
+  /**
+   * Returns a client whose descriptors are for a viewer that is bound to an address of {@code
+   * family}, whichever family it reaches the account service in.
+   */
+  default AccountClient selectFamily(AddressFamily family) {
+    return this;
   }
 
   /** Returns the client for exchanges over HTTPS. It is asked for once, and only if UDP fails. */

@@ -2,6 +2,7 @@ package com.sowatch.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.ServiceRequests;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.CredentialGrant;
@@ -15,6 +16,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ public final class HttpAccountClient implements AccountClient {
 
   private final URI serviceUri;
   private final HttpClient httpClient;
+  private final @Nullable AddressFamily family;
 
   /** Uses the JDK's default trust store. */
   public HttpAccountClient(URI serviceUri) {
@@ -37,12 +40,22 @@ public final class HttpAccountClient implements AccountClient {
    * another, only the response is refused.
    */
   public HttpAccountClient(URI serviceUri, HttpClient httpClient) {
+    this(serviceUri, httpClient, null);
+  }
+
+  private HttpAccountClient(URI serviceUri, HttpClient httpClient, @Nullable AddressFamily family) {
     if (serviceUri.getHost() == null || !String.valueOf(serviceUri.getScheme()).matches("https?")) {
       throw new IllegalArgumentException(
           "account service URI is " + serviceUri + "; expected http(s)://HOST:PORT");
     }
     this.serviceUri = serviceUri;
     this.httpClient = httpClient;
+    this.family = family;
+  }
+
+  @Override
+  public AccountClient selectFamily(AddressFamily newFamily) {
+    return new HttpAccountClient(serviceUri, httpClient, newFamily);
   }
 
   @Override
@@ -69,8 +82,10 @@ public final class HttpAccountClient implements AccountClient {
     return httpClient;
   }
 
-  private static String formatDescriptorPath(String titleName) {
-    return "/v1/descriptor?title=" + URLEncoder.encode(titleName, UTF_8);
+  private String formatDescriptorPath(String titleName) {
+    return "/v1/descriptor?title="
+        + URLEncoder.encode(titleName, UTF_8)
+        + (family == null ? "" : "&family=" + family.name().toLowerCase(Locale.ROOT));
   }
 
   private <T> T sendRequest(

@@ -101,7 +101,7 @@ public final class Viewer implements AutoCloseable {
     if (isClosed) {
       throw new IllegalStateException("the viewer is closed");
     }
-    var grant = new TitleGrant(options.account, credentials, name);
+    var grant = new TitleGrant(options.selectAccount(), credentials, name);
     TitleDescriptor descriptor = grant.getDescriptor();
     closeTitle();
     var title =
@@ -151,7 +151,10 @@ public final class Viewer implements AutoCloseable {
   private ViewerSettings buildSettings(TitleDescriptor descriptor) {
     Endpoint tracker = descriptor.trackers().getRoute(0).replicas().get(0);
     boolean isReachable =
-        options.localAddress != null || tracker.toSocketAddress().getAddress().isLoopbackAddress();
+        options.localAddress != null
+            || (tracker.toSocketAddress().getAddress().isLoopbackAddress()
+                && tracker.getFamily()
+                    == Endpoint.fromAddress(InetAddress.getLoopbackAddress(), 0).getFamily());
     if (!isReachable && options.slotCount > 0) {
       LOGGER.info("Offering no slots, because no local address is set for peers to connect to");
     }

@@ -1,6 +1,7 @@
 package com.sowatch.client;
 
 import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Limits;
 import com.sowatch.source.runtime.IoThreads;
 import java.io.IOException;
@@ -89,5 +90,12 @@ public final class ViewerBuilder {
   /** Locks the state directory, gets a credential and verifies the cache. */
   public Viewer start() throws IOException {
     return Viewer.start(this);
+  }
+
+  /** Returns the account client for the local address's family, if the viewer is bound to one. */
+  AccountClient selectAccount() {
+    return localAddress == null || localAddress.isAnyLocalAddress()
+        ? account
+        : account.selectFamily(Endpoint.fromAddress(localAddress, 0).getFamily());
   }
 }

@@ -66,6 +66,18 @@ public record Endpoint(long addressHigh, long addressLow, int port) {
     return isIpv4 ? AddressFamily.IPV4 : AddressFamily.IPV6;
   }
 
+  /** Checks this as the {@code alternateAddress} of a listener that is bound to {@code bound}. */
+  public void checkAlternateOf(String boundName, Endpoint bound) {
+    if (port == 0 || toSocketAddress().getAddress().isAnyLocalAddress()) {
+      throw new IllegalArgumentException(
+          "alternateAddress is " + this + "; expected the HOST:PORT that clients connect to");
+    }
+    if (bound.addressHigh != 0 || bound.addressLow != 0) {
+      throw new IllegalArgumentException(
+          boundName + " is " + bound + "; expected [::]:PORT, since alternateAddress is set");
+    }
+  }
+
   public boolean hasSameAddress(Endpoint other) {
     return addressLow == other.addressLow && addressHigh == other.addressHigh;
   }

@@ -58,4 +58,9 @@ public record Reply(
     return new Reply(
         shardId, incarnation, sequence, acknowledgement, list, refusal, route, newPaceMs);
   }
+
+  Reply withRoute(Route newRoute) {
+    return new Reply(
+        shardId, incarnation, sequence, acknowledgement, list, refusal, newRoute, paceMs);
+  }
 }

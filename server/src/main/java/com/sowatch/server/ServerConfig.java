@@ -6,6 +6,7 @@ import com.sowatch.http.TlsFiles;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.TrackerDirectory;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The configuration of {@code sowatch server}.
  *
  * @param listenAddress where viewers fetch pieces; datagrams to trackers leave from its address
+ * @param alternateAddress where viewers of the other address family fetch, for a dual-stack server
  * @param slotCount concurrent uploads; the uplink must carry 8 Mbit/s for each
  * @param credentialFile a credential with the role SERVER; read again when it changes
  * @param accessKeysFile verifies access passes; read again when it changes
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ServerConfig(
     @Default("127.0.0.1:7410") Endpoint listenAddress,
+    @Nullable Endpoint alternateAddress,
     Path contentDirectory,
     @Default("100") int slotCount,
     Path credentialFile,
@@ -44,6 +47,44 @@ public record ServerConfig(
   public ServerConfig {
     Arguments.checkRange("slotCount", slotCount, 1, Limits.MAX_SLOT_COUNT);
     Arguments.checkRange("drainSeconds", drainSeconds, 0, 3_600);
+    if (alternateAddress != null) {
+      alternateAddress.checkAlternateOf("listenAddress", listenAddress);
+    }
+  }
+
+  /** Creates the configuration of a server with one address. */
+  public ServerConfig(
+      Endpoint listenAddress,
+      Path contentDirectory,
+      int slotCount,
+      Path credentialFile,
+      Path accessKeysFile,
+      AdminSettings trackers,
+      int drainSeconds,
+      Endpoint healthAddress,
+      @Nullable TlsFiles healthTls,
+      List<String> copiedTitles) {
+    this(
+        listenAddress,
+        null,
+        contentDirectory,
+        slotCount,
+        credentialFile,
+        accessKeysFile,
+        trackers,
+        drainSeconds,
+        healthAddress,
+        healthTls,
+        copiedTitles);
+  }
+
+  /** Returns the trackers in the address family that this server is to be seen in. */
+  TrackerDirectory selectTrackers(TrackerDirectory directory) {
+    if (alternateAddress != null) {
+      return directory.selectFamily(alternateAddress.getFamily().getOtherFamily());
+    }
+    boolean isWildcard = listenAddress.toSocketAddress().getAddress().isAnyLocalAddress();
+    return isWildcard ? directory : directory.selectFamily(listenAddress.getFamily());
   }
 
   /** Returns a pattern that matches the names that {@link #copiedTitles} selects. */

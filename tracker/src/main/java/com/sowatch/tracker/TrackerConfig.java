@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param zone the failure domain; if null, the tracker shares one with no other
  * @param seeds replication addresses by node id
  * @param publicAddress the datagram address that clients use, if it differs from the bound one
+ * @param alternateAddress the same in the other address family, for a dual-stack tracker
  * @param exchange if null, clients can use UDP only
  * @param shardCount if null, a new cluster gets {@link #DEFAULT_SHARD_COUNT}
  * @param admissionLimit in exchanges a second; if null, only saturation limits admission
@@ -40,6 +41,7 @@ public record TrackerConfig(
     Map<Integer, Endpoint> seeds,
     @Default("127.0.0.1:7400") Endpoint datagramAddress,
     @Nullable Endpoint publicAddress,
+    @Nullable Endpoint alternateAddress,
     @Default("127.0.0.1:7401") Endpoint replicationAddress,
     @Default("{}") Admin admin,
     @Nullable ExchangeListener exchange,
@@ -105,6 +107,15 @@ public record TrackerConfig(
       throw new IllegalArgumentException(
           "publicAddress is required, since " + datagramAddress + " is a wildcard");
     }
+    if (alternateAddress != null) {
+      alternateAddress.checkAlternateOf("datagramAddress", datagramAddress);
+      if (publicAddress != null && publicAddress.getFamily() == alternateAddress.getFamily()) {
+        throw new IllegalArgumentException(
+            "alternateAddress is "
+                + alternateAddress
+                + "; expected another address family than that of publicAddress");
+      }
+    }
     Endpoint seedAddress = seeds.getOrDefault(nodeId, replicationAddress);
     if (isWildcard(seedAddress)
         || (!isWildcard(replicationAddress) && !seedAddress.equals(replicationAddress))) {
@@ -143,6 +154,7 @@ public record TrackerConfig(
             IntStream.range(0, servingThreadCount)
                 .mapToObj(i -> first.withPort(first.port() + i))
                 .toList(),
+            alternateAddress,
             admin.createClientSettings().urls().getFirst());
     return new ControlSettings(
         self,

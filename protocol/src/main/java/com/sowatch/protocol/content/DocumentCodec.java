@@ -34,6 +34,10 @@ final class DocumentCodec {
           object.put(key, 0);
         }
       }
+      // Only the admin API's directory has this key.
+      if (tree != null && tree.path("trackers") instanceof ObjectNode directory) {
+        directory.putArray("dual_stack_endpoints");
+      }
       T document = MAPPER.treeToValue(tree, type);
       if (document == null) {
         throw new IllegalArgumentException("malformed " + type.getSimpleName() + ": null");

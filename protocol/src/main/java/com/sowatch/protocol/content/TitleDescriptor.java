@@ -1,6 +1,7 @@
 package com.sowatch.protocol.content;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
@@ -61,6 +62,24 @@ public record TitleDescriptor(
 
   public byte[] toJson() {
     return DocumentCodec.encodeDocument(this);
+  }
+
+  /**
+   * Returns the descriptor for a viewer of {@code family}. If no server has that family, the others
+   * stay, since the viewer may have both.
+   */
+  public TitleDescriptor selectFamily(AddressFamily family) {
+    List<ServerAddress> reachable =
+        servers.stream().filter(server -> server.endpoint().getFamily() == family).toList();
+    return new TitleDescriptor(
+        name,
+        title,
+        manifestDigest,
+        trackers.selectFamily(family),
+        exchangeUrls,
+        reachable.isEmpty() ? servers : reachable,
+        accessPass,
+        joinDelayMs);
   }
 
   /** Returns whether {@code manifest} is this title's. */

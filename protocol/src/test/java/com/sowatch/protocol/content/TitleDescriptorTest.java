@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
+import com.sowatch.protocol.TrackerDirectory;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,5 +62,31 @@ class TitleDescriptorTest {
     assertThatThrownBy(() -> TitleDescriptor.fromJson(json))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageStartingWith("malformed TitleDescriptor");
+  }
+
+  @Test
+  void descriptorForOneFamilyNamesOnlyItsAddresses() {
+    Endpoint ipv4 = Endpoint.parse("192.0.2.1:7400");
+    Endpoint ipv6 = Endpoint.parse("[2001:db8::1]:7400");
+    var directory =
+        new TrackerDirectory(
+            1, List.of(List.of(ipv4)), List.of(new TrackerDirectory.DualStackEndpoint(ipv4, ipv6)));
+    var both =
+        new TitleDescriptor(
+            "film",
+            new Title(0, 1, 1, 1),
+            "0".repeat(64),
+            directory,
+            List.of(),
+            List.of(new ServerAddress(1, ipv4), new ServerAddress(1, ipv6)),
+            "pass");
+
+    for (Endpoint expected : List.of(ipv4, ipv6)) {
+      TitleDescriptor selected =
+          TitleDescriptor.fromJson(both.selectFamily(expected.getFamily()).toJson());
+
+      assertThat(selected.trackers().getRoute(0).replicas()).containsExactly(expected);
+      assertThat(selected.servers()).containsExactly(new ServerAddress(1, expected));
+    }
   }
 }

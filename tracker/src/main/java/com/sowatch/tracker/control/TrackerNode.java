@@ -1,8 +1,11 @@
 package com.sowatch.tracker.control;
 
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.TrackerDirectory.DualStackEndpoint;
 import java.net.URI;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param zone its failure domain; null if it shares one with no other node
  * @param datagramAddresses one for each serving thread
+ * @param alternateAddress that of the first serving thread in the other address family, if any
  */
 public record TrackerNode(
     int id,
@@ -17,6 +21,7 @@ public record TrackerNode(
     @Nullable String zone,
     Endpoint replicationAddress,
     List<Endpoint> datagramAddresses,
+    @Nullable Endpoint alternateAddress,
     URI adminUrl) {
   /** What the operator has decided for a node. */
   public enum State {
@@ -30,6 +35,16 @@ public record TrackerNode(
   }
 
   TrackerNode withState(State newState) {
-    return new TrackerNode(id, newState, zone, replicationAddress, datagramAddresses, adminUrl);
+    return new TrackerNode(
+        id, newState, zone, replicationAddress, datagramAddresses, alternateAddress, adminUrl);
+  }
+
+  Stream<DualStackEndpoint> streamDualStackEndpoints() {
+    Endpoint first = alternateAddress;
+    return first == null
+        ? Stream.empty()
+        : IntStream.range(0, datagramAddresses.size())
+            .mapToObj(i ->
+                new DualStackEndpoint(datagramAddresses.get(i), first.withPort(first.port() + i)));
   }
 }

@@ -1,6 +1,7 @@
 package com.sowatch.tracker.shard;
 
 import com.sowatch.core.Sender;
+import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
@@ -88,6 +89,10 @@ abstract sealed class ClientSender implements Sender {
       originHigh = origin.addressHigh();
       originLow = origin.addressLow();
       originPort = origin.port();
+    }
+
+    AddressFamily getOriginFamily() {
+      return new Endpoint(originHigh, originLow, 0).getFamily();
     }
 
     InetSocketAddress getReplyAddress() {

@@ -149,6 +149,12 @@ abstract class ModelCluster {
   TrackerNode createNode(int id) {
     Endpoint address = Endpoint.fromIpv4(id, 1);
     return new TrackerNode(
-        id, TrackerNode.State.ACTIVE, zones.get(id), address, List.of(address), URI.create("x"));
+        id,
+        TrackerNode.State.ACTIVE,
+        zones.get(id),
+        address,
+        List.of(address),
+        null,
+        URI.create("x"));
   }
 }
