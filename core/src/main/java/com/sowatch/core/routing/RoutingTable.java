@@ -1,5 +1,7 @@
 package com.sowatch.core.routing;
 
+import com.sowatch.protocol.Hashing;
+import org.jspecify.annotations.Nullable;
 import com.sowatch.protocol.TrackerDirectory;
 import java.util.Map;
 
@@ -7,14 +9,34 @@ import java.util.Map;
  * Which shard hosts each swarm. Safety never depends on it: any shard can host any swarm.
  *
  * @param splits by title id, the titles that are not hosted whole by their home shard
+ * @param migration null unless titles are moving to added shards
  */
-public record RoutingTable(TrackerDirectory directory, Map<Integer, TitleSplit> splits) {
+public record RoutingTable(
+    TrackerDirectory directory, Map<Integer, TitleSplit> splits, @Nullable Migration migration) {
+  /**
+   * Keeps titles on the shards from before an addition, so that viewers move a few at a time.
+   *
+   * @param movedPercent the share of titles that no longer use {@code previousDirectory}
+   */
+  public record Migration(TrackerDirectory previousDirectory, int movedPercent) {}
+
   public RoutingTable {
     splits = Map.copyOf(splits);
   }
 
+  public RoutingTable(TrackerDirectory directory, Map<Integer, TitleSplit> splits) {
+    this(directory, splits, null);
+  }
+
   public int findShard(int titleId, long localityKey) {
     TitleSplit split = splits.get(titleId);
-    return split == null ? directory.findShard(titleId, 0) : split.findShard(localityKey);
+    return split == null ? findHomeShard(titleId) : split.findShard(localityKey);
+  }
+
+  /** Returns the shard of a title while it is not split. */
+  public int findHomeShard(int titleId) {
+    return migration != null && Math.floorMod(Hashing.mixBits(titleId), 100) >= migration.movedPercent
+        ? migration.previousDirectory.findShard(titleId, 0)
+        : directory.findShard(titleId, 0);
   }
 }

@@ -62,7 +62,7 @@ public final class SplitPlanner {
               new TitleSplit(
                   List.of(
                       new TitleSplit.Partition(
-                          0, routing.directory().findShard(title.titleId(), 0))));
+                          0, routing.findHomeShard(title.titleId()))));
           TitleSplit split =
               dividePartitions(
                   splits.getOrDefault(title.titleId(), whole),

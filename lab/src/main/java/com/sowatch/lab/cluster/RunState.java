@@ -21,12 +21,11 @@ final class RunState {
   final AtomicInteger trackerFaultCount = new AtomicInteger();
   final Set<String> voidReasons = new ConcurrentSkipListSet<>();
   final Queue<String> appliedEvents = new ConcurrentLinkedQueue<>();
-  final ShardGaps shardGaps;
+  final ShardGaps shardGaps = new ShardGaps();
   volatile TrackerDirectory directory;
 
   RunState(TrackerDirectory directory) {
     this.directory = directory;
-    shardGaps = new ShardGaps(directory.getShardCount());
   }
 
   /** Notes what was done to the trackers at {@code scoredMs} after the start of scoring. */

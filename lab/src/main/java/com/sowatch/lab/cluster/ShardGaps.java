@@ -1,5 +1,6 @@
 package com.sowatch.lab.cluster;
 
+import com.sowatch.protocol.Limits;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** Times the periods in which no client of this host hears a shard acknowledge. Thread-safe. */
@@ -7,11 +8,7 @@ final class ShardGaps {
   /** Under load, a shard that has a leader is never silent for this long. */
   private static final int MIN_GAP_MS = 500;
 
-  private final AtomicLongArray acknowledgedMs;
-
-  ShardGaps(int shardCount) {
-    acknowledgedMs = new AtomicLongArray(shardCount);
-  }
+  private final AtomicLongArray acknowledgedMs = new AtomicLongArray(Limits.MAX_SHARD_COUNT);
 
   /** Returns the length of the gap that this acknowledgement ends, or 0 if there was none. */
   long recordAcknowledgement(int shardId, long nowMs) {

@@ -52,6 +52,7 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
     SortedMap<Integer, NodeReport.LedShard> shards = new TreeMap<>();
     reports.forEach((nodeId, report) ->
         report.shards().stream()
+            .filter(shard -> shard.load().shardId() < leaderIds.size()) // Its layout may be newer.
             .filter(shard -> leaderIds.get(shard.load().shardId()).equals(nodeId))
             .forEach(shard -> shards.put(shard.load().shardId(), shard)));
     return shards;
@@ -73,7 +74,7 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
 
   /** Returns whether no replica or leadership is moving or due to move. */
   public boolean isBalanced() {
-    return layout.groups().stream().noneMatch(Placement::isChanging)
+    return layout.addition() == null && layout.groups().stream().noneMatch(Placement::isChanging)
         && new ReplicaPlanner(this, Set.of()).planLayout().equals(layout)
         && LeaderPlanner.planMoves(this).isEmpty();
   }

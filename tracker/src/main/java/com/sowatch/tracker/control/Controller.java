@@ -1,5 +1,6 @@
 package com.sowatch.tracker.control;
 
+import org.jspecify.annotations.Nullable;
 import com.sowatch.core.routing.ShardLoad;
 import com.sowatch.core.routing.SplitPlanner;
 import com.sowatch.core.routing.TitleSplit;
@@ -44,6 +45,8 @@ final class Controller implements AutoCloseable {
   private List<Integer> leaderHints = List.of();
   private long nextPollMs = Long.MIN_VALUE;
   private long nextSplitMs = Long.MIN_VALUE;
+  private @Nullable ShardAddition observedAddition;
+  private long nextAdditionStepMs;
 
   Controller(
       ControlSettings settings,
@@ -80,7 +83,10 @@ final class Controller implements AutoCloseable {
     var view = new ClusterView(layout.getValue(), reports);
     leaderHints = view.findShardLeaderIds();
     nextPollMs = nowMs + POLL_INTERVAL_MS;
-    if (nowMs >= nextSplitMs) {
+    advanceAddition(view, nowMs);
+    // Until servers have registered, added shards must get no partition.
+    ShardAddition addition = view.layout().addition();
+    if (nowMs >= nextSplitMs && (addition == null || addition.movedPercent() > 0)) {
       nextSplitMs = nowMs + 1_000;
       updateSplits(view, nowMs);
     }
@@ -107,6 +113,7 @@ final class Controller implements AutoCloseable {
 
   private void beginTerm(Map<Integer, NodeReport> reports) throws InterruptedException {
     lastSeenMs.clear();
+    observedAddition = null;
     splitPlanner = new SplitPlanner();
     voterPlanner = new VoterPlanner(settings.replacementTimeout());
     server.openLeadership(
@@ -121,6 +128,27 @@ final class Controller implements AutoCloseable {
             nowMs - lastSeenMs.computeIfAbsent(id, _ -> nowMs)
                 > settings.replacementTimeout().toMillis())
         .collect(Collectors.toSet());
+  }
+
+  /** A step lasts its whole interval under this leader, and while every shard has a leader. */
+  private void advanceAddition(ClusterView view, long nowMs) throws InterruptedException {
+    ShardAddition addition = view.layout().addition();
+    if (addition == null || leaderHints.contains(Replica.NO_LEADER)) {
+      observedAddition = null;
+      return;
+    }
+    if (!addition.equals(observedAddition)) {
+      observedAddition = addition;
+      nextAdditionStepMs = nowMs + ShardAddition.STEP_INTERVAL.toMillis();
+    }
+    if (!addition.isAnnounced() || nowMs >= nextAdditionStepMs) {
+      ShardAddition next =
+          addition.advanceStep(
+              view.findLedShards().values().stream().anyMatch(TransferPacer::isLarge));
+      LOG.info("adding shards: {}", next == null ? "complete" : next);
+      layout.updateValue(
+          current -> addition.equals(current.addition()) ? current.withAddition(next) : current);
+    }
   }
 
   private void updateSplits(ClusterView view, long nowMs) throws InterruptedException {

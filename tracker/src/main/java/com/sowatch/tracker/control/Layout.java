@@ -1,5 +1,6 @@
 package com.sowatch.tracker.control;
 
+import org.jspecify.annotations.Nullable;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.protocol.Endpoint;
@@ -24,13 +25,15 @@ import java.util.stream.Collectors;
  * @param groups the shards in order, then the control group
  * @param splitPinsMs by title id, the epoch time until which its split is not merged
  * @param successorIds by shard id, the replica that is to lead if the leader fails
+ * @param addition null unless shards are being added
  */
 public record Layout(
     SortedMap<Integer, TrackerNode> nodes,
     List<Placement> groups,
     Map<Integer, TitleSplit> splits,
     Map<Integer, Long> splitPinsMs,
-    List<Integer> successorIds) {
+    List<Integer> successorIds,
+    @Nullable ShardAddition addition) {
   public static final String CONTROL_GROUP_ID = "control";
 
   public Layout {
@@ -44,7 +47,7 @@ public record Layout(
     List<Integer> nodeIds = List.copyOf(nodes.keySet());
     int replicaCount = Math.min(Placement.REPLICA_COUNT, nodeIds.size());
     var control = Placement.foundGroup(CONTROL_GROUP_ID, chooseControlFounders(nodeIds));
-    var layout = new Layout(nodes, List.of(control), Map.of(), Map.of(), List.of());
+    var layout = new Layout(nodes, List.of(control), Map.of(), Map.of(), List.of(), null);
     while (layout.getShards().size() < shardCount) {
       layout = layout.withNewShard(nodeIds, replicaCount);
     }
@@ -149,27 +152,40 @@ public record Layout(
               .map(id -> DataPlane.selectEndpoint(getNode(id).datagramAddresses(), shardId))
               .toList());
     }
-    return new RoutingTable(new TrackerDirectory(routingVersion, shardReplicas), splits);
+    var directory = new TrackerDirectory(routingVersion, shardReplicas);
+    if (addition == null) {
+      return new RoutingTable(directory, splits);
+    }
+    var previous =
+        new TrackerDirectory(routingVersion, shardReplicas.subList(0, addition.previousCount()));
+    return addition.isAnnounced()
+        ? new RoutingTable(
+            directory, splits, new RoutingTable.Migration(previous, addition.movedPercent()))
+        : new RoutingTable(previous, splits);
   }
 
   Layout withNode(TrackerNode node) {
     SortedMap<Integer, TrackerNode> newNodes = new TreeMap<>(nodes);
     newNodes.put(node.id(), node);
-    return new Layout(newNodes, groups, splits, splitPinsMs, successorIds);
+    return new Layout(newNodes, groups, splits, splitPinsMs, successorIds, addition);
   }
 
   Layout withGroup(Placement placement) {
     List<Placement> newGroups = new ArrayList<>(groups);
     newGroups.set(groups.indexOf(getGroup(placement.groupId())), placement);
-    return new Layout(nodes, newGroups, splits, splitPinsMs, successorIds);
+    return new Layout(nodes, newGroups, splits, splitPinsMs, successorIds, addition);
   }
 
   Layout withSplits(Map<Integer, TitleSplit> newSplits, Map<Integer, Long> newPinsMs) {
-    return new Layout(nodes, groups, newSplits, newPinsMs, successorIds);
+    return new Layout(nodes, groups, newSplits, newPinsMs, successorIds, addition);
   }
 
   Layout withSuccessors(List<Integer> newIds) {
-    return new Layout(nodes, groups, splits, splitPinsMs, newIds);
+    return new Layout(nodes, groups, splits, splitPinsMs, newIds, addition);
+  }
+
+  Layout withAddition(@Nullable ShardAddition newAddition) {
+    return new Layout(nodes, groups, splits, splitPinsMs, successorIds, newAddition);
   }
 
   /** Adds a shard on the best {@code replicaCount} of {@code hostIds}. */
@@ -185,6 +201,6 @@ public record Layout(
     int shardId = getShards().size();
     List<Placement> newGroups = new ArrayList<>(groups);
     newGroups.add(shardId, Placement.foundGroup(DataPlane.getGroupId(shardId), replicaIds));
-    return new Layout(nodes, newGroups, splits, splitPinsMs, successorIds);
+    return new Layout(nodes, newGroups, splits, splitPinsMs, successorIds, addition);
   }
 }

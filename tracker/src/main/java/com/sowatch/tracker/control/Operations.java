@@ -1,5 +1,6 @@
 package com.sowatch.tracker.control;
 
+import com.sowatch.protocol.Limits;
 import com.sowatch.alto.Topology;
 import com.sowatch.core.routing.SplitPlanner;
 import com.sowatch.core.routing.TitleSplit;
@@ -32,6 +33,17 @@ public final class Operations {
         .getLayout()
         .updateValue(layout -> changeState(layout, layout.getNode(nodeId), state))
         .getNode(nodeId);
+  }
+
+  /** Raises the number of shards. The control leader then moves titles to the added ones. */
+  public int setShardCount(int shardCount) throws InterruptedException {
+    ClusterView view = control.collectView();
+    List<Integer> hostIds = view.layout().getMemberIds().stream().filter(view::isAvailable).toList();
+    return control
+        .getLayout()
+        .updateValue(layout -> addShards(layout, shardCount, hostIds))
+        .getShards()
+        .size();
   }
 
   /** Divides a title's viewers among {@code partitionCount} shards, for {@code duration}. */
@@ -86,6 +98,29 @@ public final class Operations {
     }
     control.getLayout().updateInNewEpoch(layout -> dropNodes(layout, lostIds, survivorsByGroupId));
     return List.copyOf(survivorsByGroupId.keySet());
+  }
+
+  static Layout addShards(Layout layout, int shardCount, List<Integer> hostIds) {
+    int previousCount = layout.getShards().size();
+    Arguments.checkRange("shard_count", shardCount, previousCount, Limits.MAX_SHARD_COUNT);
+    if (shardCount == previousCount) {
+      return layout;
+    }
+    if (layout.addition() != null) {
+      throw new IllegalArgumentException(
+          "the change to " + previousCount + " shards has not finished; see `sowatch status`");
+    }
+    int replicaCount = Math.min(Placement.REPLICA_COUNT, layout.getMembers().size());
+    if (hostIds.size() < replicaCount) {
+      throw new IllegalArgumentException(
+          "only trackers %s are active and running; expected at least %d"
+              .formatted(hostIds, replicaCount));
+    }
+    Layout result = layout.withAddition(ShardAddition.start(previousCount));
+    while (result.getShards().size() < shardCount) {
+      result = result.withNewShard(hostIds, replicaCount);
+    }
+    return result;
   }
 
   private static Layout changeState(Layout layout, TrackerNode node, TrackerNode.State state) {

@@ -27,6 +27,10 @@ final class TransferPacer {
   private long nextBalancingMs = Long.MIN_VALUE;
   private long nextTransferMs = Long.MIN_VALUE;
 
+  static boolean isLarge(NodeReport.LedShard shard) {
+    return shard.statistics().memberCount() >= MIN_LARGE_MEMBER_COUNT;
+  }
+
   /** Call with every view, in order. */
   void recordView(ClusterView view, long nowMs) {
     boolean isChanged = !view.reports().keySet().equals(reportingIds);
@@ -75,7 +79,7 @@ final class TransferPacer {
         // A leader has no sample until it has loaded its shard, whose size is therefore unknown.
         return !isBalancing;
       }
-      if (shard.statistics().memberCount() >= MIN_LARGE_MEMBER_COUNT) {
+      if (isLarge(shard)) {
         if (nowMs < nextTransferMs || (isBalancing && nowMs < nextBalancingMs)) {
           return false;
         }
