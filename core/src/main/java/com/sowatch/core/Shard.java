@@ -110,7 +110,9 @@ public final class Shard {
     locator = new Locator(topology);
     swarms = new SwarmRegistry(locator, nowMs);
     servers = new ServerIndex(locator);
-    members = new MemberRegistry(table, writer, swarms, servers, endpoints, nowMs);
+    members =
+        new MemberRegistry(
+            table, ShardStandby.takeMembers(table), writer, swarms, servers, endpoints, nowMs);
     prefetcher = new MemberPrefetcher(members, swarms, locator);
     ledger = new LeaseLedger(shardId, table, writer, members, swarms, term, nowMs);
     guard = new SessionGuard(term, authenticator, nowMs);
@@ -207,6 +209,7 @@ public final class Shard {
   /** Expires leases and members. Call at least every 100 ms. */
   public void tick(long nowMs) {
     detectPause(nowMs);
+    members.scheduleInheritedMembers(ledger::scheduleInheritedLeases);
     ledger.releaseExpiredLeases(nowMs);
     members.removeSilentMembers(nowMs);
   }

@@ -7,17 +7,20 @@ public final class Lease {
   public final long id;
   public final Member source;
   final Member viewer;
-  final long viewerIncarnation;
+  public final long viewerIncarnation;
 
   /** The exchange that granted it. Only a later exchange can show that the viewer lacks it. */
   final long grantedSequence;
 
-  public long expiryMs;
+  public long expiryMs = Long.MIN_VALUE;
 
   /** The latest list left it out, but the viewer may still be using it. */
   public boolean isRetired;
 
   boolean isReleased;
+
+  /** An inherited lease is charged at once, but its expiry is scheduled later. */
+  boolean isScheduled;
 
   /** Whether the source was costly when this leader granted the lease. */
   boolean isCostly;

@@ -33,6 +33,15 @@ public final class LeaseAccount {
     return sharedEndpoint == null ? leaseCount : sharedEndpoint.leaseCount;
   }
 
+  /** Returns the viewer's lease with the highest id, or null if it has none. */
+  public @Nullable Lease findLatestLease() {
+    Lease latest = null;
+    for (Lease lease : leases) {
+      latest = latest == null || lease.id > latest.id ? lease : latest;
+    }
+    return latest;
+  }
+
   public boolean hasExpiredLeaseOf(long viewerId) {
     return expiredViewerIds != null
         && Arrays.stream(expiredViewerIds).anyMatch(id -> id == viewerId);

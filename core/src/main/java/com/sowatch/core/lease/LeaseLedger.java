@@ -2,12 +2,14 @@ package com.sowatch.core.lease;
 
 import com.sowatch.core.index.SwarmRegistry;
 import com.sowatch.core.member.ExpiryWheel;
+import com.sowatch.core.member.LoggedMembers;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.member.MemberRegistry;
 import com.sowatch.core.table.RecordWriter;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.HeldLease;
 import com.sowatch.protocol.Timing;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,8 @@ public final class LeaseLedger {
   private final RecordWriter writer;
   private final SwarmRegistry swarms;
   private final ExpiryWheel<Lease> expiries;
+  private final MemberRegistry members;
+  private final long termStartMs;
   private final long idPrefix;
   private long idCounter;
   private int leaseCount;
@@ -42,24 +46,48 @@ public final class LeaseLedger {
     expiries = new ExpiryWheel<>(nowMs);
     // A source tells its leases apart by id, so ids are unique across shards and recent terms.
     idPrefix = ((long) shardId << 51) | ((term & 0xffff) << 35);
+    this.members = members;
+    termStartMs = nowMs;
+    leaseCount = table.getRecordCount(ShardTable.Kind.LEASE);
     table.forEachRecord(
         ShardTable.Kind.LEASE,
-        (id, value) -> {
-          Member source = members.getOrAddMember(value.getLong(), nowMs);
-          Member viewer = members.getOrAddMember(value.getLong(), nowMs);
-          Lease lease = new Lease(id, source, viewer, value.getLong(), value.getLong());
-          if (!viewer.session.hasIncarnation) {
-            viewer.session.hasIncarnation = true;
-            viewer.session.incarnation = lease.viewerIncarnation;
-          }
+        (id, _) -> {
           if (id >>> 35 == idPrefix >>> 35) {
             idCounter = Math.max(idCounter, id - idPrefix);
           }
-          // No lease outlasts its source's budget. Without this bound, terms that are shorter than
-          // a lease would keep the leases of departed sources, and so their records, forever.
-          chargeLease(
-              lease, Math.min(nowMs, source.session.lastExchangeMs + Timing.BUDGET_RECLAIM_MS));
         });
+  }
+
+  /** Charges a lease of the table to its members. {@link #scheduleInheritedLeases} ends it. */
+  public static void loadLease(LoggedMembers members, long id, ByteBuffer value) {
+    Member source = members.getOrAddMember(value.getLong());
+    Member viewer = members.getOrAddMember(value.getLong());
+    attachLease(new Lease(id, source, viewer, value.getLong(), value.getLong()));
+  }
+
+  /** Reverses {@link #loadLease}. */
+  public static void unloadLease(LoggedMembers members, long id, ByteBuffer value) {
+    Member viewer = members.getOrAddMember(value.getLong(value.position() + Long.BYTES));
+    for (Lease lease : viewer.account.leases) {
+      if (lease.id == id) {
+        detachLease(lease);
+        members.removeIfUnused(lease.source);
+      }
+    }
+    members.removeIfUnused(viewer);
+  }
+
+  /** Call once for each inherited member. */
+  public void scheduleInheritedLeases(Member viewer) {
+    for (Lease lease : viewer.account.leases) {
+      if (!lease.isScheduled) {
+        // No lease outlasts its source's budget. Without this bound, terms that are shorter than a
+        // lease would keep the leases of departed sources, and so their records, forever.
+        long reclaimMs = members.getLastExchangeMs(lease.source) + Timing.BUDGET_RECLAIM_MS;
+        lease.expiryMs = Math.max(lease.expiryMs, Math.min(termStartMs, reclaimMs) + CHARGED_MS);
+        scheduleLease(lease);
+      }
+    }
   }
 
   public int getLeaseCount() {
@@ -90,7 +118,10 @@ public final class LeaseLedger {
         .putLong(viewer.peerId)
         .putLong(lease.viewerIncarnation)
         .putLong(lease.grantedSequence);
-    chargeLease(lease, nowMs);
+    attachLease(lease);
+    leaseCount++;
+    renewLease(lease, nowMs);
+    scheduleLease(lease);
     swarms.updateIndexes(source, nowMs);
     return lease;
   }
@@ -167,18 +198,32 @@ public final class LeaseLedger {
         });
   }
 
-  private void chargeLease(Lease lease, long startMs) {
+  private void scheduleLease(Lease lease) {
+    lease.isScheduled = true;
+    expiries.schedule(lease, lease.expiryMs);
+  }
+
+  private void releaseLease(Lease lease, long nowMs) {
+    setRetired(lease, false);
+    detachLease(lease);
+    lease.isReleased = true;
+    if (lease.source.claims.claimableLease == lease) {
+      lease.source.claims.claimableLease = null;
+    }
+    leaseCount--;
+    writer.deleteRecord(ShardTable.Kind.LEASE, lease.id);
+    swarms.updateIndexes(lease.source, nowMs);
+  }
+
+  private static void attachLease(Lease lease) {
     Member viewer = lease.viewer;
     viewer.account.leases = Arrays.copyOf(viewer.account.leases, viewer.account.leases.length + 1);
     viewer.account.leases[viewer.account.leases.length - 1] = lease;
     lease.source.account.addLeaseCounts(1, 0);
-    leaseCount++;
-    renewLease(lease, startMs);
-    expiries.schedule(lease, lease.expiryMs);
   }
 
   /** Replaces the viewer's array, so a caller may be iterating over the old one. */
-  private void releaseLease(Lease lease, long nowMs) {
+  private static void detachLease(Lease lease) {
     Lease[] remaining = new Lease[lease.viewer.account.leases.length - 1];
     int remainingCount = 0;
     for (Lease other : lease.viewer.account.leases) {
@@ -187,14 +232,6 @@ public final class LeaseLedger {
       }
     }
     lease.viewer.account.leases = remainingCount == 0 ? LeaseAccount.NO_LEASES : remaining;
-    setRetired(lease, false);
-    lease.isReleased = true;
-    if (lease.source.claims.claimableLease == lease) {
-      lease.source.claims.claimableLease = null;
-    }
     lease.source.account.addLeaseCounts(-1, 0);
-    leaseCount--;
-    writer.deleteRecord(ShardTable.Kind.LEASE, lease.id);
-    swarms.updateIndexes(lease.source, nowMs);
   }
 }

@@ -4,6 +4,7 @@ import com.sowatch.core.index.ServerIndex;
 import com.sowatch.core.index.SwarmRegistry;
 import com.sowatch.core.lease.ClaimBroker;
 import com.sowatch.core.lease.EndpointLedger;
+import com.sowatch.core.lease.Lease;
 import com.sowatch.core.table.RecordWriter;
 import com.sowatch.core.table.RetentionEpoch;
 import com.sowatch.core.table.ShardTable;
@@ -15,6 +16,7 @@ import com.sowatch.protocol.Timing;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
@@ -37,13 +39,14 @@ public final class MemberRegistry {
   /** Bounds the record that each heartbeat of a peer rewrites. */
   private static final int MAX_PEER_RANGE_TOTAL = 8_192;
 
+  private static final Object[] NO_MEMBERS = {};
   private static final int MAX_EXPIRIES_PER_TICK = 1_000;
-  private static final int RECORD_PREFIX_BYTES = 17;
-  private static final int SERVER_FLAG = 1;
-  private static final int BANNED_FLAG = 2;
+  static final int RECORD_PREFIX_BYTES = 17;
+  static final int SERVER_FLAG = 1;
+  static final int BANNED_FLAG = 2;
 
   /** The epoch's number is in the high bits of the flags. */
-  private static final int EPOCH_SHIFT = Byte.SIZE - RetentionEpoch.NUMBER_BITS;
+  static final int EPOCH_SHIFT = Byte.SIZE - RetentionEpoch.NUMBER_BITS;
 
   private final Long2ObjectHashMap<Member> members;
   private final RecordWriter writer;
@@ -53,9 +56,16 @@ public final class MemberRegistry {
   private final RetentionEpoch epoch;
   private final EndpointLedger endpoints;
   private final LongHashSet silentOffenderIds = new LongHashSet();
+  private final long termStartMs;
+
+  /** Not typed, because a copy into a typed array would read every member. */
+  private Object[] inheritedMembers;
+
+  private int nextInheritedIndex;
 
   public MemberRegistry(
       ShardTable table,
+      LoggedMembers loggedMembers,
       RecordWriter writer,
       SwarmRegistry swarms,
       ServerIndex servers,
@@ -65,11 +75,11 @@ public final class MemberRegistry {
     this.writer = writer;
     this.swarms = swarms;
     this.servers = servers;
-    members = new Long2ObjectHashMap<>(2 * table.getRecordCount(ShardTable.Kind.LEASE), 0.65f);
+    members = loggedMembers.members;
     expiries = new ExpiryWheel<>(nowMs);
     epoch = new RetentionEpoch(table, writer, nowMs);
-    table.forEachRecord(
-        ShardTable.Kind.SOURCE, (peerId, value) -> loadSource(peerId, value, nowMs));
+    termStartMs = nowMs;
+    inheritedMembers = members.values().toArray();
     table.forEachRecord(
         ShardTable.Kind.SHARED_ENDPOINT,
         (peerId, value) -> endpoints.loadSource(getOrAddMember(peerId, nowMs), value.getLong()));
@@ -85,8 +95,34 @@ public final class MemberRegistry {
       member = new Member(peerId, lastExchangeMs);
       members.put(peerId, member);
       expiries.schedule(member, lastExchangeMs + TOMBSTONE_MS);
+    } else if (member.session.lastExchangeMs == Member.NEVER) {
+      inheritSession(member);
     }
     return member;
+  }
+
+  /** Returns the time of the member's last exchange, or the latest at which it can have been. */
+  public long getLastExchangeMs(Member member) {
+    if (member.session.lastExchangeMs == Member.NEVER) {
+      inheritSession(member);
+    }
+    return member.session.lastExchangeMs;
+  }
+
+  /**
+   * Schedules the expiry of some more inherited members, and passes each to {@code listener}. A
+   * pass over all of them at the start of the term would miss the cache for each, and delay it.
+   */
+  public void scheduleInheritedMembers(Consumer<Member> listener) {
+    int endIndex = Math.min(inheritedMembers.length, nextInheritedIndex + MAX_EXPIRIES_PER_TICK);
+    while (nextInheritedIndex < endIndex) {
+      var member = (Member) inheritedMembers[nextInheritedIndex++];
+      expiries.schedule(member, getLastExchangeMs(member) + TOMBSTONE_MS);
+      listener.accept(member);
+    }
+    if (nextInheritedIndex == inheritedMembers.length) {
+      inheritedMembers = NO_MEMBERS;
+    }
   }
 
   public int getMemberCount() {
@@ -141,7 +177,7 @@ public final class MemberRegistry {
 
   /** Call before acknowledging an exchange, or a later leader would overestimate the silence. */
   public void refreshRecordEpoch(Member member) {
-    if (!member.record.isRecordEpochOutdated) {
+    if (!member.record.hasRecord || member.record.epochNumber == epoch.getNumber()) {
       return;
     }
     if (member.isServer) {
@@ -284,31 +320,21 @@ public final class MemberRegistry {
   }
 
   private ByteBuffer writePrefix(Member source, ByteBuffer value) {
-    source.record.isRecordEpochOutdated = false;
+    source.record.epochNumber = (byte) epoch.getNumber();
     int flags = (source.isServer ? SERVER_FLAG : 0) | (source.record.isBanned ? BANNED_FLAG : 0);
     value.put((byte) (flags | (epoch.getNumber() << EPOCH_SHIFT)));
     return value.putLong(source.record.holdingsIncarnation).putLong(source.record.holdingsSequence);
   }
 
-  private void loadSource(long peerId, ByteBuffer value, long nowMs) {
-    int flags = Byte.toUnsignedInt(value.get());
-    int epochNumber = flags >> EPOCH_SHIFT;
-    Member source = getOrAddMember(peerId, nowMs - epoch.getMinSilenceMs(epochNumber));
-    source.record.isRecordEpochOutdated = epochNumber != epoch.getNumber();
-    source.isServer = (flags & SERVER_FLAG) != 0;
-    source.record.isBanned = (flags & BANNED_FLAG) != 0;
-    source.record.holdingsIncarnation = value.getLong();
-    source.record.holdingsSequence = value.getLong();
-    if (source.isServer) {
-      source.record.titles = TitleSet.decode(value);
-    } else {
-      source.record.ranges = new long[value.remaining() / Long.BYTES];
-      for (int i = 0; i < source.record.ranges.length; i++) {
-        source.record.ranges[i] = value.getLong();
-      }
+  private void inheritSession(Member member) {
+    Lease lease = member.account.findLatestLease();
+    member.session.lastExchangeMs = termStartMs;
+    member.session.hasIncarnation = member.record.hasRecord || lease != null;
+    if (member.record.hasRecord) {
+      member.session.lastExchangeMs -= epoch.getInheritedSilenceMs(member.record.epochNumber);
+      member.session.incarnation = member.record.holdingsIncarnation;
+    } else if (lease != null) {
+      member.session.incarnation = lease.viewerIncarnation;
     }
-    source.record.hasRecord = true;
-    source.session.hasIncarnation = true;
-    source.session.incarnation = source.record.holdingsIncarnation;
   }
 }

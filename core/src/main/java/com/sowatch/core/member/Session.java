@@ -11,6 +11,7 @@ public final class Session {
 
   /**
    * Until this leader has an exchange, the latest time at which an earlier one can have had one.
+   * {@link MemberRegistry#getLastExchangeMs} computes that on first use.
    */
   public long lastExchangeMs;
 

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 public final class SourceRecord {
   public boolean hasRecord;
 
-  /** Whether the record has the number of an earlier {@link RetentionEpoch}. */
-  boolean isRecordEpochOutdated;
+  /** The number of the {@link RetentionEpoch} in which the record was last written. */
+  byte epochNumber;
 
   public long holdingsIncarnation;
   long holdingsSequence;

@@ -1,9 +1,9 @@
 package com.sowatch.core.routing;
 
 import com.sowatch.protocol.Hashing;
-import org.jspecify.annotations.Nullable;
 import com.sowatch.protocol.TrackerDirectory;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which shard hosts each swarm. Safety never depends on it: any shard can host any swarm.
@@ -35,7 +35,8 @@ public record RoutingTable(
 
   /** Returns the shard of a title while it is not split. */
   public int findHomeShard(int titleId) {
-    return migration != null && Math.floorMod(Hashing.mixBits(titleId), 100) >= migration.movedPercent
+    return migration != null
+            && Math.floorMod(Hashing.mixBits(titleId), 100) >= migration.movedPercent
         ? migration.previousDirectory.findShard(titleId, 0)
         : directory.findShard(titleId, 0);
   }

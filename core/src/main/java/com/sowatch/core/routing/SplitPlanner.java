@@ -60,9 +60,7 @@ public final class SplitPlanner {
         if (size > sizeLimit && loads.size() > 1) {
           var whole =
               new TitleSplit(
-                  List.of(
-                      new TitleSplit.Partition(
-                          0, routing.findHomeShard(title.titleId()))));
+                  List.of(new TitleSplit.Partition(0, routing.findHomeShard(title.titleId()))));
           TitleSplit split =
               dividePartitions(
                   splits.getOrDefault(title.titleId(), whole),

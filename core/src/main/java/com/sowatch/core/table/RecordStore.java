@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records of one kind. Small values, which are nearly all, lie in consecutive cells of one
@@ -81,6 +82,16 @@ final class RecordStore {
       System.arraycopy(cells.array(), lastOffset, cells.array(), offset, CELL_BYTES);
       cellOffsetsByKey.put(cells.getLong(offset), offset);
     }
+  }
+
+  /** Returns a view of a value that is valid until the next change, or null. */
+  @Nullable ByteBuffer findValue(long key) {
+    int offset = (int) cellOffsetsByKey.get(key);
+    if (offset != ABSENT) {
+      return cells.slice(offset + VALUE_OFFSET, cells.get(offset + LENGTH_OFFSET));
+    }
+    byte[] value = largeValuesByKey.get(key);
+    return value == null ? null : ByteBuffer.wrap(value);
   }
 
   void forEachRecord(RecordConsumer consumer) {

@@ -21,6 +21,7 @@ public final class RetentionEpoch {
   private static final int LOG_INTERVAL_MS = 1_000;
 
   private final RecordWriter writer;
+  private final int inheritedDurationMs;
   private int number;
 
   /** The logged duration, at most {@link Timing#HOLDINGS_RETENTION_MS}. */
@@ -42,17 +43,21 @@ public final class RetentionEpoch {
       durationMs = 0;
       writeRecord();
     }
+    inheritedDurationMs = durationMs;
   }
 
   public int getNumber() {
     return number;
   }
 
-  /** Returns how long a source whose record has {@code recordNumber} has been silent at least. */
-  public int getMinSilenceMs(int recordNumber) {
+  /**
+   * Returns how long a source whose record has {@code recordNumber} had been silent, at least, at
+   * the term's start.
+   */
+  public int getInheritedSilenceMs(int recordNumber) {
     return switch ((number - recordNumber) & NUMBER_MASK) {
       case 0 -> 0;
-      case 1 -> durationMs;
+      case 1 -> inheritedDurationMs;
       default -> Timing.HOLDINGS_RETENTION_MS;
     };
   }

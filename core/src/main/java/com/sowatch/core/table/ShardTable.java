@@ -6,6 +6,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of a shard: opaque records by kind and key. Applying a batch decides nothing
@@ -39,7 +41,25 @@ public final class ShardTable {
     }
   }
 
+  /** Follows the table's changes. A {@code value} is valid only during the call. */
+  public interface Listener {
+    void onRecordStored(Kind kind, long key, ByteBuffer value);
+
+    void onRecordDeleted(Kind kind, long key, ByteBuffer value);
+  }
+
+  /** By code. */
+  private static final List<Kind> KINDS = List.of(Kind.values());
+
   private RecordStore[] storesByKind = createStores();
+  private @Nullable Listener listener;
+
+  /** Sets the only listener, and returns the previous one. {@link #restore} removes it. */
+  public @Nullable Listener replaceListener(@Nullable Listener newListener) {
+    Listener previous = listener;
+    listener = newListener;
+    return previous;
+  }
 
   /** Applies the records of one {@link Batch}. */
   public void apply(byte[] records) {
@@ -59,13 +79,23 @@ public final class ShardTable {
       long key = records.getLong();
       int length = records.getInt();
       if (length == DELETED) {
+        ByteBuffer value = listener == null ? null : store.findValue(key);
+        if (listener != null && value != null) {
+          listener.onRecordDeleted(KINDS.get(kind), key, value);
+        }
         store.removeValue(key);
-      } else if ((kind & PATCH_FLAG) == 0) {
+        continue;
+      }
+      if ((kind & PATCH_FLAG) == 0) {
         store.putValue(key, records, length);
       } else {
         for (int end = records.position() + length; records.position() < end; ) {
           store.patchValue(key, records.getInt(), records, records.getInt());
         }
+      }
+      if (listener != null) {
+        listener.onRecordStored(
+            KINDS.get(kind & ~PATCH_FLAG), key, Objects.requireNonNull(store.findValue(key)));
       }
     }
   }
@@ -110,6 +140,7 @@ public final class ShardTable {
 
   /** Replaces the table's content. */
   public void restore(byte[] snapshot) {
+    listener = null;
     storesByKind = createStores();
     apply(snapshot);
   }

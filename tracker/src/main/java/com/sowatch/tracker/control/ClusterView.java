@@ -74,7 +74,8 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
 
   /** Returns whether no replica or leadership is moving or due to move. */
   public boolean isBalanced() {
-    return layout.addition() == null && layout.groups().stream().noneMatch(Placement::isChanging)
+    return layout.addition() == null
+        && layout.groups().stream().noneMatch(Placement::isChanging)
         && new ReplicaPlanner(this, Set.of()).planLayout().equals(layout)
         && LeaderPlanner.planMoves(this).isEmpty();
   }

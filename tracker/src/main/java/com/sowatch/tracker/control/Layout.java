@@ -1,6 +1,5 @@
 package com.sowatch.tracker.control;
 
-import org.jspecify.annotations.Nullable;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.protocol.Endpoint;
@@ -18,6 +17,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The members of the cluster, and where its groups and split titles are.

@@ -1,10 +1,10 @@
 package com.sowatch.tracker.control;
 
-import com.sowatch.protocol.Limits;
 import com.sowatch.alto.Topology;
 import com.sowatch.core.routing.SplitPlanner;
 import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.TrackerDirectory;
 import java.time.Duration;
 import java.time.Instant;
@@ -38,7 +38,8 @@ public final class Operations {
   /** Raises the number of shards. The control leader then moves titles to the added ones. */
   public int setShardCount(int shardCount) throws InterruptedException {
     ClusterView view = control.collectView();
-    List<Integer> hostIds = view.layout().getMemberIds().stream().filter(view::isAvailable).toList();
+    List<Integer> hostIds =
+        view.layout().getMemberIds().stream().filter(view::isAvailable).toList();
     return control
         .getLayout()
         .updateValue(layout -> addShards(layout, shardCount, hostIds))

@@ -1,0 +1,62 @@
+package com.sowatch.core.member;
+
+import java.nio.ByteBuffer;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * The members that a table's records name, without any time. {@link MemberRegistry} takes them over
+ * when a term starts.
+ */
+public final class LoggedMembers {
+  final Long2ObjectHashMap<Member> members;
+
+  public LoggedMembers(int expectedCount) {
+    members = new Long2ObjectHashMap<>(2 * expectedCount, 0.65f);
+  }
+
+  public Member getOrAddMember(long peerId) {
+    Member member = members.get(peerId);
+    if (member == null) {
+      member = new Member(peerId, Member.NEVER);
+      members.put(peerId, member);
+    }
+    return member;
+  }
+
+  /** Forgets {@code member} unless a record still names it. */
+  public void removeIfUnused(Member member) {
+    if (!member.record.hasRecord
+        && member.account.leaseCount == 0
+        && member.account.leases.length == 0) {
+      members.remove(member.peerId);
+    }
+  }
+
+  /** Reads a record that {@link MemberRegistry} wrote. */
+  public void putSource(long peerId, ByteBuffer value) {
+    Member source = getOrAddMember(peerId);
+    SourceRecord record = source.record;
+    int flags = Byte.toUnsignedInt(value.get());
+    source.isServer = (flags & MemberRegistry.SERVER_FLAG) != 0;
+    record.hasRecord = true;
+    record.epochNumber = (byte) (flags >> MemberRegistry.EPOCH_SHIFT);
+    record.isBanned = (flags & MemberRegistry.BANNED_FLAG) != 0;
+    record.holdingsIncarnation = value.getLong();
+    record.holdingsSequence = value.getLong();
+    record.titles = source.isServer ? TitleSet.decode(value) : null;
+    int rangeCount = source.isServer ? 0 : value.remaining() / Long.BYTES;
+    if (rangeCount != record.ranges.length) {
+      record.ranges = new long[rangeCount];
+    }
+    for (int i = 0; i < rangeCount; i++) {
+      record.ranges[i] = value.getLong();
+    }
+  }
+
+  public void removeSource(long peerId) {
+    Member source = getOrAddMember(peerId);
+    putSource(peerId, ByteBuffer.allocate(MemberRegistry.RECORD_PREFIX_BYTES));
+    source.record.hasRecord = false;
+    removeIfUnused(source);
+  }
+}
