@@ -1,6 +1,7 @@
 package com.sowatch.source;
 
 import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.Limits;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A server's logic toward the trackers: it registers its titles and a budget with every shard, so
@@ -77,6 +79,11 @@ public final class ServerAgent implements TrackerClient.Delegate {
 
   public void setSlotCount(int slotCount, long nowMs) {
     client.setSlotCount(slotCount, nowMs);
+  }
+
+  /** Sets where viewers of the other address family connect. */
+  public void setAlternateEndpoint(@Nullable Endpoint endpoint) {
+    client.setAlternateEndpoint(endpoint);
   }
 
   public void setLoadPercent(int loadPercent) {

@@ -57,6 +57,7 @@ public final class TrackerClient {
   private long lastReplyMs = Long.MIN_VALUE;
   private long lastAnswerMs = Long.MIN_VALUE;
   private int loadPercent;
+  private @Nullable Endpoint alternateEndpoint;
   private boolean isSource;
   private boolean isServer;
 
@@ -149,6 +150,10 @@ public final class TrackerClient {
     allocator.setSlotCount(slotCount);
     isSource |= slotCount > 0;
     links.forEach(link -> link.requestExchange(nowMs));
+  }
+
+  void setAlternateEndpoint(@Nullable Endpoint endpoint) {
+    alternateEndpoint = endpoint;
   }
 
   public void setLoadPercent(int newLoadPercent) {
@@ -345,7 +350,8 @@ public final class TrackerClient {
         link.share.getLeaseLimit(),
         loadPercent,
         nowMs,
-        link.holdings.buildUpdate());
+        link.holdings.buildUpdate(),
+        alternateEndpoint);
   }
 
   private boolean removeIfClosed(TrackerLink link, boolean hasNothingToReport) {

@@ -1,6 +1,7 @@
 package com.sowatch.tracker.shard;
 
 import com.sowatch.core.Sender;
+import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.runtime.ClientTransport;
 import com.sowatch.core.runtime.ReceivedDatagram;
 import com.sowatch.core.runtime.Scheduler;
@@ -213,13 +214,22 @@ final class ServingThread
 
   /** Returns null for a recipient that is not answered with a datagram. */
   byte @Nullable [] sealReply(ClientSender recipient, Reply reply) {
-    if (!(recipient instanceof DatagramSender)) {
+    if (!(recipient instanceof DatagramSender sender)) {
       return null;
     }
-    ByteBuffer sealed = codec.sealReply(recipient.getPeerId(), recipient.getSessionKey(), reply);
+    ByteBuffer sealed = sealDatagram(sender, reply);
     byte[] datagram = new byte[sealed.remaining()];
     sealed.get(datagram);
     return datagram;
+  }
+
+  private ByteBuffer sealDatagram(DatagramSender recipient, Reply reply) {
+    RoutingTable routing = node.context.routing;
+    Reply addressed =
+        routing == null
+            ? reply
+            : routing.directory().selectFamily(reply, recipient.getOriginFamily());
+    return codec.sealReply(recipient.getPeerId(), recipient.getSessionKey(), addressed);
   }
 
   @Override
@@ -229,9 +239,7 @@ final class ServingThread
       case FutureSender sender -> sender.completeReply(reply);
       case DatagramSender sender -> {
         ByteBuffer datagram =
-            sealed == null
-                ? codec.sealReply(sender.getPeerId(), sender.getSessionKey(), reply)
-                : ByteBuffer.wrap(sealed);
+            sealed == null ? sealDatagram(sender, reply) : ByteBuffer.wrap(sealed);
         if (datagram.remaining() > Datagrams.MAX_AMPLIFICATION * sender.requestLength) {
           node.metrics.drops.incrementCount(DropCause.OVERSIZED);
         } else {

@@ -9,6 +9,7 @@ import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
@@ -71,7 +72,9 @@ class HttpsExchangeTest {
     long viewerId = 10;
     for (Node node : cluster.getNodes()) {
       try (TestClient peer = new TestClient(cluster.issueCredential(Role.VIEWER, node.id()))) {
-        peer.callLeader(cluster, Purpose.HEARTBEAT, TestClient.OFFER);
+        // Peers on one port would share its one slot.
+        var offer = new Offer(8_080 + node.id(), 1, 1, 0, 0, TestClient.OFFER.update());
+        peer.callLeader(cluster, Purpose.HEARTBEAT, offer);
         byte[] join = ExchangeJson.encodeExchange(createExchange(Purpose.JOIN, 1));
 
         var response =
