@@ -22,6 +22,16 @@ public record TitleRegistration(
     }
   }
 
+  public static TitleRegistration fromEntry(CatalogueEntry entry) {
+    Title title = entry.title();
+    return new TitleRegistration(
+        entry.name(),
+        entry.manifestDigest(),
+        title.byteCount(),
+        title.pieceBytes(),
+        title.pieceDurationMs());
+  }
+
   public static void checkName(String name) {
     if (name == null || !NAME.matcher(name).matches()) {
       throw new IllegalArgumentException(

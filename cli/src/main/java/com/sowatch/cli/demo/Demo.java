@@ -9,7 +9,7 @@ import com.sowatch.client.ViewerBuilder;
 import com.sowatch.lab.launcher.LocalCluster;
 import com.sowatch.lab.launcher.LocalDelivery;
 import com.sowatch.protocol.Title;
-import com.sowatch.server.Publisher;
+import com.sowatch.server.publishing.Publisher;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.IoThreads;
 import com.sowatch.source.runtime.MonotonicClock;

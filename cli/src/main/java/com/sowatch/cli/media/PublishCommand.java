@@ -6,31 +6,59 @@ import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Title;
-import com.sowatch.server.Publisher;
 import com.sowatch.server.media.TitleSource;
+import com.sowatch.server.publishing.PublishRequest;
+import com.sowatch.server.publishing.Publisher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.OptionalDouble;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** The command around {@link Publisher}. */
 @Command(
     name = "publish",
-    description = "Copy a title into a content directory, hash its pieces and register it.")
+    description = "Copy titles into a content directory, hash their pieces and register them.")
 public final class PublishCommand implements Callable<Integer> {
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
+
   @Parameters(
       paramLabel = "PATH",
+      arity = "0..*",
       description =
           "A video file, a directory of HLS or DASH output, or its master playlist or MPD.")
-  Path path = Path.of("");
+  List<Path> paths = new ArrayList<>();
+
+  @Option(
+      names = "--each",
+      paramLabel = "DIRECTORY",
+      description = "Publish each entry of DIRECTORY as a title, except hidden ones.")
+  List<Path> parentDirectories = new ArrayList<>();
+
+  @Option(
+      names = "--replace",
+      description = "Give a used name to the new content. Current viewers finish the old one.")
+  boolean replaces;
+
+  @Option(
+      names = "--keep-hours",
+      paramLabel = "N",
+      description = "How long a replaced title is kept for its viewers. Default: 24.")
+  @Nullable Integer keepHours;
 
   @Option(names = "--name", description = "The title's name. Default: the name of PATH.")
   @Nullable String name;
@@ -57,11 +85,19 @@ public final class PublishCommand implements Callable<Integer> {
   @Option(
       names = "--piece-bytes",
       paramLabel = "N",
-      description = "The length of a piece. Default: ${DEFAULT-VALUE}.")
-  int pieceBytes = Title.DEFAULT_PIECE_BYTES;
+      description = "The length of a piece. Default: " + Title.DEFAULT_PIECE_BYTES + ".")
+  @Nullable Integer pieceBytes;
 
   @Mixin final AdminOptions admin = new AdminOptions();
   @Mixin final OutputOptions output = new OutputOptions();
+
+  @SuppressWarnings("NullAway.Init") // Set by picocli.
+  @Spec
+  CommandSpec spec;
+
+  private final List<Publisher.Result> results = new ArrayList<>();
+  private long byteCount;
+  private long progressNs = System.nanoTime();
 
   @Override
   public Integer call() throws IOException {
@@ -69,31 +105,93 @@ public final class PublishCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "pass --content-directory or set SOWATCH_CONTENT_DIRECTORY");
     }
-    Arguments.checkRange("--piece-bytes", pieceBytes, 1, Title.MAX_PIECE_BYTES);
-    OptionalDouble bitsPerSecond = computeBitsPerSecond();
-    String titleName =
-        Objects.requireNonNullElse(
-            name, String.valueOf(path.toAbsolutePath().normalize().getFileName()));
+    if (keepHours != null && !replaces) {
+      throw new IllegalArgumentException("--keep-hours applies only with --replace");
+    }
+    int hourCount = Objects.requireNonNullElse(keepHours, 24);
+    Arguments.checkRange("--keep-hours", hourCount, 0, 366 * 24);
+    List<PublishRequest> requests = createRequests();
     try (AdminClient client = admin.createClient()) {
-      CatalogueEntry entry =
-          Publisher.publishPath(
-              client, path, contentDirectory, titleName, pieceBytes, bitsPerSecond);
-      Title title = entry.title();
+      new Publisher(client, contentDirectory, replaces ? Duration.ofHours(hourCount) : null)
+          .publishTitles(requests, result -> recordResult(result, requests.size()));
+    }
+    if (paths.size() == 1 && parentDirectories.isEmpty()) {
+      printEntry(results.getFirst().entry());
+    } else {
       output.printResult(
-          entry,
+          results.stream().map(Publisher.Result::entry).toList(),
           String.format(
               Locale.ROOT,
-              "Published '%s' as title %d: %,d bytes in %,d pieces, paced at %.2f Mbit/s.",
-              entry.name(),
-              title.id(),
-              title.byteCount(),
-              title.getPieceCount(),
-              title.pieceBytes() * 0.008 / title.pieceDurationMs()));
+              "Published %,d titles of %,d bytes in all; %,d of them were complete already.",
+              results.size(),
+              byteCount,
+              results.stream().filter(result -> !result.isCopied()).count()));
     }
     return 0;
   }
 
-  private OptionalDouble computeBitsPerSecond() throws IOException {
+  private List<PublishRequest> createRequests() throws IOException {
+    List<Path> allPaths = new ArrayList<>(paths);
+    for (Path directory : parentDirectories) {
+      try (Stream<Path> entries = Files.list(directory)) {
+        entries.filter(path -> !getName(path).startsWith(".")).sorted().forEach(allPaths::add);
+      }
+    }
+    if (allPaths.isEmpty()) {
+      throw new IllegalArgumentException(
+          "pass a PATH, or --each with a directory that has entries");
+    }
+    if (allPaths.size() > 1 && (name != null || durationSeconds != null)) {
+      throw new IllegalArgumentException("--name and --duration apply to a single title");
+    }
+    OptionalInt length = pieceBytes == null ? OptionalInt.empty() : OptionalInt.of(pieceBytes);
+    Arguments.checkRange("--piece-bytes", length.orElse(1), 1, Title.MAX_PIECE_BYTES);
+    List<PublishRequest> requests = new ArrayList<>();
+    for (Path path : allPaths) {
+      requests.add(
+          new PublishRequest(
+              path, name == null ? getName(path) : name, length, computeBitsPerSecond(path)));
+    }
+    return requests;
+  }
+
+  private static String getName(Path path) {
+    return String.valueOf(path.toAbsolutePath().normalize().getFileName());
+  }
+
+  private void recordResult(Publisher.Result result, int totalCount) {
+    results.add(result);
+    byteCount += result.entry().title().byteCount();
+    if (System.nanoTime() - progressNs >= PROGRESS_INTERVAL.toNanos()
+        && results.size() < totalCount) {
+      progressNs = System.nanoTime();
+      spec.commandLine()
+          .getErr()
+          .println(
+              String.format(
+                  Locale.ROOT,
+                  "%,d of %,d titles, %,d MB",
+                  results.size(),
+                  totalCount,
+                  byteCount / 1_000_000));
+    }
+  }
+
+  private void printEntry(CatalogueEntry entry) {
+    Title title = entry.title();
+    output.printResult(
+        entry,
+        String.format(
+            Locale.ROOT,
+            "Published '%s' as title %d: %,d bytes in %,d pieces, paced at %.2f Mbit/s.",
+            entry.name(),
+            title.id(),
+            title.byteCount(),
+            title.getPieceCount(),
+            title.pieceBytes() * 0.008 / title.pieceDurationMs()));
+  }
+
+  private OptionalDouble computeBitsPerSecond(Path path) throws IOException {
     if (megabitsPerSecond != null && durationSeconds != null) {
       throw new IllegalArgumentException("pass --bitrate or --duration, not both");
     }

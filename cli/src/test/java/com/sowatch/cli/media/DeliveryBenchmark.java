@@ -13,7 +13,7 @@ import com.sowatch.lab.launcher.LocalDelivery;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.TitleDescriptor;
-import com.sowatch.server.Publisher;
+import com.sowatch.server.publishing.Publisher;
 import com.sowatch.source.http.PieceProtocol;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.IoThreads;

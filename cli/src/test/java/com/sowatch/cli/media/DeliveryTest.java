@@ -25,10 +25,10 @@ import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.SessionKey;
 import com.sowatch.protocol.content.CredentialGrant;
 import com.sowatch.server.ContentServer;
-import com.sowatch.server.Publisher;
 import com.sowatch.server.ServerConfig;
 import com.sowatch.server.account.AccountConfig;
 import com.sowatch.server.account.AccountService;
+import com.sowatch.server.publishing.Publisher;
 import com.sowatch.tracker.map.MapClient;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -169,6 +169,12 @@ class DeliveryTest {
       assertThat(publishFile(Files.writeString(file, other)))
           .contains("already published with other content");
     }
+    Files.writeString(file, "first");
+    assertThat(publishFile(file, "--bitrate=5")).isEqualTo(expected);
+    assertThat(publishFile(file, "--bitrate=9"))
+        .contains("published with a bitrate of 5.00 Mbit/s");
+    assertThat(publishFile(file, "--piece-bytes=2"))
+        .contains("published with pieces of 2000000 bytes");
     assertThat(publishFile(file, "--bitrate=0")).contains("--bitrate gives 0.0 Mbit/s");
     for (String name : List.of("", "forged\nlog line", "undecodable \uFFFD")) {
       assertThat(publishFile(file, "--name=" + name)).contains("name must have");
@@ -176,7 +182,7 @@ class DeliveryTest {
     assertThat(publishFile(Files.writeString(file, ""))).contains("at least one byte");
     assertThat(publishFile(stateDirectory.resolve("missing"))).contains("no such file");
     assertThat(delivery.getContentDirectory().toFile().list())
-        .allMatch(name -> name.endsWith(".title"));
+        .allMatch(name -> name.endsWith(".title") || name.startsWith(".catalogue-"));
   }
 
   @Test

@@ -68,8 +68,9 @@ class ControlFailureTest {
     assertThat(runner.runCommand("node", "recover", 1, 2, "--accept-data-loss"))
         .contains("[shard-0, shard-1, control]");
 
-    assertThat(cluster.getAdminClient().registerTitle(createRegistration("next")).title().id())
-        .isEqualTo(11);
+    // A recovery may have lost titles, so at least a sixteenth of the free ids is skipped.
+    int nextId = cluster.getAdminClient().registerTitle(createRegistration("next")).title().id();
+    assertThat(nextId).isBetween(65_000, 132_000);
     cluster.addTracker();
     ClusterStatus status =
         cluster.waitForStatus(
@@ -82,7 +83,7 @@ class ControlFailureTest {
 
     restoreFromBackup(List.of(3, 4, 5));
     assertThat(cluster.getAdminClient().registerTitle(createRegistration("last")).title().id())
-        .isEqualTo(12);
+        .isBetween(nextId + 57_000, nextId + 124_000);
   }
 
   /** Loses every disk, of a cluster whose groups have left their founders. */

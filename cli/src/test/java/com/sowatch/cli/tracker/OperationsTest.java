@@ -13,7 +13,7 @@ import com.sowatch.lab.diagnostics.Outcome;
 import com.sowatch.lab.launcher.LocalCluster;
 import com.sowatch.lab.launcher.LocalDelivery;
 import com.sowatch.lab.launcher.LocalTracker;
-import com.sowatch.server.Publisher;
+import com.sowatch.server.publishing.Publisher;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -11,7 +11,7 @@ import com.sowatch.client.ViewerListener.TransferReport;
 import com.sowatch.lab.launcher.LocalCluster;
 import com.sowatch.lab.launcher.LocalDelivery;
 import com.sowatch.protocol.Timing;
-import com.sowatch.server.Publisher;
+import com.sowatch.server.publishing.Publisher;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;

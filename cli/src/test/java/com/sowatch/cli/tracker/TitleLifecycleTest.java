@@ -39,6 +39,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
@@ -116,8 +117,8 @@ class TitleLifecycleTest {
     account.fetchDescriptor("other", credential);
 
     single.runner.runCommand("policy", "withdraw-title", "film");
-    // Longer than a poll's interval. A request would itself empty the cache of locations.
-    Thread.sleep(Duration.ofSeconds(10));
+    // The service polls every 5 s. A request would itself empty its cache of locations.
+    Thread.sleep(Duration.ofSeconds(8));
     single.stopTracker();
 
     assertThatThrownBy(() -> account.fetchDescriptor("film", credential))
@@ -238,6 +239,64 @@ class TitleLifecycleTest {
 
     origin.close();
     assertThat(readTitle(startViewer().openTitle("film 1"))).isEqualTo(createContent(2));
+  }
+
+  @Test
+  void viewerFinishesAReplacedTitleWhileNewViewersGetTheNewOne() throws Exception {
+    startServer(1, "[]");
+    publishTitle("film", 1);
+    TitleDescriptor first = account.fetchDescriptor("film", credential);
+    OpenTitle playing = startViewer().openTitle("film");
+
+    publishTitle("film", 2, "--replace");
+    publishTitle("film", 2, "--replace");
+    awaitCondition().until(() -> account.fetchDescriptor("film", credential).title().id() == 1);
+    assertThat(readTitle(startViewer().openTitle("film"))).isEqualTo(createContent(2));
+    assertThat(account.renewDescriptor(first, credential).title()).isEqualTo(first.title());
+    assertThat(readTitle(playing)).isEqualTo(createContent(1));
+
+    single.runner.runCommand("policy", "withdraw-title", "film");
+    publishTitle("film", 3, "--replace", "--keep-hours=0");
+    awaitCondition().until(() -> Files.notExists(directory.resolve("content-1/1.title")));
+    assertThat(single.client.listTitleRecords())
+        .extracting(TitleRecord::state)
+        .containsExactly(
+            TitleRecord.State.WITHDRAWN, TitleRecord.State.DELETED, TitleRecord.State.WITHDRAWN);
+    awaitCondition().until(() -> !playing.isOpen());
+  }
+
+  @Test
+  void manyTitlesPublishInOneRunThatResumes() throws Exception {
+    Path videos = Files.createDirectory(directory.resolve("videos"));
+    for (int i = 0; i < 600; i++) {
+      Files.writeString(videos.resolve("%03d".formatted(i)), "video " + i);
+    }
+    Files.createFile(videos.resolve(".DS_Store"));
+    Path content = directory.resolve("content-1");
+    Object[] command = {"publish", "--each", videos, "--content-directory", content};
+
+    Path empty = Files.createFile(videos.resolve("empty"));
+    assertThat(single.runner.tryCommand(command).errors()).contains(empty + " is not");
+    assertThat(single.client.listTitles()).isEmpty();
+    Files.delete(empty);
+    assertThat(single.runner.runCommand(command)).contains("600 titles", "; 0 of them");
+
+    // As after a kill: a registered title has no file, and the run's files are left.
+    Files.delete(content.resolve("7.title"));
+    String runId = UUID.randomUUID().toString();
+    Files.writeString(content.resolve(runId + ".staging-lock"), "1");
+    Files.createFile(content.resolve(runId + "1.staging"));
+    Files.writeString(videos.resolve("600"), "video 600");
+    assertThat(single.runner.runCommand(command)).contains("601 titles", "; 599 of them");
+    assertThat(content.toFile().list((_, name) -> !name.startsWith("."))).hasSize(601);
+    assertThat(single.client.listTitles())
+        .allMatch(entry -> entry.title().id() == Integer.parseInt(entry.name()));
+
+    Files.writeString(videos.resolve("005"), "other 5");
+    assertThat(single.runner.tryCommand(command).errors())
+        .contains("'005' is already published with other content");
+    startServer(1, "[]");
+    assertThat(readTitle(startViewer().openTitle("007"))).asString().isEqualTo("video 7");
   }
 
   private static ConditionFactory awaitCondition() {

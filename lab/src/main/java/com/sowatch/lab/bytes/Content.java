@@ -9,7 +9,7 @@ import com.sowatch.lab.workload.Session;
 import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.Manifest;
-import com.sowatch.server.Publisher;
+import com.sowatch.server.publishing.Publisher;
 import com.sowatch.source.storage.FileIo;
 import com.sowatch.source.storage.StoredPiece;
 import java.io.IOException;

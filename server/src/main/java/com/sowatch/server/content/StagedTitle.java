@@ -3,18 +3,20 @@ package com.sowatch.server.content;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sowatch.protocol.FileMoves;
+import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.server.media.TitleSource;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A title that has been copied into a content directory and hashed, but that servers do not see
- * until {@link #commit} gives it its id. Closing it without a commit leaves nothing behind.
+ * until {@link #commitUnsynced} gives it its id. Closing it without a commit leaves nothing behind.
  */
 public final class StagedTitle implements AutoCloseable {
   private final Path contentDirectory;
@@ -27,11 +29,13 @@ public final class StagedTitle implements AutoCloseable {
     this.manifest = manifest;
   }
 
-  /** Copies and hashes {@code source} in one pass. */
-  public static StagedTitle stageTitle(TitleSource source, Path contentDirectory)
+  /**
+   * Copies and hashes {@code source} in one pass, to a file whose name starts with {@code prefix}.
+   */
+  public static StagedTitle stageTitle(TitleSource source, Path contentDirectory, String prefix)
       throws IOException {
     Files.createDirectories(contentDirectory);
-    Path stagingPath = contentDirectory.resolve(UUID.randomUUID() + ".staging");
+    Path stagingPath = contentDirectory.resolve(prefix + UUID.randomUUID() + ".staging");
     stagingPath.toFile().deleteOnExit();
     try (FileChannel output = FileChannel.open(stagingPath, CREATE_NEW, WRITE)) {
       Manifest manifest = PieceCopier.copyPieces(source, output);
@@ -43,21 +47,30 @@ public final class StagedTitle implements AutoCloseable {
     }
   }
 
+  /** Returns whether {@code contentDirectory} has a sealed file with the entry's content. */
+  public static boolean isCommitted(Path contentDirectory, CatalogueEntry entry) {
+    return entry
+        .manifestDigest()
+        .equals(findSealedDigest(TitleFile.resolvePath(contentDirectory, entry.title().id())));
+  }
+
   public Manifest getManifest() {
     return manifest;
   }
 
   /**
    * Atomically makes this the directory's copy of the title. It replaces an earlier copy of the
-   * same content, which repairs a damaged one, but never other content that is intact.
+   * same content, which repairs a damaged one, but never other content that is intact. The caller
+   * then syncs the directory.
    */
-  public void commit(int titleId) throws IOException {
+  public void commitUnsynced(int titleId) throws IOException {
     Path target = TitleFile.resolvePath(contentDirectory, titleId);
-    if (hasOtherContent(target)) {
+    String digest = findSealedDigest(target);
+    if (digest != null && !digest.equals(manifest.getDigest())) {
       throw new IOException(
           target + " holds other content; the content directory belongs to another cluster");
     }
-    FileMoves.moveDurably(stagingPath, target);
+    Files.move(stagingPath, target, StandardCopyOption.ATOMIC_MOVE);
   }
 
   @Override
@@ -65,13 +78,12 @@ public final class StagedTitle implements AutoCloseable {
     Files.deleteIfExists(stagingPath);
   }
 
-  private boolean hasOtherContent(Path target) {
+  private static @Nullable String findSealedDigest(Path target) {
     try {
       TitleFile existing = TitleFile.readHeader(target);
-      return existing.isSealed()
-          && !existing.readManifest().getDigest().equals(manifest.getDigest());
+      return existing.isSealed() ? existing.readManifest().getDigest() : null;
     } catch (IOException missingOrDamaged) {
-      return false;
+      return null;
     }
   }
 }

@@ -146,8 +146,9 @@ class ContentDirectoryTest {
   void scanAndUploadsLoadNoManifest() throws IOException {
     int pieceCount = 100_000;
     Path input = Files.write(temporaryDirectory.resolve("input"), new byte[pieceCount]);
-    try (StagedTitle staged = StagedTitle.stageTitle(TitleSource.readPath(input, 1), directory)) {
-      staged.commit(0);
+    try (StagedTitle staged =
+        StagedTitle.stageTitle(TitleSource.readPath(input, 1), directory, "")) {
+      staged.commitUnsynced(0);
     }
     for (int titleId = 1; titleId < 100; titleId++) {
       Files.createLink(directory.resolve(titleId + ".title"), directory.resolve("0.title"));
@@ -189,8 +190,8 @@ class ContentDirectoryTest {
     new Random(byteCount).nextBytes(bytes);
     Path input = Files.write(temporaryDirectory.resolve("input"), bytes);
     try (StagedTitle staged =
-        StagedTitle.stageTitle(TitleSource.readPath(input, PIECE_BYTES), directory)) {
-      staged.commit(3);
+        StagedTitle.stageTitle(TitleSource.readPath(input, PIECE_BYTES), directory, "")) {
+      staged.commitUnsynced(3);
     }
     content.scanFiles();
     return bytes;

@@ -242,8 +242,8 @@ class TitleSourceTest {
   private FileIndex publishDirectory() throws IOException {
     Path contentDirectory = parent.resolve("content");
     try (var staged =
-        StagedTitle.stageTitle(TitleSource.readPath(root, PIECE_BYTES), contentDirectory)) {
-      staged.commit(0);
+        StagedTitle.stageTitle(TitleSource.readPath(root, PIECE_BYTES), contentDirectory, "")) {
+      staged.commitUnsynced(0);
     }
     var content = new ContentDirectory(contentDirectory, Runnable::run);
     content.scanFiles();

@@ -1,0 +1,64 @@
+package com.sowatch.server.publishing;
+
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Title;
+import com.sowatch.server.media.TitleSource;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One title to publish. An empty setting keeps the value of the name's earlier title.
+ *
+ * @param path as for {@link TitleSource#readPath}
+ * @param bitsPerSecond empty to take it from the playlists or the file
+ */
+public record PublishRequest(
+    Path path, String name, OptionalInt pieceBytes, OptionalDouble bitsPerSecond) {
+  static final int MAX_PIECE_DURATION_MS = 3_600_000;
+
+  TitleSource readSource(@Nullable CatalogueEntry existing) throws IOException {
+    int inheritedBytes =
+        existing == null ? Title.DEFAULT_PIECE_BYTES : existing.title().pieceBytes();
+    return TitleSource.readPath(path, pieceBytes.orElse(inheritedBytes));
+  }
+
+  /** Returns the duration of one piece at {@link #bitsPerSecond}, if that is given. */
+  OptionalInt findPieceDurationMs(TitleSource source) {
+    if (bitsPerSecond.isEmpty()) {
+      return OptionalInt.empty();
+    }
+    long durationMs =
+        Math.round(source.layout().pieceBytes() * 8_000.0 / bitsPerSecond.getAsDouble());
+    Arguments.checkRange("the duration of one piece in ms", durationMs, 1, MAX_PIECE_DURATION_MS);
+    return OptionalInt.of((int) durationMs);
+  }
+
+  /** Returns how the existing title differs, as far as that shows without hashing; or null. */
+  @Nullable String findDifference(TitleSource source, Title existing) {
+    if (source.layout().pieceBytes() != existing.pieceBytes()) {
+      return "pieces of " + existing.pieceBytes() + " bytes";
+    }
+    if (source.layout().byteCount() != existing.byteCount()) {
+      return "other content";
+    }
+    if (findPieceDurationMs(source).orElse(existing.pieceDurationMs())
+        != existing.pieceDurationMs()) {
+      return String.format(
+          Locale.ROOT,
+          "a bitrate of %.2f Mbit/s",
+          existing.pieceBytes() * 0.008 / existing.pieceDurationMs());
+    }
+    return null;
+  }
+
+  IOException describeConflict(String difference) {
+    return new IOException(
+        "the name '%s' is already published with %s; pass --replace, or choose another name"
+            .formatted(name, difference));
+  }
+}

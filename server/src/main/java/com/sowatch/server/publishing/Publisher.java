@@ -1,0 +1,308 @@
+package com.sowatch.server.publishing;
+
+import com.google.common.base.Throwables;
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.RegistrationBatch;
+import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleRegistration;
+import com.sowatch.http.HttpError;
+import com.sowatch.protocol.FileMoves;
+import com.sowatch.protocol.content.Manifest;
+import com.sowatch.server.content.StagedTitle;
+import com.sowatch.server.media.TitleSource;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.Queue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Publishes titles: copies and hashes each, registers them in batches, then makes them visible to
+ * servers. Repeating a run is harmless, and completes one that was interrupted.
+ */
+public final class Publisher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Publisher.class);
+  private static final double DEFAULT_BITS_PER_SECOND = 5e6;
+
+  /** Small titles wait for the disk's syncs, which a file system merges. */
+  private static final int THREAD_COUNT = 32;
+
+  /** A title counts as one thread for each of these, so that at most two large ones are read. */
+  private static final long BYTES_PER_THREAD = 8 << 20;
+
+  /** An interruption loses at most about this much work, and the titles that are being copied. */
+  private static final long MAX_BATCH_NS = Duration.ofSeconds(1).toNanos();
+
+  /** {@code isCopied} is false for a title that an earlier run has completed. */
+  public record Result(CatalogueEntry entry, boolean isCopied) {}
+
+  /** {@code staged} is null if the content directory has the title. */
+  private record Prepared(
+      PublishRequest request,
+      TitleRegistration registration,
+      @Nullable StagedTitle staged,
+      String digestLine) {}
+
+  private final AdminClient admin;
+  private final Path contentDirectory;
+  private final @Nullable Duration replacedRetention;
+  private final Map<String, CatalogueEntry> entriesByName = new HashMap<>();
+  private final Semaphore diskPermits = new Semaphore(THREAD_COUNT, true);
+  private final AtomicBoolean hasWarned = new AtomicBoolean();
+  private @Nullable SourceDigests digests;
+
+  /**
+   * Creates a publisher for one run.
+   *
+   * @param replacedRetention if set, a request that differs from its name's title replaces that,
+   *     which its viewers may go on watching for this long
+   */
+  public Publisher(AdminClient admin, Path contentDirectory, @Nullable Duration replacedRetention) {
+    this.admin = admin;
+    this.contentDirectory = contentDirectory;
+    this.replacedRetention = replacedRetention;
+  }
+
+  /** Publishes one file whose bitrate is known. */
+  public static CatalogueEntry publishFile(
+      AdminClient admin,
+      Path file,
+      Path contentDirectory,
+      String name,
+      int pieceBytes,
+      double bitsPerSecond)
+      throws IOException {
+    var request =
+        new PublishRequest(
+            file, name, OptionalInt.of(pieceBytes), OptionalDouble.of(bitsPerSecond));
+    List<Result> results = new ArrayList<>();
+    new Publisher(admin, contentDirectory, null).publishTitles(List.of(request), results::add);
+    return results.getFirst().entry();
+  }
+
+  /**
+   * Passes each title to {@code listener} once it is durable, in the order of {@code requests}.
+   * What can be refused without hashing is refused before any change. A single title is always
+   * copied, which repairs damage that no server has noticed.
+   */
+  public void publishTitles(List<PublishRequest> requests, Consumer<Result> listener)
+      throws IOException {
+    checkRequests(requests);
+    digests = requests.size() > 1 ? new SourceDigests(contentDirectory) : null;
+    try (var lock = new StagingLock(contentDirectory);
+        ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
+      try {
+        runPipeline(requests, lock.getRunId(), executor, listener);
+      } finally {
+        executor.shutdownNow();
+      }
+    }
+  }
+
+  private void checkRequests(List<PublishRequest> requests) throws IOException {
+    Map<String, Path> pathsByName = new HashMap<>();
+    for (PublishRequest request : requests) {
+      try {
+        TitleRegistration.checkName(request.name());
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(request.path() + ": " + e.getMessage(), e);
+      }
+      Path other = pathsByName.put(request.name(), request.path());
+      if (other != null) {
+        throw new IllegalArgumentException(
+            "%s and %s have the same name".formatted(other, request.path()));
+      }
+    }
+    fetchEntries(requests).forEach(entry -> entriesByName.put(entry.name(), entry));
+    for (PublishRequest request : requests) {
+      CatalogueEntry existing = entriesByName.get(request.name());
+      TitleSource source = request.readSource(existing);
+      var _ = request.findPieceDurationMs(source);
+      String difference =
+          existing == null ? null : request.findDifference(source, existing.title());
+      if (difference != null && replacedRetention == null) {
+        throw request.describeConflict(difference);
+      }
+    }
+  }
+
+  private List<CatalogueEntry> fetchEntries(List<PublishRequest> requests) throws IOException {
+    try {
+      return requests.size() == 1
+          ? List.of(admin.getTitle(requests.getFirst().name()))
+          : admin.listTitles();
+    } catch (HttpError e) {
+      if (e.getStatus() == 404) {
+        return List.of();
+      }
+      throw e;
+    }
+  }
+
+  /** Copies up to one batch ahead of the registrations. */
+  private void runPipeline(
+      List<PublishRequest> requests,
+      String runId,
+      ExecutorService executor,
+      Consumer<Result> listener)
+      throws IOException {
+    Queue<Future<Prepared>> futures = new ArrayDeque<>();
+    List<Prepared> batch = new ArrayList<>();
+    long batchStartNs = System.nanoTime();
+    for (int index = 0; index < requests.size(); index++) {
+      while (futures.size() < Math.min(requests.size() - index, SignedTitleRecord.MAX_BATCH_SIZE)) {
+        PublishRequest request = requests.get(index + futures.size());
+        futures.add(executor.submit(() -> prepareTitle(request, runId)));
+      }
+      batch.add(awaitTitle(futures.remove()));
+      if (batch.size() == SignedTitleRecord.MAX_BATCH_SIZE
+          || index + 1 == requests.size()
+          || System.nanoTime() - batchStartNs >= MAX_BATCH_NS) {
+        commitBatch(batch).forEach(listener);
+        batch.clear();
+        batchStartNs = System.nanoTime();
+      }
+    }
+  }
+
+  private Prepared prepareTitle(PublishRequest request, String runId)
+      throws IOException, InterruptedException {
+    CatalogueEntry existing = entriesByName.get(request.name());
+    TitleSource source = request.readSource(existing);
+    CatalogueEntry similar =
+        existing != null && request.findDifference(source, existing.title()) == null
+            ? existing
+            : null;
+    if (similar != null && digests != null) {
+      String line = SourceDigests.formatLine(source, similar.manifestDigest());
+      if (digests.containsLine(line) && StagedTitle.isCommitted(contentDirectory, similar)) {
+        return new Prepared(request, TitleRegistration.fromEntry(similar), null, line);
+      }
+    }
+    StagedTitle staged = stageTitle(source, runId);
+    Manifest manifest = staged.getManifest();
+    int durationMs =
+        similar != null && similar.manifestDigest().equals(manifest.getDigest())
+            ? similar.title().pieceDurationMs()
+            : computePieceDurationMs(request, source);
+    var registration =
+        new TitleRegistration(
+            request.name(),
+            manifest.getDigest(),
+            manifest.getByteCount(),
+            manifest.getPieceBytes(),
+            durationMs);
+    return new Prepared(
+        request, registration, staged, SourceDigests.formatLine(source, manifest.getDigest()));
+  }
+
+  private StagedTitle stageTitle(TitleSource source, String runId)
+      throws IOException, InterruptedException {
+    int permitCount =
+        Math.clamp(source.layout().byteCount() / BYTES_PER_THREAD, 1, THREAD_COUNT / 2);
+    diskPermits.acquire(permitCount);
+    try {
+      return StagedTitle.stageTitle(source, contentDirectory, runId);
+    } finally {
+      diskPermits.release(permitCount);
+    }
+  }
+
+  private List<Result> commitBatch(List<Prepared> batch) throws IOException {
+    Map<String, CatalogueEntry> registered = registerTitles(batch);
+    List<Result> results = new ArrayList<>();
+    for (Prepared title : batch) {
+      String name = title.request.name();
+      CatalogueEntry entry =
+          Objects.requireNonNull(registered.getOrDefault(name, entriesByName.get(name)));
+      if (!TitleRegistration.fromEntry(entry).equals(title.registration)) {
+        throw title.request.describeConflict("other content");
+      }
+      if (title.staged != null) {
+        title.staged.commitUnsynced(entry.title().id());
+      }
+      results.add(new Result(entry, title.staged != null));
+    }
+    FileMoves.syncDirectory(contentDirectory);
+    if (digests != null) {
+      digests.appendLines(
+          batch.stream().filter(title -> title.staged != null).map(Prepared::digestLine).toList());
+    }
+    return results;
+  }
+
+  /** Titles that are registered already need no operator's credential. */
+  private Map<String, CatalogueEntry> registerTitles(List<Prepared> batch) throws IOException {
+    List<TitleRegistration> registrations = new ArrayList<>();
+    for (Prepared title : batch) {
+      CatalogueEntry existing = entriesByName.get(title.request.name());
+      if (existing == null || !TitleRegistration.fromEntry(existing).equals(title.registration)) {
+        if (existing != null && replacedRetention == null) {
+          throw title.request.describeConflict("other content");
+        }
+        registrations.add(title.registration);
+      }
+    }
+    Map<String, CatalogueEntry> entries = new HashMap<>();
+    if (!registrations.isEmpty()) {
+      Integer seconds = replacedRetention == null ? null : (int) replacedRetention.toSeconds();
+      admin
+          .registerTitles(new RegistrationBatch(registrations, seconds))
+          .forEach(entry -> entries.put(entry.name(), entry));
+    }
+    return entries;
+  }
+
+  private int computePieceDurationMs(PublishRequest request, TitleSource source)
+      throws IOException {
+    OptionalInt givenMs = request.findPieceDurationMs(source);
+    if (givenMs.isPresent()) {
+      return givenMs.getAsInt();
+    }
+    OptionalDouble bitsPerSecond = source.findBitsPerSecond();
+    if (bitsPerSecond.isEmpty()
+        && source.layout().getPieceCount() > 1
+        && !hasWarned.getAndSet(true)) {
+      LOGGER.warn(
+          "The duration of {} is unknown, so 5 Mbit/s is assumed for it and for any like it. Pass"
+              + " --duration or --bitrate; formats other than MP4 are read only if ffprobe is"
+              + " installed.",
+          request.path());
+    }
+    double pieceMillibits = source.layout().pieceBytes() * 8_000.0;
+    long durationMs = Math.round(pieceMillibits / bitsPerSecond.orElse(DEFAULT_BITS_PER_SECOND));
+    return Math.clamp(durationMs, 1, PublishRequest.MAX_PIECE_DURATION_MS);
+  }
+
+  private static Prepared awaitTitle(Future<Prepared> future) throws IOException {
+    try {
+      return future.get();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while publishing");
+    } catch (ExecutionException e) {
+      Throwables.throwIfInstanceOf(Objects.requireNonNull(e.getCause()), IOException.class);
+      Throwables.throwIfUnchecked(e.getCause());
+      throw new IOException(e.getCause());
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Turns files into registered titles in a content directory. */
+package com.sowatch.server.publishing;
