@@ -17,6 +17,8 @@
     <!-- Applications embed this module. -->
     <maven.compiler.release>17</maven.compiler.release>
     <maven.compiler.testRelease>25</maven.compiler.testRelease>
+    <!-- Applications pass no JVM options, so the tests get none. -->
+    <sowatch.jvm.options/>
   </properties>
 
   <dependencies>

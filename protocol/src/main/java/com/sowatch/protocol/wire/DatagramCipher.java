@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * AES-128-GCM over one reused plaintext buffer. A datagram is a header, a nonce, the ciphertext and
@@ -17,7 +16,7 @@ final class DatagramCipher {
   static final int OVERHEAD_BYTES = AesGcm.NONCE_BYTES + AesGcm.TAG_BYTES;
 
   private final byte[] plaintext = new byte[Datagrams.MAX_BYTES];
-  private final UnsafeBuffer plaintextView = new UnsafeBuffer(plaintext);
+  private final ArrayBuffer plaintextView = new ArrayBuffer(plaintext);
   private final ByteBuffer input = ByteBuffer.allocate(Datagrams.MAX_BYTES);
   private final ByteBuffer output = ByteBuffer.allocate(Datagrams.MAX_BYTES);
   private final AesGcm cipher;
@@ -39,8 +38,7 @@ final class DatagramCipher {
 
   /** Returns the buffer to which the caller writes the plaintext, after writing the header. */
   MutableDirectBuffer startPlaintext() {
-    plaintextView.wrap(plaintext, 0, Datagrams.MAX_BYTES - OVERHEAD_BYTES - output.position());
-    return plaintextView;
+    return plaintextView.setLength(Datagrams.MAX_BYTES - OVERHEAD_BYTES - output.position());
   }
 
   /** Returns the length of the datagram without padding, after its header has been written. */
@@ -74,7 +72,6 @@ final class DatagramCipher {
     if (!cipher.decrypt(key, input.array(), input.position(), plaintext, length)) {
       throw new RejectedException(RejectionCause.FORGED, "datagram has a wrong tag");
     }
-    plaintextView.wrap(plaintext, 0, length);
-    return plaintextView;
+    return plaintextView.setLength(length);
   }
 }

@@ -30,7 +30,6 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class CodecTest {
@@ -276,7 +275,7 @@ class CodecTest {
   }
 
   private static byte[] encodePlaintext(Record message) {
-    UnsafeBuffer buffer = new UnsafeBuffer(new byte[Datagrams.MAX_BYTES]);
+    ArrayBuffer buffer = new ArrayBuffer(new byte[Datagrams.MAX_BYTES]);
     int length =
         message instanceof Exchange request
             ? new ExchangeFormat().encodeExchange(request, null, buffer)
@@ -290,7 +289,7 @@ class CodecTest {
     } else {
       rawCipher.startHeader(Datagrams.TO_CLIENT).putLong(VIEWER.token().peerId());
     }
-    rawCipher.startPlaintext().putBytes(0, plaintext);
+    rawCipher.startPlaintext().putBytes(0, plaintext, 0, plaintext.length);
     return rawCipher.sealDatagram(VIEWER.sessionKey(), plaintext.length, 0);
   }
 }

@@ -31,7 +31,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 /** The vectors in docs/protocol.md were computed from that page by a separate implementation. */
@@ -73,7 +72,9 @@ class TestVectorsTest {
   void requestIsTheSealedJsonExample() throws RejectedException {
     Exchange exchange = ExchangeJson.decodeExchange(findCodeBlock("json").getBytes(UTF_8));
 
-    assertThat(new ExchangeFormat().decodeExchange(new UnsafeBuffer(getBytes("request_plaintext"))))
+    assertThat(
+            new ExchangeFormat()
+                .decodeExchange(new ArrayBuffer(getBytes("request_plaintext").array())))
         .isEqualTo(exchange);
     assertThat(
             new ClientCodec(new NonceSequence(0, 1))
