@@ -13,7 +13,11 @@ public enum Metric {
   GATED_PIECES,
   GATED_LATE_PIECES,
   DIRECT_PIECES,
+  /** Time beyond pieces' deadlines for which playback waited, in the second in which it resumed. */
   STALL_MS,
+  PLAYED_MS,
+  GATED_STALL_MS,
+  GATED_PLAYED_MS,
   PLAYED_BYTES,
   // Received bytes, wasted ones included, in the second in which their transfer ended.
   LOCAL_PEER_BYTES,

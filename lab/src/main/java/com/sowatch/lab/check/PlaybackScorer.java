@@ -141,8 +141,9 @@ final class PlaybackScorer {
           fetches.removeRecord(fetch);
         }
         stallMs = Math.max(0, fetch.acceptedMs - turnMs - Timing.PIECE_DEADLINE_MS);
-        measurements.add(Metric.STALL_MS, fetch.acceptedMs, stallMs);
+        addTime(Metric.STALL_MS, Metric.GATED_STALL_MS, fetch.acceptedMs, stallMs);
       }
+      addTime(Metric.PLAYED_MS, Metric.GATED_PLAYED_MS, turnMs + stallMs, title.pieceDurationMs());
       measurements.add(Metric.PLAYED_BYTES, turnMs + stallMs, title.getPieceLength(nextPiece));
       turnMs += title.pieceDurationMs() + stallMs;
       nextPiece++;
@@ -161,7 +162,7 @@ final class PlaybackScorer {
     }
     long stallMs =
         nextPiece < pieceCount ? Math.max(0, nowMs - turnMs - Timing.PIECE_DEADLINE_MS) : 0;
-    measurements.add(Metric.STALL_MS, nowMs - 1, stallMs);
+    addTime(Metric.STALL_MS, Metric.GATED_STALL_MS, nowMs - 1, stallMs);
     for (int i = 0; i < fetches.size(); i++) {
       Fetch fetch = fetches.get(i);
       measurements.add(Metric.EXTRA_BYTES, nowMs, isEndOfRun ? 0 : fetch.unplayedBytes);
@@ -178,6 +179,11 @@ final class PlaybackScorer {
         scorePiece(fetch, fetchTurnMs, Math.min(fetch.acceptedMs, nowMs));
       }
     }
+  }
+
+  private void addTime(Metric metric, Metric gatedMetric, long timeMs, long durationMs) {
+    measurements.add(metric, timeMs, durationMs);
+    measurements.add(gatedMetric, timeMs, viewer.isGated ? durationMs : 0);
   }
 
   /** {@code endMs} is when the piece arrived, or when the viewer stopped waiting for it. */

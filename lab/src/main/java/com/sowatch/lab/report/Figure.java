@@ -18,6 +18,7 @@ record Figure(String label, String pointer, DoubleFunction<String> formatter) {
           new Figure("Late pieces, worst 10 s", "/late_share_worst_10s", Figure::formatShare),
           new Figure(
               "Late pieces of gated viewers", "/gated_viewers/late_share", Figure::formatShare),
+          new Figure("Viewing time stalled", "/stall_share", Figure::formatShare),
           new Figure("Server share", "/server_share", Figure::formatShare),
           new Figure("Server share bound", "/server_share_bound", Figure::formatShare),
           new Figure("Cross-ISP share", "/cross_isp_share", Figure::formatShare),

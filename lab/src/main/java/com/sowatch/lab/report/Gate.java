@@ -11,6 +11,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class Gate {
   private static final double MAX_LATE_SHARE = 0.0001;
   private static final double MAX_WORST_LATE_SHARE = 0.005;
+  private static final double MAX_STALL_SHARE = 0.0001;
   private static final double MAX_REFUSED_SHARE = 0.001;
   private static final double MAX_SEND_RATE_RATIO = 1.5;
   private static final double MAX_SERVER_SHARE_RISE = 0.02;
@@ -42,6 +43,7 @@ final class Gate {
     JsonNode gated = report.has("gated_viewers") ? report.path("gated_viewers") : report;
     checkShare(gated, "late_share", MAX_LATE_SHARE);
     checkShare(gated, "late_share_worst_10s", MAX_WORST_LATE_SHARE);
+    checkShare(gated, "stall_share", MAX_STALL_SHARE);
     JsonNode stability = report.path("stability");
     if (!run.isOverload()) {
       checkShare(stability, "refused_share", MAX_REFUSED_SHARE);

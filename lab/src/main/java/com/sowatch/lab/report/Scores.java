@@ -20,10 +20,12 @@ final class Scores {
     report.put("piece_count", measurements.getTotal(Metric.PIECES));
     report.put("list_count", measurements.getTotal(Metric.LISTS));
     putLateShares(report, measurements, Metric.LATE_PIECES, Metric.PIECES);
+    putStallShare(report, measurements, Metric.STALL_MS, Metric.PLAYED_MS);
     if (measurements.getTotal(Metric.GATED_PIECES) < measurements.getTotal(Metric.PIECES)) {
       ObjectNode gated = report.putObject("gated_viewers");
       gated.put("piece_count", measurements.getTotal(Metric.GATED_PIECES));
       putLateShares(gated, measurements, Metric.GATED_LATE_PIECES, Metric.GATED_PIECES);
+      putStallShare(gated, measurements, Metric.GATED_STALL_MS, Metric.GATED_PLAYED_MS);
     }
     long playedBytes = measurements.getTotal(Metric.PLAYED_BYTES);
     long remoteServerBytes = measurements.getTotal(Metric.CROSS_ISP_SERVER_BYTES);
@@ -119,6 +121,12 @@ final class Scores {
         .mapToDouble(start -> (double) sumWindow(late, start) / sumWindow(due, start))
         .max()
         .ifPresent(share -> parent.put("late_share_worst_10s", share));
+  }
+
+  private static void putStallShare(
+      ObjectNode parent, Measurements measurements, Metric stallMetric, Metric playedMetric) {
+    long stallMs = measurements.getTotal(stallMetric);
+    putShare(parent, "stall_share", stallMs, stallMs + measurements.getTotal(playedMetric));
   }
 
   private static long sumWindow(long[] values, int start) {

@@ -83,6 +83,10 @@ class ScoringTest {
     Measurements measurements = run.finish();
     assertPieces(measurements, List.of(4, 14), List.of(4));
     assertThat(measurements.getTotal(Metric.STALL_MS)).isEqualTo(6_000);
+    assertThat(measurements.getTotal(Metric.GATED_STALL_MS)).isEqualTo(6_000);
+    assertThat(measurements.getTotal(Metric.PLAYED_MS))
+        .isEqualTo(
+            measurements.getTotal(Metric.PLAYED_BYTES) / PIECE_BYTES * TITLE.pieceDurationMs());
   }
 
   @Test

@@ -35,6 +35,7 @@ class ReportTest {
         .doesNotContain(
             "late_share",
             "late_share_worst_10s",
+            "stall_share",
             "server_share",
             "extra_byte_share",
             "map_cost_per_byte",
@@ -61,6 +62,25 @@ class ReportTest {
     assertThat(report.json().get("late_share_worst_10s").asDouble()).isEqualTo(60 / 10_000.0);
     assertThat(report.formatSummary()).contains("Gate missed", "late_share_worst_10s is 0.6%");
     assertThat(report.isClean()).isTrue();
+  }
+
+  @Test
+  void stallsOfGatedViewersMissTheGate() {
+    fillSeries(100, Metric.PIECES);
+    fillSeries(50, Metric.GATED_PIECES);
+    fillSeries(900_000, Metric.PLAYED_MS);
+    fillSeries(100_000, Metric.STALL_MS);
+    fillSeries(499_950, Metric.GATED_PLAYED_MS);
+    fillSeries(50, Metric.GATED_STALL_MS);
+    Report report = createReport("overload", "sowatch", true);
+    assertThat(report.json().get("stall_share").asDouble()).isEqualTo(0.1);
+    assertThat(report.isGateMet()).isTrue();
+
+    fillSeries(499_900, Metric.GATED_PLAYED_MS);
+    fillSeries(100, Metric.GATED_STALL_MS);
+
+    assertThat(createReport("overload", "sowatch", true).formatSummary())
+        .contains("stall_share is 0.02%");
   }
 
   @Test
