@@ -146,7 +146,10 @@ final class ViewerSession
       firstTitleSequence = highestSentSequence + 1;
       cacheWriter.updateCapacity();
       Title layout = descriptor.title();
-      List<Track> tracks = List.of(new Track(0, layout.getPieceCount(), layout.pieceDurationMs()));
+      List<Track> tracks = title.getManifest().getTracks();
+      if (tracks.isEmpty()) {
+        tracks = List.of(new Track(0, layout.getPieceCount(), layout.pieceDurationMs()));
+      }
       playing = new Playing(title, new ReadScheduler(agent, inventory, layout, tracks, nowMs));
     });
   }
@@ -324,6 +327,11 @@ final class ViewerSession
   @Override
   public int getReceivedBytes(Transfer transfer) {
     return PieceTransfers.getDownload(transfer).getReceivedBytes();
+  }
+
+  @Override
+  public boolean isConnected(Transfer transfer) {
+    return PieceTransfers.getDownload(transfer).isConnected();
   }
 
   @Override

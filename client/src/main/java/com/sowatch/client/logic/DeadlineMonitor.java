@@ -30,12 +30,15 @@ final class DeadlineMonitor {
   /** A repair request, a connection and a request. */
   private static final int MIN_SWITCH_MS = 400;
 
+  /** A rate above this share of a slow downlink's is the downlink's. */
+  private static final double RATE_TOLERANCE = 0.9;
+
   private static final int MIN_CHECK_SPACING_MS = 250;
   private static final int FINISH_MARGIN_MS = 150;
 
   final PathLatency latency = new PathLatency();
 
-  private final double slotBytesPerMs;
+  private final Downlink downlink;
   private int connectTimeoutCount;
 
   /** Two slow sources in a row suggest that the viewer's own link is the slow one. */
@@ -43,13 +46,8 @@ final class DeadlineMonitor {
 
   private double slowBytesPerMs;
 
-  DeadlineMonitor(long slotBitsPerSecond) {
-    slotBytesPerMs = slotBitsPerSecond / 8_000.0;
-  }
-
-  /** Returns how long a slot may take for {@code byteCount} bytes. */
-  long getSlotTimeMs(int byteCount) {
-    return (long) (byteCount / slotBytesPerMs);
+  DeadlineMonitor(Downlink downlink) {
+    this.downlink = downlink;
   }
 
   /**
@@ -83,7 +81,7 @@ final class DeadlineMonitor {
     long spareMs =
         job.getDeadlineMs()
             - nowMs
-            - getSlotTimeMs(transfer.getLength())
+            - downlink.getSlotTimeMs(transfer.getLength())
             - getSwitchMs()
             - FINISH_MARGIN_MS;
     // The rest is kept for a second failure, which is likelier after a peer.
@@ -119,13 +117,14 @@ final class DeadlineMonitor {
         (double) (receivedBytes - job.lastReceivedBytes)
             / Math.max(roundTripMs, nowMs - job.lastCheckMs);
     double remainingMs = remainingBytes == 0 ? 0 : remainingBytes / bytesPerMs;
-    double alternativeBytesPerMs = slowSourceCount >= 2 ? slowBytesPerMs / 2 : slotBytesPerMs;
+    double alternativeBytesPerMs =
+        slowSourceCount >= 2 ? slowBytesPerMs / 2 : downlink.getExpectedBytesPerMs();
     long timeLeftMs = job.getDeadlineMs() - nowMs;
     boolean isSwitchFaster = remainingMs > getSwitchMs() + remainingBytes / alternativeBytesPerMs;
     // On a long path no switch gains at the slot rate, but most sources are faster than that.
     boolean isSwitchOnlyChance =
         remainingMs > timeLeftMs
-            && bytesPerMs < alternativeBytesPerMs
+            && bytesPerMs < (downlink.isSlow() ? RATE_TOLERANCE : 1) * alternativeBytesPerMs
             && getSwitchMs() + FINISH_MARGIN_MS < timeLeftMs;
     boolean isTooSlow =
         remainingMs > timeLeftMs - FINISH_MARGIN_MS && (isSwitchFaster || isSwitchOnlyChance);
@@ -136,7 +135,7 @@ final class DeadlineMonitor {
     if (!isTooSlow) {
       long lastSafeMs =
           job.getDeadlineMs()
-              - getSlotTimeMs(remainingBytes)
+              - downlink.getSlotTimeMs(remainingBytes)
               - getSwitchMs()
               - 2 * MIN_CHECK_SPACING_MS;
       job.checkMs =
@@ -170,7 +169,8 @@ final class DeadlineMonitor {
     latency.recordFirstByteDelay(
         job.silentUntilMs - transfer.startedMs + MIN_CHECK_SPACING_MS,
         transfer.getSource().isServer());
-    if (nowMs - transfer.startedMs <= getSlotTimeMs(transfer.getLength()) + getSwitchMs()) {
+    if (nowMs - transfer.startedMs <= downlink.getSlotTimeMs(transfer.getLength()) + getSwitchMs()
+        || (job.attemptCount == 1 && nowMs <= job.getDeadlineMs())) {
       slowSourceCount = 0;
     }
   }

@@ -81,6 +81,24 @@ final class Downlink {
     return isSlotRate(totalBytesPerMs);
   }
 
+  /** Returns whether the link has been measured, and has carried less than the slot rate. */
+  boolean isSlow() {
+    return isMeasured() && !isFast();
+  }
+
+  boolean isMeasured() {
+    return totalBytesPerMs > 0;
+  }
+
+  /** Returns how long a healthy source may take to deliver {@code byteCount} over this link. */
+  long estimateTimeMs(int byteCount) {
+    return (long) (byteCount / getExpectedBytesPerMs());
+  }
+
+  double getExpectedBytesPerMs() {
+    return isSlow() ? totalBytesPerMs : slotBytesPerMs;
+  }
+
   /**
    * Returns whether the link is below the slot rate and still carries {@code pieceBytes} in {@code
    * intervalMs}. Overlapping transfers would then only make each other late.

@@ -45,6 +45,10 @@ final class PathLatency {
         getRoundTripMs(), serverRoundTripMs < 0 ? INITIAL_SERVER_ROUND_TRIP_MS : serverRoundTripMs);
   }
 
+  int getTrackerRoundTripMs() {
+    return Math.max(0, trackerRoundTripMs);
+  }
+
   int getRoundTripMs() {
     return Math.min(Math.max(trackerRoundTripMs, sourceRoundTripMs), MAX_ROUND_TRIP_MS);
   }

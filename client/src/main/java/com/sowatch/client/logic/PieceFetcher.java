@@ -33,9 +33,6 @@ public final class PieceFetcher {
 
   private static final int MAX_SUSPECT_COPY_COUNT = 4;
 
-  /** A replacement that is this much faster shows that the downlink was not the limit. */
-  private static final double MIN_CONFIRMING_SPEEDUP = 1.5;
-
   /** The rate of a transfer below this share of a piece says more about its handshake. */
   private static final double MIN_SAMPLE_SHARE = 0.25;
 
@@ -45,6 +42,8 @@ public final class PieceFetcher {
   private final DeadlineMonitor monitor;
   private final DirectServers directServers = new DirectServers();
   private final Downlink downlink;
+  private final SilenceMonitor silenceMonitor;
+  private final FailureAttribution attribution;
 
   /** Null while no title is playing. */
   private @Nullable JobQueue queue;
@@ -63,7 +62,9 @@ public final class PieceFetcher {
     this.selector = selector;
     this.environment = environment;
     downlink = new Downlink(slotBitsPerSecond);
-    monitor = new DeadlineMonitor(slotBitsPerSecond);
+    monitor = new DeadlineMonitor(downlink);
+    silenceMonitor = new SilenceMonitor(downlink, monitor.latency, selector, environment);
+    attribution = new FailureAttribution(downlink, selector, environment);
   }
 
   /** Sets the servers for the direct path, best first. */
@@ -123,6 +124,7 @@ public final class PieceFetcher {
         cancelJob(job, nowMs);
       }
     }
+    silenceMonitor.cancelTransfers(nowMs);
     queue = newQueue;
     inventory.unpinPieces();
   }
@@ -167,6 +169,7 @@ public final class PieceFetcher {
 
   /** The transfer ended before its last byte. */
   public void onTransferFailed(Transfer transfer, FailureKind failure, long nowMs) {
+    silenceMonitor.onTransferEnded(transfer, failure, nowMs);
     PieceJob job = findJob(transfer.getPiece());
     if (job != null && job.transfer == transfer) {
       if (!job.isWaiting()) {
@@ -186,6 +189,7 @@ public final class PieceFetcher {
    * @return whether the piece was accepted
    */
   public boolean onTransferFinished(Transfer transfer, boolean isVerified, long nowMs) {
+    silenceMonitor.onTransferEnded(transfer, null, nowMs);
     PieceJob job = findJob(transfer.getPiece());
     if (job != null) {
       adoptSearchRequest(job, transfer, nowMs);
@@ -199,12 +203,14 @@ public final class PieceFetcher {
       rejectPiece(job, transfer, nowMs);
       return false;
     }
-    recordRates(queue, job, transfer, nowMs);
+    Downlink.Sample sample = downlink.measureTransfer(job, transfer.getLength(), nowMs);
+    if (transfer.getLength() >= MIN_SAMPLE_SHARE * queue.title.pieceBytes()) {
+      downlink.recordSample(sample);
+      queue.recordSample(sample, nowMs);
+    }
     endTransfer(job, transfer, nowMs);
     queue.completeJob(job, nowMs);
-    for (Transfer copy : job.suspectCopies) {
-      blameSegments(copy, transfer, nowMs);
-    }
+    attribution.onPieceVerified(job, transfer, sample, nowMs);
     boolean isLate = job.isLate(nowMs);
     pieceCount++;
     latePieceCount += isLate ? 1 : 0;
@@ -213,22 +219,6 @@ public final class PieceFetcher {
       inventory.addPieces(transfer.getTitle().id(), job.piece, job.piece + 1);
     }
     return true;
-  }
-
-  /** Learns from a completed transfer, which may also prove that its predecessor was at fault. */
-  private void recordRates(JobQueue current, PieceJob job, Transfer transfer, long nowMs) {
-    Downlink.Sample sample = downlink.measureTransfer(job, transfer.getLength(), nowMs);
-    if (transfer.getLength() >= MIN_SAMPLE_SHARE * current.title.pieceBytes()) {
-      downlink.recordSample(sample);
-      current.recordSample(sample, nowMs);
-    }
-    PieceJob.Suspicion suspicion = job.suspicion;
-    if (suspicion != null
-        && suspicion.source().getSourceId() != transfer.getSource().getSourceId()
-        && downlink.isSlotRate(sample.totalBytesPerMs())
-        && sample.totalBytesPerMs() >= MIN_CONFIRMING_SPEEDUP * suspicion.totalBytesPerMs()) {
-      selector.confirmFailure(suspicion.source(), suspicion.failure(), nowMs);
-    }
   }
 
   /** Starts, checks and replaces transfers, and returns when to poll next at the latest. */
@@ -249,44 +239,48 @@ public final class PieceFetcher {
         cancelTransfer(job, nowMs);
         job.waitingSinceMs = Math.min(job.waitingSinceMs, nowMs);
       } else if (transfer != null && !job.isWaiting() && nowMs >= job.checkMs) {
-        FailureKind failure =
-            monitor.checkTransfer(job, transfer, environment.getReceivedBytes(transfer), nowMs);
-        if (failure == FailureKind.SLOW && isSharingDownlink(current, job, transfer, nowMs)) {
-          monitor.keepTransfer(job, nowMs);
-        } else if (failure != null) {
-          discardSource(job, transfer, failure, nowMs);
-        }
+        checkRate(current, job, transfer, nowMs);
+      }
+      if (job.transfer != null
+          && !job.isWaiting()
+          && nowMs >= job.silenceCheckMs
+          && silenceMonitor.checkTransfer(job, job.transfer, nowMs)) {
+        replaceSilentTransfer(job, job.transfer, nowMs);
       }
       if (job.transfer == null && job.search == null && !current.admitJob(job, nowMs)) {
         continue;
       }
-      long jobMs = job.isWaiting() ? seekSource(current.title, job, nowMs) : job.checkMs;
+      long jobMs = job.isWaiting() ? seekSource(current.title, job, nowMs) : job.getNextCheckMs();
       if (job.search != null) {
         jobMs = Math.min(jobMs, job.search.poll(nowMs));
       }
       nextMs =
           Math.min(nextMs, job.transfer == null ? jobMs : Math.min(jobMs, job.transfer.expiryMs));
     }
-    return nextMs;
+    return Math.min(nextMs, silenceMonitor.poll(nowMs));
   }
 
-  /** Returns whether another source is as slow at the same time, so that no switch would gain. */
-  private boolean isSharingDownlink(JobQueue current, PieceJob job, Transfer transfer, long nowMs) {
-    boolean hasOtherSource = false;
-    for (PieceJob other : current.jobs) {
-      Transfer running = other.transfer;
-      int receivedBytes = running == null ? 0 : environment.getReceivedBytes(running);
-      if (running != null
-          && receivedBytes > 0
-          && running.getSource().getSourceId() != transfer.getSource().getSourceId()) {
-        double bytesPerMs = downlink.measureTransfer(other, receivedBytes, nowMs).bytesPerMs();
-        if (bytesPerMs >= MIN_CONFIRMING_SPEEDUP * job.lastBytesPerMs) {
-          return false;
-        }
-        hasOtherSource = true;
+  private void checkRate(JobQueue current, PieceJob job, Transfer transfer, long nowMs) {
+    int receivedBytes = environment.getReceivedBytes(transfer);
+    FailureKind failure = monitor.checkTransfer(job, transfer, receivedBytes, nowMs);
+    if (failure == FailureKind.SLOW
+        && attribution.isSharingDownlink(current.jobs, job, transfer, nowMs)) {
+      monitor.keepTransfer(job, nowMs);
+    } else if (failure != null) {
+      discardSource(job, transfer, failure, nowMs);
+      if (receivedBytes > 0 && downlink.isSlow() && !transfer.isDirect()) {
+        // No replacement can confirm the suspicion on this link, but a lasting silence can.
+        silenceMonitor.adoptTransfer(transfer, nowMs, false);
+        detachTransfer(job, transfer, nowMs);
       }
     }
-    return hasOtherSource;
+  }
+
+  private void replaceSilentTransfer(PieceJob job, Transfer transfer, long nowMs) {
+    selector.discardSource(transfer.getSource(), FailureKind.SUSPECTED, nowMs);
+    silenceMonitor.adoptTransfer(transfer, job.progressMs, true);
+    detachTransfer(job, transfer, nowMs);
+    job.waitingSinceMs = nowMs;
   }
 
   /** Starts a transfer if there is a source. Returns when the job next needs attention. */
@@ -294,7 +288,7 @@ public final class PieceFetcher {
     int receivedBytes = job.transfer == null ? 0 : environment.getReceivedBytes(job.transfer);
     long latestStartMs =
         job.getDeadlineMs()
-            - monitor.getSlotTimeMs(title.getPieceLength(job.piece) - job.offset - receivedBytes);
+            - downlink.estimateTimeMs(title.getPieceLength(job.piece) - job.offset - receivedBytes);
     boolean isDue = job.attemptCount > 0 || nowMs >= job.turnMs - DUE_MS;
     boolean isCritical =
         job.attemptCount >= 2
@@ -331,7 +325,7 @@ public final class PieceFetcher {
     Transfer transfer = new Transfer(title, job.piece, job.offset, source, job.lastSegment, nowMs);
     beginAttempt(job, transfer, nowMs);
     environment.startTransfer(transfer);
-    return job.checkMs;
+    return job.getNextCheckMs();
   }
 
   private void beginAttempt(PieceJob job, Transfer transfer, long nowMs) {
@@ -341,6 +335,7 @@ public final class PieceFetcher {
     job.waitingSinceMs = Long.MAX_VALUE;
     downlink.onTransferStarted(job, nowMs);
     monitor.onTransferStarted(job, transfer, nowMs);
+    silenceMonitor.onTransferStarted(job, transfer, nowMs);
   }
 
   /** Ends the job's search once a listed source or one of its own requests has sent a byte. */
@@ -413,22 +408,26 @@ public final class PieceFetcher {
     }
   }
 
-  /** Releases the source, and keeps the received bytes for the next transfer to resume. */
   private void endTransfer(PieceJob job, Transfer transfer, long nowMs) {
+    detachTransfer(job, transfer, nowMs);
     int receivedBytes = environment.getReceivedBytes(transfer);
+    if (transfer.isDirect()) {
+      directBytes += receivedBytes;
+    } else {
+      selector.releaseSource(transfer.getSource(), receivedBytes, nowMs);
+    }
+  }
+
+  /** Keeps the received bytes for the next transfer to resume. */
+  private void detachTransfer(PieceJob job, Transfer transfer, long nowMs) {
     // The last byte is left to the next transfer, whose completion triggers verification.
-    int keptBytes = Math.min(receivedBytes, transfer.getLength() - 1);
+    int keptBytes = Math.min(environment.getReceivedBytes(transfer), transfer.getLength() - 1);
     if (keptBytes > 0) {
       job.lastSegment = transfer;
       job.offset += keptBytes;
     }
     job.transfer = null;
     downlink.onTransferEnded(nowMs);
-    if (transfer.isDirect()) {
-      directBytes += receivedBytes;
-    } else {
-      selector.releaseSource(transfer.getSource(), receivedBytes, nowMs);
-    }
   }
 
   /** A stitched copy blames nobody until a verified copy shows which segment differs. */
@@ -448,43 +447,17 @@ public final class PieceFetcher {
     job.offset = 0;
   }
 
-  private void blameSegments(Transfer lastSegment, Transfer verified, long nowMs) {
-    int endOffset = lastSegment.getOffset() + lastSegment.getLength();
-    for (Transfer segment = lastSegment; segment != null; segment = segment.getPrevious()) {
-      if (!segment.isDirect() && environment.isSegmentCorrupt(segment, endOffset, verified)) {
-        selector.discardSource(segment.getSource(), FailureKind.CORRUPT, nowMs);
-      }
-      endOffset = segment.getOffset();
-    }
-  }
-
   private void discardSource(
       PieceJob job, Transfer transfer, @Nullable FailureKind failure, long nowMs) {
     Source source = transfer.getSource();
     job.waitingSinceMs = nowMs;
     if (transfer.isDirect()) {
       job.search = new ServerSearch(job, transfer, failure, directServers, environment);
-    } else if (failure != null && isDownlinkSuspect(transfer, failure)) {
-      int receivedBytes = environment.getReceivedBytes(transfer);
-      double bytesPerMs =
-          failure == FailureKind.SLOW
-              ? job.lastBytesPerMs * downlink.getTransferCount()
-              : downlink.measureTransfer(job, receivedBytes, nowMs).totalBytesPerMs();
-      job.suspicion = new PieceJob.Suspicion(source, failure, bytesPerMs);
-      selector.discardSource(source, FailureKind.SUSPECTED, nowMs);
     } else {
-      selector.discardSource(source, failure, nowMs);
+      attribution.discardSource(job, transfer, failure, nowMs);
     }
     if (source.isServer()) {
       directServers.recordFailure(source, failure, nowMs);
     }
-  }
-
-  /** A link can slow down at any time, and a full one pauses a transfer after a lost packet. */
-  private boolean isDownlinkSuspect(Transfer transfer, FailureKind failure) {
-    return failure == FailureKind.SLOW
-        || (failure == FailureKind.UNREACHABLE
-            && !downlink.isFast()
-            && environment.getReceivedBytes(transfer) > 0);
   }
 }

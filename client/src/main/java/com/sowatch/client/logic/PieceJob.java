@@ -51,6 +51,12 @@ final class PieceJob {
   /** The transfer's start, or the last check at which it had received no byte. */
   long silentUntilMs;
 
+  long silenceCheckMs;
+
+  // The received bytes, and the first check of the silence monitor that saw them.
+  int progressBytes;
+  long progressMs;
+
   // What earlier transfers have supplied.
   @Nullable Transfer lastSegment;
   int offset;
@@ -80,6 +86,10 @@ final class PieceJob {
   /** Unlike the deadline, this does not rely on an estimate of a reader's pace. */
   boolean isLate(long nowMs) {
     return nowMs - Timing.PIECE_DEADLINE_MS > Math.min(neededMs, firstAttemptMs);
+  }
+
+  long getNextCheckMs() {
+    return Math.min(checkMs, silenceCheckMs);
   }
 
   boolean isAwaited() {

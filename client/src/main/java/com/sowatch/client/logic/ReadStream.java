@@ -54,7 +54,7 @@ final class ReadStream {
   }
 
   void recordWait(long nowMs) {
-    if (isSequential && piece != waitedPiece) {
+    if (piece != startPosition / pieceBytes && piece != waitedPiece) {
       waitCount = countRecentWaits(nowMs) + 1;
       waitedPiece = piece;
       waitedMs = nowMs;

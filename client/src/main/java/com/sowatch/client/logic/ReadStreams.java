@@ -49,6 +49,8 @@ final class ReadStreams {
               && !isAwaited.test(stream.piece);
     }
     ReadStream current = nearest == null ? new ReadStream(track, pieceBytes, position) : nearest;
+    // The first read of a title may be an application's way to fill the cache before it plays.
+    current.isSequential |= streams.isEmpty();
     streams.remove(current);
     streams.add(current);
     if (streams.size() > MAX_STREAM_COUNT) {

@@ -28,6 +28,11 @@ public interface TransferEnvironment {
   /** Direct servers are failing. The title may have moved, so its descriptor is fetched again. */
   void requestDescriptor();
 
+  /** Returns whether the source is known to have accepted the connection of {@code transfer}. */
+  default boolean isConnected(Transfer transfer) {
+    return false;
+  }
+
   /** Returns false if the verified piece that {@code transfer} completed is only in memory. */
   default boolean isPieceStored(Transfer transfer) {
     return true;

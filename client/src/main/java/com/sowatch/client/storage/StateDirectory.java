@@ -193,7 +193,9 @@ public final class StateDirectory implements AutoCloseable {
     acquireLock();
     writeText("format", FORMAT + "\n");
     writeText("map-version-copy", formatCopy(mapVersion));
-    writeText("map-version", mapVersion + "\n");
+    if (mapVersion > 0 || Files.exists(directory.resolve("map-version"))) {
+      writeText("map-version", mapVersion + "\n");
+    }
     if (credential != null) {
       isCredentialStored = true;
       writeText("credential", credential.toText());

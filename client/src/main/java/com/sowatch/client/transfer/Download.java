@@ -58,6 +58,10 @@ public final class Download {
     return bytes;
   }
 
+  public boolean isConnected() {
+    return channel != null && channel.isActive();
+  }
+
   public boolean isRetryInvited() {
     return status == PieceProtocol.BUSY_STATUS;
   }

@@ -18,7 +18,7 @@ class DeadlineMonitorTest {
   private static final int INITIAL_WINDOW_BYTES = 14_480;
 
   private final DeadlineMonitor monitor =
-      new DeadlineMonitor(ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND);
+      new DeadlineMonitor(new Downlink(ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND));
 
   private record Verdict(FailureKind failure, long timeMs) {}
 

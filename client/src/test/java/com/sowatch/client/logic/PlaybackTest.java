@@ -2,11 +2,9 @@ package com.sowatch.client.logic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.protocol.Exchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -162,15 +160,7 @@ class PlaybackTest extends ClusterFixture {
     viewer.leave();
     cluster.runFor(1_000);
 
-    assertThat(
-            viewer.sentExchanges.stream()
-                .distinct()
-                .map(Exchange::usage)
-                .flatMap(usage ->
-                    Stream.concat(usage.leases().stream(), usage.releasedLeases().stream()))
-                .mapToLong(lease -> 1_024L * lease.deliveredKibibytes())
-                .sum())
-        .isBetween(4_000_000L, 4_002_048L);
+    assertThat(cluster.deliveredBytes).isBetween(4_000_000L, 4_002_048L);
     assertThat(cluster.countLeases()).isZero();
   }
 

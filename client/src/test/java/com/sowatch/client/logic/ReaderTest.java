@@ -74,11 +74,13 @@ class ReaderTest extends ClusterFixture {
 
   @Test
   void probeFetchesOnlyItsOwnPiece() {
+    viewer.readAt(999 * PIECE_BYTES);
+    viewer.fetchPieces(1);
     viewer.readAt(7 * PIECE_BYTES);
 
     cluster.runFor(30_000);
 
-    assertThat(viewer.startedTransfers).extracting(Transfer::getPiece).containsExactly(7);
+    assertThat(viewer.startedTransfers).extracting(Transfer::getPiece).containsExactly(999, 7);
   }
 
   @Test

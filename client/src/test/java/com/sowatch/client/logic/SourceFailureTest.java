@@ -24,7 +24,9 @@ class SourceFailureTest extends ClusterFixture {
 
     assertThat(viewer.latePieceCount).isZero();
     assertThat(viewer.getReportedFailures())
-        .containsExactly(new SourceFailure(seeder.getPeerId(), FailureKind.UNREACHABLE));
+        .containsExactly(
+            new SourceFailure(seeder.getPeerId(), FailureKind.SUSPECTED),
+            new SourceFailure(seeder.getPeerId(), FailureKind.UNREACHABLE));
   }
 
   @ParameterizedTest

@@ -3,6 +3,7 @@ package com.sowatch.client.logic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.alto.SyntheticNetwork;
+import com.sowatch.alto.Topology;
 import com.sowatch.core.Authenticator;
 import com.sowatch.core.Sender;
 import com.sowatch.core.ShardObserver;
@@ -94,7 +95,17 @@ final class TestCluster {
               List.of(),
               this,
               new NullAuthenticator(),
-              ShardObserver.NONE,
+              new ShardObserver() {
+                @Override
+                public void onDelivery(
+                    Topology map,
+                    int sourceGroup,
+                    int viewerGroup,
+                    boolean isServer,
+                    long byteCount) {
+                  deliveredBytes += byteCount;
+                }
+              },
               random));
     }
 
@@ -154,6 +165,7 @@ final class TestCluster {
   final List<ServerAddress> servers = new ArrayList<>();
   final PromiseChecker checker = new PromiseChecker();
   long nowMs;
+  long deliveredBytes;
   double lossProbability;
   double duplicationProbability;
   int maxJitterMs;

@@ -84,7 +84,9 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
         isCorrupt |= source.isCorrupt;
       }
       if (receivedBytes < transfer.getLength()) {
-        runningDownloads.add(this);
+        if (!source.isCrashed) {
+          runningDownloads.add(this);
+        }
         cluster.scheduleEvent(cluster.nowMs + STEP_MS, this::receiveBytes);
       } else {
         source.gate.releaseSlot(this);
@@ -210,6 +212,11 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
   @Override
   public int getReceivedBytes(Transfer transfer) {
     return getDownload(transfer).receivedBytes;
+  }
+
+  @Override
+  public boolean isConnected(Transfer transfer) {
+    return !getDownload(transfer).source.isCrashed;
   }
 
   @Override
