@@ -34,6 +34,27 @@ final class SingleTracker implements AutoCloseable {
 
   /** Advertises {@code adminHost} to other trackers, and does not wait until it is ready. */
   SingleTracker(Path directory, boolean usesTls, String adminHost) throws Exception {
+    this(directory, usesTls, adminHost, "datagram_address: 127.0.0.1:%d");
+  }
+
+  static SingleTracker startDualStack(Path directory) throws Exception {
+    var tracker =
+        new SingleTracker(
+            directory,
+            false,
+            "127.0.0.1",
+            """
+            datagram_address: "[::]:%1$d"
+            public_address: 127.0.0.1:%1$d
+            alternate_address: "[::1]:%1$d"
+            """);
+    tracker.waitUntilReady();
+    return tracker;
+  }
+
+  /** {@code datagramKeys} is a format of configuration lines, whose argument is the port. */
+  private SingleTracker(Path directory, boolean usesTls, String adminHost, String datagramKeys)
+      throws Exception {
     String scheme = usesTls ? "https://" : "http://";
     this.directory = directory;
     Path credentialFile = directory.resolve("operator.credential");
@@ -57,7 +78,7 @@ final class SingleTracker implements AutoCloseable {
             shard_count: 2
             seeds: {1: "%1$s"}
             replication_address: %1$s
-            datagram_address: %2$s
+            %2$s
             admin:
               address: %3$s
               tls: %4$s
@@ -65,7 +86,7 @@ final class SingleTracker implements AutoCloseable {
             """
                 .formatted(
                     ports.getAddress(0),
-                    ports.getAddress(2),
+                    datagramKeys.formatted(ports.getAddress(2).port()),
                     ports.getAddress(1),
                     usesTls ? "{certificate_file: tls.pem, key_file: tls.key}" : "null",
                     scheme + adminHost + ":" + ports.getAddress(1).port()));

@@ -152,12 +152,15 @@ public record Layout(
               .map(id -> DataPlane.selectEndpoint(getNode(id).datagramAddresses(), shardId))
               .toList());
     }
-    var directory = new TrackerDirectory(routingVersion, shardReplicas);
+    var dualStackEndpoints =
+        getMembers().stream().flatMap(TrackerNode::streamDualStackEndpoints).toList();
+    var directory = new TrackerDirectory(routingVersion, shardReplicas, dualStackEndpoints);
     if (addition == null) {
       return new RoutingTable(directory, splits);
     }
     var previous =
-        new TrackerDirectory(routingVersion, shardReplicas.subList(0, addition.previousCount()));
+        new TrackerDirectory(
+            routingVersion, shardReplicas.subList(0, addition.previousCount()), dualStackEndpoints);
     return addition.isAnnounced()
         ? new RoutingTable(
             directory, splits, new RoutingTable.Migration(previous, addition.movedPercent()))
