@@ -4,10 +4,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * The replicated state of one group. Every method runs on the replica's apply thread, one at a
- * time. An exception from any of them quarantines the replica.
+ * The replicated state of one group. The abstract methods run on the replica's apply thread, one at
+ * a time. An exception from any of them quarantines the replica.
  */
 public interface StateMachine {
   /**
@@ -32,6 +33,22 @@ public interface StateMachine {
    * commit callback from now on, though a prefix of them may still reach {@link #applyEntry}.
    */
   void onLeaderStop();
+
+  /**
+   * Says whether this replica is likely to lead next, so that it can prepare. Runs on another
+   * thread than the apply thread, one call at a time, and may block.
+   */
+  default void setStandby(boolean isStandby) {}
+
+  /**
+   * Precedes a transfer of the leadership, which fails the proposals that are then pending. The
+   * transfer may also fail, with no further call. Runs on another thread than the apply thread.
+   *
+   * @return completes when no proposal is pending or planned
+   */
+  default CompletableFuture<?> prepareTransfer() {
+    return CompletableFuture.completedFuture(true);
+  }
 
   /** An immutable capture of the state. */
   @FunctionalInterface

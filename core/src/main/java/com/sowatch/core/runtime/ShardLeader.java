@@ -26,6 +26,9 @@ public final class ShardLeader {
   /** A busier shard proposes early, which bounds the memory of a batch and its burst of replies. */
   private static final int MAX_BATCH_EXCHANGE_COUNT = 1_024;
 
+  /** A transfer of the leadership that has not begun by then has failed. */
+  private static final int MAX_DRAIN_MS = 500;
+
   private record PendingBatch(Batch batch, long proposedMs) {}
 
   final int shardId;
@@ -44,6 +47,8 @@ public final class ShardLeader {
   private @Nullable RoutingTable appliedRouting;
   private @Nullable ShardPolicy appliedPolicy;
   private boolean isEnded;
+  private @Nullable Runnable drainListener;
+  private long drainEndMs;
 
   ShardLeader(int shardId, Shard shard, ShardLog log, ShardRuntime<?> runtime, long nowMs) {
     this.shardId = shardId;
@@ -57,6 +62,7 @@ public final class ShardLeader {
   /** Returns whether the group has started and the routing table has the shard. */
   boolean isServing() {
     return !isEnded
+        && drainListener == null
         && log.isStarted()
         && appliedRouting != null
         && shardId < appliedRouting.directory().getShardCount();
@@ -106,9 +112,12 @@ public final class ShardLeader {
     if (isEnded) {
       return;
     }
+    if (nowMs >= drainEndMs) {
+      drainListener = null;
+    }
     try {
       applyNodeContext();
-      if (log.isStarted() && !isBacklogged(nowMs)) {
+      if (drainListener == null && log.isStarted() && !isBacklogged(nowMs)) {
         shard.tick(nowMs);
         proposeBatch(nowMs);
       }
@@ -121,6 +130,18 @@ public final class ShardLeader {
   public <T> T callShard(ShardFunction<T> function) {
     applyNodeContext();
     return function.apply(shard, runtime.scheduler.readMs());
+  }
+
+  /**
+   * Stops serving for a transfer of the leadership, so that the runtime holds new exchanges for the
+   * next leader. Runs {@code listener} once every reply has been sent.
+   */
+  public void drainBatches(Runnable listener) {
+    long nowMs = runtime.scheduler.readMs();
+    drainListener = listener;
+    drainEndMs = nowMs + MAX_DRAIN_MS;
+    proposeBatch(nowMs);
+    notifyIfDrained();
   }
 
   /** Discards the replies that have not committed. Their clients retransmit. */
@@ -168,6 +189,13 @@ public final class ShardLeader {
       runtime.observer.onRepliesSent(batch.replies().size(), nowMs - batch.openedMs());
     } else {
       runtime.observer.onRepliesDiscarded(batch.replies().size());
+    }
+    notifyIfDrained();
+  }
+
+  private void notifyIfDrained() {
+    if (drainListener != null && pendingBatches.isEmpty()) {
+      drainListener.run();
     }
   }
 

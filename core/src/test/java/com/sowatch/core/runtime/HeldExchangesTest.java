@@ -127,16 +127,7 @@ class HeldExchangesTest {
     hint = new LeaderHint(LOCAL, true, 0);
     runFor(300);
 
-    runtime.startLeadership(
-        runtime.createLeader(
-            0,
-            2,
-            new ShardTable(),
-            List.of(),
-            environment,
-            environment,
-            ShardObserver.NONE,
-            new Random(1)));
+    startLeader();
     runFor(50);
 
     assertThat(replies).hasSize(3_000).allMatch(reply -> reply.acknowledgement() != null);
@@ -159,6 +150,46 @@ class HeldExchangesTest {
     submitHeartbeat(1, Role.VIEWER);
 
     assertThat(replies.getFirst().refusal().reason()).isEqualTo(RefusalReason.NO_QUORUM);
+  }
+
+  @Test
+  void drainingLeaderAnswersItsBatchAndHoldsLaterExchanges() {
+    ShardLeader leader = startLeader();
+    submitHeartbeat(1, Role.VIEWER);
+    List<Integer> replyCounts = new ArrayList<>();
+
+    leader.drainBatches(() -> replyCounts.add(replies.size()));
+    submitHeartbeat(2, Role.VIEWER);
+    runFor(100);
+
+    assertThat(replyCounts).containsExactly(1);
+    assertThat(replies).hasSize(1).allMatch(reply -> reply.acknowledgement() != null);
+  }
+
+  @Test
+  void leaderServesAgainIfNoTransferFollowsTheDrain() {
+    startLeader().drainBatches(() -> {});
+    submitHeartbeat(1, Role.VIEWER);
+
+    runFor(1_000);
+
+    assertThat(replies).hasSize(1).allMatch(reply -> reply.acknowledgement() != null);
+  }
+
+  private ShardLeader startLeader() {
+    hint = new LeaderHint(LOCAL, true, 0);
+    ShardLeader leader =
+        runtime.createLeader(
+            0,
+            1,
+            new ShardTable(),
+            List.of(),
+            environment,
+            environment,
+            ShardObserver.NONE,
+            new Random(1));
+    runtime.startLeadership(leader);
+    return leader;
   }
 
   private void submitHeartbeat(int peerId, Role role) {

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.sowatch.replication.ReplicationException;
+import com.sowatch.replication.StateMachine;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -13,6 +14,7 @@ import java.util.function.IntSupplier;
 /** An operator's changes to one group. Each checks first that the group will keep a quorum. */
 final class GroupOperations {
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofMillis(300);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration EMPTY_ENTRY_INTERVAL = Duration.ofMillis(200);
 
@@ -51,10 +53,18 @@ final class GroupOperations {
     checkStatus(status);
   }
 
-  void transferLeadership(int nodeId) throws InterruptedException {
+  void transferLeadership(int nodeId, StateMachine stateMachine) throws InterruptedException {
     checkLeader();
     if (!members.queryStates(Set.of(nodeId)).requireState(nodeId).isRecovered()) {
       throw new ReplicationException("node " + nodeId + " is recovering");
+    }
+    if (nodeId != selfId) {
+      members.prepareToLead(nodeId);
+      stateMachine
+          .prepareTransfer()
+          .handle((_, _) -> true)
+          .completeOnTimeout(false, DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
     }
     checkStatus(node.transferLeadershipTo(Peers.toPeer(nodeId)));
     long deadlineNanos = System.nanoTime() + TRANSFER_TIMEOUT.toNanos();

@@ -13,10 +13,11 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
-/** The two requests that this module adds to Raft's, sent to the replicas of one group. Blocks. */
+/** The requests that this module adds to Raft's, sent to the replicas of one group. Blocks. */
 final class MemberClient {
   static final String QUERY_STATE = "query-state";
   static final String FORCE_MEMBERS = "force-members";
+  static final String PREPARE_TO_LEAD = "prepare-to-lead";
 
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration FORCE_TIMEOUT = Duration.ofSeconds(10);
@@ -75,6 +76,14 @@ final class MemberClient {
       }
     });
     return survey;
+  }
+
+  /** Ignores a failure, which only makes the start of the term slower. */
+  void prepareToLead(int nodeId) {
+    transport
+        .sendRequest(nodeId, Lane.CONTROL, PREPARE_TO_LEAD, groupId.getBytes(UTF_8), QUERY_TIMEOUT)
+        .handle((_, _) -> true)
+        .join();
   }
 
   void forceMembers(int nodeId, Set<Integer> memberIds) {

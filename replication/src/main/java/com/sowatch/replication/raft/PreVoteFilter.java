@@ -40,6 +40,10 @@ final class PreVoteFilter {
     successorId = nodeId;
   }
 
+  boolean isSuccessor() {
+    return successorId == selfId;
+  }
+
   /** Returns whether this replica may send its own pre-vote. May block briefly. */
   boolean allowOutbound(RequestVoteRequest request) {
     if (!detector.detectFailure()) {

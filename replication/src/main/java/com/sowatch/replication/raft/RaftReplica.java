@@ -36,6 +36,7 @@ public final class RaftReplica implements Replica {
   private final HostContext host;
   private final ReplicaStorage storage;
   private final Set<Integer> initialMemberIds;
+  private final StateMachine stateMachine;
   private final JraftNode node;
   private final RecoveryGate gate = new RecoveryGate();
   private final FailureDetector detector;
@@ -63,6 +64,7 @@ public final class RaftReplica implements Replica {
     this.groupId = groupId;
     this.host = host;
     this.storage = storage;
+    this.stateMachine = stateMachine;
     this.initialMemberIds = Set.copyOf(initialMemberIds);
     node = new JraftNode(groupId, host, storage);
     Duration timeout = host.settings().electionTimeout();
@@ -137,6 +139,7 @@ public final class RaftReplica implements Replica {
   @Override
   public void setSuccessor(int nodeId) {
     preVotes.setSuccessor(nodeId);
+    host.workers().execute(() -> updateStandby(false));
   }
 
   @Override
@@ -185,13 +188,22 @@ public final class RaftReplica implements Replica {
 
   @Override
   public CompletableFuture<Void> transferLeadership(int nodeId) {
-    return runOperation(() -> operations.transferLeadership(nodeId));
+    return runOperation(() -> operations.transferLeadership(nodeId, stateMachine));
   }
 
   @Override
   public CompletableFuture<Void> forceRecovery(Set<Integer> memberIds) {
     Set<Integer> survivorIds = new TreeSet<>(memberIds);
     return runOperation(() -> operations.forceRecovery(survivorIds));
+  }
+
+  /** Blocks while the state machine prepares. */
+  synchronized void updateStandby(boolean isTransferTarget) {
+    try {
+      stateMachine.setStandby(isTransferTarget || preVotes.isSuccessor());
+    } catch (RuntimeException e) {
+      quarantine.enter("the state machine failed", e);
+    }
   }
 
   NodeImpl getNode() {

@@ -48,6 +48,7 @@ public final class RaftRequestRouter {
     router.registerMethod(RaftMethod.GET_FILE, router::handleGetFile);
     host.transport().registerHandler(MemberClient.QUERY_STATE, router::handleQueryState);
     host.transport().registerHandler(MemberClient.FORCE_MEMBERS, router::handleForceMembers);
+    host.transport().registerHandler(MemberClient.PREPARE_TO_LEAD, router::handlePrepareToLead);
   }
 
   private <T extends Message> void registerMethod(
@@ -116,6 +117,14 @@ public final class RaftRequestRouter {
     RaftReplica replica = findReplica(request.groupId(), senderId);
     return runBlocking(() -> {
       replica.forceMembers(request.memberIds());
+      return completedFuture(new byte[0]);
+    });
+  }
+
+  private CompletableFuture<byte[]> handlePrepareToLead(int senderId, byte[] request) {
+    RaftReplica replica = findReplica(new String(request, UTF_8), senderId);
+    return runBlocking(() -> {
+      replica.updateStandby(true);
       return completedFuture(new byte[0]);
     });
   }

@@ -2,6 +2,7 @@ package com.sowatch.tracker.control;
 
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicaStatus;
+import com.sowatch.tracker.control.IsolationDetector.ClientContact;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -148,6 +149,14 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
     return report == null ? NodeLoad.IDLE : report.load();
   }
 
+  /** Returns whether clients reach other nodes, but not this one. */
+  public boolean isIsolated(int nodeId) {
+    NodeReport report = reports.get(nodeId);
+    return report != null
+        && report.clientContact() == ClientContact.ISOLATED
+        && reports.values().stream().anyMatch(each -> each.clientContact() == ClientContact.ACTIVE);
+  }
+
   boolean isMapStale(int nodeId) {
     NodeReport report = reports.get(nodeId);
     return report != null && report.isMapStale();
@@ -156,6 +165,7 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
   private List<Integer> findAvailableVoterIds(Placement group) {
     return group.replicaIds().stream()
         .filter(nodeId -> isAvailable(nodeId) && isVoting(nodeId, group))
+        .filter(nodeId -> group.isControlGroup() || !isIsolated(nodeId))
         .toList();
   }
 

@@ -27,7 +27,7 @@ final class LocalReplicas {
   private static final Duration RESTART_DELAY = Duration.ofSeconds(3);
 
   static final NodeRpc.Method<GroupCommand, Boolean> TRANSFER_LEADERSHIP =
-      defineCommand("group.transfer", Duration.ofSeconds(7));
+      defineCommand("group.transfer", Duration.ofSeconds(10));
   static final NodeRpc.Method<GroupCommand, Boolean> CHANGE_MEMBERS =
       defineCommand("group.change", CHANGE_TIMEOUT.plusSeconds(5));
   static final NodeRpc.Method<GroupCommand, Boolean> FORCE_RECOVERY =

@@ -5,6 +5,7 @@ import com.sowatch.core.routing.ShardLoad;
 import com.sowatch.replication.ReplicaStatus;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a tracker says about itself.
@@ -25,7 +26,8 @@ public record NodeReport(
     List<Integer> keyIds,
     List<ReplicaStatus> replicas,
     List<LedShard> shards,
-    NodeLoad load) {
+    NodeLoad load,
+    IsolationDetector.@Nullable ClientContact clientContact) {
   public NodeReport {
     load = Objects.requireNonNullElse(load, NodeLoad.IDLE); // Release 0.1 sends none.
   }

@@ -1,9 +1,11 @@
 package com.sowatch.tracker.control;
 
+import com.sowatch.core.runtime.ThreadLoad;
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicaStatus;
 import com.sowatch.replication.ReplicationHost;
 import com.sowatch.source.runtime.MonotonicClock;
+import com.sowatch.tracker.control.IsolationDetector.ClientContact;
 import com.sowatch.tracker.shard.DataPlane;
 import java.time.Duration;
 import java.util.Collection;
@@ -24,6 +26,8 @@ final class NodeReporter {
   private final Setting<Layout> layout;
   private final NodeRpc rpc;
   private final LoadHistory loadHistory = new LoadHistory();
+  private final IsolationDetector isolationDetector = new IsolationDetector();
+  private volatile ClientContact clientContact = ClientContact.UNKNOWN;
   private volatile NodeLoad load = NodeLoad.IDLE;
   private volatile List<NodeReport.LedShard> ledShards = List.of();
   private volatile List<Integer> leaderHints = List.of();
@@ -75,7 +79,9 @@ final class NodeReporter {
 
   /** Takes the load of the shards that this node leads. Call once a second. */
   void sampleShards() {
-    load = loadHistory.addSamples(dataPlane.getLoads(), MonotonicClock.readMs());
+    long sampleMs = MonotonicClock.readMs();
+    List<ThreadLoad> threads = dataPlane.getLoads();
+    load = loadHistory.addSamples(threads, sampleMs);
     List<CompletableFuture<Optional<NodeReport.LedShard>>> samples =
         dataPlane.getLedShardIds().stream()
             .map(shardId ->
@@ -87,6 +93,11 @@ final class NodeReporter {
                     .handle((sample, _) -> Optional.ofNullable(sample)))
             .toList();
     ledShards = samples.stream().flatMap(sample -> sample.join().stream()).toList();
+    clientContact =
+        isolationDetector.addSample(
+            threads.stream().mapToDouble(NodeLoad::sumRates).sum(),
+            ledShards.stream().mapToInt(shard -> shard.statistics().memberCount()).sum(),
+            sampleMs);
   }
 
   NodeReport createReport() {
@@ -101,7 +112,8 @@ final class NodeReporter {
         keyIds,
         replicas,
         ledShards,
-        load);
+        load,
+        clientContact);
   }
 
   private String findProblem(List<ReplicaStatus> replicas) {

@@ -72,8 +72,8 @@ final class TransferPacer {
       int leaderId = view.findLeaderId(group);
       boolean isBalancing = view.findEligibleLeaderIds(group).contains(leaderId);
       NodeReport.LedShard shard = shards.get(view.layout().groups().indexOf(group));
-      if (!isBalancing && view.isMapStale(leaderId)) {
-        return true; // The leader refuses lists, so waiting would protect nobody.
+      if (!isBalancing && (view.isMapStale(leaderId) || view.isIsolated(leaderId))) {
+        return true; // The leader gives no lists, so waiting would protect nobody.
       }
       if (shard == null) {
         // A leader has no sample until it has loaded its shard, whose size is therefore unknown.

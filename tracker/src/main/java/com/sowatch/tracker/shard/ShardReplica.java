@@ -1,6 +1,7 @@
 package com.sowatch.tracker.shard;
 
 import com.sowatch.core.ShardObserver;
+import com.sowatch.core.ShardStandby;
 import com.sowatch.core.member.ClockReadings;
 import com.sowatch.core.runtime.LeaderHint;
 import com.sowatch.core.runtime.ShardLeader;
@@ -23,8 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This node's replica of one shard. The table belongs to the apply thread; a leadership's working
- * state is built there and then handed to the serving thread.
+ * This node's replica of one shard. Its monitor guards the table. A leadership's working state is
+ * built on the apply thread and then handed to the serving thread.
  */
 final class ShardReplica implements StateMachine {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
@@ -42,6 +43,9 @@ final class ShardReplica implements StateMachine {
 
   /** Incomplete while the group is starting, during which this node may already be elected. */
   private final CompletableFuture<Replica> replica = new CompletableFuture<>();
+
+  private boolean isStandby;
+  private boolean isLeading;
 
   ShardReplica(int shardId, int nodeId, ServingThread thread, ShardObserver observer) {
     this.shardId = shardId;
@@ -72,25 +76,27 @@ final class ShardReplica implements StateMachine {
   }
 
   @Override
-  public void applyEntry(ByteBuffer entry) {
+  public synchronized void applyEntry(ByteBuffer entry) {
     table.apply(entry);
   }
 
   @Override
-  public Snapshot captureSnapshot() {
+  public synchronized Snapshot captureSnapshot() {
     byte[] snapshot = table.takeSnapshot();
     return output -> output.write(snapshot);
   }
 
   @Override
-  public void restoreSnapshot(InputStream input) throws IOException {
+  public synchronized void restoreSnapshot(InputStream input) throws IOException {
     table.restore(input.readAllBytes());
+    setStandby(isStandby);
   }
 
   @Override
-  public void onLeaderStart(long term) {
+  public synchronized void onLeaderStart(long term) {
     long startMs = MonotonicClock.readMs();
     ledTerm = term;
+    isLeading = true;
     ShardLeader leader =
         thread.runtime.createLeader(
             shardId,
@@ -111,9 +117,34 @@ final class ShardReplica implements StateMachine {
   }
 
   @Override
-  public void onLeaderStop() {
+  public synchronized void onLeaderStop() {
     LOGGER.info("No longer leading shard {}", shardId);
+    isLeading = false;
     thread.stopLeadership(shardId);
+  }
+
+  @Override
+  public synchronized void setStandby(boolean newIsStandby) {
+    isStandby = newIsStandby;
+    if (isStandby && !isLeading) {
+      ShardStandby.startFollowing(table);
+    } else {
+      ShardStandby.stopFollowing(table);
+    }
+  }
+
+  @Override
+  public CompletableFuture<?> prepareTransfer() {
+    var drained = new CompletableFuture<Boolean>();
+    thread.execute(() -> {
+      ShardLeader leader = thread.runtime.findLeader(shardId);
+      if (leader == null) {
+        drained.complete(true);
+      } else {
+        leader.drainBatches(() -> drained.complete(true));
+      }
+    });
+    return drained;
   }
 
   private final class TermLog implements ShardLog {

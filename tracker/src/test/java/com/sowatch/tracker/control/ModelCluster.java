@@ -30,6 +30,7 @@ abstract class ModelCluster {
   final Map<String, List<Integer>> voterIds = new HashMap<>();
   final Set<Integer> staleMapIds = new HashSet<>();
   final Map<Integer, NodeLoad> loads = new HashMap<>();
+  final Map<Integer, IsolationDetector.ClientContact> clientContacts = new HashMap<>();
   double joinsPerSecond;
   boolean hasSamples = true;
   Layout layout;
@@ -111,7 +112,8 @@ abstract class ModelCluster {
               List.of(),
               replicas,
               hasSamples ? createSamples() : List.of(),
-              loads.getOrDefault(node.id(), NodeLoad.IDLE)));
+              loads.getOrDefault(node.id(), NodeLoad.IDLE),
+              clientContacts.get(node.id())));
     }
     reports.keySet().removeAll(deadIds);
     return new ClusterView(layout, reports);

@@ -1,0 +1,43 @@
+package com.sowatch.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+class LeadershipTransferTest extends ClusterFixture {
+  @Test
+  void transferPreparesTheTargetAndThenTheLeader() throws Exception {
+    List<String> calls = new CopyOnWriteArrayList<>();
+    for (int nodeId : TestCluster.FOUNDER_IDS) {
+      var state =
+          new RecordingStateMachine() {
+            @Override
+            public void setStandby(boolean isStandby) {
+              calls.add("standby " + nodeId + " " + isStandby);
+            }
+
+            @Override
+            public CompletableFuture<?> prepareTransfer() {
+              calls.add("transfer " + nodeId + " " + (getLeaderTerm() != NOT_LEADING));
+              return new CompletableFuture<>(); // The transfer must not depend on it.
+            }
+          };
+      cluster.startNode(nodeId, TestCluster.FOUNDER_IDS, state);
+    }
+    cluster.waitForConvergence(1, 2, 3);
+    cluster.moveLeadership(1);
+    calls.clear();
+
+    cluster.moveLeadership(2);
+
+    assertThat(calls).containsSubsequence("standby 2 true", "transfer 1 true");
+    cluster.getNode(3).replica().setSuccessor(3);
+    await().until(() -> calls.getLast().equals("standby 3 true"));
+    cluster.getNode(3).replica().setSuccessor(1);
+    await().until(() -> calls.getLast().equals("standby 3 false"));
+  }
+}
