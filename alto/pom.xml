@@ -18,6 +18,12 @@
       <groupId>com.sowatch</groupId>
       <artifactId>sowatch-protocol</artifactId>
     </dependency>
+    <!-- java.net.URI resolves references by the older RFC 2396. -->
+    <dependency>
+      <groupId>org.apache.jena</groupId>
+      <artifactId>jena-iri3986</artifactId>
+      <version>5.6.0</version>
+    </dependency>
     <dependency>
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>

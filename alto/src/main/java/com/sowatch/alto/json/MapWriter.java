@@ -47,6 +47,15 @@ public final class MapWriter {
     return meta.set("cost-type", JsonFields.convertToJson(costType));
   }
 
+  /** Writes the network map with its content's tag, as {@link #writeCostFile} names it. */
+  public static void writeNetworkFile(MapPair maps, OutputStream output) throws IOException {
+    writeNetworkMap(createNetworkMeta(maps.network()), maps.network().getPids(), output);
+  }
+
+  public static void writeCostFile(MapPair maps, OutputStream output) throws IOException {
+    writeCostMap(createCostMeta(maps.network(), maps.costType()), maps, output);
+  }
+
   public static void writeNetworkMap(JsonNode meta, List<Pid> pids, OutputStream output)
       throws IOException {
     writeDocument(

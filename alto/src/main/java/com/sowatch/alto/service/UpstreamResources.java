@@ -8,6 +8,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.jena.rfc3986.IRIParseException;
+import org.apache.jena.rfc3986.RFC3986;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -80,8 +82,9 @@ public record UpstreamResources(
     String field = "resources/" + id + "/uri";
     String text = JsonFields.getString(resources.path(id), field);
     try {
-      return directoryUri.resolve(text);
-    } catch (IllegalArgumentException e) {
+      return URI.create(
+          RFC3986.create(directoryUri.toString()).resolve(RFC3986.create(text)).str());
+    } catch (IllegalArgumentException | IRIParseException e) {
       throw AltoException.forFieldValue(field, text, "is not a URI");
     }
   }

@@ -200,4 +200,27 @@ class AltoServiceTest {
     assertThat(streaming.updateStreamUri()).hasPath("/updates/costs");
     assertThat(own.updateStreamUri()).hasPath("/alto/updates");
   }
+
+  /** The examples of RFC 3986 section 5.4. */
+  @ParameterizedTest
+  @CsvSource({
+    "?y,http://a/b/c/d;p?y",
+    "'',http://a/b/c/d;p?q",
+    "../../../g,http://a/g",
+    "g;x,http://a/b/c/g;x",
+    "/./g,http://a/g"
+  })
+  void upstreamUrisResolveByRfc3986(String reference, URI expected) throws IOException {
+    String directory =
+        """
+        {"resources": {"n": {"uri": "%s", "media-type": "application/alto-networkmap+json"},
+                       "c": {"uri": "c", "media-type": "application/alto-costmap+json"}}}\
+        """;
+
+    var resources =
+        UpstreamResources.fromDirectory(
+            URI.create("http://a/b/c/d;p?q"), parseJson(directory.formatted(reference)));
+
+    assertThat(resources.networkUri()).isEqualTo(expected);
+  }
 }

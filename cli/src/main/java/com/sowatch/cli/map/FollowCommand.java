@@ -2,8 +2,10 @@ package com.sowatch.cli.map;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.CharMatcher;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.cli.AdminOptions;
+import com.sowatch.cli.UnusedOptions;
 import com.sowatch.tracker.map.MapClient;
 import com.sowatch.tracker.map.Subscription;
 import java.io.IOException;
@@ -54,20 +56,48 @@ final class FollowCommand extends MapSubcommand {
       description = "PEM certificates to trust for the server. Default: the JDK's.")
   @Nullable Path upstreamTrustFile;
 
+  @Option(
+      names = "--upstream-username",
+      paramLabel = "NAME",
+      description = "For Digest or Basic authentication.")
+  @Nullable String username;
+
+  @Option(
+      names = "--upstream-password-file",
+      paramLabel = "FILE",
+      description = "That user's password. The trackers store it.")
+  @Nullable Path passwordFile;
+
+  @Option(
+      names = "--upstream-certificate-file",
+      paramLabel = "FILE",
+      description = "PEM certificates for TLS client authentication.")
+  @Nullable Path certificateFile;
+
+  @Option(
+      names = "--upstream-key-file",
+      paramLabel = "FILE",
+      description = "Their unencrypted PEM key. The trackers store it.")
+  @Nullable Path keyFile;
+
   @Mixin AdminOptions admin;
 
   @Override
   List<String> runCommand() throws IOException {
     checkArgument(isStop == (directoryUrl == null), "give either DIRECTORY_URL or --stop");
-    Subscription subscription =
-        directoryUrl == null
-            ? null
-            : new Subscription(
-                UUID.randomUUID().toString(),
-                directoryUrl,
-                pollIntervalSeconds,
-                readText(upstreamCredentialFile),
-                readText(upstreamTrustFile));
+    if (isStop) {
+      UnusedOptions.refuseOptions(
+          spec,
+          "with --stop",
+          "--poll-seconds",
+          "--upstream-credential-file",
+          "--upstream-trust-file",
+          "--upstream-username",
+          "--upstream-password-file",
+          "--upstream-certificate-file",
+          "--upstream-key-file");
+    }
+    Subscription subscription = directoryUrl == null ? null : createSubscription(directoryUrl);
     try (AdminClient client = admin.createClient()) {
       new MapClient(client).setSubscription(ispName, subscription);
     }
@@ -76,7 +106,28 @@ final class FollowCommand extends MapSubcommand {
     return List.of("following " + server + " for " + source + "; see 'sowatch map show'");
   }
 
-  private static @Nullable String readText(@Nullable Path file) throws IOException {
-    return file == null ? null : Files.readString(file).strip();
+  private Subscription createSubscription(URI url) throws IOException {
+    checkArgument(
+        (username == null) == (passwordFile == null),
+        "give --upstream-username and --upstream-password-file together");
+    checkArgument(
+        (certificateFile == null) == (keyFile == null),
+        "give --upstream-certificate-file and --upstream-key-file together");
+    return new Subscription(
+        UUID.randomUUID().toString(),
+        url,
+        pollIntervalSeconds,
+        upstreamCredentialFile == null ? null : readText(upstreamCredentialFile),
+        username == null || passwordFile == null
+            ? null
+            : new Subscription.Login(username, readText(passwordFile)),
+        upstreamTrustFile == null ? null : readText(upstreamTrustFile),
+        certificateFile == null || keyFile == null
+            ? null
+            : new Subscription.ClientCertificate(readText(certificateFile), readText(keyFile)));
+  }
+
+  private static String readText(Path file) throws IOException {
+    return CharMatcher.is('\ufeff').trimLeadingFrom(Files.readString(file)).strip();
   }
 }

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       ImportCommand.class,
       CheckCommand.class,
       PushCommand.class,
+      ExportCommand.class,
       ShowCommand.class,
       DiffCommand.class,
       HistoryCommand.class,

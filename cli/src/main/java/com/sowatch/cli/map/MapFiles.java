@@ -75,18 +75,17 @@ record MapFiles(PrintWriter progressWriter) {
 
   /** Writes both maps into {@code directory} and returns a line that names the files. */
   String writeMaps(MapPair maps, Path directory) throws IOException {
+    return writeMaps(
+        output -> MapWriter.writeNetworkFile(maps, output),
+        output -> MapWriter.writeCostFile(maps, output),
+        directory);
+  }
+
+  String writeMaps(ResponseBody network, ResponseBody costs, Path directory) throws IOException {
     Path networkFile = Files.createDirectories(directory).resolve(NETWORK_FILE_NAME);
     Path costFile = directory.resolve(COST_FILE_NAME);
-    writeFile(
-        networkFile,
-        output ->
-            MapWriter.writeNetworkMap(
-                MapWriter.createNetworkMeta(maps.network()), maps.network().getPids(), output));
-    writeFile(
-        costFile,
-        output ->
-            MapWriter.writeCostMap(
-                MapWriter.createCostMeta(maps.network(), maps.costType()), maps, output));
+    writeFile(networkFile, network);
+    writeFile(costFile, costs);
     return "wrote " + networkFile + " and " + costFile;
   }
 

@@ -4,11 +4,18 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.cli.AdminOptions;
+import com.sowatch.cli.Confirmation;
+import com.sowatch.cli.UnusedOptions;
+import com.sowatch.http.HttpError;
 import com.sowatch.tracker.map.MapClient;
 import com.sowatch.tracker.map.MapClient.ChangeOptions;
 import com.sowatch.tracker.map.MapClient.Document;
+import com.sowatch.tracker.map.PushPreview;
+import com.sowatch.tracker.map.VersionInfo;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -30,6 +37,8 @@ import picocli.CommandLine.Spec;
     })
 @SuppressWarnings("NullAway.Init") // Fields are set by picocli.
 final class PushCommand implements Callable<Integer> {
+  private static final int MAX_DROPPED_PERCENT = 50;
+
   @Parameters(
       index = "0",
       arity = "0..1",
@@ -60,6 +69,16 @@ final class PushCommand implements Callable<Integer> {
       description = "Number the full maps, to recover from lost map files or an old backup.")
   @Nullable Long newVersion;
 
+  @Option(
+      names = "--dry-run",
+      description = "Check the push and show its changes, without publishing.")
+  boolean isDryRun;
+
+  @Option(
+      names = {"-y", "--yes"},
+      description = "Do not ask before dropping most prefixes.")
+  boolean isConfirmed;
+
   @Mixin VersionOptions versionOptions;
   @Mixin AdminOptions admin;
   @Spec CommandSpec spec;
@@ -74,15 +93,47 @@ final class PushCommand implements Callable<Integer> {
         isRemoval == (network == null && costs == null),
         "give NETWORK_MAP and COST_MAP, --costs or a patch, or else --remove-feed alone");
     checkArgument(!isRemoval || ispName != null, "--remove-feed needs --isp");
+    if (isRemoval) {
+      UnusedOptions.refuseOptions(spec, "with --remove-feed", "--as-version", "--dry-run");
+    }
     try (AdminClient client = admin.createClient()) {
       MapClient maps = new MapClient(client);
       ChangeOptions options = versionOptions.getChangeOptions(newVersion);
-      versionOptions.printResult(
-          isRemoval && ispName != null
-              ? maps.removeFeed(ispName, options)
-              : maps.pushMaps(network, costs, ispName, options));
+      if (isRemoval && ispName != null) {
+        versionOptions.printResult(maps.removeFeed(ispName, options));
+      } else if (isDryRun) {
+        printPreview(maps.previewPush(network, costs, ispName, options));
+      } else {
+        versionOptions.printResult(pushMaps(maps, network, costs, options));
+      }
     }
     return 0;
+  }
+
+  private VersionInfo pushMaps(
+      MapClient maps, @Nullable Document network, @Nullable Document costs, ChangeOptions options)
+      throws IOException {
+    if (!isConfirmed && network != null) {
+      try {
+        return maps.pushMapsWithinLimit(network, costs, ispName, options, MAX_DROPPED_PERCENT);
+      } catch (HttpError e) {
+        if (e.getStatus() != MapClient.DROPPED_PREFIXES_STATUS) {
+          throw e;
+        }
+        Confirmation.requireYes(spec, String.valueOf(e.getMessage()));
+      }
+    }
+    return maps.pushMaps(network, costs, ispName, options);
+  }
+
+  private void printPreview(PushPreview preview) {
+    List<String> lines = new ArrayList<>(preview.maps().formatLines());
+    lines.addAll(preview.changes().formatLines());
+    lines.add(
+        "dry run: the push would drop %d of the %d prefixes of version %d; nothing was published"
+            .formatted(
+                preview.droppedPrefixCount(), preview.oldPrefixCount(), preview.baseVersion()));
+    versionOptions.output.printResult(preview, String.join("\n", lines));
   }
 
   private @Nullable Document selectDocument(@Nullable Path fullFile, @Nullable Path patchFile)

@@ -28,23 +28,32 @@ public final class ClientTls {
       return createDefaultContext();
     }
     try (InputStream input = Files.newInputStream(trustFile)) {
-      List<X509Certificate> anchors = new ArrayList<>();
-      for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-        anchors.add((X509Certificate) each);
-      }
-      if (anchors.isEmpty()) {
-        throw new CertificateException("the file has none");
-      }
-      return createContext(new ValidAnchorTrustManager(anchors));
+      return createContext(createTrustManager(input));
     } catch (GeneralSecurityException e) {
       throw new IOException(trustFile + ": expected PEM certificates: " + e.getMessage(), e);
     }
   }
 
+  /** Returns a manager that trusts the PEM certificates in {@code input}, or else the JDK's. */
+  public static TrustManager createTrustManager(@Nullable InputStream input)
+      throws GeneralSecurityException {
+    if (input == null) {
+      return new ValidAnchorTrustManager(null);
+    }
+    List<X509Certificate> anchors = new ArrayList<>();
+    for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+      anchors.add((X509Certificate) each);
+    }
+    if (anchors.isEmpty()) {
+      throw new CertificateException("the file has none");
+    }
+    return new ValidAnchorTrustManager(anchors);
+  }
+
   /** Returns a context that trusts the JDK's certificates. */
   public static SSLContext createDefaultContext() {
     try {
-      return createContext(new ValidAnchorTrustManager(null));
+      return createContext(createTrustManager(null));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the JDK lacks TLS", e);
     }

@@ -7,11 +7,15 @@ import com.google.common.primitives.Longs;
 import com.sowatch.alto.AltoException;
 import com.sowatch.alto.MapChanges;
 import com.sowatch.alto.MapDiff;
+import com.sowatch.alto.MapPair;
 import com.sowatch.alto.MapSources;
 import com.sowatch.alto.MapSummary;
+import com.sowatch.alto.NetworkMap;
 import com.sowatch.alto.Pid;
 import com.sowatch.alto.json.JsonInput;
 import com.sowatch.alto.json.MapDraft;
+import com.sowatch.alto.json.MapWriter;
+import com.sowatch.alto.service.AltoResource;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
@@ -46,9 +50,10 @@ record AdminRoutes(
         "GET", PATH + "/version", access, call -> call.sendJson(replica.getActive().info()));
     http.addRoute("GET", PATH + "/history", access, call -> call.sendJson(store.listVersions()));
     http.addRoute("GET", PATH + "/diff", access, pool.wrapHandler(this::sendDiff));
+    http.addRoute("GET", PATH + "/export/{name}", access, pool.wrapHandler(this::sendExport));
     http.addRoute("POST", PATH + "/revert", access, pool.wrapHandler(this::handleRevert));
     http.addRoute("DELETE", PATH + "/feed", access, pool.wrapHandler(this::handleFeedRemoval));
-    http.addRoute("PUT", PATH + "/subscription", access, pool.wrapHandler(this::handleFollow));
+    http.addRoute("PUT", PATH + "/subscription", access, this::handleFollow);
     http.addRoute("DELETE", PATH + "/subscription", access, this::handleUnfollow);
   }
 
@@ -71,6 +76,7 @@ record AdminRoutes(
 
   /** Synchronized, because each call may load two full-size versions. */
   private synchronized void sendDiff(HttpCall call) throws IOException {
+    call.checkQueryNames(List.of("from", "to", "limit"));
     long to = Objects.requireNonNullElse(findNumber(call, "to"), replica.getActive().getVersion());
     long from = Objects.requireNonNullElse(findNumber(call, "from"), Math.max(0, to - 1));
     long limit = Objects.requireNonNullElse(findNumber(call, "limit"), 0L);
@@ -81,6 +87,29 @@ record AdminRoutes(
     call.sendJson(MapChanges.listChanges(diff, Math.clamp(limit, 0, MAX_DETAIL_COUNT)));
   }
 
+  private void sendExport(HttpCall call) throws IOException {
+    call.checkQueryNames(List.of("version", "isp"));
+    String name = call.getPathParameter("name");
+    long version =
+        Objects.requireNonNullElse(findNumber(call, "version"), replica.getActive().getVersion());
+    String sourceName = getSourceName(call);
+    MapPair maps;
+    synchronized (this) {
+      maps = replica.loadSources(version).getSource(sourceName).maps();
+    }
+    if (maps.network().getPidCount() == 0) {
+      throw new HttpError(404, "version " + version + " has no maps of " + sourceName);
+    }
+    switch (name) {
+      case "network-map" ->
+          MapWriter.writeNetworkFile(
+              maps, call.startStream(AltoResource.NETWORK_MAP.getMediaType()));
+      case "cost-map" ->
+          MapWriter.writeCostFile(maps, call.startStream(AltoResource.COST_MAP.getMediaType()));
+      default -> throw new HttpError(404, "the name is neither network-map nor cost-map");
+    }
+  }
+
   private void handlePush(HttpCall call) throws IOException, InterruptedException {
     String length = call.findRequestHeader("Content-Length");
     if (length != null && Long.parseLong(length) > JsonInput.MAX_DOCUMENT_LENGTH) {
@@ -89,17 +118,32 @@ record AdminRoutes(
     }
     InputStream body = call.getRequestBody();
     try {
-      checkChangeParameters(call, "network", "costs", "network_length", "isp", "as_version");
+      checkChangeParameters(
+          call,
+          "network",
+          "costs",
+          "network_length",
+          "isp",
+          "as_version",
+          "dry_run",
+          "max_dropped_percent");
       String sourceName = getSourceName(call);
       MapUpdater.Request request = readRequest(call, "push " + sourceName);
       MapUpdater.DraftEditor editor = draft -> readDocuments(call, body, draft);
       Long version = findNumber(call, "as_version");
       checkArgument(
           version == null || sourceName.equals(MapSources.OPERATOR), "as_version excludes isp");
-      call.sendJson(
-          version == null
-              ? updater.pushMaps(request, sourceName, editor)
-              : updater.restoreMaps(request, version, editor));
+      String dryRun = Objects.requireNonNullElse(call.getQueryParameter("dry_run"), "false");
+      checkArgument(dryRun.matches("true|false"), "dry_run is neither true nor false");
+      if (dryRun.equals("true")) {
+        checkArgument(version == null, "as_version excludes dry_run");
+        call.sendJson(updater.previewPush(request, sourceName, editor));
+      } else {
+        call.sendJson(
+            version == null
+                ? updater.pushMaps(request, sourceName, editor)
+                : updater.restoreMaps(request, version, editor));
+      }
     } catch (IllegalArgumentException | HttpError e) {
       int status = e instanceof HttpError error ? error.getStatus() : 400;
       call.sendJson(status, new HttpError.Body(String.valueOf(e.getMessage())));
@@ -120,9 +164,11 @@ record AdminRoutes(
     String documentName = "network map";
     try {
       if (networkKind != null) {
+        NetworkMap oldNetwork = draft.getNetworkMap();
         draft.readNetworkMap(
             costKind == null ? body : ByteStreams.limit(body, getNumber(call, "network_length")),
             networkKind.equals("patch"));
+        checkDroppedPrefixes(call, oldNetwork, draft.getNetworkMap());
       }
       documentName = "cost map";
       if (costKind != null) {
@@ -130,6 +176,21 @@ record AdminRoutes(
       }
     } catch (AltoException e) {
       throw e.withContext(documentName);
+    }
+  }
+
+  private static void checkDroppedPrefixes(HttpCall call, NetworkMap oldNetwork, NetworkMap network)
+      throws HttpError {
+    Long maxPercent = findNumber(call, "max_dropped_percent");
+    if (maxPercent == null) {
+      return;
+    }
+    long droppedCount = oldNetwork.countPrefixesAbsentFrom(network);
+    if (100.0 * droppedCount > (double) maxPercent * oldNetwork.getPrefixCount()) {
+      throw new HttpError(
+          MapClient.DROPPED_PREFIXES_STATUS,
+          "the push drops %d of the %d published prefixes"
+              .formatted(droppedCount, oldNetwork.getPrefixCount()));
     }
   }
 

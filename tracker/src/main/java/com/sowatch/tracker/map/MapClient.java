@@ -2,9 +2,11 @@ package com.sowatch.tracker.map;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.alto.MapChanges;
+import com.sowatch.http.IdleWatchdog;
 import com.sowatch.protocol.Json;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
@@ -20,6 +22,9 @@ import tools.jackson.core.JacksonException;
  * once. A null {@code ispName} selects the operator's maps instead of an ISP's feed.
  */
 public record MapClient(AdminClient client) {
+  /** The status of a push that exceeds {@code maxDroppedPercent}. */
+  public static final int DROPPED_PREFIXES_STATUS = 428;
+
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final long MIN_UPLOAD_BYTES_PER_SECOND = 100_000;
 
@@ -49,18 +54,64 @@ public record MapClient(AdminClient client) {
       @Nullable String ispName,
       ChangeOptions options)
       throws IOException {
-    BodyPublisher networkBody = network == null ? BodyPublishers.noBody() : network.body();
-    BodyPublisher costBody = costs == null ? BodyPublishers.noBody() : costs.body();
+    return sendPush(
+        network, costs, new Query("").addParameter("isp", ispName), options, VersionInfo.class);
+  }
+
+  /**
+   * Like {@link #pushMaps}, unless that drops more than {@code maxDroppedPercent} of the prefixes.
+   */
+  public VersionInfo pushMapsWithinLimit(
+      @Nullable Document network,
+      @Nullable Document costs,
+      @Nullable String ispName,
+      ChangeOptions options,
+      int maxDroppedPercent)
+      throws IOException {
     Query query =
         new Query("")
-            .addParameter("network", getKind(network))
-            .addParameter("network_length", networkBody.contentLength())
-            .addParameter("costs", getKind(costs))
             .addParameter("isp", ispName)
-            .addParameter("as_version", options.newVersion())
-            .addOptions(options);
-    return sendRequest(
-        "POST", query, BodyPublishers.concat(networkBody, costBody), VersionInfo.class);
+            .addParameter("max_dropped_percent", maxDroppedPercent);
+    return sendPush(network, costs, query, options, VersionInfo.class);
+  }
+
+  public PushPreview previewPush(
+      @Nullable Document network,
+      @Nullable Document costs,
+      @Nullable String ispName,
+      ChangeOptions options)
+      throws IOException {
+    Query query = new Query("").addParameter("isp", ispName).addParameter("dry_run", true);
+    return sendPush(network, costs, query, options, PushPreview.class);
+  }
+
+  /** Copies one source's {@code name}, "network-map" or "cost-map", to {@code output}. */
+  public void exportMap(String name, long version, @Nullable String ispName, OutputStream output)
+      throws IOException {
+    Query query =
+        new Query("/export/" + name).addParameter("version", version).addParameter("isp", ispName);
+    try (InputStream body =
+        client.sendRequest(query.formatPath(), request -> request.timeout(TIMEOUT)).body()) {
+      IdleWatchdog.guardInput(body, IdleWatchdog.DEFAULT_TIMEOUT).transferTo(output);
+    }
+  }
+
+  private <T> T sendPush(
+      @Nullable Document network,
+      @Nullable Document costs,
+      Query query,
+      ChangeOptions options,
+      Class<T> type)
+      throws IOException {
+    BodyPublisher networkBody = network == null ? BodyPublishers.noBody() : network.body();
+    BodyPublisher costBody = costs == null ? BodyPublishers.noBody() : costs.body();
+    query
+        .addParameter("network", getKind(network))
+        .addParameter("network_length", networkBody.contentLength())
+        .addParameter("costs", getKind(costs))
+        .addParameter("as_version", options.newVersion())
+        .addOptions(options);
+    return sendRequest("POST", query, BodyPublishers.concat(networkBody, costBody), type);
   }
 
   private static @Nullable String getKind(@Nullable Document document) {

@@ -106,6 +106,7 @@ public final class MapService implements AutoCloseable {
   @Override
   public void close() {
     tasks.forEach(RepeatingTask::close);
+    followers.values().forEach(running -> running.follower().stopFollowing());
     executor.shutdownNow();
     executor.close();
   }

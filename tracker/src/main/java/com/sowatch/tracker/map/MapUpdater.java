@@ -3,7 +3,11 @@ package com.sowatch.tracker.map;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Sets;
+import com.sowatch.alto.MapChanges;
+import com.sowatch.alto.MapDiff;
+import com.sowatch.alto.MapPair;
 import com.sowatch.alto.MapSources;
+import com.sowatch.alto.MapSummary;
 import com.sowatch.alto.SourceMaps;
 import com.sowatch.alto.json.MapDraft;
 import com.sowatch.http.HttpError;
@@ -20,6 +24,8 @@ final class MapUpdater {
 
   /** A version can never be taken back, so a mistyped one must leave room for later ones. */
   private static final long MAX_RESTORED_VERSION = 1_000_000_000;
+
+  private static final int PREVIEWED_CHANGE_COUNT = 20;
 
   /** Applies the documents of a push. */
   @FunctionalInterface
@@ -51,26 +57,50 @@ final class MapUpdater {
     this.subscriptions = subscriptions;
   }
 
+  /** Applies every check of {@link #pushMaps}, and publishes nothing. */
+  PushPreview previewPush(Request request, String sourceName, DraftEditor editor)
+      throws IOException, InterruptedException {
+    updateLock.lockInterruptibly();
+    try {
+      MapVersion base = publisher.readLatestVersion();
+      checkExpectedVersion(request, base);
+      MapPair oldMaps = base.sources().getSource(sourceName).maps();
+      MapPair maps =
+          preparePush(base, sourceName, editor).applyChange(base).getSource(sourceName).maps();
+      return new PushPreview(
+          base.getVersion(),
+          sourceName.equals(MapSources.OPERATOR)
+              ? MapSummary.summarizeMaps(maps)
+              : MapSummary.summarizeFeed(maps),
+          MapChanges.listChanges(new MapDiff(oldMaps, maps), PREVIEWED_CHANGE_COUNT),
+          oldMaps.network().getPrefixCount(),
+          oldMaps.network().countPrefixesAbsentFrom(maps.network()));
+    } finally {
+      updateLock.unlock();
+    }
+  }
+
   VersionInfo pushMaps(Request request, String sourceName, DraftEditor editor)
       throws IOException, InterruptedException {
-    return publishUpdate(
-        request,
-        start -> {
-          checkNotFollowed(sourceName);
-          SourceMaps original = start.sources().getSource(sourceName);
-          MapDraft draft = new MapDraft(original);
-          LOG.info("Map upload started for {}", sourceName);
-          editor.editDraft(draft);
-          LOG.info("Map upload ended for {}", sourceName);
-          SourceMaps maps = draft.buildMaps();
-          return base -> {
-            if (!base.sources().getSource(sourceName).equals(original)) {
-              throw new HttpError(
-                  409, "version " + base.getVersion() + " was published during the upload");
-            }
-            return base.sources().withSource(sourceName, maps);
-          };
-        });
+    return publishUpdate(request, start -> preparePush(start, sourceName, editor));
+  }
+
+  private MapPublisher.Change preparePush(MapVersion start, String sourceName, DraftEditor editor)
+      throws IOException {
+    checkNotFollowed(sourceName);
+    SourceMaps original = start.sources().getSource(sourceName);
+    MapDraft draft = new MapDraft(original);
+    LOG.info("Map upload started for {}", sourceName);
+    editor.editDraft(draft);
+    LOG.info("Map upload ended for {}", sourceName);
+    SourceMaps maps = draft.buildMaps();
+    return base -> {
+      if (!base.sources().getSource(sourceName).equals(original)) {
+        throw new HttpError(
+            409, "version " + base.getVersion() + " was published during the upload");
+      }
+      return base.sources().withSource(sourceName, maps);
+    };
   }
 
   /** Replaces the operator's maps by {@link MapPublisher#publishSnapshot}. */

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param id distinguishes this subscription from earlier ones, whose tags it must not resume from
  * @param pollIntervalSeconds applies if the server has no update stream
  * @param credential a bearer token, sent only to the origin of {@code directoryUrl}
+ * @param login for Digest or Basic authentication, likewise
  * @param trustedCertificates PEM certificates to trust instead of the JDK's
  */
 public record Subscription(
@@ -18,7 +19,34 @@ public record Subscription(
     URI directoryUrl,
     int pollIntervalSeconds,
     @Nullable String credential,
-    @Nullable String trustedCertificates) {
+    @Nullable Login login,
+    @Nullable String trustedCertificates,
+    @Nullable ClientCertificate clientCertificate) {
+  /** A user of the server. */
+  public record Login(String username, String password) {
+    public Login {
+      checkArgument(
+          username != null && username.matches("[^:\\p{Cc}]+"),
+          "username must be one line without a colon");
+      checkArgument(password != null && password.matches("\\P{Cc}+"), "password must be one line");
+    }
+  }
+
+  /** PEM text for TLS client authentication. */
+  public record ClientCertificate(String certificates, String key) {
+    public ClientCertificate {
+      checkArgument(certificates != null && key != null, "certificates and key are required");
+    }
+  }
+
+  public Subscription(
+      String id,
+      URI directoryUrl,
+      int pollIntervalSeconds,
+      @Nullable String credential,
+      @Nullable String trustedCertificates) {
+    this(id, directoryUrl, pollIntervalSeconds, credential, null, trustedCertificates, null);
+  }
 
   public Subscription {
     checkArgument(id != null && directoryUrl != null, "id and directory_url are required");
@@ -32,9 +60,13 @@ public record Subscription(
     checkArgument(
         credential == null || credential.matches("\\p{Graph}+"),
         "credential is not a bearer token");
+    checkArgument(credential == null || login == null, "credential excludes login");
+    checkArgument(
+        clientCertificate == null || directoryUrl.getScheme().equals("https"),
+        "client_certificate needs an https directory_url");
   }
 
-  /** Omits the credential. */
+  /** Omits the secrets. */
   @Override
   public String toString() {
     return directoryUrl.toString();

@@ -1,5 +1,7 @@
 package com.sowatch.tracker.map;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sowatch.alto.AltoException;
 import com.sowatch.alto.SourceMaps;
 import com.sowatch.alto.json.JsonInput;
@@ -7,51 +9,40 @@ import com.sowatch.alto.json.MapDraft;
 import com.sowatch.alto.service.AltoResource;
 import com.sowatch.alto.service.UpdateStreamClient;
 import com.sowatch.alto.service.UpstreamResources;
-import com.sowatch.http.IdleWatchdog;
-import com.sowatch.protocol.tls.ClientTls;
+import com.sowatch.protocol.ServiceRequests;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InterruptedIOException;
 import java.net.ConnectException;
-import java.net.InetAddress;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.List;
+import org.apache.hc.client5.http.classic.methods.HttpGet;
+import org.apache.hc.client5.http.classic.methods.HttpPost;
+import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.protocol.HttpClientContext;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.io.CloseMode;
 
-/** HTTP requests to the ALTO server of a {@link Subscription}. */
+/** HTTP requests to the ALTO server of a {@link Subscription}. Closing it aborts them. */
 final class UpstreamConnection implements AutoCloseable {
   private final Subscription subscription;
-  private final HttpClient client;
+  private final CloseableHttpClient client;
 
   UpstreamConnection(Subscription subscription) throws IOException {
     this.subscription = subscription;
-    HttpClient.Builder builder =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .followRedirects(HttpClient.Redirect.NORMAL);
-    String certificates = subscription.trustedCertificates();
-    if (certificates != null) {
-      Path trustFile = Files.createTempFile("trusted-certificates", ".pem");
-      try {
-        builder.sslContext(ClientTls.createContext(Files.writeString(trustFile, certificates)));
-      } finally {
-        Files.delete(trustFile);
-      }
-    } else {
-      builder.sslContext(ClientTls.createDefaultContext());
-    }
-    client = builder.build();
+    client = UpstreamClients.createClient(subscription);
   }
 
   UpstreamResources readDirectory() throws IOException {
     URI url = subscription.directoryUrl();
-    try (InputStream body = sendRequest(HttpRequest.newBuilder(url), AltoResource.DIRECTORY)) {
-      return UpstreamResources.fromDirectory(url, JsonInput.readSmallDocument(body));
+    HttpClientContext context = HttpClientContext.create();
+    try (InputStream body = sendRequest(new HttpGet(url), AltoResource.DIRECTORY, context)) {
+      List<URI> redirects = context.getRedirectLocations().getAll();
+      return UpstreamResources.fromDirectory(
+          redirects.isEmpty() ? url : redirects.getLast(), JsonInput.readSmallDocument(body));
     } catch (AltoException e) {
       throw e.withContext(url + " is not a usable ALTO directory");
     }
@@ -61,11 +52,10 @@ final class UpstreamConnection implements AutoCloseable {
   SourceMaps fetchMaps(UpstreamResources resources) throws IOException {
     MapDraft draft = new MapDraft(SourceMaps.EMPTY);
     try (InputStream body =
-        sendRequest(HttpRequest.newBuilder(resources.networkUri()), AltoResource.NETWORK_MAP)) {
+        sendRequest(new HttpGet(resources.networkUri()), AltoResource.NETWORK_MAP)) {
       draft.readNetworkMap(body, false);
     }
-    try (InputStream body =
-        sendRequest(HttpRequest.newBuilder(resources.costUri()), AltoResource.COST_MAP)) {
+    try (InputStream body = sendRequest(new HttpGet(resources.costUri()), AltoResource.COST_MAP)) {
       draft.readCostMap(body, false);
     }
     return draft.buildMaps();
@@ -73,49 +63,57 @@ final class UpstreamConnection implements AutoCloseable {
 
   InputStream openUpdateStream(URI url, UpstreamResources resources, SourceMaps base)
       throws IOException {
-    String body = UpdateStreamClient.createRequest(resources, base).toString();
-    return sendRequest(
-        HttpRequest.newBuilder(url)
-            .header("Content-Type", AltoResource.UPDATES.getRequestMediaType())
-            .POST(BodyPublishers.ofString(body)),
-        AltoResource.UPDATES);
+    var request = new HttpPost(url);
+    request.setEntity(
+        new ByteArrayEntity(
+            UpdateStreamClient.createRequest(resources, base).toString().getBytes(UTF_8),
+            ContentType.create(AltoResource.UPDATES.getRequestMediaType())));
+    return sendRequest(request, AltoResource.UPDATES);
   }
 
-  private InputStream sendRequest(HttpRequest.Builder request, AltoResource resource)
+  private InputStream sendRequest(HttpUriRequestBase request, AltoResource resource)
       throws IOException {
-    URI url = request.build().uri();
-    request.header("Accept", resource.getMediaType() + "," + AltoResource.ERROR_MEDIA_TYPE);
-    if (subscription.credential() != null
-        && url.resolve("/").equals(subscription.directoryUrl().resolve("/"))) {
-      if (url.getScheme().equals("http")
-          && !InetAddress.getByName(url.getHost()).isLoopbackAddress()) {
-        throw new IOException("a credential is sent beyond loopback only over https");
-      }
-      request.header("Authorization", "Bearer " + subscription.credential());
-    }
-    HttpResponse<InputStream> response =
-        IdleWatchdog.runWithTimeout(
-            IdleWatchdog.DEFAULT_TIMEOUT, () -> awaitResponse(request.build()));
-    if (response.statusCode() != 200) {
-      response.body().close();
-      throw new IOException(url + " answered with HTTP status " + response.statusCode());
-    }
-    return IdleWatchdog.guardInput(response.body(), IdleWatchdog.DEFAULT_TIMEOUT);
+    return sendRequest(request, resource, HttpClientContext.create());
   }
 
-  private HttpResponse<InputStream> awaitResponse(HttpRequest request) throws IOException {
+  private InputStream sendRequest(
+      HttpUriRequestBase request, AltoResource resource, HttpClientContext context)
+      throws IOException {
+    String url = request.getScheme() + "://" + request.getAuthority() + request.getPath();
+    request.setHeader("Accept", resource.getMediaType() + "," + AltoResource.ERROR_MEDIA_TYPE);
+    ClassicHttpResponse response;
     try {
-      return client.send(request, BodyHandlers.ofInputStream());
+      response = client.executeOpen(null, request, context);
     } catch (ConnectException e) {
-      throw new IOException("cannot connect to " + request.uri(), e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while waiting for " + request.uri());
+      throw new IOException("cannot connect to " + url, e);
     }
+    if (response.getCode() != 200) {
+      request.cancel();
+      throw new IOException(
+          url
+              + " answered with HTTP status "
+              + response.getCode()
+              + explainStatus(response.getCode()));
+    }
+    return new FilterInputStream(response.getEntity().getContent()) {
+      /** The client's own close would read an update stream to its end. */
+      @Override
+      public void close() {
+        request.cancel();
+      }
+    };
+  }
+
+  private String explainStatus(int status) {
+    return status == 401
+            && subscription.login() != null
+            && !ServiceRequests.isConfidential(subscription.directoryUrl())
+        ? "; beyond loopback, Basic authentication needs https"
+        : "";
   }
 
   @Override
   public void close() {
-    client.shutdownNow();
+    client.close(CloseMode.IMMEDIATE);
   }
 }

@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +27,7 @@ final class UpstreamFollower {
   private final Subscriptions subscriptions;
   private final MapPublisher publisher;
   private volatile boolean isStopped;
+  private volatile @Nullable UpstreamConnection openConnection;
   private long retryDelayMs = MIN_RETRY_DELAY_MS;
   private long nextPollNs = System.nanoTime();
   private boolean needsFullMaps;
@@ -48,6 +50,10 @@ final class UpstreamFollower {
   /** The caller also interrupts the thread. */
   void stopFollowing() {
     isStopped = true;
+    UpstreamConnection connection = openConnection;
+    if (connection != null) {
+      connection.close();
+    }
   }
 
   void followUpstream() {
@@ -55,7 +61,10 @@ final class UpstreamFollower {
       while (!isStopped) {
         long startNs = System.nanoTime();
         try (UpstreamConnection connection = new UpstreamConnection(subscription)) {
-          runSession(connection);
+          openConnection = connection;
+          if (!isStopped) {
+            runSession(connection);
+          }
         } catch (IOException | RuntimeException e) {
           // Resuming from the stored tags could bring the same invalid patch again.
           needsFullMaps |= e instanceof AltoException;
