@@ -80,6 +80,46 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/Status'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/servers:
+    get:
+      summary: Every server. The status has only the first 20.
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Fleet'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/trackers:
+    get:
+      summary: The admin URL of every member.
+      x-access: account
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: array, items: {type: string}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/backup:
+    get:
+      summary: The catalogue, the policy and the maps.
+      responses:
+        '200':
+          description: OK
+          content: {application/zip: {schema: {type: string, format: binary}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/restore:
+    post:
+      summary: Load a backup.
+      parameters:
+        - {name: overwrite, in: query, schema: {type: boolean}}
+      requestBody:
+        required: true
+        content: {application/zip: {schema: {type: string, format: binary}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/RestoreResult'}}}
+        '409': {description: A title id has other content here.}
+        '428': {description: 'The cluster has maps or a policy, and overwrite is false.'}
+        default: {$ref: '#/components/responses/Error'}
   /v1/traffic:
     get:
       summary: Rates per second over the last 5 s, summed over the trackers that answer.
@@ -365,6 +405,8 @@ paths:
         - {name: network_length, in: query, schema: {type: integer}}
         - {name: isp, in: query, schema: {type: string}}
         - {name: as_version, in: query, schema: {type: integer}}
+        - {name: dry_run, in: query, schema: {type: boolean}}
+        - {name: max_dropped_percent, in: query, schema: {type: integer}}
         - {name: if_version, in: query, schema: {type: integer}}
         - {name: message, in: query, schema: {type: string}}
         - {name: request_id, in: query, schema: {type: integer}}
@@ -376,6 +418,7 @@ paths:
           description: OK
           content: {application/json: {schema: {type: object}}}
         '412': {description: if_version is not current.}
+        '428': {description: The push exceeds max_dropped_percent.}
         default: {$ref: '#/components/responses/Error'}
   /v1/maps/version:
     get:
@@ -404,6 +447,20 @@ paths:
         '200':
           description: For pids, prefixes and costs, the count of changes and up to limit of them.
           content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/maps/export/{name}:
+    get:
+      summary: One source's map, as a file to push.
+      parameters:
+        - {name: name, in: path, required: true, schema: {enum: [network-map, cost-map]}}
+        - {name: version, in: query, schema: {type: integer}}
+        - {name: isp, in: query, schema: {type: string}}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/alto-networkmap+json: {schema: {type: object}}
+            application/alto-costmap+json: {schema: {type: object}}
         default: {$ref: '#/components/responses/Error'}
   /v1/maps/revert:
     post:
@@ -747,6 +804,33 @@ components:
         viewer_count: {type: integer}
         joins_per_second: {type: number}
         partition_count: {type: integer}
+    Fleet:
+      type: object
+      properties:
+        live_count: {type: integer}
+        down_count: {type: integer}
+        drained_count: {type: integer}
+        slot_count: {type: integer}
+        lease_count: {type: integer}
+        unserved_title_count: {type: integer}
+        unserved_title_names: {type: array, items: {type: string}}
+        servers: {type: array, items: {$ref: '#/components/schemas/FleetServer'}}
+    FleetServer:
+      type: object
+      properties:
+        id: {type: integer}
+        address: {type: string}
+        group: {type: string}
+        state: {enum: [live, down, drained]}
+        slot_count: {type: integer}
+        lease_count: {type: integer}
+        title_count: {type: integer}
+    RestoreResult:
+      type: object
+      properties:
+        title_count: {type: integer}
+        backup_map_version: {type: integer}
+        map_version: {type: integer}
     Traffic:
       type: object
       properties:

@@ -21,6 +21,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -36,15 +37,16 @@ public final class AdminClient implements AutoCloseable {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
   private static final int MAX_ERROR_BYTES = 16_384;
 
-  private final List<URI> urls;
   private final Supplier<String> credential;
   private final HttpClient client;
-  private volatile int preferredIndex;
+  private volatile List<URI> urls;
+  private volatile URI preferredUrl;
 
   /** Creates a client that asks {@code credential} for the bearer text of each request. */
   public AdminClient(AdminSettings settings, Supplier<String> credential) throws IOException {
     this.credential = credential;
     urls = settings.urls();
+    preferredUrl = urls.getFirst();
     client =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -113,7 +115,16 @@ public final class AdminClient implements AutoCloseable {
 
   /** Makes the next request start at another tracker. */
   public void preferNextTracker() {
-    preferredIndex = (preferredIndex + 1) % urls.size();
+    List<URI> current = urls;
+    preferredUrl = current.get((current.indexOf(preferredUrl) + 1) % current.size());
+  }
+
+  List<URI> getUrls() {
+    return urls;
+  }
+
+  void setUrls(List<URI> newUrls) {
+    urls = newUrls;
   }
 
   /** Returns the routes to all shards, with the current leaders first. */
@@ -152,19 +163,19 @@ public final class AdminClient implements AutoCloseable {
   public HttpResponse<InputStream> sendRequest(
       String path, Consumer<HttpRequest.Builder> customizer) throws IOException {
     List<String> failures = new ArrayList<>();
-    int firstIndex = preferredIndex;
-    for (int attempt = 0; attempt < urls.size(); attempt++) {
-      int index = (firstIndex + attempt) % urls.size();
+    List<URI> candidates = new ArrayList<>(urls);
+    Collections.rotate(candidates, -Math.max(0, candidates.indexOf(preferredUrl)));
+    for (URI url : candidates) {
       try {
-        HttpResponse<InputStream> response = sendRequest(urls.get(index), path, customizer);
-        preferredIndex = index;
+        HttpResponse<InputStream> response = sendRequest(url, path, customizer);
+        preferredUrl = url;
         return response;
       } catch (IOException e) {
         if (Thread.currentThread().isInterrupted()
             || (e instanceof HttpError error && error.getStatus() != 503)) {
           throw e;
         }
-        failures.add(urls.get(index) + ": " + ServiceRequests.describeFailure(e));
+        failures.add(url + ": " + ServiceRequests.describeFailure(e));
       }
     }
     throw new HttpError(503, "no tracker could answer (" + String.join("; ", failures) + ")");

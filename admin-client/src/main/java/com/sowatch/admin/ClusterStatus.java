@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cluster as one tracker sees it. Node ids are -1 where there is no such node.
  *
- * @param isReady whether every group has a leader and all of its replicas, on ready nodes
+ * @param isReady whether the trackers are, and the fleet is not {@linkplain FleetStatus#isDegraded
+ *     degraded}
+ * @param areTrackersReady whether every group has a leader and all of its replicas, on ready nodes
  * @param isBalanced whether no replica or leadership is due to move
  * @param groups the shards in order, then the control group
  */
@@ -19,10 +21,35 @@ public record ClusterStatus(
     int reportingNodeId,
     long routingVersion,
     boolean isReady,
+    Boolean areTrackersReady,
     boolean isBalanced,
     List<Node> nodes,
     List<Group> groups,
-    List<HotTitle> hotTitles) {
+    List<HotTitle> hotTitles,
+    FleetStatus fleet,
+    List<String> warnings) {
+  /** Reads the reply of release 0.1 too, which has no servers or warnings. */
+  public ClusterStatus {
+    areTrackersReady = Objects.requireNonNullElse(areTrackersReady, isReady);
+    fleet = Objects.requireNonNullElse(fleet, FleetStatus.EMPTY);
+    warnings = Objects.requireNonNullElse(warnings, List.of());
+  }
+
+  public ClusterStatus withFleet(FleetStatus newFleet) {
+    return new ClusterStatus(
+        clusterId,
+        reportingNodeId,
+        routingVersion,
+        isReady,
+        areTrackersReady,
+        isBalanced,
+        nodes,
+        groups,
+        hotTitles,
+        newFleet,
+        warnings);
+  }
+
   /**
    * One tracker.
    *

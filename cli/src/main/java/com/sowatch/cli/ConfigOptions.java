@@ -2,6 +2,7 @@ package com.sowatch.cli;
 
 import com.sowatch.configuration.ConfigLoader;
 import com.sowatch.source.runtime.Shutdown;
+import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,12 +31,25 @@ public final class ConfigOptions {
     AutoCloseable startRole(T config) throws Exception;
   }
 
+  /** Returns the values that a role would run with. */
+  @FunctionalInterface
+  public interface ConfigDescriber<T> {
+    JsonNode describeConfig(T config) throws IOException;
+  }
+
   /** Starts the role and runs it until SIGTERM or SIGINT, or only prints its configuration. */
   public <T extends Record> int runRole(String role, Class<T> type, RoleStarter<T> starter)
       throws Exception {
+    return runRole(role, type, starter, ConfigLoader::describeConfig);
+  }
+
+  /** For a role whose effective values also depend on its stored data. */
+  public <T extends Record> int runRole(
+      String role, Class<T> type, RoleStarter<T> starter, ConfigDescriber<T> describer)
+      throws Exception {
     T config = ConfigLoader.loadConfig(file, role, type);
     if (isPrintOnly) {
-      JsonNode values = ConfigLoader.describeConfig(config);
+      JsonNode values = describer.describeConfig(config);
       output.printResult(values, ConfigLoader.formatYaml(values));
     } else {
       Shutdown.runUntilSignal(starter.startRole(config));

@@ -9,11 +9,13 @@ import com.sowatch.cli.media.AccountCommand;
 import com.sowatch.cli.media.PublishCommand;
 import com.sowatch.cli.media.ServerCommand;
 import com.sowatch.cli.media.WatchCommand;
+import com.sowatch.cli.tracker.BackupCommand;
 import com.sowatch.cli.tracker.ClusterCommand;
 import com.sowatch.cli.tracker.ExplainCommand;
 import com.sowatch.cli.tracker.KeysCommand;
 import com.sowatch.cli.tracker.NodeCommand;
 import com.sowatch.cli.tracker.PolicyCommand;
+import com.sowatch.cli.tracker.RestoreCommand;
 import com.sowatch.cli.tracker.StatusCommand;
 import com.sowatch.cli.tracker.TitleCommand;
 import com.sowatch.cli.tracker.TokenCommand;
@@ -57,6 +59,8 @@ public final class Main {
           StatusCommand.class,
           ExplainCommand.class,
           NodeCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
           PolicyCommand.class,
           TitleCommand.class,
           MapCommand.class,
@@ -71,7 +75,14 @@ public final class Main {
 
   public static void main(String[] arguments) {
     String logLevel = System.getenv("SOWATCH_LOG_LEVEL");
-    if (logLevel != null) {
+    if (logLevel != null && !logLevel.isEmpty()) {
+      if (!logLevel.matches("(?i)off|error|warn|info|debug|trace")) {
+        System.err.println(
+            "sowatch: SOWATCH_LOG_LEVEL is '"
+                + logLevel
+                + "'; expected error, warn, info or debug");
+        System.exit(CommandLine.ExitCode.USAGE);
+      }
       System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", logLevel);
     }
     System.exit(createCommandLine(arguments).execute(arguments));

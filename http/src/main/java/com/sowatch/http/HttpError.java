@@ -16,6 +16,16 @@ public final class HttpError extends IOException {
     this.status = status;
   }
 
+  /** Returns the status that a handler's exception is answered with. */
+  public static int findStatus(Exception failure) {
+    return switch (failure) {
+      case HttpError error -> error.getStatus();
+      case IllegalArgumentException _ -> 400;
+      case InterruptedException _ -> 503;
+      default -> 500;
+    };
+  }
+
   public int getStatus() {
     return status;
   }

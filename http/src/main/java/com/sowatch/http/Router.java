@@ -92,13 +92,7 @@ final class Router {
       if (call.isResponseStarted()) {
         throw new IOException("the handler failed after the headers", e);
       }
-      int status =
-          switch (e) {
-            case HttpError error -> error.getStatus();
-            case IllegalArgumentException _ -> 400;
-            case InterruptedException _ -> 503;
-            default -> 500;
-          };
+      int status = HttpError.findStatus(e);
       if (status == 500 && e instanceof RuntimeException) {
         LOG.error("A {} request failed", call.getMethod(), e);
       }

@@ -8,7 +8,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +41,23 @@ public record TlsFiles(Path certificateFile, Path keyFile) {
   /** See {@link ClientTls#createContext}. */
   public static SSLContext createClientContext(@Nullable Path trustFile) throws IOException {
     return ClientTls.createContext(trustFile);
+  }
+
+  /** Returns the earliest expiry in the chain of the file's first certificate. */
+  public Instant readExpiry() throws IOException {
+    try (InputStream input = Files.newInputStream(certificateFile)) {
+      Instant expiry = Instant.MAX;
+      for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+        var certificate = (X509Certificate) each;
+        expiry = Collections.min(List.of(expiry, certificate.getNotAfter().toInstant()));
+        if (certificate.getIssuerX500Principal().equals(certificate.getSubjectX500Principal())) {
+          break;
+        }
+      }
+      return expiry;
+    } catch (CertificateException e) {
+      throw new IOException(certificateFile + ": expected PEM certificates: " + e.getMessage(), e);
+    }
   }
 
   /** Creates both files, with a self-signed certificate for the given names and addresses. */

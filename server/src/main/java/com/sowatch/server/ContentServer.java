@@ -1,6 +1,7 @@
 package com.sowatch.server;
 
 import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.TrackerDiscovery;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Role;
@@ -49,6 +50,8 @@ public final class ContentServer implements AutoCloseable {
   private static final int DISK_THREAD_COUNT = 16;
 
   /** A title may have been withdrawn while the server was down. */
+  private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(10);
+
   private static final Duration FIRST_POLL_TIMEOUT = Duration.ofSeconds(3);
 
   private final ServerConfig config;
@@ -84,6 +87,7 @@ public final class ContentServer implements AutoCloseable {
         resources.push(
             new AdminClient(
                 config.trackers().shuffleUrls(), () -> credential.readValue().toText()));
+    resources.push(new TrackerDiscovery(admin, DISCOVERY_INTERVAL));
     long serverId = credential.readValue().token().peerId();
     Path catalogueFile = config.contentDirectory().resolve(".catalogue-" + serverId + ".gz");
     catalogue = resources.push(new CatalogueFollower(admin, catalogueFile));
@@ -102,8 +106,7 @@ public final class ContentServer implements AutoCloseable {
         resources.push(
             new HttpService(
                 config.healthAddress().toSocketAddress(), config.healthTls(), _ -> null));
-    HealthRoutes.addRoutes(
-        health, config.slotCount(), content, admission, session, credential::readValue);
+    HealthRoutes.addRoutes(health, config, content, admission, session, credential::readValue);
     health.start();
     startSynchronizer(admin, serverId);
     resources.<AutoCloseable>push(Thread.startVirtualThread(() -> joinTrackers(admin))::interrupt);

@@ -8,9 +8,7 @@ import com.sowatch.server.content.ContentDirectory;
 import com.sowatch.source.http.UploadAdmission;
 import com.sowatch.source.http.UploadStatistics;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
-import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -19,32 +17,34 @@ import java.util.function.Supplier;
 final class HealthRoutes {
   private static final String PREFIX = "sowatch_server_";
 
-  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final ProcessMetrics metrics = new ProcessMetrics(PREFIX);
 
   private HealthRoutes() {}
 
   static void addRoutes(
       HttpService service,
-      int slotCount,
+      ServerConfig config,
       ContentDirectory content,
       UploadAdmission admission,
       TrackerSession session,
-      Supplier<Credential> credential) {
+      Supplier<Credential> credential)
+      throws IOException {
     var routes = new HealthRoutes();
-    routes.addGauge("slots", "Upload slots.", () -> slotCount);
-    routes.addGauge(
+    routes.metrics.addCertificate("health", config.healthTls());
+    routes.metrics.addGauge("slots", "Upload slots.", config::slotCount);
+    routes.metrics.addGauge(
         "active_uploads", "Running uploads.", () -> admission.getStatistics().activeCount());
-    routes.addGauge(
+    routes.metrics.addGauge(
         "titles",
         "Titles reported to the trackers.",
         () -> content.getIntactTitleIds().cardinality());
-    routes.addGauge(
+    routes.metrics.addGauge(
         "damaged_titles", "Title files that failed a check.", content::countDamagedTitles);
-    routes.addGauge(
+    routes.metrics.addGauge(
         "registered",
         "1 once every shard has confirmed the server.",
         () -> session.isRegistered() ? 1 : 0);
-    routes.addGauge(
+    routes.metrics.addGauge(
         "credential_expiry_timestamp_seconds",
         "The Unix time at which trackers stop accepting the server's credential.",
         () -> credential.get().token().getExpiry().getEpochSecond());
@@ -61,20 +61,7 @@ final class HealthRoutes {
           }
           call.sendJson(Map.of("status", "ready"));
         });
-    var writer = PrometheusTextFormatWriter.create();
-    service.addRoute(
-        "GET",
-        "/metrics",
-        Access.PUBLIC,
-        call -> writer.write(call.startStream(writer.getContentType()), routes.registry.scrape()));
-  }
-
-  private void addGauge(String name, String help, LongSupplier value) {
-    GaugeWithCallback.builder()
-        .name(PREFIX + name)
-        .help(help)
-        .callback(callback -> callback.call((double) value.getAsLong()))
-        .register(registry);
+    routes.metrics.addRoute(service);
   }
 
   private void addUploadCounters(UploadAdmission admission) {
@@ -89,7 +76,7 @@ final class HealthRoutes {
           callback.call((double) statistics.busyCount(), "busy");
           callback.call((double) statistics.unauthorizedCount(), "unauthorized");
         })
-        .register(registry);
+        .register(metrics.getRegistry());
     addCounter(
         "aborted_uploads_total",
         "Uploads that ended before their last byte.",
@@ -105,6 +92,6 @@ final class HealthRoutes {
         .name(PREFIX + name)
         .help(help)
         .callback(callback -> callback.call((double) value.getAsLong()))
-        .register(registry);
+        .register(metrics.getRegistry());
   }
 }

@@ -2,7 +2,6 @@ package com.sowatch.tracker;
 
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.KeyRing;
-import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.source.storage.ReloadingSecret;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,7 +9,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,14 +46,6 @@ final class KeyFile {
     return Stream.concat(Stream.of(current.getActiveKeyId()), current.getKeyIds().stream())
         .distinct()
         .toList();
-  }
-
-  @Nullable Role verifyCredential(String text) {
-    try {
-      return keyRing.verifyCredential(text, Instant.now()).token().role();
-    } catch (RejectedException _) {
-      return null;
-    }
   }
 
   /** Returns a credential with which this tracker calls another one's admin API. */

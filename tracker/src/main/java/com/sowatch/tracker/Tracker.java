@@ -10,15 +10,21 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.replication.ClusterIdentity;
 import com.sowatch.replication.HostSettings;
 import com.sowatch.replication.ReplicationHost;
+import com.sowatch.tracker.admin.AdminAuthenticator;
+import com.sowatch.tracker.admin.BackupRoutes;
 import com.sowatch.tracker.admin.CatalogueRoutes;
 import com.sowatch.tracker.admin.ClusterRoutes;
 import com.sowatch.tracker.admin.CredentialRoutes;
+import com.sowatch.tracker.admin.FleetMonitor;
 import com.sowatch.tracker.admin.MonitoringRoutes;
+import com.sowatch.tracker.admin.NodeWarnings;
 import com.sowatch.tracker.admin.PolicyRoutes;
 import com.sowatch.tracker.admin.TitleRoutes;
 import com.sowatch.tracker.admin.TrafficRecorder;
 import com.sowatch.tracker.control.Catalogue;
+import com.sowatch.tracker.control.ControlBackup;
 import com.sowatch.tracker.control.ControlPlane;
+import com.sowatch.tracker.control.ControlSettings;
 import com.sowatch.tracker.control.RepeatingTask;
 import com.sowatch.tracker.map.ControlMapCluster;
 import com.sowatch.tracker.map.MapService;
@@ -27,8 +33,10 @@ import com.sowatch.tracker.shard.ExchangeHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +60,7 @@ public final class Tracker implements AutoCloseable {
 
   /** Binds every listener and starts the replicas, without waiting for other trackers. */
   public static Tracker start(TrackerConfig config) throws IOException {
+    var _ = readShardCount(config);
     CompilerThreads.lowerPriority();
     var tracker = new Tracker(config);
     try {
@@ -61,6 +70,20 @@ public final class Tracker implements AutoCloseable {
       throw e;
     }
     return tracker;
+  }
+
+  /**
+   * Returns the number of shards that applies; throws if the stored cluster contradicts the key.
+   */
+  public static int readShardCount(TrackerConfig config) throws IOException {
+    ControlSettings settings = config.createControlSettings();
+    Integer stored = ControlBackup.readShardCount(settings.copyFile());
+    if (stored != null && config.shardCount() != null && !stored.equals(config.shardCount())) {
+      throw new IOException(
+          "shard_count is %d, but the cluster in %s was founded with %d; omit the key, or restore a backup into a new cluster"
+              .formatted(config.shardCount(), config.dataDirectory(), stored));
+    }
+    return stored != null ? stored : settings.shardCount();
   }
 
   /** Returns the access of each admin route, by {@code "METHOD pattern"}. */
@@ -110,13 +133,19 @@ public final class Tracker implements AutoCloseable {
     HttpService http =
         addPart(
             new HttpService(
-                admin.address().toSocketAddress(), admin.tls(), keys::verifyCredential));
+                admin.address().toSocketAddress(),
+                admin.tls(),
+                new AdminAuthenticator(keys::getKeyRing)));
     new TitleRoutes(plane, dataPlane, maps::getTopology).addRoutes(http);
     new CatalogueRoutes(plane.getStore(), keys::getKeyRing, isRestart).addRoutes(http);
     CredentialRoutes.addRoutes(http, keys::getKeyRing);
-    new ClusterRoutes(config.clusterId(), plane).addRoutes(http);
-    new PolicyRoutes(plane, maps::getTopology).addRoutes(http);
-    addPart(new MonitoringRoutes(plane, dataPlane.getMetrics(), traffic)).addRoutes(http);
+    FleetMonitor fleet = addPart(new FleetMonitor(plane, dataPlane));
+    var warnings = new NodeWarnings(plane, config.shardCount(), readCertificateExpiries());
+    new ClusterRoutes(config.clusterId(), plane, fleet, warnings).addRoutes(http);
+    new BackupRoutes(plane, maps, config.dataDirectory().resolve("restore")).addRoutes(http);
+    new PolicyRoutes(plane, maps::getTopology, fleet).addRoutes(http);
+    addPart(new MonitoringRoutes(plane, dataPlane.getMetrics(), traffic, fleet, warnings))
+        .addRoutes(http);
     addPart(maps).start(http);
     adminRoutes = http.listRoutes();
     http.start();
@@ -162,6 +191,17 @@ public final class Tracker implements AutoCloseable {
       handler.addRoutes(http);
       http.start();
     }
+  }
+
+  private Map<String, Instant> readCertificateExpiries() throws IOException {
+    Map<String, Instant> expiriesByListener = new HashMap<>();
+    if (config.admin().tls() != null) {
+      expiriesByListener.put("admin", config.admin().tls().readExpiry());
+    }
+    if (config.exchange() != null && config.exchange().tls() != null) {
+      expiriesByListener.put("exchange", config.exchange().tls().readExpiry());
+    }
+    return expiriesByListener;
   }
 
   private HostSettings createHostSettings(ClusterIdentity identity) {

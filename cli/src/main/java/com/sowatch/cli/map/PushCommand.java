@@ -66,7 +66,7 @@ final class PushCommand implements Callable<Integer> {
   @Option(
       names = "--as-version",
       paramLabel = "VERSION",
-      description = "Number the full maps, to recover from lost map files or an old backup.")
+      description = "Number the full maps, to recover from lost map files.")
   @Nullable Long newVersion;
 
   @Option(

@@ -5,14 +5,19 @@ import com.sowatch.lab.launcher.LocalCluster;
 import com.sowatch.lab.launcher.LocalDelivery;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.source.runtime.Shutdown;
+import com.sowatch.tracker.TrackerConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -23,6 +28,7 @@ import picocli.CommandLine.Spec;
 @Command(name = "cluster", description = "Run a whole cluster on this machine.")
 public final class ClusterCommand {
   private static final int SERVER_SLOT_COUNT = 100;
+  private static final int MAX_SERVER_COUNT = 64;
 
   @SuppressWarnings("NullAway.Init") // Set by picocli.
   @Spec
@@ -32,45 +38,83 @@ public final class ClusterCommand {
       name = "up",
       description = "Start trackers, servers and an account service on loopback, until Ctrl-C.")
   void runCluster(
-      @Option(
-              names = "--tracker-count",
-              defaultValue = "3",
-              paramLabel = "N",
-              description = "Default: 3.")
-          int trackerCount,
-      @Option(
-              names = "--shard-count",
-              defaultValue = "6",
-              paramLabel = "N",
-              description = "Default: 6.")
-          int shardCount,
-      @Option(
-              names = "--server-count",
-              defaultValue = "2",
-              paramLabel = "N",
-              description = "Default: 2.")
-          int serverCount,
+      @Option(names = "--tracker-count", paramLabel = "N", description = "Default: 3.")
+          @Nullable Integer trackerCount,
+      @Option(names = "--shard-count", paramLabel = "N", description = "Default: 6.")
+          @Nullable Integer shardCount,
+      @Option(names = "--server-count", paramLabel = "N", description = "Default: 2.")
+          @Nullable Integer serverCount,
       @Option(
               names = "--directory",
               paramLabel = "DIRECTORY",
-              description = "Keep secrets, data and logs here. Default: a temporary directory.")
+              description =
+                  "Keep secrets, data and logs here, and resume an earlier cluster in it. Default:"
+                      + " a temporary directory.")
           @Nullable Path keptDirectory)
       throws IOException, InterruptedException {
-    Arguments.checkRange("--server-count", serverCount, 1, 64);
-    Path directory = keptDirectory != null ? keptDirectory : Files.createTempDirectory("sowatch-");
-    spec.commandLine().getErr().println("sowatch: starting a cluster in " + directory);
-    LocalCluster cluster =
-        LocalCluster.start(new LocalCluster.Settings(directory, trackerCount, shardCount));
-    List<InetAddress> addresses =
-        Collections.nCopies(serverCount, InetAddress.getLoopbackAddress());
-    LocalDelivery delivery = LocalDelivery.start(cluster, addresses, SERVER_SLOT_COUNT);
-    printInstructions(cluster, delivery);
-    Shutdown.runUntilSignal(() -> {
-      cluster.close();
-      if (keptDirectory == null) {
-        Directories.deleteTree(directory);
+    if (serverCount != null) {
+      Arguments.checkRange("--server-count", serverCount, 1, MAX_SERVER_COUNT);
+    }
+    Path directory =
+        keptDirectory != null
+            ? Files.createDirectories(keptDirectory)
+            : Files.createTempDirectory("sowatch-");
+    try (FileChannel lockFile =
+        FileChannel.open(
+            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      if (lockFile.tryLock() == null) {
+        throw new IOException("the cluster in " + directory + " is already running");
       }
-    });
+      TrackerConfig earlier = LocalCluster.findEarlierConfig(directory);
+      var settings =
+          new LocalCluster.Settings(
+              directory,
+              chooseCount(
+                  "--tracker-count",
+                  trackerCount,
+                  earlier == null ? null : earlier.seeds().size(),
+                  3),
+              chooseCount(
+                  "--shard-count",
+                  shardCount,
+                  earlier == null ? null : earlier.shardCount(),
+                  TrackerConfig.DEFAULT_SHARD_COUNT));
+      spec.commandLine()
+          .getErr()
+          .printf(
+              "sowatch: %s cluster in %s%n",
+              earlier == null ? "starting a" : "resuming the", directory)
+          .flush();
+      LocalCluster cluster = LocalCluster.startOrResume(settings);
+      List<InetAddress> addresses =
+          Collections.nCopies(
+              serverCount != null ? serverCount : findServerCount(directory),
+              InetAddress.getLoopbackAddress());
+      printInstructions(cluster, LocalDelivery.start(cluster, addresses, SERVER_SLOT_COUNT));
+      Shutdown.runUntilSignal(() -> {
+        cluster.close();
+        if (keptDirectory == null) {
+          Directories.deleteTree(directory);
+        }
+      });
+    }
+  }
+
+  private static int chooseCount(
+      String option, @Nullable Integer requested, @Nullable Integer stored, int defaultCount) {
+    if (requested != null && stored != null && !requested.equals(stored)) {
+      throw new IllegalArgumentException(
+          "%s is %d, but the directory's cluster has %d; omit it, or use a new directory"
+              .formatted(option, requested, stored));
+    }
+    return Objects.requireNonNullElse(stored, Objects.requireNonNullElse(requested, defaultCount));
+  }
+
+  private static int findServerCount(Path directory) {
+    return IntStream.rangeClosed(1, MAX_SERVER_COUNT)
+        .filter(id -> Files.exists(directory.resolve("server-" + id + ".yaml")))
+        .max()
+        .orElse(2);
   }
 
   private void printInstructions(LocalCluster cluster, LocalDelivery delivery) throws IOException {

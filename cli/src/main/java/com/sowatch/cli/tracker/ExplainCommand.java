@@ -1,6 +1,7 @@
 package com.sowatch.cli.tracker;
 
 import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.FleetStatus;
 import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
 import com.sowatch.core.ranking.Explanation;
@@ -8,6 +9,7 @@ import com.sowatch.tracker.admin.TitleRoutes;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,6 +21,8 @@ import picocli.CommandLine.Parameters;
     name = "explain",
     description = "Show which sources a viewer at an address would get, without reserving any.")
 public final class ExplainCommand implements Callable<Integer> {
+  private static final int MAX_SERVER_COUNT = 20;
+
   @Parameters(index = "0", paramLabel = "TITLE", description = "The title's name.")
   String title = "";
 
@@ -48,9 +52,21 @@ public final class ExplainCommand implements Callable<Integer> {
                   result.shardId(),
                   result.leaderId(),
                   piece);
-      output.printResult(result, summary + formatCandidates(ranking.candidates()));
+      output.printResult(
+          result, summary + formatCandidates(ranking.candidates()) + formatServers(result));
       return 0;
     }
+  }
+
+  private static String formatServers(TitleRoutes.ShardExplanation result) {
+    List<FleetStatus.Server> servers = Objects.requireNonNullElse(result.servers(), List.of());
+    long liveCount =
+        servers.stream().filter(server -> server.state() == FleetStatus.State.LIVE).count();
+    return "\n\nOf the servers that reported the title to this shard, %d of %d are live.\n%s"
+        .formatted(
+            liveCount,
+            servers.size(),
+            StatusCommand.formatServers(servers.stream().limit(MAX_SERVER_COUNT).toList()));
   }
 
   private static String formatCandidates(List<Explanation.Candidate> candidates) {

@@ -38,9 +38,11 @@ public final class PolicyCommand {
       description = "Stop assigning a server or a peer. Its viewers move at their next exchange.")
   void excludeSource(
       @Parameters(paramLabel = "ID", description = "The id in its credential.") long sourceId,
+      @Option(names = "--force", description = "Accept an id that no tracker knows at present.")
+          boolean isForced,
       @Mixin LeverOptions options)
       throws IOException {
-    changeSet("excluded-sources", Long.toString(sourceId), options);
+    sendChange("excluded-sources/" + sourceId + (isForced ? "?force=true" : ""), options);
   }
 
   @Command(name = "drain-cluster", description = "Stop assigning the servers in one PID.")
@@ -85,8 +87,12 @@ public final class PolicyCommand {
 
   private static void changeSet(String setName, String element, LeverOptions options)
       throws IOException {
+    sendChange(setName + "/" + AdminClient.encodeText(element), options);
+  }
+
+  private static void sendChange(String route, LeverOptions options) throws IOException {
     try (AdminClient client = options.admin.createClient()) {
-      String path = "/v1/policy/" + setName + "/" + AdminClient.encodeText(element);
+      String path = "/v1/policy/" + route;
       printPolicy(
           client.sendJson(options.isUndo ? "DELETE" : "PUT", path, Map.of(), JsonNode.class),
           options.output);

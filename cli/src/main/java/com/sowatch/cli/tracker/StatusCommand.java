@@ -2,21 +2,32 @@ package com.sowatch.cli.tracker;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.ClusterStatus;
+import com.sowatch.admin.FleetStatus;
 import com.sowatch.cli.AdminOptions;
 import com.sowatch.cli.OutputOptions;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** Prints the cluster's status. */
 @Command(
     name = "status",
-    description = "Show nodes, shards and hot titles. Exits with 3 unless every replica is ready.")
+    description = {
+      "Show trackers, shards, servers and hot titles.",
+      "Exits with 3 if a replica is not ready, or if servers are down and a title has no other."
+    })
 public final class StatusCommand implements Callable<Integer> {
   private static final int NOT_READY_STATUS = 3;
+
+  @Option(names = "--all-servers", description = "List every server, not only the first 20.")
+  boolean listsAllServers;
 
   @Mixin final AdminOptions admin = new AdminOptions();
   @Mixin final OutputOptions output = new OutputOptions();
@@ -25,6 +36,9 @@ public final class StatusCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (AdminClient client = admin.createClient()) {
       ClusterStatus status = client.getStatus();
+      if (listsAllServers) {
+        status = status.withFleet(client.getJson("/v1/servers", FleetStatus.class));
+      }
       String summary =
           "cluster %s is %s%s (as seen by node %d)\n"
               .formatted(
@@ -35,9 +49,55 @@ public final class StatusCommand implements Callable<Integer> {
       output.printResult(
           status,
           String.join(
-              "\n", summary, formatNodes(status), formatGroups(status), formatTitles(status)));
+              "\n",
+              summary + formatWarnings(status),
+              formatNodes(status),
+              formatGroups(status),
+              formatFleet(status.fleet()),
+              formatTitles(status)));
       return status.isReady() ? 0 : NOT_READY_STATUS;
     }
+  }
+
+  private static String formatWarnings(ClusterStatus status) {
+    List<String> warnings = new ArrayList<>(status.warnings());
+    FleetStatus fleet = status.fleet();
+    if (fleet.unservedTitleCount() > 0) {
+      warnings.addFirst(
+          "titles without a live server: %d, such as %s"
+              .formatted(
+                  fleet.unservedTitleCount(), String.join(", ", fleet.unservedTitleNames())));
+    }
+    return warnings.stream().map(text -> "warning: " + text + "\n").collect(Collectors.joining());
+  }
+
+  private static String formatFleet(FleetStatus fleet) {
+    int omittedCount =
+        fleet.liveCount() + fleet.downCount() + fleet.drainedCount() - fleet.servers().size();
+    return "servers: %d live, %d down, %d drained; %d of %d slots are leased\n"
+            .formatted(
+                fleet.liveCount(),
+                fleet.downCount(),
+                fleet.drainedCount(),
+                fleet.leaseCount(),
+                fleet.slotCount())
+        + formatServers(fleet.servers())
+        + (omittedCount > 0 ? "and " + omittedCount + " more; see --all-servers\n" : "");
+  }
+
+  static String formatServers(List<FleetStatus.Server> servers) {
+    var table = new TextTable("SERVER", "STATE", "ADDRESS", "GROUP", "SLOTS", "LEASES", "TITLES");
+    for (FleetStatus.Server server : servers) {
+      table.addRow(
+          server.id(),
+          server.state().name().toLowerCase(Locale.ROOT),
+          server.address(),
+          server.group(),
+          server.slotCount(),
+          server.leaseCount(),
+          server.titleCount());
+    }
+    return servers.isEmpty() ? "" : table.toString();
   }
 
   private static String formatNodes(ClusterStatus status) {

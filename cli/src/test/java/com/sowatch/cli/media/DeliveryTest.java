@@ -350,7 +350,11 @@ class DeliveryTest {
             cluster.getAdminSettings(),
             600,
             true,
-            List.of());
+            List.of(),
+            null,
+            null,
+            List.of(),
+            AccountConfig.ForwardedHeader.X_FORWARDED_FOR);
     try (AccountService service = AccountService.start(config);
         HttpClient https =
             HttpClient.newBuilder()

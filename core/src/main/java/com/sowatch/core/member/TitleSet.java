@@ -75,8 +75,10 @@ public final class TitleSet {
 
   public int countTitles() {
     int count = 0;
-    for (int index = 0; index < words.length; index++) {
-      count += index % BLOCK_WORD_COUNT == 0 ? 0 : Long.bitCount(words[index]);
+    for (int blockIndex = 0; blockIndex < words.length; blockIndex += BLOCK_WORD_COUNT) {
+      for (int i = 1; i < BLOCK_WORD_COUNT; i++) {
+        count += Long.bitCount(words[blockIndex + i]);
+      }
     }
     return count;
   }

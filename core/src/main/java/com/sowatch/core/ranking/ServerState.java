@@ -16,4 +16,18 @@ public record ServerState(
     boolean isDrained,
     int slotCount,
     int leaseCount,
-    int titleCount) {}
+    int titleCount) {
+  /** Combines the views of two shards. */
+  public ServerState addShard(ServerState other) {
+    ServerState recent = isLive ? this : other;
+    return new ServerState(
+        id,
+        recent.address,
+        recent.group,
+        recent.isLive,
+        recent.isDrained,
+        slotCount + other.slotCount,
+        leaseCount + other.leaseCount,
+        recent.titleCount);
+  }
+}

@@ -14,11 +14,14 @@ import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.SecretFiles;
+import com.sowatch.tracker.TrackerConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,9 +40,12 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration CREDENTIAL_VALIDITY = Duration.ofDays(365);
 
+  private static final String KEY_FILE_NAME = "cluster.keys";
+
   private final Settings settings;
   private final IntFunction<Map<String, Object>> extraConfig;
-  private final KeyRing keyRing = KeyRing.generate();
+  private final KeyRing keyRing;
+  private final Deque<Integer> previousPorts = new ArrayDeque<>();
   private final List<LocalTracker> trackers = new CopyOnWriteArrayList<>();
   private final List<PortBlock> portBlocks = new CopyOnWriteArrayList<>();
   private final List<ChildProcess> otherProcesses = new CopyOnWriteArrayList<>();
@@ -50,7 +56,7 @@ public final class LocalCluster implements AutoCloseable {
   /**
    * The shape of a cluster.
    *
-   * @param directory for secrets, configurations, data and logs; it must hold no earlier cluster
+   * @param directory for secrets, configurations, data and logs
    * @param jvmOptions of each tracker, such as its heap size
    * @param admissionLimit exchanges a second for each tracker; null for the default
    */
@@ -76,9 +82,19 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private LocalCluster(Settings settings, IntFunction<Map<String, Object>> extraConfig) {
+  private LocalCluster(Settings settings, IntFunction<Map<String, Object>> extraConfig)
+      throws IOException {
     this.extraConfig = extraConfig;
     this.settings = settings;
+    keyRing =
+        Files.exists(getKeyFile())
+            ? SecretFiles.readSecret(getKeyFile(), KeyRing::parse)
+            : KeyRing.generate();
+    if (Files.exists(getPortsFile())) {
+      Files.readAllLines(getPortsFile()).stream()
+          .filter(line -> line.matches("[1-9][0-9]{4}"))
+          .forEach(line -> previousPorts.add(Integer.valueOf(line)));
+    }
     credential =
         keyRing
             .issueCredential(Role.OPERATOR, 0, Instant.now().plus(CREDENTIAL_VALIDITY), null)
@@ -93,7 +109,32 @@ public final class LocalCluster implements AutoCloseable {
   /** {@code extraConfig} returns further keys for the configuration file of a node id. */
   public static LocalCluster start(Settings settings, IntFunction<Map<String, Object>> extraConfig)
       throws IOException, InterruptedException {
-    var cluster = new LocalCluster(settings, extraConfig);
+    if (Files.exists(settings.directory.resolve(KEY_FILE_NAME))) {
+      throw new IOException(
+          settings.directory + " holds an earlier cluster; use an empty directory");
+    }
+    return startProcesses(new LocalCluster(settings, extraConfig));
+  }
+
+  /**
+   * Like {@link #start}, but keeps an earlier cluster's keys and data, and its ports if they are
+   * free.
+   */
+  public static LocalCluster startOrResume(Settings settings)
+      throws IOException, InterruptedException {
+    return startProcesses(new LocalCluster(settings, _ -> Map.of()));
+  }
+
+  /** Returns the configuration of the first tracker of an earlier cluster, or null. */
+  public static @Nullable TrackerConfig findEarlierConfig(Path directory) throws IOException {
+    Path file = directory.resolve("tracker-1/tracker.yaml");
+    return Files.exists(file)
+        ? ConfigLoader.loadConfig(file, TrackerConfig.ROLE, TrackerConfig.class)
+        : null;
+  }
+
+  private static LocalCluster startProcesses(LocalCluster cluster)
+      throws IOException, InterruptedException {
     try {
       cluster.startFounders();
       cluster.waitUntilReady();
@@ -113,7 +154,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public Path getKeyFile() {
-    return settings.directory.resolve("cluster.keys");
+    return settings.directory.resolve(KEY_FILE_NAME);
   }
 
   /** Returns a file with an operator's credential. */
@@ -148,9 +189,15 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Reserves ports for another process, until the cluster is closed. */
-  public PortBlock reservePorts() throws IOException {
-    PortBlock ports = PortBlock.reserve();
+  public synchronized PortBlock reservePorts() throws IOException {
+    PortBlock ports =
+        previousPorts.isEmpty()
+            ? PortBlock.reserve()
+            : PortBlock.reservePreferring(previousPorts.removeFirst());
     portBlocks.add(ports);
+    Files.write(
+        getPortsFile(),
+        portBlocks.stream().map(block -> Integer.toString(block.getAddress(0).port())).toList());
     return ports;
   }
 
@@ -169,7 +216,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Waits until every group has a leader and all replicas, and nothing is due to move. */
   public ClusterStatus waitUntilReady() throws IOException, InterruptedException {
-    return waitForStatus(status -> status.isReady() && status.isBalanced());
+    return waitForStatus(status -> status.areTrackersReady() && status.isBalanced());
   }
 
   /** Polls the status until it meets {@code condition}; fails if a started tracker exits. */
@@ -211,12 +258,12 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  private Path getPortsFile() {
+    return settings.directory.resolve("ports");
+  }
+
   private void startFounders() throws IOException {
     Files.createDirectories(settings.directory);
-    if (Files.exists(getKeyFile())) {
-      throw new IOException(
-          settings.directory + " holds an earlier cluster; use an empty directory");
-    }
     SecretFiles.writeSecret(getKeyFile(), keyRing.toText());
     SecretFiles.writeSecret(getCredentialFile(), credential);
     Map<Integer, Endpoint> seeds = new TreeMap<>();

@@ -36,7 +36,8 @@ public final class LocalDelivery {
 
   private LocalDelivery(LocalCluster cluster) throws IOException {
     this.cluster = cluster;
-    Endpoint address = cluster.reservePorts().getAddress(0);
+    PortBlock ports = cluster.reservePorts();
+    Endpoint address = ports.getAddress(0);
     accountUri = URI.create("http://" + address);
     Path keysFile = cluster.getDirectory().resolve("account.keys");
     SecretFiles.writeSecret(keysFile, cluster.getKeyRing().deriveAccountKeys().toText());
@@ -49,7 +50,11 @@ public final class LocalDelivery {
             cluster.getAdminSettings(),
             3_600,
             false,
-            cluster.getTrackers().stream().map(LocalTracker::getExchangeUrl).toList());
+            cluster.getTrackers().stream().map(LocalTracker::getExchangeUrl).toList(),
+            ports.getAddress(1),
+            null,
+            List.of(),
+            AccountConfig.ForwardedHeader.X_FORWARDED_FOR);
     processesByProbe.put(
         accountUri.resolve("/healthz"), startRole(AccountConfig.ROLE, "account", config));
   }

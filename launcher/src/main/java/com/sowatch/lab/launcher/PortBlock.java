@@ -43,6 +43,15 @@ public final class PortBlock implements AutoCloseable {
     }
   }
 
+  /** Reserves the block from {@code firstPort} if it is free, else another. */
+  static PortBlock reservePreferring(int firstPort) throws IOException {
+    try {
+      return reserveAt(firstPort);
+    } catch (BindException _) {
+      return reserve();
+    }
+  }
+
   public Endpoint getAddress(int index) {
     return Endpoint.fromAddress(
         reservation.getInetAddress(),

@@ -6,6 +6,18 @@ import java.nio.ByteBuffer;
 public record Credential(Token token, SessionKey sessionKey) {
   private static final String TEXT_PREFIX = "sowatch1.";
 
+  /** This many characters of the text have a token without an address, and 4 bits of the key. */
+  public static final int PUBLIC_TEXT_LENGTH = 31;
+
+  /** Reads the token from the start of a credential's text. */
+  public static Token parseToken(String text) {
+    if (!text.startsWith(TEXT_PREFIX)) {
+      throw new IllegalArgumentException("expected the prefix " + TEXT_PREFIX);
+    }
+    return Token.decode(
+        ByteBuffer.wrap(TextForm.decodeBytes("token", text.substring(TEXT_PREFIX.length()))));
+  }
+
   /** Returns the form for files and for {@code Authorization: Bearer} over TLS. */
   public String toText() {
     ByteBuffer buffer = ByteBuffer.allocate(token.getEncodedLength() + SessionKey.BYTES);

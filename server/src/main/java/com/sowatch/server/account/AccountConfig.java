@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param attestsRequestedAddresses lets a caller claim any address, and so advertise any host as a
  *     source; only for a service whose callers are trusted proxies
  * @param exchangeUrls the public URLs of the trackers' exchange listeners, for viewers without UDP
+ * @param healthAddress serves the metrics, which viewers must not see. It is off by default, since
+ *     several services may share a host; set it wherever Prometheus runs
+ * @param trustedProxies the addresses or prefixes whose {@code forwardedHeader} names the viewer
  */
 public record AccountConfig(
     @Default("127.0.0.1:7420") Endpoint listenAddress,
@@ -31,8 +34,18 @@ public record AccountConfig(
     AdminSettings trackers,
     @Default("3600") int credentialSeconds,
     @Default("false") boolean attestsRequestedAddresses,
-    @Default("[]") List<URI> exchangeUrls) {
+    @Default("[]") List<URI> exchangeUrls,
+    @Nullable Endpoint healthAddress,
+    @Nullable TlsFiles healthTls,
+    @Default("[]") List<String> trustedProxies,
+    @Default("x_forwarded_for") ForwardedHeader forwardedHeader) {
   public static final String ROLE = "account";
+
+  /** Only one is read, because a proxy passes on whatever a client put in the other. */
+  public enum ForwardedHeader {
+    X_FORWARDED_FOR,
+    FORWARDED
+  }
 
   public AccountConfig {
     if ((accountKeysFile == null) == (keyRingFile == null)) {
@@ -41,5 +54,9 @@ public record AccountConfig(
     }
     Arguments.checkRange("credentialSeconds", credentialSeconds, 120, 7 * 86_400);
     exchangeUrls.forEach(ExchangeJson::checkUrl);
+    if (healthTls != null && healthAddress == null) {
+      throw new IllegalArgumentException("healthTls has no effect without health_address");
+    }
+    var _ = new TrustedProxies(trustedProxies, forwardedHeader);
   }
 }

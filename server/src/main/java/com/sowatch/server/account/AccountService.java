@@ -4,6 +4,7 @@ import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
+import com.sowatch.admin.TrackerDiscovery;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
@@ -24,7 +25,6 @@ import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.source.storage.ReloadingSecret;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -48,6 +48,7 @@ public final class AccountService implements AutoCloseable {
   /** Smaller ids are left to servers and operators. */
   private static final long MIN_VIEWER_ID = 1L << 32;
 
+  private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(2);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
   private final AccountConfig config;
@@ -56,6 +57,7 @@ public final class AccountService implements AutoCloseable {
   private final ViewerAuthenticator authenticator;
   private final CatalogueFollower catalogue;
   private final LocationCache locations;
+  private final TrustedProxies proxies;
   private final HttpService http;
   private final SecureRandom random = new SecureRandom();
 
@@ -65,6 +67,8 @@ public final class AccountService implements AutoCloseable {
     keys = loadKeys(config);
     AdminClient admin =
         resources.push(new AdminClient(config.trackers(), this::issueOwnCredential));
+    var trackers = resources.push(new TrackerDiscovery(admin, DISCOVERY_INTERVAL));
+    proxies = new TrustedProxies(config.trustedProxies(), config.forwardedHeader());
     authenticator = new ViewerAuthenticator(keys::readValue, admin);
     catalogue = resources.push(new CatalogueFollower(admin, null));
     catalogue.startPolling(Duration.ZERO);
@@ -72,10 +76,27 @@ public final class AccountService implements AutoCloseable {
     http =
         resources.push(
             new HttpService(config.listenAddress().toSocketAddress(), config.tls(), _ -> null));
-    http.addRoute("POST", "/v1/credentials", Access.PUBLIC, this::sendCredential);
-    http.addRoute("GET", "/v1/descriptor", Access.PUBLIC, this::sendDescriptor);
+    var metrics = new AccountMetrics(trackers, config.tls(), config.healthTls());
+    http.addRoute(
+        "POST",
+        "/v1/credentials",
+        Access.PUBLIC,
+        metrics.measureHandler("credentials", this::sendCredential));
+    http.addRoute(
+        "GET",
+        "/v1/descriptor",
+        Access.PUBLIC,
+        metrics.measureHandler("descriptor", this::sendDescriptor));
     http.addRoute(
         "GET", "/healthz", Access.PUBLIC, call -> call.sendJson(Map.of("status", "live")));
+    if (config.healthAddress() != null) {
+      HttpService health =
+          resources.push(
+              new HttpService(
+                  config.healthAddress().toSocketAddress(), config.healthTls(), _ -> null));
+      metrics.addRoute(health);
+      health.start();
+    }
     http.start();
     LOGGER.info("Issuing credentials and descriptors at {}", getUri());
   }
@@ -140,9 +161,12 @@ public final class AccountService implements AutoCloseable {
       throw new HttpError(400, "the query parameter title is missing");
     }
     Endpoint attested = viewer.attestedAddress();
-    InetSocketAddress address =
-        attested != null ? attested.toSocketAddress() : call.getRemoteAddress();
-    TitleLocation location = locateTitle(name, parseTitleId(call), address.getAddress());
+    InetAddress address =
+        attested != null
+            ? attested.toSocketAddress().getAddress()
+            : proxies.findClientAddress(
+                call.getRemoteAddress().getAddress(), call::findRequestHeader);
+    TitleLocation location = locateTitle(name, parseTitleId(call), address);
     CatalogueEntry entry = location.entry();
     long expiryEpochSecond =
         Math.min(

@@ -3,6 +3,7 @@ package com.sowatch.tracker.admin;
 import static com.sowatch.tracker.admin.Routes.addJsonRoute;
 
 import com.sowatch.admin.ClusterStatus;
+import com.sowatch.admin.FleetStatus;
 import com.sowatch.core.routing.ShardLoad;
 import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.http.Access;
@@ -13,6 +14,7 @@ import com.sowatch.tracker.control.ClusterView;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.Layout;
 import com.sowatch.tracker.control.NodeReport;
+import com.sowatch.tracker.control.NodeRpc;
 import com.sowatch.tracker.control.Operations;
 import com.sowatch.tracker.control.Placement;
 import com.sowatch.tracker.control.TrackerNode;
@@ -25,6 +27,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +36,11 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterRoutes {
   private static final int MAX_HOT_TITLE_COUNT = 10;
 
+  private static final int MAX_SERVER_COUNT = 20;
+
   private final String clusterId;
+  private final FleetMonitor fleet;
+  private final NodeWarnings warnings;
   private final ControlPlane control;
 
   /** The body that sets a node's state. */
@@ -54,7 +62,10 @@ public final class ClusterRoutes {
     }
   }
 
-  public ClusterRoutes(String clusterId, ControlPlane control) {
+  public ClusterRoutes(
+      String clusterId, ControlPlane control, FleetMonitor fleet, NodeWarnings warnings) {
+    this.fleet = fleet;
+    this.warnings = warnings;
     this.clusterId = clusterId;
     this.control = control;
   }
@@ -62,6 +73,16 @@ public final class ClusterRoutes {
   public void addRoutes(HttpService http) {
     var operations = new Operations(control);
     addJsonRoute(http, "GET", "/v1/status", Access.OPERATOR, _ -> collectStatus());
+    addJsonRoute(http, "GET", "/v1/servers", Access.OPERATOR, _ -> fleet.collectStatus());
+    addJsonRoute(
+        http,
+        "GET",
+        "/v1/trackers",
+        Access.ACCOUNT,
+        _ ->
+            control.getLayout().getValue().getMembers().stream()
+                .map(TrackerNode::adminUrl)
+                .toList());
     addJsonRoute(
         http,
         "PUT",
@@ -80,20 +101,33 @@ public final class ClusterRoutes {
   }
 
   private ClusterStatus collectStatus() throws InterruptedException {
-    ClusterView view = control.collectView();
+    // Together, because each waits a second for a tracker that is down.
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<FleetStatus> servers = executor.submit(fleet::collectStatus);
+      Future<List<String>> texts = executor.submit(warnings::collectWarnings);
+      return describeCluster(
+          control.collectView(), NodeRpc.awaitResult(servers), NodeRpc.awaitResult(texts));
+    }
+  }
+
+  private ClusterStatus describeCluster(
+      ClusterView view, FleetStatus servers, List<String> warningTexts) {
     Layout layout = view.layout();
     Map<Integer, NodeReport.LedShard> shards = view.findLedShards();
     return new ClusterStatus(
         clusterId,
         control.getNodeId(),
         control.getLayout().getRevision().number(),
+        view.isReady() && !servers.isDegraded(),
         view.isReady(),
         view.isBalanced(),
         layout.getMembers().stream().map(node -> describeNode(view, node)).toList(),
         IntStream.range(0, layout.groups().size())
             .mapToObj(index -> describeGroup(view, index, shards.get(index)))
             .toList(),
-        findHotTitles(layout, shards.values()));
+        findHotTitles(layout, shards.values()),
+        servers.limitServers(MAX_SERVER_COUNT),
+        warningTexts);
   }
 
   private static ClusterStatus.Node describeNode(ClusterView view, TrackerNode node) {

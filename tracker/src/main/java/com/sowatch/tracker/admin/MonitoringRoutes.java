@@ -28,6 +28,8 @@ public final class MonitoringRoutes implements AutoCloseable {
   private final ControlPlane control;
   private final DataPlaneMetrics metrics;
   private final TrafficRecorder recorder;
+  private final FleetMonitor fleet;
+  private final NodeWarnings warnings;
   private final RepeatingTask sampler = new RepeatingTask("traffic", WINDOW, this::sampleTraffic);
   private Map<String, Long> lastTotals = Map.of();
   private long lastSampleNs = System.nanoTime();
@@ -36,7 +38,13 @@ public final class MonitoringRoutes implements AutoCloseable {
   private record Health(String health) {}
 
   public MonitoringRoutes(
-      ControlPlane control, DataPlaneMetrics metrics, TrafficRecorder recorder) {
+      ControlPlane control,
+      DataPlaneMetrics metrics,
+      TrafficRecorder recorder,
+      FleetMonitor fleet,
+      NodeWarnings warnings) {
+    this.fleet = fleet;
+    this.warnings = warnings;
     this.control = control;
     this.metrics = metrics;
     this.recorder = recorder;
@@ -51,7 +59,7 @@ public final class MonitoringRoutes implements AutoCloseable {
         "GET",
         "/metrics",
         Access.PUBLIC,
-        call -> TrackerMetrics.sendMetrics(call, control, metrics, recorder));
+        call -> TrackerMetrics.sendMetrics(call, control, metrics, recorder, fleet, warnings));
     StatusPage.addRoutes(http);
     Routes.addJsonRoute(http, "GET", "/v1/traffic", Access.OPERATOR, _ -> collectTraffic());
   }

@@ -34,6 +34,7 @@ public final class PolicyRoutes {
 
   private final Setting<ShardPolicy> policy;
   private final Catalogue catalogue;
+  private final FleetMonitor fleet;
 
   /** The body that sets the server price. */
   public record PriceRequest(Double serverPrice) {
@@ -44,7 +45,8 @@ public final class PolicyRoutes {
     }
   }
 
-  public PolicyRoutes(ControlPlane control, Supplier<Topology> topology) {
+  public PolicyRoutes(ControlPlane control, Supplier<Topology> topology, FleetMonitor fleet) {
+    this.fleet = fleet;
     this.topology = topology;
     policy = control.getPolicy();
     catalogue = new Catalogue(control.getStore());
@@ -62,26 +64,19 @@ public final class PolicyRoutes {
           double price = call.readJson(PriceRequest.class).serverPrice;
           return updateField("server_price", _ -> price);
         });
-    addSetRoutes(
-        http,
-        "excluded-sources/{id}",
-        "excluded_source_ids",
-        call ->
-            Long.toString(
-                Routes.parseNumber(
-                    "id", call.getPathParameter("id"), Long.MIN_VALUE, Long.MAX_VALUE)));
+    addSetRoutes(http, "excluded-sources/{id}", "excluded_source_ids", this::parseSourceId);
     addWithdrawalRoute(http, "PUT", TitleRecord.State.WITHDRAWN);
     addWithdrawalRoute(http, "DELETE", TitleRecord.State.AVAILABLE);
     addSetRoutes(
         http,
         "server-only-isps/{name}",
         "server_only_isps",
-        call -> parseMapName(call, "ISP", Topology::getIspName));
+        call -> parseMapName(call, "ISP", Topology::getIspName, ShardPolicy::serverOnlyIsps));
     addSetRoutes(
         http,
         "drained-groups/{name}",
         "drained_group_names",
-        call -> parseMapName(call, "PID", Topology::getGroupName));
+        call -> parseMapName(call, "PID", Topology::getGroupName, ShardPolicy::drainedGroupNames));
   }
 
   private void addWithdrawalRoute(HttpService http, String method, TitleRecord.State state) {
@@ -143,12 +138,41 @@ public final class PolicyRoutes {
     return elements;
   }
 
+  /** A mistyped or rounded id would silently have no effect. */
+  private String parseSourceId(HttpCall call) throws HttpError, InterruptedException {
+    call.checkQueryNames(List.of("force"));
+    long id = Routes.parseNumber("id", call.getPathParameter("id"), Long.MIN_VALUE, Long.MAX_VALUE);
+    if (!Routes.parseFlag(call, "force")
+        && !readLatestPolicy().excludedSourceIds().contains(id)
+        && !fleet.isKnownSource(id)) {
+      throw new HttpError(
+          404,
+          "no tracker knows a server or peer with id "
+              + id
+              + (call.getMethod().equals("PUT")
+                  ? "; for one that is offline, pass --force or force=true"
+                  : ", and it is not excluded"));
+    }
+    return Long.toString(id);
+  }
+
+  /** The local copy may lack what was just added through another tracker. */
+  private ShardPolicy readLatestPolicy() throws InterruptedException {
+    return policy.updateValue(current -> current);
+  }
+
   /** A mistyped name would silently have no effect. One that has left the map can be removed. */
   private String parseMapName(
-      HttpCall call, String kind, BiFunction<Topology, Integer, String> names) throws HttpError {
+      HttpCall call,
+      String kind,
+      BiFunction<Topology, Integer, String> names,
+      Function<ShardPolicy, Set<String>> set)
+      throws HttpError, InterruptedException {
     String name = call.getPathParameter("name");
     Topology map = topology.get();
-    if (call.getMethod().equals("PUT")
+    boolean isRemovable =
+        call.getMethod().equals("DELETE") && set.apply(readLatestPolicy()).contains(name);
+    if (!isRemovable
         && IntStream.range(0, map.getGroupCount())
             .noneMatch(group -> names.apply(map, group).equals(name))) {
       throw new HttpError(

@@ -1,5 +1,7 @@
 package com.sowatch.tracker.admin;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
@@ -10,6 +12,7 @@ import com.sowatch.replication.ReplicationException;
 import com.sowatch.tracker.control.Catalogue;
 import java.io.IOException;
 import java.util.Locale;
+import java.util.Objects;
 
 /** Helpers of the route classes. */
 final class Routes {
@@ -22,13 +25,24 @@ final class Routes {
         method,
         pattern,
         access,
-        call -> {
-          try {
-            call.sendJson(handler.computeBody(call));
-          } catch (ReplicationException e) {
-            throw new HttpError(503, String.valueOf(e.getMessage()));
-          }
-        });
+        reportUnavailability(call -> call.sendJson(handler.computeBody(call))));
+  }
+
+  static HttpService.Handler reportUnavailability(HttpService.Handler handler) {
+    return call -> {
+      try {
+        handler.handleCall(call);
+      } catch (ReplicationException e) {
+        throw new HttpError(503, String.valueOf(e.getMessage()));
+      }
+    };
+  }
+
+  /** Parses a query parameter that is false by default. */
+  static boolean parseFlag(HttpCall call, String name) {
+    String text = Objects.requireNonNullElse(call.getQueryParameter(name), "false");
+    checkArgument(text.matches("true|false"), "%s is \"%s\"; expected true or false", name, text);
+    return text.equals("true");
   }
 
   /** Parses the parameter {@code name} as a whole number from {@code min} to {@code max}. */

@@ -2,11 +2,13 @@ package com.sowatch.tracker.admin;
 
 import static com.sowatch.tracker.admin.Routes.addJsonRoute;
 
+import com.sowatch.admin.FleetStatus;
 import com.sowatch.admin.SplitRequest;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.alto.Topology;
 import com.sowatch.core.ranking.Explanation;
+import com.sowatch.core.ranking.ServerState;
 import com.sowatch.core.routing.LocalityKey;
 import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.http.Access;
@@ -31,6 +33,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** What the shards know about a title. */
 public final class TitleRoutes {
@@ -39,6 +42,10 @@ public final class TitleRoutes {
           "shard.findServers", Query.class, ServerAddress[].class, Duration.ofMillis(500));
   private static final NodeRpc.Method<Query, Explanation> EXPLAIN =
       new NodeRpc.Method<>("shard.explain", Query.class, Explanation.class, Duration.ofSeconds(2));
+
+  private static final NodeRpc.Method<Query, ServerState[]> LIST_HOLDERS =
+      new NodeRpc.Method<>(
+          "shard.listHolders", Query.class, ServerState[].class, Duration.ofSeconds(2));
 
   /** Every server registers with every shard, so a title's fallback shards can answer too. */
   private static final int MAX_SHARD_ATTEMPTS = 3;
@@ -49,8 +56,12 @@ public final class TitleRoutes {
 
   private record Query(int shardId, Endpoint address, int titleId, int piece) {}
 
-  /** The ranking of one shard for one viewer. */
-  public record ShardExplanation(int shardId, int leaderId, Explanation ranking) {}
+  /**
+   * The ranking of one shard for one viewer, and the title's servers, those that are not live
+   * first.
+   */
+  public record ShardExplanation(
+      int shardId, int leaderId, Explanation ranking, List<FleetStatus.Server> servers) {}
 
   public TitleRoutes(ControlPlane control, DataPlane dataPlane, Supplier<Topology> topology) {
     this.control = control;
@@ -77,6 +88,17 @@ public final class TitleRoutes {
                         query.shardId,
                         (shard, nowMs) ->
                             shard.explain(query.address, query.titleId, query.piece, nowMs))));
+    control
+        .getRpc()
+        .registerHandler(
+            LIST_HOLDERS,
+            query ->
+                NodeRpc.awaitResult(
+                        dataPlane.callShard(
+                            query.shardId,
+                            (shard, nowMs) ->
+                                shard.getServerInspector().listServers(query.titleId, nowMs)))
+                    .toArray(ServerState[]::new));
   }
 
   public void addRoutes(HttpService http) {
@@ -137,6 +159,7 @@ public final class TitleRoutes {
   }
 
   private ShardExplanation explainTitle(HttpCall call) throws IOException, InterruptedException {
+    call.checkQueryNames(List.of("address", "piece"));
     Title title = Routes.requireTitle(catalogue, call).title();
     Endpoint address = parseAddress(call);
     String pieceText = Objects.requireNonNullElse(call.getQueryParameter("piece"), "0");
@@ -148,7 +171,13 @@ public final class TitleRoutes {
     int leaderId = requireLeader(shardId);
     var query = new Query(shardId, address, title.id(), piece);
     return new ShardExplanation(
-        shardId, leaderId, control.getRpc().callNode(leaderId, EXPLAIN, query));
+        shardId,
+        leaderId,
+        control.getRpc().callNode(leaderId, EXPLAIN, query),
+        Stream.of(control.getRpc().callNode(leaderId, LIST_HOLDERS, query))
+            .map(FleetMonitor::describeServer)
+            .sorted(FleetMonitor.SERVER_ORDER)
+            .toList());
   }
 
   private TitleSplit splitTitle(HttpCall call) throws IOException, InterruptedException {

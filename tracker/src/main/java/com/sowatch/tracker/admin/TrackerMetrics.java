@@ -1,5 +1,6 @@
 package com.sowatch.tracker.admin;
 
+import com.sowatch.admin.FleetStatus;
 import com.sowatch.http.HttpCall;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RefusalReason;
@@ -23,7 +24,9 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -31,6 +34,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One scrape of a tracker's Prometheus metrics. A label is an enum constant or a local group, never
@@ -44,13 +48,20 @@ final class TrackerMetrics {
   private TrackerMetrics() {}
 
   static void sendMetrics(
-      HttpCall call, ControlPlane control, DataPlaneMetrics dataPlane, TrafficRecorder traffic)
+      HttpCall call,
+      ControlPlane control,
+      DataPlaneMetrics dataPlane,
+      TrafficRecorder traffic,
+      FleetMonitor fleet,
+      NodeWarnings warnings)
       throws IOException {
     var metrics = new TrackerMetrics();
     metrics.addNode(control);
     metrics.addDataPlane(dataPlane);
     metrics.addLatency(dataPlane);
     metrics.addTraffic(traffic);
+    metrics.addFleet(fleet.findLocalStatus());
+    metrics.addCertificates(warnings.getCertificateExpiries());
     var writer = PrometheusTextFormatWriter.create();
     writer.write(call.startStream(writer.getContentType()), metrics.snapshots.build());
   }
@@ -66,6 +77,10 @@ final class TrackerMetrics {
         "split_titles",
         "Titles that are spread over several shards.",
         control.getLayout().hasValue() ? control.getLayout().getValue().splits().size() : 0);
+    addGauge(
+        "groups",
+        "Raft groups in the cluster.",
+        control.getLayout().hasValue() ? control.getLayout().getValue().groups().size() : 0);
     addReplicaGauge(
         "group_is_leader",
         "1 if this tracker leads the group.",
@@ -87,6 +102,34 @@ final class TrackerMetrics {
     Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
     addCounter(
         "cpu_seconds", "CPU time of the process.", Map.of(Labels.EMPTY, cpuTime.toMillis() / 1e3));
+  }
+
+  private void addFleet(@Nullable FleetStatus fleet) {
+    if (fleet != null) {
+      addGauge(
+          "servers",
+          "Servers, as the led shards see them.",
+          Map.of(
+              Labels.of("state", "live"), (long) fleet.liveCount(),
+              Labels.of("state", "down"), (long) fleet.downCount(),
+              Labels.of("state", "drained"), (long) fleet.drainedCount()));
+      addGauge(
+          "unserved_titles",
+          "Titles on offer that no live server holds.",
+          fleet.unservedTitleCount());
+      addGauge("server_slots", "Slots that live servers give the led shards.", fleet.slotCount());
+      addGauge("server_leases", "Leases of those slots.", fleet.leaseCount());
+    }
+  }
+
+  private void addCertificates(Map<String, Instant> expiriesByListener) {
+    Map<Labels, Long> values = new HashMap<>();
+    expiriesByListener.forEach(
+        (name, expiry) -> values.put(Labels.of("listener", name), expiry.getEpochSecond()));
+    addGauge(
+        "certificate_expiry_timestamp_seconds",
+        "The Unix time at which the loaded certificate expires.",
+        values);
   }
 
   private void addDataPlane(DataPlaneMetrics metrics) {

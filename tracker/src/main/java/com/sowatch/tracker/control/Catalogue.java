@@ -10,6 +10,7 @@ import com.sowatch.protocol.auth.DocumentSigner;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -110,6 +111,23 @@ public final class Catalogue {
         records.size(),
         rejectedIds.size());
     return rejectedIds;
+  }
+
+  /** Adopts a backup's records, except where this catalogue has a later one. */
+  void restoreRecords(List<TitleRecord> records) throws InterruptedException {
+    runEdit(edit -> {
+      records.forEach(edit::mergeRecord);
+      return true;
+    });
+  }
+
+  /** Returns the ids that viewers may play, from the local copy. */
+  public BitSet findAvailableIds() {
+    var ids = new BitSet();
+    index.listRecords().stream()
+        .filter(TitleRecord::isAvailable)
+        .forEach(record -> ids.set(record.getId()));
+    return ids;
   }
 
   /** Returns a title's entry or null. A miss asks the leader, since the title may be new. */

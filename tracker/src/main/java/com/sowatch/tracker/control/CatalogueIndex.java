@@ -27,7 +27,7 @@ final class CatalogueIndex {
   static final String RECORD_PREFIX = "titles/record/";
 
   /** Release 0.1 stored withdrawals here. They count as records of version 1. */
-  private static final String POLICY_KEY = "policy";
+  private static final String POLICY_KEY = ControlPlane.POLICY_KEY;
 
   /** Whole revisions, as in {@link ControlTable.Page}. */
   record Page(List<TitleRecord> records, long endRevision, boolean isLast, int checksum) {}

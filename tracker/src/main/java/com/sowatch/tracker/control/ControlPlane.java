@@ -23,6 +23,10 @@ import org.slf4j.LoggerFactory;
 /** One tracker's part in the control plane. It keeps the data plane in line with the layout. */
 public final class ControlPlane implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ControlPlane.class);
+  static final String LAYOUT_KEY = "layout";
+
+  static final String POLICY_KEY = "policy";
+
   private static final Duration STEP_INTERVAL = Duration.ofMillis(100);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
@@ -50,8 +54,8 @@ public final class ControlPlane implements AutoCloseable {
     this.dataPlane = dataPlane;
     rpc = new NodeRpc(host.getMessenger());
     store = new ControlStore(settings.copyFile(), rpc, this::listContactIds);
-    layout = new Setting<>(store, "layout", Layout.class, null);
-    policy = new Setting<>(store, "policy", ShardPolicy.class, ShardPolicy.DEFAULT);
+    layout = new Setting<>(store, LAYOUT_KEY, Layout.class, null);
+    policy = new Setting<>(store, POLICY_KEY, ShardPolicy.class, ShardPolicy.DEFAULT);
     replicas = new LocalReplicas(getNodeId(), host, dataPlane, store.getServer(), rpc);
     reporter = new NodeReporter(settings.self(), host, dataPlane, store, layout, rpc);
     controller = new Controller(settings, store.getServer(), layout, reporter, rpc);

@@ -45,7 +45,7 @@ public final class ControlStore implements AutoCloseable {
   public final class Draft {
     private final Map<String, Long> expectedRevisions = new HashMap<>();
     private final Map<String, @Nullable String> writes = new HashMap<>();
-    private boolean startsEpoch;
+    private @Nullable Long minEpoch;
 
     private Draft() {}
 
@@ -61,8 +61,8 @@ public final class ControlStore implements AutoCloseable {
       writes.put(key, value);
     }
 
-    void startEpoch() {
-      startsEpoch = true;
+    void startEpoch(long newMinEpoch) {
+      minEpoch = newMinEpoch;
     }
   }
 
@@ -120,7 +120,8 @@ public final class ControlStore implements AutoCloseable {
         boolean isCommitted = false;
         try {
           var transaction =
-              new Transaction(draft.expectedRevisions, draft.writes, draft.startsEpoch);
+              new Transaction(
+                  draft.expectedRevisions, draft.writes, draft.minEpoch != null, draft.minEpoch);
           boolean isApplied = rpc.callNode(nodeId, ControlServer.COMMIT, transaction);
           isCommitted = fetchChanges(nodeId, false) && isApplied;
         } catch (ReplicationException e) {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -72,7 +73,9 @@ final class ControlTable {
       }
     }
     if (transaction.startsEpoch()) {
-      revision = (getEpoch(revision) + 1) << EPOCH_SHIFT;
+      revision =
+          Math.max(getEpoch(revision) + 1, Objects.requireNonNullElse(transaction.minEpoch(), 0L))
+              << EPOCH_SHIFT;
     } else if (!transaction.writes().isEmpty()) {
       revision++;
     }

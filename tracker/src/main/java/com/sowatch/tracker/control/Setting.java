@@ -67,9 +67,13 @@ public final class Setting<T> {
 
   /** Commits a change as the first write of a new epoch. */
   void updateInNewEpoch(UnaryOperator<T> change) throws InterruptedException {
+    updateInNewEpoch(change, 0);
+  }
+
+  void updateInNewEpoch(UnaryOperator<T> change, long minEpoch) throws InterruptedException {
     store.runTransaction(draft -> {
       draft.putValue(key, Json.toText(change.apply(parseValue(draft.getValue(key)))));
-      draft.startEpoch();
+      draft.startEpoch(minEpoch);
       return true;
     });
   }

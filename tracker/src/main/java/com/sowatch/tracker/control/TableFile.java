@@ -34,10 +34,10 @@ final class TableFile {
     this.table = table;
   }
 
-  /** Loads the members up to the first damaged one. */
-  void loadTable() throws IOException {
+  /** Loads the members up to the first damaged one. Returns whether the file is intact. */
+  boolean loadTable() throws IOException {
     if (!Files.exists(file)) {
-      return;
+      return false;
     }
     byte[] bytes = Files.readAllBytes(file);
     String text = new String(bytes, ISO_8859_1);
@@ -51,6 +51,7 @@ final class TableFile {
         savedRevision = table.getRevision();
         start = end;
       } while (start < bytes.length);
+      return true;
     } catch (IllegalArgumentException e) {
       throw new IOException(file + ": " + e.getMessage(), e);
     } catch (IOException e) {
@@ -59,6 +60,7 @@ final class TableFile {
           file,
           savedRevision,
           e.getMessage());
+      return false;
     }
   }
 

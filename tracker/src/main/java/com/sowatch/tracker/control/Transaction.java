@@ -9,8 +9,14 @@ import org.jspecify.annotations.Nullable;
  * @param expectedRevisions by key, the revision of its last write, or 0 if it was never written
  * @param writes by key, the new value, or null to delete it
  * @param startsEpoch makes every tracker replace its copy; see {@link ControlTable}
+ * @param minEpoch if not null, the lowest number of that epoch
  */
 record Transaction(
     Map<String, Long> expectedRevisions,
     Map<String, @Nullable String> writes,
-    boolean startsEpoch) {}
+    boolean startsEpoch,
+    @Nullable Long minEpoch) {
+  Transaction(Map<String, Long> expectedRevisions, Map<String, @Nullable String> writes) {
+    this(expectedRevisions, writes, false, null);
+  }
+}

@@ -2,6 +2,7 @@ package com.sowatch.tracker.map;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.alto.Topology;
+import com.sowatch.alto.service.ResponseBody;
 import com.sowatch.http.HttpService;
 import com.sowatch.source.runtime.FatalErrors;
 import com.sowatch.tracker.control.RepeatingTask;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
 /** The map subsystem of one tracker. All its work runs on its own threads. */
@@ -34,6 +36,9 @@ public final class MapService implements AutoCloseable {
   private final MapSynchronizer synchronizer;
   private final MapPublisher publisher;
   private final Subscriptions subscriptions;
+
+  /** One version, as the content of a snapshot file. */
+  public record Snapshot(long version, ResponseBody content) {}
 
   /**
    * Recovers the latest version in {@code directory}.
@@ -72,6 +77,43 @@ public final class MapService implements AutoCloseable {
 
   public Topology getTopology() {
     return replica.getActive().topology();
+  }
+
+  /** Runs up to {@code maxCallCount} calls of a handler that reads or writes whole maps. */
+  public HttpService.Handler limitHandler(HttpService.Handler handler, int maxCallCount) {
+    return new HandlerPool(executor, maxCallCount).wrapHandler(handler);
+  }
+
+  /** Returns a version at least as new as any that was committed before the call. */
+  public Snapshot readSnapshot() throws IOException, InterruptedException {
+    MapVersion version = publisher.readLatestVersion();
+    return new Snapshot(
+        version.getVersion(),
+        output -> MapFile.writeVersion(version.info(), null, version.getContent(), output));
+  }
+
+  /**
+   * Publishes a backup's maps under a number above any that a viewer has seen. No version exceeds
+   * the Unix time in milliseconds, since publishing takes longer than one, so that time is used.
+   */
+  public VersionInfo restoreMaps(MapBackup backup) throws IOException, InterruptedException {
+    for (String name : subscriptions.listLocalSubscriptions().keySet()) {
+      subscriptions.writeSubscription(name, null);
+    }
+    long version =
+        Math.max(
+            System.currentTimeMillis(),
+            Math.max(backup.getVersion(), replica.getActive().getVersion()) + 1);
+    VersionInfo info =
+        publisher.publishSnapshot(
+            version,
+            ThreadLocalRandom.current().nextLong(),
+            "restore of version " + backup.getVersion(),
+            backup.version.sources());
+    for (Map.Entry<String, Subscription> each : backup.subscriptions.entrySet()) {
+      subscriptions.writeSubscription(each.getKey(), each.getValue());
+    }
+    return info;
   }
 
   private void repeatTask(String name, long intervalMs, RepeatingTask.Step step) {

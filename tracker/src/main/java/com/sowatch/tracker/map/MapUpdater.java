@@ -22,9 +22,6 @@ import org.slf4j.LoggerFactory;
 final class MapUpdater {
   private static final Logger LOG = LoggerFactory.getLogger(MapUpdater.class);
 
-  /** A version can never be taken back, so a mistyped one must leave room for later ones. */
-  private static final long MAX_RESTORED_VERSION = 1_000_000_000;
-
   private static final int PREVIEWED_CHANGE_COUNT = 20;
 
   /** Applies the documents of a push. */
@@ -107,7 +104,9 @@ final class MapUpdater {
   VersionInfo restoreMaps(Request request, long version, DraftEditor editor)
       throws IOException, InterruptedException {
     checkArgument(request.expectedVersion() == null, "as_version excludes if_version");
-    checkArgument(version <= MAX_RESTORED_VERSION, "as_version exceeds %s", MAX_RESTORED_VERSION);
+    // A version can never be taken back, and MapService.restoreMaps relies on this bound.
+    checkArgument(
+        version <= System.currentTimeMillis(), "as_version exceeds the Unix time in milliseconds");
     updateLock.lockInterruptibly();
     try {
       VersionInfo result = publisher.findResult(request.id());

@@ -5,6 +5,7 @@ import com.sowatch.protocol.Json;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The subscriptions and their statuses in the control table, by source name. */
@@ -13,9 +14,14 @@ record Subscriptions(MapCluster cluster) {
   private static final String STATUS_PREFIX = "maps/statuses/";
 
   Map<String, Subscription> listLocalSubscriptions() {
+    return parseSubscriptions(cluster::readLocalValues);
+  }
+
+  /** {@code table} returns the entries whose keys have a prefix. */
+  static Map<String, Subscription> parseSubscriptions(Function<String, Map<String, String>> table) {
     Map<String, Subscription> subscriptions = new TreeMap<>();
-    cluster
-        .readLocalValues(SUBSCRIPTION_PREFIX)
+    table
+        .apply(SUBSCRIPTION_PREFIX)
         .forEach((key, value) ->
             subscriptions.put(
                 key.substring(SUBSCRIPTION_PREFIX.length()),

@@ -96,7 +96,7 @@ final class UpstreamConnection implements AutoCloseable {
               + explainStatus(response.getCode()));
     }
     return new FilterInputStream(response.getEntity().getContent()) {
-      /** The client's own close would read an update stream to its end. */
+      // The client's own close would read an update stream to its end.
       @Override
       public void close() {
         request.cancel();

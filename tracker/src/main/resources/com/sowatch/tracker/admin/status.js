@@ -79,6 +79,20 @@ function renderCluster(status) {
     ]));
 }
 
+function renderFleet({ fleet, warnings }) {
+  const unserved = `Titles without a live server: ${fleet.unserved_title_count}, such as ${fleet.unserved_title_names.join(", ")}`;
+  getElement("warnings").replaceChildren(
+    ...[...(fleet.unserved_title_count > 0 ? [unserved] : []), ...warnings].map((text) => createElement("li", text)));
+  getElement("fleet").textContent =
+    `${fleet.live_count} live, ${fleet.down_count} down, ${fleet.drained_count} drained; `
+    + `${formatShare(fleet.lease_count, fleet.slot_count)} of ${formatCount(fleet.slot_count)} slots are leased`;
+  renderTable("servers", ["Server", "Address", "Group", "Slots", "Leases", "Titles", "State"],
+    fleet.servers.map((server) => [
+      server.id, server.address, server.group, ...[server.slot_count, server.lease_count, server.title_count].map(formatCount),
+      createElement("span", server.state, { live: "good", down: "bad" }[server.state] ?? "warning"),
+    ]));
+}
+
 function renderHeatMap(ispRates) {
   const flows = Object.entries(ispRates).flatMap(([source, row]) =>
     Object.entries(row).map(([viewer, rate]) => ({ source, viewer, rate })));
@@ -134,6 +148,7 @@ async function refreshPage() {
     try {
       const [status, traffic] = await Promise.all([fetchJson("v1/status"), fetchJson("v1/traffic")]);
       renderCluster(status);
+      renderFleet(status);
       renderFigures(status, traffic.rates);
       renderHeatMap(traffic.isp_rates);
       getElement("content").hidden = false;

@@ -28,7 +28,7 @@ class ControlTableTest {
     writeValue("key", "a");
     writeValue("key", null);
 
-    assertThat(table.applyTransaction(new Transaction(Map.of("key", 0L), Map.of("x", "b"), false)))
+    assertThat(table.applyTransaction(new Transaction(Map.of("key", 0L), Map.of("x", "b"))))
         .isFalse();
     assertThat(table.getValues("")).isEmpty();
     assertThat(table.getRevision()).isEqualTo(2);
@@ -56,7 +56,7 @@ class ControlTableTest {
 
   @Test
   void pageNeverSplitsTransaction() {
-    table.applyTransaction(new Transaction(Map.of(), Map.of("a", "1", "b", "2"), false));
+    table.applyTransaction(new Transaction(Map.of(), Map.of("a", "1", "b", "2")));
     writeValue("c", "3");
 
     assertThat(table.readPage(0, 1).entries())
@@ -76,6 +76,6 @@ class ControlTableTest {
   }
 
   private void writeValue(String key, String value) {
-    table.applyTransaction(new Transaction(Map.of(), Collections.singletonMap(key, value), false));
+    table.applyTransaction(new Transaction(Map.of(), Collections.singletonMap(key, value)));
   }
 }

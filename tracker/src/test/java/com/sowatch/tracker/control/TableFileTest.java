@@ -77,7 +77,8 @@ class TableFileTest {
   }
 
   private void writeValue(String key, String value) {
-    table.applyTransaction(new Transaction(Map.of(), Collections.singletonMap(key, value), false));
+    table.applyTransaction(
+        new Transaction(Map.of(), Collections.singletonMap(key, value), false, null));
   }
 
   private ControlTable.Page loadTable() throws IOException {

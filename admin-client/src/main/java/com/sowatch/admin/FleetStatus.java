@@ -1,0 +1,58 @@
+package com.sowatch.admin;
+
+import com.sowatch.protocol.Endpoint;
+import java.util.List;
+
+/**
+ * The piece servers, as the shards' leaders see them.
+ *
+ * @param slotCount of the live servers
+ * @param unservedTitleCount the titles on offer that no live server holds
+ * @param unservedTitleNames the first of them
+ * @param servers those that are not live first; possibly only the first of them
+ */
+public record FleetStatus(
+    int liveCount,
+    int downCount,
+    int drainedCount,
+    long slotCount,
+    long leaseCount,
+    int unservedTitleCount,
+    List<String> unservedTitleNames,
+    List<Server> servers) {
+  public static final FleetStatus EMPTY = new FleetStatus(0, 0, 0, 0, 0, 0, List.of(), List.of());
+
+  /** Drained takes precedence, since the operator has taken such a server out. */
+  public enum State {
+    DOWN,
+    DRAINED,
+    LIVE
+  }
+
+  /** {@code group} is its PID. The counts are 0 once the shards have dropped a silent server. */
+  public record Server(
+      long id,
+      Endpoint address,
+      String group,
+      State state,
+      int slotCount,
+      int leaseCount,
+      int titleCount) {}
+
+  /** Returns whether servers are down and a title has no other. */
+  public boolean isDegraded() {
+    return downCount > 0 && unservedTitleCount > 0;
+  }
+
+  public FleetStatus limitServers(int maxCount) {
+    return new FleetStatus(
+        liveCount,
+        downCount,
+        drainedCount,
+        slotCount,
+        leaseCount,
+        unservedTitleCount,
+        unservedTitleNames,
+        servers.stream().limit(maxCount).toList());
+  }
+}

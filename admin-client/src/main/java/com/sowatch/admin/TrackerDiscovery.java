@@ -1,0 +1,78 @@
+package com.sowatch.admin;
+
+import com.sowatch.http.HttpError;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells a long-running client the cluster's members, so that it outlives its configured trackers.
+ */
+public final class TrackerDiscovery implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TrackerDiscovery.class);
+
+  private final AdminClient client;
+  private final List<URI> configuredUrls;
+  private final Thread thread;
+  private volatile boolean isReachable;
+  private List<URI> memberUrls = List.of();
+
+  public TrackerDiscovery(AdminClient client, Duration interval) {
+    this.client = client;
+    configuredUrls = client.getUrls();
+    thread = Thread.ofVirtual().unstarted(() -> pollUntilInterrupted(interval));
+    thread.start();
+  }
+
+  /** Returns whether a tracker answered the latest poll. */
+  public boolean isReachable() {
+    return isReachable;
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private void pollUntilInterrupted(Duration interval) {
+    try {
+      while (true) {
+        try {
+          adoptMembers(List.of(client.getJson("/v1/trackers", URI[].class)));
+          isReachable = true;
+        } catch (IOException e) {
+          // A tracker of release 0.1 lacks the route.
+          isReachable = e instanceof HttpError error && error.getStatus() == 404;
+          LOGGER.debug("Cannot list the trackers: {}", e.getMessage());
+        }
+        Thread.sleep(interval);
+      }
+    } catch (InterruptedException _) {
+      LOGGER.debug("The discovery of trackers has ended");
+    }
+  }
+
+  private void adoptMembers(List<URI> urls) {
+    if (urls.equals(memberUrls)) {
+      return;
+    }
+    memberUrls = urls;
+    // A plain URL is on the tracker's loopback, which is not ours if we reach it by TLS.
+    boolean isLocal = configuredUrls.stream().anyMatch(url -> url.getScheme().equals("http"));
+    List<URI> usableUrls = new ArrayList<>(urls);
+    usableUrls.removeIf(url -> !isLocal && !"https".equals(url.getScheme()));
+    Collections.shuffle(usableUrls);
+    client.setUrls(Stream.concat(configuredUrls.stream(), usableUrls.stream()).distinct().toList());
+    if (Collections.disjoint(configuredUrls, urls)) {
+      LOGGER.warn(
+          "trackers.urls names none of the members {}; before a restart, check that it reaches one",
+          urls);
+    }
+  }
+}

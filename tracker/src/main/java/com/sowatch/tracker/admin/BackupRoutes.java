@@ -1,0 +1,162 @@
+package com.sowatch.tracker.admin;
+
+import com.google.common.io.ByteStreams;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.core.ShardPolicy;
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpCall;
+import com.sowatch.http.HttpError;
+import com.sowatch.http.HttpService;
+import com.sowatch.tracker.control.ControlBackup;
+import com.sowatch.tracker.control.ControlPlane;
+import com.sowatch.tracker.map.MapBackup;
+import com.sowatch.tracker.map.MapService;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
+
+/**
+ * Backups. One is a ZIP archive of a control table and map files, named as in a tracker's data
+ * directory. Shards need none, because sources report their holdings again.
+ */
+public final class BackupRoutes {
+  /** The status of a restore that would replace maps or a policy without {@code overwrite}. */
+  public static final int OVERWRITE_STATUS = 428;
+
+  public static final String MEDIA_TYPE = "application/zip";
+  public static final Pattern ENTRY_NAME =
+      Pattern.compile("control-table\\.gz|maps/\\d{1,18}\\.(snapshot|delta)");
+  private static final long MAX_EXTRACTED_BYTES = 8L << 30;
+
+  private final ControlPlane control;
+  private final MapService maps;
+  private final Path stagingDirectory;
+
+  /**
+   * {@code mapVersion} is the number under which the backup's {@code backupMapVersion} is served.
+   */
+  public record RestoreResult(int titleCount, long backupMapVersion, long mapVersion) {}
+
+  /** {@code stagingDirectory} is deleted before and after each restore. */
+  public BackupRoutes(ControlPlane control, MapService maps, Path stagingDirectory) {
+    this.control = control;
+    this.maps = maps;
+    this.stagingDirectory = stagingDirectory;
+  }
+
+  public void addRoutes(HttpService http) {
+    http.addRoute(
+        "GET",
+        "/v1/backup",
+        Access.OPERATOR,
+        maps.limitHandler(Routes.reportUnavailability(this::sendBackup), 4));
+    http.addRoute(
+        "POST",
+        "/v1/restore",
+        Access.OPERATOR,
+        maps.limitHandler(Routes.reportUnavailability(this::restoreBackup), 1));
+  }
+
+  private void sendBackup(HttpCall call) throws IOException, InterruptedException {
+    byte[] table = ControlBackup.encodeTable(control.getStore());
+    // After the table, so that it is at least the version that the table names.
+    MapService.Snapshot snapshot = maps.readSnapshot();
+    var archive = new ZipOutputStream(new BufferedOutputStream(call.startStream(MEDIA_TYPE)));
+    archive.setLevel(Deflater.BEST_SPEED);
+    archive.putNextEntry(new ZipEntry(ControlBackup.FILE_NAME));
+    archive.write(table);
+    if (snapshot.version() > 0) {
+      archive.putNextEntry(
+          new ZipEntry(MapBackup.DIRECTORY_NAME + "/" + snapshot.version() + ".snapshot"));
+      snapshot.content().writeTo(archive);
+    }
+    archive.finish();
+    archive.flush();
+  }
+
+  private void restoreBackup(HttpCall call) throws IOException, InterruptedException {
+    call.checkQueryNames(List.of("overwrite"));
+    try {
+      ControlBackup table;
+      MapBackup mapBackup;
+      extractArchive(call.getRequestBody());
+      try {
+        table = new ControlBackup(stagingDirectory.resolve(ControlBackup.FILE_NAME));
+        mapBackup = new MapBackup(stagingDirectory.resolve(MapBackup.DIRECTORY_NAME), table);
+      } catch (IOException e) {
+        throw describeUnusableBackup(e);
+      }
+      checkTarget(table, Routes.parseFlag(call, "overwrite"));
+      table.restoreInto(control);
+      long version = maps.restoreMaps(mapBackup).version();
+      call.sendJson(new RestoreResult(table.getTitleCount(), mapBackup.getVersion(), version));
+    } finally {
+      deleteStagingDirectory();
+    }
+  }
+
+  private void checkTarget(ControlBackup table, boolean mayOverwrite)
+      throws HttpError, InterruptedException {
+    CatalogueEntry conflict = table.findConflict(control.getStore());
+    if (conflict != null) {
+      throw new HttpError(
+          409,
+          "title %d is \"%s\" here, and other content in the backup; restore into a new cluster"
+              .formatted(conflict.title().id(), conflict.name()));
+    }
+    if (!mayOverwrite
+        && (maps.getTopology().getVersion() > 0
+            || !control.getPolicy().getValue().equals(ShardPolicy.DEFAULT))) {
+      throw new HttpError(OVERWRITE_STATUS, "the restore replaces this cluster's maps and policy");
+    }
+  }
+
+  private void extractArchive(InputStream body) throws IOException {
+    deleteStagingDirectory();
+    Files.createDirectories(stagingDirectory.resolve(MapBackup.DIRECTORY_NAME));
+    InputStream input = new BufferedInputStream(body);
+    var archive = new ZipInputStream(input);
+    // A file that this truncates fails its checksum.
+    InputStream content = ByteStreams.limit(archive, MAX_EXTRACTED_BYTES);
+    try {
+      for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
+        if (ENTRY_NAME.matcher(entry.getName()).matches()) {
+          Files.copy(
+              content,
+              stagingDirectory.resolve(entry.getName()),
+              StandardCopyOption.REPLACE_EXISTING);
+        }
+      }
+    } catch (ZipException | EOFException e) {
+      throw describeUnusableBackup(e);
+    } finally {
+      // Many clients read the response only once they have sent the whole body.
+      ByteStreams.exhaust(ByteStreams.limit(input, MAX_EXTRACTED_BYTES));
+    }
+  }
+
+  private static HttpError describeUnusableBackup(IOException cause) {
+    return new HttpError(
+        400, "the backup is unusable, and nothing was restored: " + cause.getMessage());
+  }
+
+  private void deleteStagingDirectory() throws IOException {
+    if (Files.exists(stagingDirectory)) {
+      MoreFiles.deleteRecursively(stagingDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package com.sowatch.tracker.admin;
+
+import com.google.common.base.Suppliers;
+import com.sowatch.admin.FleetStatus;
+import com.sowatch.core.ShardPolicy;
+import com.sowatch.core.ranking.ServerInspector;
+import com.sowatch.core.ranking.ServerState;
+import com.sowatch.core.runtime.ShardFunction;
+import com.sowatch.tracker.control.Catalogue;
+import com.sowatch.tracker.control.ControlPlane;
+import com.sowatch.tracker.control.NodeRpc;
+import com.sowatch.tracker.control.RepeatingTask;
+import com.sowatch.tracker.shard.DataPlane;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects what the shards' leaders know about sources. It needs no quorum of the control group.
+ */
+public final class FleetMonitor implements AutoCloseable {
+  private static final NodeRpc.Method<Boolean, Sample> SAMPLE =
+      new NodeRpc.Method<>("node.servers", Boolean.class, Sample.class, Duration.ofSeconds(1));
+  private static final NodeRpc.Method<Long, Boolean> HAS_MEMBER =
+      new NodeRpc.Method<>("node.hasMember", Long.class, Boolean.class, Duration.ofSeconds(1));
+
+  /** A sample visits every server on the serving threads, so callers share one. */
+  private static final Duration SAMPLE_LIFETIME = Duration.ofSeconds(2);
+
+  private static final Duration RECORD_INTERVAL = Duration.ofSeconds(5);
+  private static final int MAX_NAME_COUNT = 10;
+
+  static final Comparator<FleetStatus.Server> SERVER_ORDER =
+      Comparator.comparing(FleetStatus.Server::state).thenComparingLong(FleetStatus.Server::id);
+
+  private final ControlPlane control;
+  private final DataPlane dataPlane;
+  private final ServerRegistry registry;
+  private final Catalogue catalogue;
+  private final Supplier<Sample> localSample =
+      Suppliers.memoizeWithExpiration(this::takeSample, SAMPLE_LIFETIME);
+  private final RepeatingTask recorder =
+      new RepeatingTask("server-registry", RECORD_INTERVAL, this::recordServers);
+
+  /** The servers of {@code shardCount} shards, with their budgets and leases added up. */
+  @SuppressWarnings("ArrayRecordComponent") // Samples are never compared.
+  private record Sample(int shardCount, List<ServerState> servers, byte[] servedTitleBitmap) {
+    static Sample mergeSamples(Collection<Sample> samples) {
+      Map<Long, ServerState> serversById = new HashMap<>();
+      var titleIds = new BitSet();
+      for (Sample sample : samples) {
+        sample.servers.forEach(
+            server -> serversById.merge(server.id(), server, ServerState::addShard));
+        titleIds.or(BitSet.valueOf(sample.servedTitleBitmap));
+      }
+      return new Sample(
+          samples.stream().mapToInt(Sample::shardCount).sum(),
+          List.copyOf(serversById.values()),
+          titleIds.toByteArray());
+    }
+  }
+
+  public FleetMonitor(ControlPlane control, DataPlane dataPlane) {
+    this.control = control;
+    this.dataPlane = dataPlane;
+    registry = new ServerRegistry(control.getStore());
+    catalogue = new Catalogue(control.getStore());
+    control.getRpc().registerHandler(SAMPLE, _ -> localSample.get());
+    control
+        .getRpc()
+        .registerHandler(
+            HAS_MEMBER, id -> callLedShards((shard, _) -> shard.hasMember(id)).contains(true));
+    recorder.start();
+  }
+
+  FleetStatus collectStatus() throws InterruptedException {
+    return describeFleet(collectSample());
+  }
+
+  /** Returns the fleet as the shards that this tracker leads see it, or null if it leads none. */
+  @Nullable FleetStatus findLocalStatus() {
+    Sample sample = localSample.get();
+    return sample.shardCount == 0 ? null : describeFleet(sample);
+  }
+
+  /** Returns whether a viewer, peer or server with that id is known to any tracker that answers. */
+  boolean isKnownSource(long id) throws InterruptedException {
+    return registry.readEntries().containsKey(id)
+        || control.getRpc().callNodes(listNodeIds(), HAS_MEMBER, id).containsValue(true);
+  }
+
+  @Override
+  public void close() {
+    recorder.close();
+  }
+
+  private void recordServers() throws InterruptedException {
+    if (control.getStore().isLeader() && control.getLayout().hasValue()) {
+      Sample sample = collectSample();
+      if (sample.shardCount > 0) {
+        registry.recordServers(sample.servers, Instant.now());
+      }
+    }
+  }
+
+  private Sample collectSample() throws InterruptedException {
+    return Sample.mergeSamples(control.getRpc().callNodes(listNodeIds(), SAMPLE, true).values());
+  }
+
+  private List<Integer> listNodeIds() {
+    return control.getLayout().getValue().getMemberIds();
+  }
+
+  private Sample takeSample() {
+    return Sample.mergeSamples(
+        callLedShards((shard, nowMs) -> {
+          ServerInspector inspector = shard.getServerInspector();
+          return new Sample(
+              1,
+              inspector.listServers(null, nowMs),
+              inspector.findServedTitleIds(nowMs).toByteArray());
+        }));
+  }
+
+  private <T> List<T> callLedShards(ShardFunction<T> function) {
+    return dataPlane.getLedShardIds().stream()
+        .flatMap(shardId ->
+            dataPlane
+                .callShard(shardId, function)
+                .handle((result, _) -> Stream.ofNullable(result))
+                .join())
+        .toList();
+  }
+
+  private FleetStatus describeFleet(Sample sample) {
+    ShardPolicy policy = control.getPolicy().getValue();
+    Map<Long, FleetStatus.Server> serversById = new HashMap<>();
+    registry
+        .readEntries()
+        .forEach((id, entry) -> {
+          boolean isDrained =
+              policy.excludedSourceIds().contains(id)
+                  || policy.drainedGroupNames().contains(entry.group());
+          serversById.put(
+              id,
+              describeServer(
+                  new ServerState(id, entry.address(), entry.group(), false, isDrained, 0, 0, 0)));
+        });
+    sample.servers.forEach(server -> serversById.put(server.id(), describeServer(server)));
+    List<FleetStatus.Server> servers = serversById.values().stream().sorted(SERVER_ORDER).toList();
+    Map<FleetStatus.State, List<FleetStatus.Server>> serversByState =
+        servers.stream().collect(Collectors.groupingBy(FleetStatus.Server::state));
+    List<FleetStatus.Server> liveServers =
+        serversByState.getOrDefault(FleetStatus.State.LIVE, List.of());
+    BitSet unservedIds = catalogue.findAvailableIds();
+    unservedIds.andNot(BitSet.valueOf(sample.servedTitleBitmap));
+    return new FleetStatus(
+        liveServers.size(),
+        serversByState.getOrDefault(FleetStatus.State.DOWN, List.of()).size(),
+        serversByState.getOrDefault(FleetStatus.State.DRAINED, List.of()).size(),
+        liveServers.stream().mapToLong(FleetStatus.Server::slotCount).sum(),
+        liveServers.stream().mapToLong(FleetStatus.Server::leaseCount).sum(),
+        unservedIds.cardinality(),
+        unservedIds.stream()
+            .limit(MAX_NAME_COUNT)
+            .mapToObj(id -> String.valueOf(catalogue.findName(id)))
+            .toList(),
+        servers);
+  }
+
+  static FleetStatus.Server describeServer(ServerState server) {
+    FleetStatus.State liveness = server.isLive() ? FleetStatus.State.LIVE : FleetStatus.State.DOWN;
+    return new FleetStatus.Server(
+        server.id(),
+        server.address(),
+        server.group(),
+        server.isDrained() ? FleetStatus.State.DRAINED : liveness,
+        server.slotCount(),
+        server.leaseCount(),
+        server.titleCount());
+  }
+}

@@ -1,0 +1,69 @@
+package com.sowatch.tracker.admin;
+
+import com.google.common.collect.Sets;
+import com.sowatch.core.ranking.ServerState;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Json;
+import com.sowatch.tracker.control.ControlStore;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The servers that have been live, in the control table. A shard forgets a silent server after
+ * minutes and at an election, which would make a dead fleet look like none.
+ */
+record ServerRegistry(ControlStore store) {
+  static final String KEY_PREFIX = "servers/";
+  private static final Duration RETENTION = Duration.ofDays(7);
+  private static final int MAX_WRITE_COUNT = 1_000;
+
+  /** {@code downEpochSecond} is 0 while the server is live. */
+  record Entry(Endpoint address, String group, long downEpochSecond) {}
+
+  Map<Long, Entry> readEntries() {
+    Map<Long, Entry> entries = new HashMap<>();
+    store
+        .getValues(KEY_PREFIX)
+        .forEach((key, value) ->
+            entries.put(
+                Long.valueOf(key.substring(KEY_PREFIX.length())),
+                Json.MAPPER.readValue(value, Entry.class)));
+    return entries;
+  }
+
+  /** Writes nothing unless a server has appeared, moved, gone down or expired. */
+  void recordServers(Collection<ServerState> servers, Instant now) throws InterruptedException {
+    Map<Long, Entry> old = readEntries();
+    Map<Long, Entry> current = new HashMap<>();
+    old.forEach((id, entry) -> {
+      long downEpochSecond =
+          entry.downEpochSecond == 0 ? now.getEpochSecond() : entry.downEpochSecond;
+      if (downEpochSecond > now.minus(RETENTION).getEpochSecond()) {
+        current.put(id, new Entry(entry.address, entry.group, downEpochSecond));
+      }
+    });
+    servers.stream()
+        .filter(ServerState::isLive)
+        .forEach(
+            server -> current.put(server.id(), new Entry(server.address(), server.group(), 0)));
+    List<Long> changedIds =
+        Sets.union(old.keySet(), current.keySet()).stream()
+            .filter(id -> !Objects.equals(old.get(id), current.get(id)))
+            .limit(MAX_WRITE_COUNT)
+            .toList();
+    if (!changedIds.isEmpty()) {
+      store.runTransaction(draft -> {
+        for (long id : changedIds) {
+          Entry entry = current.get(id);
+          draft.putValue(KEY_PREFIX + id, entry == null ? null : Json.toText(entry));
+        }
+        return true;
+      });
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package com.sowatch.tracker.map;
+
+import com.sowatch.tracker.control.ControlBackup;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+
+/** The maps and subscriptions of a backup. */
+public final class MapBackup {
+  public static final String DIRECTORY_NAME = "maps";
+
+  final MapVersion version;
+  final Map<String, Subscription> subscriptions;
+
+  /**
+   * Throws {@link IOException} unless {@code directory} yields the version that {@code table}
+   * names.
+   */
+  public MapBackup(Path directory, ControlBackup table) throws IOException {
+    version = new MapStore(directory).recoverLatestVersion();
+    long headVersion =
+        VersionInfo.parseVersion(table.getValues(MapPublisher.HEAD_KEY).get(MapPublisher.HEAD_KEY));
+    if (version.getVersion() < headVersion) {
+      throw new IOException("map version " + headVersion + " is missing or damaged");
+    }
+    subscriptions = Subscriptions.parseSubscriptions(table::getValues);
+  }
+
+  public long getVersion() {
+    return version.getVersion();
+  }
+}
