@@ -14,6 +14,9 @@ final class LoadMeter {
   /** A longer step is a pause of the process, which says nothing about the load. */
   private static final int MAX_STEP_MS = 500;
 
+  /** Keeps a few slow requests, such as the first ones of a process, from setting the cost. */
+  private static final int MIN_REQUEST_COUNT = 20;
+
   private final IntConsumer busyListener;
   private double utilization;
   private double receivedCount;
@@ -74,7 +77,7 @@ final class LoadMeter {
 
   /** Returns the busy time for each request, which may be 0. */
   double getRequestCostMs() {
-    return utilization * TIME_CONSTANT_MS / Math.max(1, handledCount);
+    return utilization * TIME_CONSTANT_MS / Math.max(MIN_REQUEST_COUNT, handledCount);
   }
 
   /** Returns the share of the received datagrams that the thread has not reached. */

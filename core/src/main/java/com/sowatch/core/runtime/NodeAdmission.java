@@ -23,9 +23,15 @@ final class NodeAdmission {
   }
 
   synchronized Admission addSample(TrafficSample sample, long nowMs) {
-    estimator.addSample(sample, admission.paceMs(), nowMs);
+    estimator.addSample(sample, admission, nowMs);
+    double lossShare = estimator.getLossShare();
+    if (estimator.areJoinsLost()) {
+      pacer.recordJoinLoss();
+    } else if (lossShare > PacketLimitEstimator.OVERLOAD_LOSS) {
+      pacer.recordMemberLoss(lossShare);
+    }
     double limit = Math.min(fixedLimit, estimator.getLimit());
-    admission = pacer.addSample(sample, 1_000 / limit, estimator.getLossShare(), nowMs);
+    admission = pacer.addSample(sample, 1_000 / limit * (1 + lossShare / 2), nowMs);
     return admission;
   }
 }

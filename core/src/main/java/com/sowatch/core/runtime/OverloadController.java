@@ -7,6 +7,7 @@ import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Role;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One serving thread's answer to overload, of its own processor or of its tracker. It decides once
@@ -18,6 +19,9 @@ public final class OverloadController {
   private final Pacer pacer;
   private TrafficSample sample = new TrafficSample();
   private volatile Admission admission = Admission.OPEN;
+
+  /** Retries after a saturated processor, such as a cold one, are no sign of a packet limit. */
+  private long retriesExplainedUntilMs = Long.MIN_VALUE;
 
   OverloadController(LoadMeter meter, NodeAdmission node, long nowMs) {
     this.meter = meter;
@@ -53,18 +57,22 @@ public final class OverloadController {
     }
   }
 
-  /** Returns false if the exchange must be refused. Only joins and audits are. */
-  boolean tryAdmitExchange(Purpose purpose) {
+  /** Returns the refusal of an exchange that must be shed, or null. Only joins and audits are. */
+  @Nullable Refusal findRefusal(Purpose purpose, RandomGenerator random) {
     if (purpose != Purpose.JOIN && purpose != Purpose.AUDIT) {
-      return true;
+      return null;
     }
-    boolean isAdmitted = sample.admittedJoinCount < admission.joinAllowance();
-    if (isAdmitted) {
+    Admission current = admission;
+    if (sample.admittedJoinCount < current.joinAllowance()) {
       sample.admittedJoinCount++;
-    } else {
-      sample.refusedJoinCount++;
+      return null;
     }
-    return isAdmitted;
+    sample.refusedJoinCount++;
+    // The retries of refused viewers pass no descriptor, so the join share has to slow them here.
+    double retryMs = createRefusal(purpose, random).retryAfterMs() / current.joinShare();
+    return new Refusal(
+        RefusalReason.OVERLOADED,
+        (int) Math.min(retryMs, random.nextDouble(0.5, 1) * Pacer.MAX_PACE_MS));
   }
 
   /** Every list may need a server, so servers are never paced. */
@@ -73,8 +81,16 @@ public final class OverloadController {
   }
 
   void updateAdmission(long nowMs) {
-    Admission own =
-        pacer.addSample(sample, meter.getRequestCostMs(), meter.getUnhandledShare(), nowMs);
+    // The senders of the datagrams that the thread has not reached will need a time too.
+    double costMs = meter.getRequestCostMs() * (1 + meter.getUnhandledShare());
+    Admission own = pacer.addSample(sample, costMs, nowMs);
+    if (meter.getUtilization() > 1 - 2 * Pacer.RESERVE) {
+      retriesExplainedUntilMs = nowMs + own.paceMs() + PacketLimitEstimator.WINDOW_MS;
+    }
+    if (nowMs < retriesExplainedUntilMs) {
+      sample.retryCount = 0;
+      sample.retriedJoinCount = 0;
+    }
     Admission shared = node.addSample(sample, nowMs);
     // A cycle is itself limited by the processor, whose cost per request is unreliable when cold.
     admission =

@@ -6,41 +6,43 @@ import java.util.Arrays;
 
 /**
  * Estimates a limit on the datagrams that reach a tracker. The process cannot see those that are
- * dropped, but their senders mark their next ones. While many are marked, the received rate is the
- * limit. See journal/pacing.md.
+ * dropped, but their senders mark their next ones as retries. While many are marked, the received
+ * rate is the limit. See journal/pacing.md.
  */
 final class PacketLimitEstimator {
-  private static final int PERIOD_MS = 1_000;
-
-  /** Clients report an outage that has ended within this many periods. It is no overload. */
-  private static final int PERIOD_COUNT = 8;
+  /** Loss counts once it has lasted this long, because clients report an outage after its end. */
+  static final int WINDOW_MS = 8_000;
 
   /** Loss that rises this far above its usual level starts a measurement. */
-  private static final double OVERLOAD_LOSS = 0.15;
+  static final double OVERLOAD_LOSS = 0.15;
+
+  private static final int PERIOD_MS = 500;
+  private static final int PERIOD_COUNT = WINDOW_MS / PERIOD_MS;
 
   /** Without loss, the estimate grows by this share in each period, to find a limit that rose. */
-  private static final double PROBE_GROWTH = 0.001;
+  private static final double PROBE_GROWTH = 0.0005;
 
-  /** Loss that rises this far ends a probe. */
-  private static final double PROBE_LOSS = 0.01;
+  /** Keeps a few retries at an idle tracker from looking like a storm. */
+  private static final int MIN_SAMPLE_COUNT = 50;
 
+  // By period, the newest first.
   private final double[] rates = new double[PERIOD_COUNT];
   private final double[] retryShares = new double[PERIOD_COUNT];
-  private int periodIndex;
+
+  private TrafficSample period = new TrafficSample();
   private long periodStartMs;
-  private int exchangeCount;
-  private int retryCount;
-  private int retriedJoinCount;
 
   /** The loss that has other causes than this tracker's load. */
   private double usualLoss;
 
+  /** The mean loss at the latest measurement, until the loss ends. */
+  private double measuredLoss;
+
+  private long measuredMs = Long.MIN_VALUE / 2;
   private double measuredLimit = Double.POSITIVE_INFINITY;
   private double probedLimit = Double.POSITIVE_INFINITY;
   private double lossShare;
-
-  /** For how long there has been heavy loss below the measured limit. */
-  private int unexplainedLossMs;
+  private boolean areJoinsLost;
 
   PacketLimitEstimator(long nowMs) {
     periodStartMs = nowMs;
@@ -51,61 +53,94 @@ final class PacketLimitEstimator {
     return probedLimit;
   }
 
-  /** Returns the share of datagrams that the limit drops. */
+  /** Returns the share of members' datagrams that the limit drops. */
   double getLossShare() {
     return lossShare;
   }
 
-  void addSample(TrafficSample sample, int paceMs, long nowMs) {
-    exchangeCount += sample.exchangeCount;
-    retryCount += sample.retryCount;
-    retriedJoinCount += sample.retriedJoinCount;
+  /** Returns whether lost joins are a large share of the load. */
+  boolean areJoinsLost() {
+    return areJoinsLost;
+  }
+
+  /** {@code admission} is what the estimate has led to so far. */
+  void addSample(TrafficSample sample, Admission admission, long nowMs) {
+    period.exchangeCount += sample.exchangeCount;
+    period.retryCount += sample.retryCount;
+    period.retriedJoinCount += sample.retriedJoinCount;
     if (nowMs - periodStartMs < PERIOD_MS) {
       return;
     }
-    double rate = 1_000.0 * exchangeCount / (nowMs - periodStartMs);
-    double divisor = Math.max(1, exchangeCount);
-    periodIndex = (periodIndex + 1) % PERIOD_COUNT;
-    rates[periodIndex] = rate;
-    retryShares[periodIndex] = retryCount / divisor;
-    // A join has no history, so its retry reports loss that is happening now.
-    double loss =
-        Math.max(Arrays.stream(retryShares).min().orElseThrow(), retriedJoinCount / divisor);
-    updateLimit(rate, Arrays.stream(rates).average().orElseThrow(), loss, paceMs);
+    insertValue(rates, 1_000.0 * period.exchangeCount / (nowMs - periodStartMs));
+    insertValue(retryShares, (double) period.retryCount / Math.max(1, period.exchangeCount));
+    // A join has no history, so its retry reports loss that is happening now. In a storm, any
+    // rise of the loss does.
+    boolean wereJoinsLost = areJoinsLost;
+    int count = Math.max(period.exchangeCount, MIN_SAMPLE_COUNT);
+    areJoinsLost =
+        period.retriedJoinCount > OVERLOAD_LOSS * count
+            || (admission.joinShare() < 1
+                && admission.paceMs() == 0
+                && period.retryCount > (usualLoss + RESERVE) * count);
+    period = new TrafficSample();
     periodStartMs = nowMs;
-    exchangeCount = 0;
-    retryCount = 0;
-    retriedJoinCount = 0;
+
+    double loss = Arrays.stream(retryShares).min().orElseThrow();
+    usualLoss = Math.min(loss, usualLoss + PROBE_GROWTH / 2);
+    if (areJoinsLost) {
+      // A limit lets a short burst pass, so a short mean would overstate it.
+      double meanRate = computeMean(rates, 0, PERIOD_COUNT / 2);
+      setLimit(wereJoinsLost ? Math.max(measuredLimit, meanRate) : meanRate);
+    } else {
+      updateLimit(loss, admission.paceMs(), nowMs);
+    }
+    lossShare = isAtLimit(computeMean(rates, 0, 2)) ? loss - usualLoss : 0;
   }
 
-  private void updateLimit(double rate, double meanRate, double loss, int paceMs) {
-    usualLoss = Math.min(loss, usualLoss + PROBE_GROWTH / PERIOD_COUNT);
-    double excessLoss = loss - usualLoss;
-    boolean isAtLimit = rate >= (1 - RESERVE / 2) * measuredLimit;
-    unexplainedLossMs =
-        excessLoss > OVERLOAD_LOSS && !isAtLimit ? unexplainedLossMs + PERIOD_MS : 0;
-    lossShare = isAtLimit ? excessLoss : 0;
-    if (isAtLimit && excessLoss > PROBE_LOSS) {
-      setLimit(Math.max(measuredLimit, meanRate));
-    } else if (unexplainedLossMs > (paceMs == 0 ? 0 : paceMs + PERIOD_COUNT * PERIOD_MS)) {
-      // Paced clients report a loss only when they return, so that much later it must be a new one.
-      unexplainedLossMs = 0;
-      if (rate < (1 - 2 * RESERVE) * measuredLimit) {
-        setLimit(rate);
-      } else {
-        // The load is where the pace has put it, below the limit, so it does not cause the loss.
-        usualLoss = loss;
-        setLimit(Double.POSITIVE_INFINITY);
-      }
-    } else if (meanRate > (1 + RESERVE) * measuredLimit) {
+  private void updateLimit(double loss, int paceMs, long nowMs) {
+    double rate = computeMean(rates, 0, PERIOD_COUNT);
+    double earlierLoss = computeMean(retryShares, PERIOD_COUNT / 2, PERIOD_COUNT);
+    double laterLoss = computeMean(retryShares, 0, PERIOD_COUNT / 2);
+    double meanLoss = (earlierLoss + laterLoss) / 2;
+    boolean isHeavy = loss - usualLoss > OVERLOAD_LOSS;
+    measuredLoss = meanLoss - usualLoss > OVERLOAD_LOSS ? measuredLoss : 0;
+    if (isAtLimit(rate) && loss - usualLoss > RESERVE / 5) {
+      setLimit(Math.max(measuredLimit, rate));
+    } else if (!isHeavy
+        // The retries after an outage become fewer as each client gets through.
+        || laterLoss < (1 - OVERLOAD_LOSS) * earlierLoss
+        // Paced clients report a loss only when they return.
+        || nowMs - measuredMs < paceMs + WINDOW_MS) {
+      // Those that are not paced report an overshoot sooner. A rate above the measured limit shows
+      // that it has risen.
+      double proof = Math.max(0, rate / measuredLimit - 1);
+      probedLimit *= 1 + (paceMs == 0 ? 4 : 1) * PROBE_GROWTH + proof / PERIOD_COUNT;
+    } else if (Math.abs(meanLoss - measuredLoss) < measuredLoss / 4) {
+      // Less load has not changed the loss, so the load is not its cause.
+      usualLoss = loss;
       setLimit(Double.POSITIVE_INFINITY);
     } else {
-      probedLimit *= 1 + PROBE_GROWTH;
+      measuredLoss = meanLoss;
+      measuredMs = nowMs;
+      setLimit(rate);
     }
+  }
+
+  private boolean isAtLimit(double rate) {
+    return rate >= (1 - RESERVE / 2) * measuredLimit;
   }
 
   private void setLimit(double limit) {
     measuredLimit = limit;
     probedLimit = limit;
+  }
+
+  private static void insertValue(double[] values, double value) {
+    System.arraycopy(values, 0, values, 1, values.length - 1);
+    values[0] = value;
+  }
+
+  private static double computeMean(double[] values, int start, int end) {
+    return Arrays.stream(values, start, end).average().orElseThrow();
   }
 }

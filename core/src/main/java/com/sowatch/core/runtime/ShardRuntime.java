@@ -8,6 +8,7 @@ import com.sowatch.core.ShardObserver;
 import com.sowatch.core.member.ClockReading;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Timing;
 import java.util.HashMap;
@@ -314,10 +315,14 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
       return redirect;
     }
     int paceMs = overload.getPaceMs(sender);
+    Refusal overloaded =
+        leader.isBacklogged(nowMs)
+            ? OverloadController.createRefusal(exchange.purpose(), random)
+            : overload.findRefusal(exchange.purpose(), random);
     Reply refusal =
-        leader.isBacklogged(nowMs) || !overload.tryAdmitExchange(exchange.purpose())
-            ? refuseAsOverloaded(exchange, random)
-            : leader.handleExchange(sender, exchange, paceMs, nowMs);
+        overloaded == null
+            ? leader.handleExchange(sender, exchange, paceMs, nowMs)
+            : Reply.refuse(exchange, overloaded, null);
     return refusal == null ? null : refusal.withPace(paceMs);
   }
 

@@ -105,7 +105,7 @@ class PacerTest {
       sample.refusedJoinCount = joinsPerCycle - sample.admittedJoinCount;
       dueCounts[cycle + Math.max(INTERVAL_MS, admission.paceMs()) / CYCLE_MS] +=
           dueCounts[cycle] + sample.admittedJoinCount;
-      admission = pacer.addSample(sample, 1, 0, (cycle + 1L) * CYCLE_MS);
+      admission = pacer.addSample(sample, 1, (cycle + 1L) * CYCLE_MS);
       maxPaceMs = Math.max(maxPaceMs, admission.paceMs());
       admittedCount += sample.admittedJoinCount;
       refusedCount += sample.refusedJoinCount;

@@ -30,11 +30,14 @@ class PacketLimitEstimatorTest {
   void retriedJoinsSetTheLimitAtOnce() {
     runSeconds(20, 700, 0, 0);
     var sample = new TrafficSample();
-    sample.exchangeCount = 1_000;
-    sample.retryCount = 400;
-    sample.retriedJoinCount = 400;
+    sample.exchangeCount = 500;
+    sample.retryCount = 200;
+    sample.retriedJoinCount = 200;
 
-    estimator.addSample(sample, 0, nowMs + 1_000);
+    for (int period = 1; period <= 8; period++) {
+      estimator.addSample(sample, Admission.OPEN, nowMs + 500L * period);
+      assertThat(estimator.areJoinsLost()).isTrue();
+    }
 
     assertThat(estimator.getLimit()).isEqualTo(1_000);
   }
@@ -69,23 +72,33 @@ class PacketLimitEstimatorTest {
   }
 
   @Test
-  void limitThatHasGoneIsForgotten() {
+  void estimateFollowsLimitThatHasGone() {
     runSeconds(10, 1_000, 0.5, 0);
 
-    for (int second = 0; second < 120 && Double.isFinite(estimator.getLimit()); second++) {
+    for (int second = 0; second < 120 && estimator.getLimit() < 3_000; second++) {
       runSeconds(1, (int) (0.95 * estimator.getLimit()), 0, 10_000);
+    }
+
+    assertThat(estimator.getLimit()).isGreaterThan(3_000);
+  }
+
+  @Test
+  void longDeclineOfRetriesSetsNoLimit() {
+    runSeconds(20, 1_000, 0, 0);
+    for (double loss = 1; loss > 0; loss -= 0.08) {
+      runSeconds(1, 1_200, loss, 0);
     }
 
     assertThat(estimator.getLimit()).isInfinite();
   }
 
   private void runSeconds(int secondCount, int exchangesPerSecond, double loss, int paceMs) {
-    for (int i = 0; i < secondCount; i++) {
+    for (int i = 0; i < 2 * secondCount; i++) {
       var sample = new TrafficSample();
-      sample.exchangeCount = exchangesPerSecond;
-      sample.retryCount = (int) (loss * exchangesPerSecond);
-      nowMs += 1_000;
-      estimator.addSample(sample, paceMs, nowMs);
+      sample.exchangeCount = exchangesPerSecond / 2;
+      sample.retryCount = (int) (loss * sample.exchangeCount);
+      nowMs += 500;
+      estimator.addSample(sample, new Admission(paceMs, 0, 1), nowMs);
     }
   }
 }

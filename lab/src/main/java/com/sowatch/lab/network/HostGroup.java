@@ -1,5 +1,6 @@
 package com.sowatch.lab.network;
 
+import com.sowatch.admin.JoinShares;
 import com.sowatch.lab.check.PartitionRecorder;
 import com.sowatch.lab.diagnostics.DemandLog;
 import com.sowatch.lab.diagnostics.Diagnostics;
@@ -224,7 +225,9 @@ public final class HostGroup {
   }
 
   void startViewer(ViewerPlan plan, long nowMs) {
-    if (nowMs < plan.session().endMs()) {
+    if (nowMs < plan.session().endMs()
+        && (plan.kind() != ViewerPlan.Kind.JOIN_STORM
+            || drawJoinDelayMs(plan.session().findStep(nowMs).title().id(), nowMs) == 0)) {
       var viewer = new ViewerHost(this, plan, nowMs);
       viewer.isResident = plan.kind() == ViewerPlan.Kind.FIRST_START;
       viewer.listIndex = viewers.size();
@@ -233,6 +236,19 @@ public final class HostGroup {
       restartPresence(viewer);
       viewer.followSession(nowMs);
     }
+  }
+
+  /** Returns the join delay of a descriptor for a viewer that has not joined the title. */
+  int drawJoinDelayMs(int titleId, long nowMs) {
+    JoinShares shares = runtime.getJoinShares();
+    int delayMs =
+        shares.sharesByShardId().isEmpty()
+            ? 0
+            : shares.drawJoinDelayMs(runtime.getDirectory().findShard(titleId, 0), random);
+    if (delayMs > 0) {
+      recorder.recordJoinDelay(nowMs);
+    }
+    return delayMs;
   }
 
   void addHost(Host host) {

@@ -50,6 +50,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   private final Downlink downlink;
   private boolean leavesIfShed;
   private int titleId = -1;
+  private boolean isJoined;
   private long nextChangeMs;
   private long serverPartitionEndMs;
   private long peerPartitionEndMs;
@@ -102,6 +103,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     nextChangeMs = session.findNextChangeMs(nowMs);
     if (step.title().id() != titleId) {
       titleId = step.title().id();
+      isJoined = false;
       logic.applyDescriptor(
           group
               .world
@@ -284,6 +286,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   @Override
   void applyReply(Reply reply, long nowMs) {
     probe.onReply(reply, nowMs);
+    isJoined |= reply.list() != null;
     leavesIfShed &= reply.acknowledgement() == null;
     if (leavesIfShed
         && reply.refusal() != null
@@ -325,7 +328,14 @@ final class ViewerHost extends Host implements ViewerEnvironment {
 
   @Override
   public void requestDescriptor() {
-    group.wheel.schedule(group.getNowMs() + DESCRIPTOR_DELAY_MS, this::applyDescriptor);
+    group.wheel.schedule(
+        group.getNowMs() + DESCRIPTOR_DELAY_MS,
+        nowMs -> {
+          if (listIndex >= 0) {
+            applyDescriptor(nowMs);
+            poll(nowMs);
+          }
+        });
   }
 
   @Override
@@ -370,6 +380,9 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   }
 
   private void applyDescriptor(long nowMs) {
+    // A storm's viewer exists only if its descriptor had no delay.
+    int delayMs = isJoined || leavesIfShed ? 0 : group.drawJoinDelayMs(titleId, nowMs);
+    logic.delayJoin(delayMs, getLocalTime(nowMs));
     logic.applyDescriptor(
         group
             .world

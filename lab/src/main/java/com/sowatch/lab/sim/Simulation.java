@@ -1,5 +1,6 @@
 package com.sowatch.lab.sim;
 
+import com.sowatch.admin.JoinShares;
 import com.sowatch.lab.baseline.Policy;
 import com.sowatch.lab.check.Measurements;
 import com.sowatch.lab.check.Metric;
@@ -60,6 +61,11 @@ public final class Simulation {
     @Override
     public TrackerDirectory getDirectory() {
       return trackers.getDirectory();
+    }
+
+    @Override
+    public JoinShares getJoinShares() {
+      return trackers.getJoinShares();
     }
 
     @Override

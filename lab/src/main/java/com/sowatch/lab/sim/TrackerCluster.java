@@ -1,5 +1,6 @@
 package com.sowatch.lab.sim;
 
+import com.sowatch.admin.JoinShares;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.lab.network.DatagramModel;
 import com.sowatch.lab.network.HostGroup;
@@ -16,6 +17,7 @@ import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.TrackerDirectory;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
@@ -25,6 +27,9 @@ import java.util.stream.IntStream;
 final class TrackerCluster implements TrackerService {
   private static final int REPLICA_COUNT = 3;
   private static final int BUSIEST_PERIOD_MS = 5_000;
+
+  /** The tracker's cache and the account service's together. */
+  private static final int JOIN_SHARE_PERIOD_MS = 500;
 
   private final Scenario scenario;
   private final List<TrackerNode> nodes = new ArrayList<>();
@@ -36,6 +41,7 @@ final class TrackerCluster implements TrackerService {
   private final ControlPlane control;
   private final LoadHistory history;
   private List<Integer> previousTargets = List.of();
+  private JoinShares joinShares = JoinShares.OPEN;
 
   /** Creates the trackers. {@code faultListener} gets the time of each tracker event. */
   TrackerCluster(World world, int groupCount, LongConsumer faultListener) {
@@ -108,6 +114,9 @@ final class TrackerCluster implements TrackerService {
       control.runRound(nowMs);
       history.recordSecond(control.getRouting(), nowMs);
     }
+    if (nowMs % JOIN_SHARE_PERIOD_MS == 0) {
+      joinShares = collectJoinShares(nowMs);
+    }
     wheel.runUntil(nowMs + 1);
     for (ReplicaGroup shard : shards) {
       shard.updateRoles(nowMs);
@@ -141,6 +150,11 @@ final class TrackerCluster implements TrackerService {
   }
 
   @Override
+  public JoinShares getJoinShares() {
+    return joinShares;
+  }
+
+  @Override
   public void sendExchange(
       int groupIndex, HostIdentity sender, Endpoint tracker, Exchange exchange, long nowMs) {
     DatagramModel datagrams = groupDatagrams.get(groupIndex);
@@ -169,6 +183,19 @@ final class TrackerCluster implements TrackerService {
         .map(rank -> rank == 0 ? 0 : 1 + (rank - 1 + 2 * round) % (trackerCount - 1))
         .mapToObj(distance -> (shardId + distance) % trackerCount)
         .toList();
+  }
+
+  private JoinShares collectJoinShares(long nowMs) {
+    Map<Integer, Double> shares = new HashMap<>();
+    for (int shardId = 0; shardId < shards.size(); shardId++) {
+      Leadership leader = shards.get(shardId).findCommittingLeader(nowMs);
+      double share =
+          leader == null ? 1 : leader.node.getThread(shardId).runtime.getAdmission().joinShare();
+      if (share < 1) {
+        shares.put(shardId, share);
+      }
+    }
+    return new JoinShares(shares);
   }
 
   private void startLimits() {

@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 
 /**
  * Serves viewers and servers from this node's shard replicas. Methods may be called from any
@@ -155,6 +156,14 @@ public final class DataPlane implements AutoCloseable {
         .flatMap(thread -> thread.runtime.getLedShardIds().stream())
         .sorted()
         .toList();
+  }
+
+  /** Returns, by shard, the join shares below 1 of the shards that this node leads. */
+  public Map<Integer, Double> getJoinShares() {
+    return getLedShardIds().stream()
+        .map(shardId -> Map.entry(shardId, getThread(shardId).runtime.getAdmission().joinShare()))
+        .filter(entry -> entry.getValue() < 1)
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   /** Returns the load of each serving thread. */

@@ -1,0 +1,123 @@
+package com.sowatch.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.lab.baseline.Policy;
+import com.sowatch.lab.check.Measurements;
+import com.sowatch.lab.check.Metric;
+import com.sowatch.lab.scenario.Scenario;
+import com.sowatch.lab.scenario.ScenarioLoader;
+import com.sowatch.lab.workload.World;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The production clients against one overloaded leader. */
+class OverloadTest {
+  private static final String SMALL_WORLD =
+      """
+      extends: %s
+      warm_up: 40s
+      duration: 100s
+      network: {isps: 6, groups: 60, groups_per_metro: 5}
+      catalogue: {titles: 60}
+      servers: {classes: {standard: {clusters: 10, machines: 1}}}
+      viewers: {count: 2000}
+      trackers: {count: 3, shards: 1, %s}
+      timeline: [%s]
+      """;
+
+  @TempDir Path directory;
+
+  /** Reaching every viewer once takes 13 s at this load, so the start cannot be explicit. */
+  @ParameterizedTest
+  @ValueSource(strings = {"cpu_limit", "packet_limit"})
+  void membersAtThreeTimesCapacityGetTimesToReturn(String limit) throws IOException {
+    Measurements run = runScenario(limit + ": 0.333", "");
+
+    assertThat(sumSeries(run, Metric.UNANSWERED_NEEDS, 50, 100))
+        .isLessThan(sumSeries(run, Metric.ANSWER_NEEDS, 50, 100) / 100);
+    assertThat(sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 50, 100) / 50.0)
+        .isGreaterThan(0.9 * sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 10, 20) / 10);
+    assertThat(run.getTotal(Metric.SERVER_EXPIRIES)).isZero();
+  }
+
+  @Test
+  void membersAboveFixedLimitAreAllAnsweredFromTheStart() throws IOException {
+    // The limit is a multiple of the mean of three trackers, of which one has all the load.
+    Measurements run = runScenario("admission_limit: 1", "");
+
+    assertThat(run.getTotal(Metric.UNANSWERED_NEEDS))
+        .isLessThan(run.getTotal(Metric.ANSWER_NEEDS) / 100);
+    assertThat(sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 30, 100) / 70.0)
+        .isGreaterThan(0.9 * sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 20, 30) / 10)
+        .isLessThan(run.getSeries(Metric.TIMELY_ACKNOWLEDGEMENTS)[0] / 2.0);
+    assertThat(run.getTotal(Metric.SERVER_EXPIRIES)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cpu_limit", "packet_limit"})
+  void joinsAtThreeTimesCapacityAreDelayedAndDisplaceNoMember(String limit) throws IOException {
+    Measurements run =
+        runScenario(
+            limit + ": 1.43", "{at: 10s, event: join_storm, duration: 90s, offered_load: 4.3}");
+
+    assertThat(sumSeries(run, Metric.UNANSWERED_NEEDS, 15, 100))
+        .isLessThan(sumSeries(run, Metric.ANSWER_NEEDS, 15, 100) / 100);
+    for (int second = 10; second < 100; second += 10) {
+      assertThat(sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, second, second + 10))
+          .isGreaterThan(sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 0, 10) * 9 / 10);
+    }
+    assertThat(run.getTotal(Metric.SERVER_EXPIRIES)).isZero();
+    if (limit.equals("cpu_limit")) {
+      assertThat(run.getTotal(Metric.PEER_EXPIRIES)).isZero();
+    } else {
+      // The joins of the first second or two precede any delay, and displace datagrams at random.
+      assertThat(sumSeries(run, Metric.EXPIRED_PEER_MS, 40, 100))
+          .isLessThan(sumSeries(run, Metric.PEER_MS, 40, 100) / 1_000);
+    }
+  }
+
+  @Test
+  void outageNearThePacketLimitIsNoOverload() throws IOException {
+    Measurements run =
+        runScenario(
+            "packet_limit: 1.2",
+            "{at: 10s, event: partition_tracker, tracker: all, duration: 10s, traffic: clients}");
+
+    assertThat(run.getTotal(Metric.PACED_REPLIES)).isZero();
+    assertThat(sumSeries(run, Metric.REFUSED_LIST_REQUESTS, 30, 100)).isZero();
+  }
+
+  @Test
+  void lossyNetworkIsPacedOnlyBriefly() throws IOException {
+    Measurements run =
+        runScenario(
+            "", "{at: 0s, event: degrade_datagrams, duration: 100s, datagrams: {loss: 0.15}}");
+
+    assertThat(sumSeries(run, Metric.PACED_REPLIES, 50, 100)).isZero();
+  }
+
+  private Measurements runScenario(String trackerSettings, String event) throws IOException {
+    Path base = Path.of("../scenarios/steady.yaml").toAbsolutePath();
+    Scenario scenario =
+        ScenarioLoader.loadScenario(
+            Files.writeString(
+                directory.resolve("test.yaml"),
+                SMALL_WORLD.formatted(base, trackerSettings, event)));
+    Measurements measurements =
+        Simulation.run(World.createWorld(scenario, 1), Policy.SOWATCH, 0.1, 1, _ -> {})
+            .measurements();
+    assertThat(measurements.getViolationExamples()).isEmpty();
+    return measurements;
+  }
+
+  private static long sumSeries(Measurements run, Metric metric, int startSecond, int endSecond) {
+    return Arrays.stream(run.getSeries(metric), startSecond, endSecond).sum();
+  }
+}
