@@ -132,6 +132,10 @@ public final class AdminClient implements AutoCloseable {
     return getJson("/v1/directory", TrackerDirectory.class);
   }
 
+  public JoinShares getJoinShares() throws IOException {
+    return getJson("/v1/join-shares", JoinShares.class);
+  }
+
   public ClusterStatus getStatus() throws IOException {
     return getJson("/v1/status", ClusterStatus.class);
   }

@@ -1,10 +1,12 @@
 package com.sowatch.lab.cluster;
 
 import com.sowatch.admin.ClusterStatus;
+import com.sowatch.admin.JoinShareCache;
 import com.sowatch.lab.check.Measurements;
 import com.sowatch.lab.check.RecorderSettings;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -30,6 +32,12 @@ final class ClusterMonitor {
   ClusterMonitor(TrackerFleet fleet, RunState state) throws IOException {
     this.fleet = fleet;
     this.state = state;
+    state.joinShares =
+        new JoinShareCache(
+                fleet.getAdminClient()::getJoinShares,
+                Thread::startVirtualThread,
+                MonotonicClock::readMs)
+            ::getShares;
     status = fleet.getAdminClient().getStatus();
     nodes =
         status.nodes().stream().sorted(Comparator.comparingInt(ClusterStatus.Node::id)).toList();

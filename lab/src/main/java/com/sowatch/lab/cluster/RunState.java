@@ -1,5 +1,6 @@
 package com.sowatch.lab.cluster;
 
+import com.sowatch.admin.JoinShares;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.TrackerDirectory;
 import java.util.Locale;
@@ -9,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 
 /** What the threads of one host share during a run. Thread-safe. */
 final class RunState {
@@ -23,6 +25,7 @@ final class RunState {
   final Queue<String> appliedEvents = new ConcurrentLinkedQueue<>();
   final ShardGaps shardGaps = new ShardGaps();
   volatile TrackerDirectory directory;
+  volatile Supplier<JoinShares> joinShares = () -> JoinShares.OPEN;
 
   RunState(TrackerDirectory directory) {
     this.directory = directory;
