@@ -2,7 +2,6 @@
  * The slot budget and lease protocol, for one source and two shards. The property: the leases that
  * viewers may still use never exceed the source's slots. Each NO_* switch removes one safety rule.
  *
- *
  * SLOT_COUNT is 1 or 2. Datagrams are always lost, repeated and late; HAS_FAULTS adds overtaken
  * exchanges, leader changes and source restarts.
  *
@@ -45,6 +44,7 @@ Share shares[2];
 Offer latest[2];
 Offer delayed[2];
 bool isDelayedSuperseded[2];
+bool isDelayedBelowRecord[2]; /* A later, lower offer has been logged under a higher number. */
 Reply replies[2];
 
 /* The shards. A leader's accepted offer is not logged. */
@@ -119,6 +119,14 @@ inline sendExchange(s, offeredCount) {
 #endif
 }
 
+/* TrackerLink.buildEcho: the echo is advanced by up to the time for which the stamp was held. */
+inline advanceEcho(s) {
+  shares[s].stampTicks = STAMP_TICKS;
+#ifndef NO_RECLAIM_FROM_ECHO
+  shares[s].reclaimTicks = RECLAIM_TICKS
+#endif
+}
+
 /* Shard.applyExchange. The reply leaves only after the commit, so the two are one step. */
 inline acceptExchange(s) {
   replies[s].stampTicks = STAMP_TICKS;
@@ -128,6 +136,10 @@ inline acceptExchange(s) {
   :: latest[s].echoTicks > 0 ->
     copyOffer(latest[s], accepted[s]);
     replies[s].usedCount = MAX(latest[s].budget, CHARGED(s));
+#ifndef NO_LOGGED_REDUCTION
+    isDelayedBelowRecord[s] = isDelayedBelowRecord[s] ||
+      latest[s].budget < delayed[s].budget || latest[s].leaseLimit < delayed[s].leaseLimit;
+#endif
 #ifndef NO_SEQUENCE_CHECK
     isDelayedSuperseded[s] = delayed[s].echoTicks > 0
 #endif
@@ -158,14 +170,16 @@ inline endHold() {
   holdTicks = 0; shares[0].isConfirmed = false; shares[1].isConfirmed = false
 }
 
-/* The new leader has the leases, but no offer and no sequence number. */
+/*
+ * The new leader has the leases and the records, but no offer and no exchange's sequence number. It
+ * accepts its predecessor's stamps; liveness.pml shows that it can date them.
+ */
 inline electLeader(s) {
   clearOffer(accepted[s]);
+#ifdef NO_ORDER_CHECK
   isDelayedSuperseded[s] = false;
-#ifndef NO_TERM_CHECK
-  shares[s].stampTicks = 0;
-  clearOffer(latest[s]);
-  clearOffer(delayed[s]);
+#else
+  isDelayedSuperseded[s] = isDelayedBelowRecord[s];
 #endif
 #ifdef NO_LEASE_INHERITANCE
   unchargedCount[s] = USABLE(s);
@@ -190,6 +204,7 @@ inline advanceClocks(s) {
   ageOffer(latest[s]);
   ageOffer(delayed[s]);
   isDelayedSuperseded[s] = isDelayedSuperseded[s] && delayed[s].echoTicks > 0;
+  isDelayedBelowRecord[s] = isDelayedBelowRecord[s] && delayed[s].echoTicks > 0;
   if
   :: replies[s].stampTicks > 1 -> replies[s].stampTicks--
   :: else -> clearReply(s)
@@ -213,6 +228,7 @@ active [2] proctype link() {
   :: d_step { sendExchange(_pid, 0) }
   :: d_step { CAN_OFFER(_pid, 1) -> sendExchange(_pid, 1) }
   :: d_step { CAN_OFFER(_pid, 2) -> sendExchange(_pid, 2) }
+  :: d_step { shares[_pid].stampTicks > 0 -> advanceEcho(_pid) }
   :: d_step { acceptExchange(_pid) }
   :: d_step { replies[_pid].stampTicks > 0 -> receiveReply(_pid); checkSlots() }
 
@@ -230,7 +246,8 @@ active [2] proctype link() {
   :: d_step {
        latest[_pid].budget + latest[_pid].leaseLimit > 0 ->
        copyOffer(latest[_pid], delayed[_pid]);
-       isDelayedSuperseded[_pid] = false
+       isDelayedSuperseded[_pid] = false;
+       isDelayedBelowRecord[_pid] = false
      }
   :: d_step {
        delayed[_pid].echoTicks > 0 && !isDelayedSuperseded[_pid] ->
