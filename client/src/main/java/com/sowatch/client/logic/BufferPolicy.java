@@ -1,5 +1,7 @@
 package com.sowatch.client.logic;
 
+import com.sowatch.protocol.Hashing;
+
 /**
  * Decides how far ahead of playback a viewer fetches.
  *
@@ -19,6 +21,8 @@ public final class BufferPolicy {
   public static final int FULL_BUFFER_MS = 60_000;
 
   private boolean isFilling;
+  private long fillStartMs;
+  private int targetMs = FULL_BUFFER_MS;
 
   /**
    * Returns when to start on the piece whose turn is at {@code turnMs}.
@@ -27,9 +31,18 @@ public final class BufferPolicy {
    */
   long findStartMs(long turnMs, boolean isSourceContended, long maxBufferMs, long nowMs) {
     if (!isSourceContended || maxBufferMs < 2 * REFILL_MS) {
+      fillStartMs = nowMs;
       return turnMs - PREFETCH_MS;
     }
-    isFilling = turnMs - nowMs <= (isFilling ? Math.min(maxBufferMs, FULL_BUFFER_MS) : REFILL_MS);
+    long bufferMs = turnMs - nowMs;
+    if (!isFilling) {
+      fillStartMs = nowMs;
+      targetMs = FULL_BUFFER_MS;
+    } else if (bufferMs < REFILL_MS / 2 && nowMs - fillStartMs > REFILL_MS) {
+      // An outage has emptied every buffer. Equal targets would keep all slots busy for a minute.
+      targetMs = REFILL_MS + Math.floorMod(Hashing.mixBits(turnMs), FULL_BUFFER_MS - REFILL_MS);
+    }
+    isFilling = bufferMs <= (isFilling ? Math.min(maxBufferMs, targetMs) : REFILL_MS);
     return isFilling ? nowMs : turnMs - REFILL_MS;
   }
 }

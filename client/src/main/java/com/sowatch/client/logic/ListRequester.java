@@ -46,6 +46,7 @@ final class ListRequester implements TrackerClient.Delegate {
   private final ViewerEnvironment environment;
   private final TrackerClient client;
   private final SwarmMembership membership;
+  private final RandomGenerator random;
   private long mapVersion;
   private long storedMapVersion;
 
@@ -61,6 +62,14 @@ final class ListRequester implements TrackerClient.Delegate {
   private boolean isListRefused;
   private long joinNotBeforeMs = Long.MIN_VALUE;
   private long descriptorDueMs = Long.MAX_VALUE;
+
+  /** When the primary link last had an acknowledgement. */
+  private long acknowledgedMs = Long.MAX_VALUE;
+
+  /**
+   * Until then, the viewer is recovering from an outage and asks for a ranking in each exchange.
+   */
+  private long recoveryEndMs = Long.MIN_VALUE;
 
   // What the latest list request was about, so that the same need is not asked for twice.
   private int requestedPiece = -1;
@@ -79,6 +88,7 @@ final class ListRequester implements TrackerClient.Delegate {
       RandomGenerator random,
       long nowMs) {
     this.fetcher = fetcher;
+    this.random = random;
     this.leaseBook = leaseBook;
     this.environment = environment;
     mapVersion = start.mapVersion();
@@ -219,7 +229,8 @@ final class ListRequester implements TrackerClient.Delegate {
     if (isBlocked || expiryMs < nowMs + MIN_LEASE_REMAINDER_MS) {
       return Purpose.REPAIR;
     }
-    return isMoving || expiryMs - Timing.LEASE_MS <= nowMs - REFRESH_AGE_MS
+    int refreshAgeMs = nowMs < recoveryEndMs ? 0 : REFRESH_AGE_MS;
+    return isMoving || expiryMs - Timing.LEASE_MS <= nowMs - refreshAgeMs
         ? Purpose.REFRESH
         : Purpose.HEARTBEAT;
   }
@@ -273,9 +284,25 @@ final class ListRequester implements TrackerClient.Delegate {
     if (isCurrent) {
       applyAnswer(link, exchange, firstSentMs, reply, nowMs);
     }
+    if (reply.acknowledgement() != null && link == membership.getPrimary()) {
+      detectRecovery(exchange, reply, nowMs);
+    }
     if (reply.acknowledgement() != null && membership.onAcknowledged(link, nowMs)) {
       onMoved();
     }
+  }
+
+  /**
+   * After an outage every viewer is matched at once, before most peers are back, and only refreshes
+   * improve that. They add no datagram, and their random end spreads the later ones.
+   */
+  private void detectRecovery(Exchange exchange, Reply reply, long nowMs) {
+    if (exchange.purpose() == Purpose.REPAIR
+        && reply.paceMs() == 0
+        && acknowledgedMs < nowMs - Timing.STAMP_VALIDITY_MS) {
+      recoveryEndMs = nowMs + Timing.REFRESH_MS / 2 + random.nextInt(Timing.REFRESH_MS);
+    }
+    acknowledgedMs = nowMs;
   }
 
   private void applyAnswer(

@@ -6,6 +6,7 @@ import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.SourceList;
 import com.sowatch.protocol.Stamp;
@@ -58,6 +59,22 @@ class TrackerFailureTest extends ClusterFixture {
     cluster.runFor(60_000);
 
     assertSettledOnShard(0);
+  }
+
+  @Test
+  void heartbeatsAskForRankingsAfterOutage() {
+    viewer.play(TITLE, 0);
+    viewer.fetchPieces(2);
+    cluster.shards.forEach(shard -> shard.isReachable = false);
+    cluster.runFor(60_000);
+    cluster.shards.forEach(shard -> shard.isReachable = true);
+    cluster.runUntil(() -> !viewer.acceptedTransfers.getLast().isDirect());
+    viewer.sentExchanges.clear();
+
+    cluster.runFor(8_000);
+
+    assertThat(viewer.sentExchanges).extracting(Exchange::purpose).contains(Purpose.REFRESH);
+    assertThat(viewer.sentExchanges).hasSizeLessThanOrEqualTo(3);
   }
 
   @Test
