@@ -6,6 +6,7 @@ import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.content.TitleDescriptor;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -134,7 +135,7 @@ final class TitleGrant extends RenewalTask {
       }
       if (nowMs >= expiryMs
           && Duration.ofNanos(System.nanoTime() - startNs).compareTo(timeout) >= 0) {
-        throw new IOException(
+        throw new SocketTimeoutException(
             "the grant of title \"%s\" has expired, and its renewal failed: %s"
                 .formatted(descriptor.name(), lastFailure == null ? "timed out" : lastFailure));
       }

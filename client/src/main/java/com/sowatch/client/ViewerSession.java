@@ -142,7 +142,7 @@ final class ViewerSession
             new ViewerAgent(settings, start, descriptor.trackers(), inventory, this, random, nowMs);
         agent.setLoadPercent(loadPercent);
       }
-      useGrant(title.getGrant());
+      useGrant(title.getGrant(), nowMs);
       firstTitleSequence = highestSentSequence + 1;
       cacheWriter.updateCapacity();
       Title layout = descriptor.title();
@@ -248,9 +248,9 @@ final class ViewerSession
 
   /** Adopts the renewed descriptor of {@code title}. */
   void applyGrant(OpenTitle title) {
-    driver.postEvent(ignored -> {
+    driver.postEvent(nowMs -> {
       if (playing != null && playing.title() == title) {
-        useGrant(title.getGrant());
+        useGrant(title.getGrant(), nowMs);
       }
     });
   }
@@ -408,11 +408,12 @@ final class ViewerSession
     });
   }
 
-  private void useGrant(TitleGrant grant) {
+  private void useGrant(TitleGrant grant, long nowMs) {
     TitleDescriptor descriptor = grant.getDescriptor();
     transport.setAccessPass(grant.getPass());
     transport.setUrls(descriptor.exchangeUrls());
     getAgent().applyDescriptor(descriptor.trackers(), descriptor.servers());
+    getAgent().delayJoin(descriptor.joinDelayMs(), nowMs);
   }
 
   private ViewerAgent getAgent() {
