@@ -7,3 +7,8 @@ access_keys_file: /etc/sowatch/access.keys
 trackers:
   urls: [https://10.0.0.1:7402, https://10.0.0.2:7402, https://10.0.0.3:7402]
   trust_file: /etc/sowatch/tls.pem
+# For Prometheus and load balancers; keep it from viewers.
+health_address: 10.0.1.1:7411
+health_tls:
+  certificate_file: /etc/sowatch/server-tls.pem
+  key_file: /etc/sowatch/server-tls.key

@@ -1,7 +1,13 @@
-# Prometheus rules for one cluster, whose trackers are scraped as the job "sowatch-tracker". See docs/runbook.md.
+# Prometheus rules for one cluster, scraped as in prometheus.yaml. See docs/runbook.md.
 groups:
   - name: sowatch-tracker
     rules:
+      - alert: SowatchAllTrackersDown
+        expr: absent(up{job="sowatch-tracker"} == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No tracker answers. Every viewer is falling back to servers."
       - alert: SowatchTrackerDown
         expr: up{job="sowatch-tracker"} == 0
         for: 2m
@@ -20,6 +26,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.group }} has lost its quorum."
+      # A group whose replicas are all down has no series for the rule above.
+      - alert: SowatchGroupHasNoReplica
+        expr: max(sowatch_tracker_groups) - count(count by (group) (sowatch_tracker_group_is_leader)) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Groups without a running replica: {{ $value }}."
       - alert: SowatchFrequentElections
         expr: max by (group) (delta(sowatch_tracker_group_term[10m])) > 5
         labels: {severity: warning}
@@ -31,6 +44,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value | humanizePercentage }} of pieces miss their deadline."
+      - record: sowatch:server_share:rate2m
+        expr: >
+          sum(rate(sowatch_tracker_delivered_bytes_total{source!="peer"}[2m]))
+          / (sum(rate(sowatch_tracker_delivered_bytes_total[2m])) > 0)
+      - alert: SowatchServerShareRising
+        expr: sowatch:server_share:rate2m - avg_over_time(sowatch:server_share:rate2m[30m] offset 5m) > 0.15
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The server share has risen by {{ $value | humanizePercentage }} of all bytes. Peers are not being used."
       - alert: SowatchOverloaded
         expr: >
           sum by (instance) (rate(sowatch_tracker_refusals_total{reason="overloaded"}[2m]))
@@ -67,8 +90,71 @@ groups:
           summary: "A tracker has not loaded the current map."
   - name: sowatch-server
     rules:
+      - alert: SowatchTitleHasNoServer
+        expr: min(sowatch_tracker_unserved_titles) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Titles without a live server: {{ $value }}. `sowatch status` names them."
+      - alert: SowatchServersDown
+        expr: min(sowatch_tracker_servers{state="down"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Servers that no longer report: {{ $value }}. Restart them, or drain those that are gone."
+      - alert: SowatchServersNearlyFull
+        expr: sum(sowatch_tracker_server_leases) / sum(sowatch_tracker_server_slots) > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the servers' slots are leased."
+      - alert: SowatchDamagedTitles
+        expr: sowatch_server_damaged_titles > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has title files that fail their check. Its log names them."
       - alert: SowatchServerCredentialExpiring
         expr: sowatch_server_credential_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}
         annotations:
           summary: "Trackers will stop listing {{ $labels.instance }} when its credential expires. Replace its credential_file."
+  - name: sowatch-account
+    rules:
+      - alert: SowatchAllAccountServicesDown
+        expr: max(up{job="sowatch-account"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No account service answers, so no viewer can start a title."
+      - alert: SowatchAccountErrors
+        expr: >
+          sum by (instance) (rate(sowatch_account_requests_total{status=~"5.."}[5m]))
+          / sum by (instance) (rate(sowatch_account_requests_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} fails {{ $value | humanizePercentage }} of its requests."
+      - alert: SowatchAccountReachesNoTracker
+        expr: sowatch_account_trackers_reachable == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} answers from its cache, and learns of no new or withdrawn title."
+  - name: sowatch-certificates
+    rules:
+      - record: sowatch:certificate_validity:days
+        expr: >
+          ((sowatch_tracker_certificate_expiry_timestamp_seconds
+            or sowatch_server_certificate_expiry_timestamp_seconds
+            or sowatch_account_certificate_expiry_timestamp_seconds) - time()) / 86400
+      - alert: SowatchCertificateExpiring
+        expr: sowatch:certificate_validity:days < 30
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.listener }} certificate of {{ $labels.instance }} expires within 30 days."
+      - alert: SowatchCertificateAboutToExpire
+        expr: sowatch:certificate_validity:days < 3
+        labels: {severity: critical}
+        annotations:
+          summary: "The {{ $labels.listener }} certificate of {{ $labels.instance }} expires within 3 days."

@@ -1,15 +1,18 @@
 package com.sowatch.cli.tracker;
 
+import static com.sowatch.cli.CommandRunner.runLocal;
+import static com.sowatch.cli.tracker.Programs.runProgram;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.awaitility.Awaitility.await;
 
-import java.io.File;
+import com.sowatch.client.HttpAccountClient;
+import com.sowatch.lab.launcher.PortBlock;
+import com.sowatch.protocol.Endpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
@@ -28,6 +31,7 @@ class MonitoringTest {
   @TempDir static Path directory;
   private static SingleTracker single;
   private static String metrics;
+  private static String allMetrics;
 
   @BeforeAll
   @Timeout(120)
@@ -39,7 +43,42 @@ class MonitoringTest {
       Thread.sleep(100); // The shards' gauges appear with the first load sample.
       metrics =
           new String(single.client.sendRequest("/metrics", _ -> {}).body().readAllBytes(), UTF_8);
-    } while (!metrics.contains("sowatch_tracker_viewers{"));
+    } while (!metrics.contains("sowatch_tracker_viewers{")
+        || !metrics.contains("sowatch_tracker_servers{"));
+    allMetrics = metrics + fetchOtherRolesMetrics();
+  }
+
+  private static String fetchOtherRolesMetrics() throws Exception {
+    Path certificateFile = directory.resolve("tls.pem");
+    runLocal(
+        "keys", "certificate", certificateFile, directory.resolve("tls.key"), "--host=127.0.0.1");
+    String config =
+        "health_address: %s\nhealth_tls: {certificate_file: tls.pem, key_file: tls.key}";
+    var roles = new SingleTrackerRoles(single);
+    try (PortBlock ports = PortBlock.reserve();
+        var _ = roles.startServer(config.formatted(ports.getAddress(0)));
+        var account = roles.startAccountService(config.formatted(ports.getAddress(1)))) {
+      new HttpAccountClient(account.getUri()).fetchCredential(null);
+      await()
+          .untilAsserted(() ->
+              assertThat(fetchMetrics(ports.getAddress(1)))
+                  .contains(
+                      "sowatch_account_requests_total{route=\"credentials\",status=\"200\"} 1"));
+      return fetchMetrics(ports.getAddress(0)) + fetchMetrics(ports.getAddress(1));
+    }
+  }
+
+  private static String fetchMetrics(Endpoint address) throws Exception {
+    return runProgram(
+        "",
+        "curl",
+        "--silent",
+        "--fail",
+        "--noproxy",
+        "*",
+        "--cacert",
+        directory.resolve("tls.pem").toString(),
+        "https://" + address + "/metrics");
   }
 
   @AfterAll
@@ -49,8 +88,11 @@ class MonitoringTest {
 
   @Test
   void promtoolAcceptsTheMetricsAndRules() throws Exception {
-    runProgram(metrics, "promtool", "check", "metrics");
+    runProgram(allMetrics, "promtool", "check", "metrics");
     runProgram("", "promtool", "check", "rules", "../deploy/monitoring/alerts.yaml");
+    runProgram(
+        "", "promtool", "check", "config", "--syntax-only", "../deploy/monitoring/prometheus.yaml");
+    runProgram("", "promtool", "test", "rules", "../deploy/monitoring/alerts.test.yaml");
     assertThat(metrics).contains("sowatch_tracker_split_titles 1").doesNotContain("img");
   }
 
@@ -60,12 +102,14 @@ class MonitoringTest {
     String text = Files.readString(Path.of("../deploy/monitoring", fileName));
 
     assertThat(
-            Pattern.compile("sowatch_tracker_\\w+")
+            Pattern.compile("sowatch_(tracker|server|account)_\\w+")
                 .matcher(text)
                 .results()
                 .map(match -> match.group()))
         .isNotEmpty()
-        .allMatch(name -> Pattern.compile("(?m)^" + name + "[ {]").matcher(metrics).find());
+        // This tracker has no TLS; FleetTest checks that metric.
+        .filteredOn(name -> !name.startsWith("sowatch_tracker_certificate"))
+        .allMatch(name -> Pattern.compile("(?m)^" + name + "[ {]").matcher(allMetrics).find());
   }
 
   @Test
@@ -92,27 +136,7 @@ class MonitoringTest {
             + Files.readString(single.runner.credentialFile()));
 
     assertThat(runProgram("", command.toArray(String[]::new)))
-        .contains("<span class=\"good\">ready</span>", "shard-1", "&lt;img src=x")
+        .contains("<span class=\"good\">ready</span>", "shard-1", "&lt;img src=x", "drained; ")
         .doesNotContain("<img", "Not updating");
-  }
-
-  private static String runProgram(String input, String... command) throws Exception {
-    assumeTrue(
-        Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
-            .anyMatch(entry -> Files.isExecutable(Path.of(entry, command[0]))),
-        command[0] + " is not installed");
-    Path outputFile = Files.createTempFile(directory, "output", "");
-    Process process =
-        new ProcessBuilder(command)
-            .redirectInput(Files.writeString(directory.resolve("input"), input).toFile())
-            .redirectErrorStream(true)
-            .redirectOutput(outputFile.toFile())
-            .start();
-    try {
-      assertThat(process.waitFor()).as(Files.readString(outputFile)).isZero();
-    } finally {
-      process.destroy();
-    }
-    return Files.readString(outputFile);
   }
 }

@@ -16,7 +16,7 @@ final class TrustedProxies {
   /** An address, possibly quoted, bracketed and with a port, as both headers allow. */
   private static final Pattern NODE =
       Pattern.compile(
-          "\"?(?:\\[([^]]+)](?::[\\w.-]+)?|([\\d.]+)(?::[\\w.-]+)?|([\\p{XDigit}:.]+))\"?");
+          "\"?(?:\\[([^]]+)](?::[\\w.-]+)?|([\\d.]+)(?::[\\w.-]+)?|([\\p{XDigit}:.]+))\"?$");
 
   private static final Pattern FOR_PARAMETER = Pattern.compile("(?i)(?:^|;)\\s*for=([^;]*)");
 

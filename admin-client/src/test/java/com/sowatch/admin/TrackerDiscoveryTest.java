@@ -1,0 +1,50 @@
+package com.sowatch.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpService;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TrackerDiscoveryTest {
+  private volatile List<URI> memberUrls = List.of();
+
+  @Test
+  void clientOutlivesItsConfiguredTracker() throws IOException {
+    try (HttpService configured = startTracker();
+        HttpService replacement = startTracker();
+        var client =
+            new AdminClient(new AdminSettings(List.of(getUrl(configured)), null), () -> "");
+        var discovery = new TrackerDiscovery(client, Duration.ofMillis(20))) {
+      memberUrls = List.of(getUrl(replacement));
+      await().until(() -> client.getUrls().contains(getUrl(replacement)));
+
+      configured.close();
+
+      assertThat(client.getJson("/v1/trackers", URI[].class)).hasSize(1);
+      await().until(discovery::isReachable);
+      replacement.close();
+      await().until(() -> !discovery.isReachable());
+    }
+  }
+
+  private HttpService startTracker() throws IOException {
+    var service =
+        new HttpService(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, _ -> null);
+    service.addRoute("GET", "/v1/trackers", Access.PUBLIC, call -> call.sendJson(memberUrls));
+    service.start();
+    return service;
+  }
+
+  private static URI getUrl(HttpService service) {
+    return URI.create("http://127.0.0.1:" + service.getLocalAddress().getPort());
+  }
+}
