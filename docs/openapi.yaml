@@ -283,6 +283,17 @@ paths:
           description: OK
           content: {application/json: {schema: {type: object}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/shard-count:
+    put:
+      summary: Raise the number of shards. Titles then move to the added ones.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/ShardCount'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/ShardCount'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/recovery:
     post:
       summary: Force the groups of lost trackers to recover, and return their ids.
@@ -747,6 +758,10 @@ components:
       type: object
       properties:
         state: {enum: [active, draining, removing]}
+    ShardCount:
+      type: object
+      properties:
+        shard_count: {type: integer}
     Recovery:
       type: object
       properties:

@@ -37,7 +37,7 @@ With all four fixes and the delays, 865 runs of the driver and 468 of `RandomFau
 | Fourth | Probe again from the end of the leader's log | The entries that the follower holds would not count towards a commit until the next proposal. Not built |
 | | The follower acknowledges what it has applied | Chosen. Those entries are committed, so every later leader has the same |
 
-The first and third fixes use private members of JRaft, by name. Their tests fail if an upgrade renames one.
+The first and third fixes use [private members of JRaft](replication.md#private-members), which are checked at the start.
 
 ## Wrong guesses
 - Two independent checks saw JRaft's errors about cancelled downloads, "some interrupted in `fsync`", and took them for noise. They were the third race, short of its last step.

@@ -16,10 +16,21 @@ So JRaft runs elections, replication and changes of members, and no JRaft type a
 | A leader sends its snapshot unchecked, and a follower takes the leader's `EIO` for its own | One bad disk takes down two replicas | Verify before sending; drop remote error codes |
 | `connect` blocks under the node's lock unless the client reports a connection | A silent peer delays elections | The client always reports one, and fails requests later |
 | The JVM-wide pools have no queue and reject at 64 threads | A lost wake-up of a replicator | Raise the maximum; the callers are bounded |
-| The election timer's period equals the timeout | Noticing a dead leader takes up to two timeouts plus the random delay | Poll at a fifth of the timeout |
+| The election timer's period equals the timeout | Noticing a dead leader takes up to two timeouts plus the random delay | `ElectionTimer` calls JRaft's handler when the leader has failed |
 
-Four private members are reached by reflection (`JraftNode`): the log manager, the apply index, the joint configuration and stepping
-down. Every cluster test uses them, so an upgrade that moves one fails at once. Forking JRaft would cost more.
+## Private members
+This page used to say that four private members were reached. The [catch-up fixes](catch-up-races.md) had made it ten, looked up by name at each use, some only in a rare race. There are now twelve, all in `JraftInternals`,
+which resolves each by name and type when the first host starts.
+
+| Class | Members |
+|---|---|
+| `NodeImpl` | `fsmCaller`, `logManager`, `getConf`, `increaseTermTo`, `lastLeaderTimestamp`, `handleElectionTimeout` |
+| `Replicator` | `state`, `inflights`, `blockTimer`, `setState`, `sendProbeRequest` |
+| `LocalSnapshotCopier` | `future` |
+
+The two new ones replace a trick: `resetElectionTimeoutMs` was called with a tenth of the timeout to shorten the timer's period, which worked only because the heartbeat interval and the RPC timeout that it also sets
+are ignored after the start. A field read fell from about 170 ns to under 10, and a method call from 15 µs to 50 ns (one loop, on a busy machine); each append request made two such reads.
+A patched build would make the same twelve members public and add a fork to maintain, so it was not built.
 
 ## No gap after a failed proposal
 The first guess was to keep fewer proposals pending than the queues hold. That fails: two followers can commit entries while the

@@ -16,6 +16,7 @@ import com.sowatch.cli.tracker.KeysCommand;
 import com.sowatch.cli.tracker.NodeCommand;
 import com.sowatch.cli.tracker.PolicyCommand;
 import com.sowatch.cli.tracker.RestoreCommand;
+import com.sowatch.cli.tracker.ShardCommand;
 import com.sowatch.cli.tracker.StatusCommand;
 import com.sowatch.cli.tracker.TitleCommand;
 import com.sowatch.cli.tracker.TokenCommand;
@@ -59,6 +60,7 @@ public final class Main {
           StatusCommand.class,
           ExplainCommand.class,
           NodeCommand.class,
+          ShardCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
           PolicyCommand.class,

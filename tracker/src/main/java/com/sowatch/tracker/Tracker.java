@@ -26,6 +26,7 @@ import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.ControlBackup;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.ControlSettings;
+import com.sowatch.tracker.control.Layout;
 import com.sowatch.tracker.control.RepeatingTask;
 import com.sowatch.tracker.map.ControlMapCluster;
 import com.sowatch.tracker.map.MapService;
@@ -78,13 +79,15 @@ public final class Tracker implements AutoCloseable {
    */
   public static int readShardCount(TrackerConfig config) throws IOException {
     ControlSettings settings = config.createControlSettings();
-    Integer stored = ControlBackup.readShardCount(settings.copyFile());
-    if (stored != null && config.shardCount() != null && !stored.equals(config.shardCount())) {
+    Layout stored = ControlBackup.readLayout(settings.copyFile());
+    if (stored != null
+        && config.shardCount() != null
+        && !stored.acceptsShardCount(config.shardCount())) {
       throw new IOException(
-          "shard_count is %d, but the cluster in %s was founded with %d; omit the key, or restore a backup into a new cluster"
-              .formatted(config.shardCount(), config.dataDirectory(), stored));
+          "shard_count is %d, but the cluster in %s has %d shards; omit the key, or use `sowatch shard grow`"
+              .formatted(config.shardCount(), config.dataDirectory(), stored.getShards().size()));
     }
-    return stored != null ? stored : settings.shardCount();
+    return stored != null ? stored.getShards().size() : settings.shardCount();
   }
 
   /** Returns the access of each admin route, by {@code "METHOD pattern"}. */

@@ -45,6 +45,10 @@ class OperationsTest {
       title = viewer.openTitle("movie");
       assertListsAreServed();
 
+      // The restarts below also show that the founding shard_count stays valid.
+      CommandRunner.forCluster(cluster).runCommand("shard", "grow", 4);
+      cluster.waitForStatus(s -> s.isReady() && s.groups().size() == 5);
+
       // The restarts prove the rotation: a restarted tracker presents only the new key.
       rotateKey();
       var logs = new StringBuilder();
@@ -70,8 +74,9 @@ class OperationsTest {
       assertThat(status.nodes()).extracting(ClusterStatus.Node::id).containsExactly(3, 4, 5);
       assertThat(status.nodes())
           .extracting(ClusterStatus.Node::leaderCount)
-          .containsExactly(0, 1, 1);
+          .containsExactly(0, 2, 2);
       assertListsAreServed();
+      assertThat(cluster.getAdminClient().getDirectory().getShardCount()).isEqualTo(4);
     }
   }
 

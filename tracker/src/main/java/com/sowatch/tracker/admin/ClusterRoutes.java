@@ -52,6 +52,9 @@ public final class ClusterRoutes {
     }
   }
 
+  /** The body that raises the number of shards, and its response. */
+  public record ShardCount(int shardCount) {}
+
   /** The body that forces a recovery. */
   public record RecoveryRequest(Set<Integer> lostNodeIds) {
     public RecoveryRequest {
@@ -94,6 +97,13 @@ public final class ClusterRoutes {
                 call.readJson(StateRequest.class).state));
     addJsonRoute(
         http,
+        "PUT",
+        "/v1/shard-count",
+        Access.OPERATOR,
+        call ->
+            new ShardCount(operations.setShardCount(call.readJson(ShardCount.class).shardCount)));
+    addJsonRoute(
+        http,
         "POST",
         "/v1/recovery",
         Access.OPERATOR,
@@ -133,6 +143,9 @@ public final class ClusterRoutes {
   private static ClusterStatus.Node describeNode(ClusterView view, TrackerNode node) {
     NodeReport report = view.reports().get(node.id());
     String problem = report == null ? "unreachable" : report.problem();
+    if (problem.isEmpty() && view.isIsolated(node.id())) {
+      problem = "clients did not reach it";
+    }
     return new ClusterStatus.Node(
         node.id(),
         node.zone(),

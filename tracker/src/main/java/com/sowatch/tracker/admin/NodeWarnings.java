@@ -1,6 +1,7 @@
 package com.sowatch.tracker.admin;
 
 import com.sowatch.tracker.control.ControlPlane;
+import com.sowatch.tracker.control.Layout;
 import com.sowatch.tracker.control.NodeRpc;
 import java.time.Duration;
 import java.time.Instant;
@@ -53,11 +54,11 @@ public final class NodeWarnings {
       }
     });
     // A tracker that joins learns the count only after its start.
-    int shardCount = control.getLayout().getValue().getShards().size();
-    if (configuredShardCount != null && configuredShardCount != shardCount) {
+    Layout layout = control.getLayout().getValue();
+    if (configuredShardCount != null && !layout.acceptsShardCount(configuredShardCount)) {
       warnings.add(
           "shard_count is %d, but the cluster has %d shards; correct it, or the next start is refused"
-              .formatted(configuredShardCount, shardCount));
+              .formatted(configuredShardCount, layout.getShards().size()));
     }
     return warnings;
   }

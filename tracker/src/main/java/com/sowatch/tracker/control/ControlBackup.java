@@ -37,12 +37,12 @@ public final class ControlBackup {
     return TableFormat.encodeTable(store.getCopy().readAll());
   }
 
-  /** Returns the number of shards in a tracker's stored table, or null if it has none yet. */
-  public static @Nullable Integer readShardCount(Path file) throws IOException {
+  /** Returns the layout in a tracker's stored table, or null if it has none yet. */
+  public static @Nullable Layout readLayout(Path file) throws IOException {
     var stored = new ControlTable();
     new TableFile(file, stored).loadTable();
     String layout = stored.getEntry(ControlPlane.LAYOUT_KEY).value();
-    return layout == null ? null : Json.MAPPER.readValue(layout, Layout.class).getShards().size();
+    return layout == null ? null : Json.MAPPER.readValue(layout, Layout.class);
   }
 
   public int getTitleCount() {

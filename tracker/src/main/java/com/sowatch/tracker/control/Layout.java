@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param splitPinsMs by title id, the epoch time until which its split is not merged
  * @param successorIds by shard id, the replica that is to lead if the leader fails
  * @param addition null unless shards are being added
+ * @param addedShardCount the shards that were added since the founding
  */
 public record Layout(
     SortedMap<Integer, TrackerNode> nodes,
@@ -33,7 +34,8 @@ public record Layout(
     Map<Integer, TitleSplit> splits,
     Map<Integer, Long> splitPinsMs,
     List<Integer> successorIds,
-    @Nullable ShardAddition addition) {
+    @Nullable ShardAddition addition,
+    int addedShardCount) {
   public static final String CONTROL_GROUP_ID = "control";
 
   public Layout {
@@ -47,11 +49,8 @@ public record Layout(
     List<Integer> nodeIds = List.copyOf(nodes.keySet());
     int replicaCount = Math.min(Placement.REPLICA_COUNT, nodeIds.size());
     var control = Placement.foundGroup(CONTROL_GROUP_ID, chooseControlFounders(nodeIds));
-    var layout = new Layout(nodes, List.of(control), Map.of(), Map.of(), List.of(), null);
-    while (layout.getShards().size() < shardCount) {
-      layout = layout.withNewShard(nodeIds, replicaCount);
-    }
-    return layout;
+    var layout = new Layout(nodes, List.of(control), Map.of(), Map.of(), List.of(), null, 0);
+    return layout.withNewShards(shardCount, nodeIds, replicaCount);
   }
 
   /**
@@ -89,6 +88,11 @@ public record Layout(
 
   public List<Placement> getShards() {
     return groups.subList(0, groups.size() - 1);
+  }
+
+  /** Returns whether a configured shard count is one that the cluster has, or has grown from. */
+  public boolean acceptsShardCount(int shardCount) {
+    return shardCount <= getShards().size() && shardCount >= getShards().size() - addedShardCount;
   }
 
   /** Returns the nodes that are not removed, by id. */
@@ -170,29 +174,54 @@ public record Layout(
   Layout withNode(TrackerNode node) {
     SortedMap<Integer, TrackerNode> newNodes = new TreeMap<>(nodes);
     newNodes.put(node.id(), node);
-    return new Layout(newNodes, groups, splits, splitPinsMs, successorIds, addition);
+    return new Layout(
+        newNodes, groups, splits, splitPinsMs, successorIds, addition, addedShardCount);
   }
 
   Layout withGroup(Placement placement) {
     List<Placement> newGroups = new ArrayList<>(groups);
     newGroups.set(groups.indexOf(getGroup(placement.groupId())), placement);
-    return new Layout(nodes, newGroups, splits, splitPinsMs, successorIds, addition);
+    return new Layout(
+        nodes, newGroups, splits, splitPinsMs, successorIds, addition, addedShardCount);
   }
 
   Layout withSplits(Map<Integer, TitleSplit> newSplits, Map<Integer, Long> newPinsMs) {
-    return new Layout(nodes, groups, newSplits, newPinsMs, successorIds, addition);
+    return new Layout(nodes, groups, newSplits, newPinsMs, successorIds, addition, addedShardCount);
   }
 
   Layout withSuccessors(List<Integer> newIds) {
-    return new Layout(nodes, groups, splits, splitPinsMs, newIds, addition);
+    return new Layout(nodes, groups, splits, splitPinsMs, newIds, addition, addedShardCount);
   }
 
   Layout withAddition(@Nullable ShardAddition newAddition) {
-    return new Layout(nodes, groups, splits, splitPinsMs, successorIds, newAddition);
+    return new Layout(
+        nodes, groups, splits, splitPinsMs, successorIds, newAddition, addedShardCount);
   }
 
-  /** Adds a shard on the best {@code replicaCount} of {@code hostIds}. */
-  Layout withNewShard(List<Integer> hostIds, int replicaCount) {
+  /** Starts an addition of shards, each on the best {@code replicaCount} of {@code hostIds}. */
+  Layout withShardCount(int shardCount, List<Integer> hostIds, int replicaCount) {
+    int previousCount = getShards().size();
+    var layout =
+        new Layout(
+            nodes,
+            groups,
+            splits,
+            splitPinsMs,
+            successorIds,
+            ShardAddition.start(previousCount),
+            addedShardCount + shardCount - previousCount);
+    return layout.withNewShards(shardCount, hostIds, replicaCount);
+  }
+
+  private Layout withNewShards(int shardCount, List<Integer> hostIds, int replicaCount) {
+    Layout layout = this;
+    while (layout.getShards().size() < shardCount) {
+      layout = layout.withNewShard(hostIds, replicaCount);
+    }
+    return layout;
+  }
+
+  private Layout withNewShard(List<Integer> hostIds, int replicaCount) {
     List<Integer> replicaIds = new ArrayList<>();
     while (replicaIds.size() < replicaCount) {
       replicaIds.add(
@@ -204,6 +233,7 @@ public record Layout(
     int shardId = getShards().size();
     List<Placement> newGroups = new ArrayList<>(groups);
     newGroups.add(shardId, Placement.foundGroup(DataPlane.getGroupId(shardId), replicaIds));
-    return new Layout(nodes, newGroups, splits, splitPinsMs, successorIds, addition);
+    return new Layout(
+        nodes, newGroups, splits, splitPinsMs, successorIds, addition, addedShardCount);
   }
 }

@@ -117,11 +117,7 @@ public final class Operations {
           "only trackers %s are active and running; expected at least %d"
               .formatted(hostIds, replicaCount));
     }
-    Layout result = layout.withAddition(ShardAddition.start(previousCount));
-    while (result.getShards().size() < shardCount) {
-      result = result.withNewShard(hostIds, replicaCount);
-    }
-    return result;
+    return layout.withShardCount(shardCount, hostIds, replicaCount);
   }
 
   private static Layout changeState(Layout layout, TrackerNode node, TrackerNode.State state) {

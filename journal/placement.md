@@ -1,0 +1,75 @@
+# Placement by zone and load
+
+## Problem
+Replicas and leaders were placed by count alone. With 1M viewers on 6 trackers, one survivor of a power loss won both of the dead tracker's elections, which doubled
+its load and began a collapse. Nothing kept a shard's three replicas out of one rack, and a slow tracker kept its share of the shards for good.
+
+## Zones
+A zone outranks the replica count in the one comparator that founding, repair and balancing share.
+
+| Option for a tracker without `zone` | Verdict |
+|---|---|
+| All such trackers share one zone | While zones are rolled out, the first tracker to get one would attract a replica of every group. Not built |
+| Each is a zone of its own | Chosen. Only two equal names conflict, so nothing moves until that is known |
+
+The control group is founded on the three lowest seeds, before any zone is known, and moves afterwards like any other group.
+
+## Who takes over
+| Option | Verdict |
+|---|---|
+| Rebalance at once after the election | A second leader change, at the worst moment. Not built |
+| JRaft's election priorities | They are part of the peer id, so a change is a change of members, and a lower priority waits whole timeouts. Not built |
+| The controller sends hints with its poll | A new control leader or a restarted tracker has none, and clients never learn them. Not built |
+| **Successors in the layout** | Chosen. They outlast the control leader, order the clients' routes, and tell a replica to [prepare](failover.md#a-faster-failover) |
+
+`SuccessorPlanner` minimizes the survivors' squared viewers over the loss of each tracker and each zone. I expected that to suffice. It does for a tracker, but a zone's four shards
+can all lack a follower on one survivor, and then no choice of successors helps. `SwapPlanner` therefore exchanges two leaders where that gives a zone's shards more distinct followers.
+Both transfers start together, because the count balancer would undo the first half alone.
+
+The most shards on one survivor, in a model with the real planners, equal shards, three zones and 200 random outcomes of the first elections (10 for 48 trackers):
+
+| Trackers, shards | Lost | Optimum | Random winner | Successors | Successors and swaps |
+|---|---|---|---|---|---|
+| 6, 12 | A tracker | 3 | 4 in 19% | 3 | 3 |
+| 6, 12 | A zone | 3 | 4 to 6 in 87% | 4 in 10% | 3 |
+| 6, 24 | A tracker | 5 | 6 to 8 in 88% | 6 in 57% | 6 in 52% |
+| 6, 24 | A zone | 6 | 7 to 10 in 95% | 7 in 11% | 7 in 1% |
+| 12, 24 | A zone | 3 | 4 to 6 in 99% | 4 in 49% | 4 in 13% |
+| 48, 96 | A zone | 3 | 4 to 6 | 4 | 4 |
+
+A cluster makes about two swaps after its founding. Planning takes 1 ms for 12 shards and 75 ms for 96, twice a second. A further tie-break against repeating a set of three hosts
+changed no figure, and was dropped.
+
+## Load
+Counts stay the first goal, because the split planner evens out the shards and a tracker's packet rate follows their number. Measured load overrides them in two ways.
+
+- A thread that is at least 80% busy in each of 10 samples gives up one shard, to a replica that is predicted to be 20 points lower.
+- No balancing move may put a thread above both 60% and its source's load plus 10 points. The gap between 10 and 20 keeps a shard from returning.
+
+| Problem | Rule |
+|---|---|
+| A slow tracker looks idle once its shards have left, so the count balancer would return them 20 s later | It reports the cost of an exchange in its last overload for 10 minutes, and twice as long after each failed retry. Keeping that in its report leaves the planners without state, so any tracker can compute `is_balanced` |
+| A cold JVM or a passing neighbour would be excluded for as long | The cost is dropped when the tracker serves its former rate below 60% |
+| A crowd of joins costs more for each exchange than the target's heartbeats, so any target looks better | A shard with over 2% joins stays. The split planner deals with it |
+| The limit may be a thread or the machine's packet rate | The prediction is the worse of both |
+
+Wrong guess: choosing the target with the lowest predicted load sent both of a slow tracker's shards to the same survivor, since a third shard adds a smaller share than a second.
+The count balancer then made a third move. The target is now the least busy of those that qualify.
+
+`LoadPlacementTest` closes the loop in a model: a tracker that is three times slower loses both shards in two moves, and costs four more at each retry, after 10, 20 and 40 minutes.
+
+## A leader that gives no lists
+| Fault | Detection | Why there |
+|---|---|---|
+| It cannot obtain the map | It has lacked a committed version for 5 s | A shorter wait would move leaders at every full-size push, which takes 3.6 s |
+| Clients cannot reach it | Its shards get under 0.02 exchanges a second for each member for 3 s, while another tracker has been busy for 3 s | A leader that handed over by itself would get its shards back from the balancer, and cannot tell its own isolation from everyone's |
+
+All of its shards move at once. An isolated tracker gets no exchanges while it leads nothing, so only a retry can show that it is reachable again: after 2 minutes, then 4, and so on.
+
+## Adding shards
+Rendezvous hashing moves only the titles that the new shards take, and viewers already follow a redirect at their next refresh. Two things were missing.
+
+- Servers register only with shards that the directory names, but the directory's length also decides the hashing. So trackers keep hashing over the old shards while they announce the new ones,
+  and redirect the joins that clients send there too early. The wire format is unchanged.
+- A viewer that moves sends to two shards for up to 45 s, so moving half of them at once would exceed 1.5 times the normal rate. Activating one shard at a time would move 67% of the titles
+  to get from 12 to 24, some of them twice, where 50% must. Instead a tenth of the titles, by hash, switches to the new count every 15 s.
