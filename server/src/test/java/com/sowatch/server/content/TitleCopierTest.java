@@ -1,0 +1,71 @@
+package com.sowatch.server.content;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.protocol.Title;
+import com.sowatch.protocol.content.Manifest;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TitleCopierTest {
+  private static final List<byte[]> PIECES = List.of(new byte[] {1, 2}, new byte[] {3, 4}, new byte[] {5});
+
+  private final Manifest manifest = createManifest();
+  @TempDir private Path directory;
+
+  @Test
+  void interruptedCopyKeepsOnlyItsIntactPieces() throws Exception {
+    var copier = new TitleCopier(directory);
+    assertThatThrownBy(() ->
+            copier.copyTitle(7, manifest, piece -> {
+              if (piece == 2) {
+                throw new IOException("the server is gone");
+              }
+              return PIECES.get(piece);
+            }))
+        .hasMessage("the server is gone");
+    assertThat(copier.hasFile(7)).isFalse();
+    byte[] partial = Files.readAllBytes(directory.resolve("7.partial"));
+    partial[partial.length - 1] ^= 1;
+    Files.write(directory.resolve("7.partial"), partial);
+
+    List<Integer> fetched = new ArrayList<>();
+    copier.copyTitle(7, manifest, piece -> {
+      fetched.add(piece);
+      return PIECES.get(piece);
+    });
+
+    assertThat(fetched).containsExactly(1, 2);
+    assertThat(directory.toFile().list()).containsExactly("7.title");
+    TitleFile file = TitleFile.readHeader(directory.resolve("7.title"));
+    assertThat(file.isSealed()).isTrue();
+    for (int piece = 0; piece < PIECES.size(); piece++) {
+      assertThat(file.locatePiece(piece).readVerifiedBytes()).isEqualTo(PIECES.get(piece));
+    }
+  }
+
+  @Test
+  void deletionSparesAFileWithOtherContent() throws Exception {
+    var copier = new TitleCopier(directory);
+    copier.copyTitle(7, manifest, PIECES::get);
+    var title = new Title(7, 5, 2, 1_000);
+
+    assertThat(copier.deleteTitle(new CatalogueEntry("other", title, "0".repeat(64)))).isFalse();
+    assertThat(copier.deleteTitle(new CatalogueEntry("film", title, manifest.getDigest()))).isTrue();
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  private static Manifest createManifest() {
+    ByteBuffer hashes = ByteBuffer.allocate(PIECES.size() * Manifest.HASH_BYTES);
+    PIECES.forEach(piece -> hashes.put(Manifest.hashBytes(ByteBuffer.wrap(piece))));
+    return Manifest.fromHashes(5, 2, hashes.array());
+  }
+}
