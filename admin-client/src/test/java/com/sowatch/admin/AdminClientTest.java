@@ -8,6 +8,7 @@ import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.http.TlsFiles;
 import com.sowatch.protocol.Role;
+import com.sowatch.protocol.tls.ClientTls;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -95,7 +96,7 @@ class AdminClientTest {
     for (String text : List.of("", "not a certificate")) {
       Path file = Files.writeString(directory.resolve("trust.pem"), text);
 
-      assertThatThrownBy(() -> TlsFiles.createClientContext(file))
+      assertThatThrownBy(() -> ClientTls.createContext(file))
           .hasMessageStartingWith(file + ": expected PEM certificates");
     }
   }

@@ -89,8 +89,10 @@ final class TitleChannel implements SeekableByteChannel {
     return position;
   }
 
+  /** Also waits for the grant, which covers the files in the manifest too. */
   @Override
   public synchronized SeekableByteChannel position(long newPosition) throws IOException {
+    openTitle.awaitAccess();
     checkOpen();
     Arguments.checkRange("position", newPosition, 0, Long.MAX_VALUE);
     position = newPosition;

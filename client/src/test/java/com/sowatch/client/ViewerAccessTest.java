@@ -104,7 +104,8 @@ class ViewerAccessTest extends ViewerFixture {
     isWithdrawn = true;
     suspendedMs.addAndGet(61_000);
 
-    assertThatThrownBy(() -> readFirstByte(channel)).isInstanceOf(TitleWithdrawnException.class);
+    assertThatThrownBy(() -> channel.read(ByteBuffer.allocate(1)))
+        .isInstanceOf(TitleWithdrawnException.class);
   }
 
   @Test
@@ -118,7 +119,7 @@ class ViewerAccessTest extends ViewerFixture {
     suspendedMs.addAndGet(3_400_000);
     assertThat(readFirstByte(channel)).isEqualTo(content[0]);
     suspendedMs.addAndGet(200_000);
-    assertThatThrownBy(() -> readFirstByte(channel))
+    assertThatThrownBy(() -> channel.position(0))
         .hasMessageContaining("has expired")
         .hasMessageContaining("cannot connect");
 

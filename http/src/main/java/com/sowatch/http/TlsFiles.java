@@ -1,6 +1,5 @@
 package com.sowatch.http;
 
-import com.sowatch.protocol.tls.ClientTls;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -16,8 +15,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
-import javax.net.ssl.SSLContext;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A server's TLS identity, as PEM files.
@@ -36,11 +33,6 @@ public record TlsFiles(Path certificateFile, Path keyFile) {
     } catch (IllegalArgumentException e) {
       throw new IOException(certificateFile + " and " + keyFile + ": " + e.getMessage(), e);
     }
-  }
-
-  /** See {@link ClientTls#createContext}. */
-  public static SSLContext createClientContext(@Nullable Path trustFile) throws IOException {
-    return ClientTls.createContext(trustFile);
   }
 
   /** Returns the earliest expiry in the chain of the file's first certificate. */

@@ -117,6 +117,8 @@ final class PlayerGateway implements AutoCloseable {
       }
     } catch (TitleWithdrawnException e) {
       throw new HttpError(410, String.valueOf(e.getMessage()));
+    } catch (SocketTimeoutException e) {
+      throw describeFailure(e);
     }
   }
 
@@ -126,12 +128,8 @@ final class PlayerGateway implements AutoCloseable {
     long position = range.offset();
     long end = call.getMethod().equals("HEAD") ? position : position + range.length();
     ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, end - position));
-    try {
-      // The first read precedes the headers, so that its failure can still be an error status.
-      readChunk(file, channel, position, end, buffer);
-    } catch (SocketTimeoutException e) {
-      throw describeFailure(e);
-    }
+    // The first read precedes the headers, so that its failure can still be an error status.
+    readChunk(file, channel, position, end, buffer);
     range.writeHeaders(call::setResponseHeader);
     call.setResponseHeader("ETag", entityTag);
     MediaTypes.writeHeaders(file.path(), call::setResponseHeader);

@@ -24,6 +24,7 @@ import com.sowatch.protocol.Title;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.SessionKey;
 import com.sowatch.protocol.content.CredentialGrant;
+import com.sowatch.protocol.tls.ClientTls;
 import com.sowatch.server.ContentServer;
 import com.sowatch.server.ServerConfig;
 import com.sowatch.server.account.AccountConfig;
@@ -358,7 +359,7 @@ class DeliveryTest {
     try (AccountService service = AccountService.start(config);
         HttpClient https =
             HttpClient.newBuilder()
-                .sslContext(TlsFiles.createClientContext(tls.certificateFile()))
+                .sslContext(ClientTls.createContext(tls.certificateFile()))
                 .build()) {
       var request =
           HttpRequest.newBuilder(service.getUri().resolve("/v1/credentials?address=127.0.0.9"))

@@ -47,6 +47,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** A tracker, servers and an account service in this process, operated through the commands. */
 @Timeout(180)
@@ -80,6 +82,7 @@ class TitleLifecycleTest {
   }
 
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void serverRefusesAWithdrawnTitleToAnUnexpiredPassEvenAfterARestartWithoutTrackers()
       throws Exception {
     ContentServer server = startServer(1, "[]");
@@ -109,6 +112,7 @@ class TitleLifecycleTest {
   }
 
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void accountServiceKnowsAWithdrawalThroughATrackerOutage() throws Exception {
     startServer(1, "[]");
     publishTitle("film", 1);
@@ -129,6 +133,7 @@ class TitleLifecycleTest {
   }
 
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void restoreNeitherOffersAWithdrawnTitleNorReusesAnId() throws Exception {
     ContentServer server = startServer(1, "[]");
     publishTitle("film", 1);
@@ -161,6 +166,7 @@ class TitleLifecycleTest {
   }
 
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void catalogueTakesBackOnlyItsOwnRecordsAndNoOlderOnes() throws Exception {
     publishTitle("film", 1);
     SignedTitleRecord old = single.client.fetchCatalogueChanges(0).records().getFirst();
@@ -178,6 +184,7 @@ class TitleLifecycleTest {
   }
 
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void accountKeysActAsNeitherAServerNorAnOperator() throws Exception {
     Path file = directory.resolve("account.keys");
     AccountKeys keys = SecretFiles.readSecret(file, AccountKeys::parse);
@@ -198,6 +205,7 @@ class TitleLifecycleTest {
   }
 
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void viewerKeepsItsIdWithACredentialUnderTheClusterSecret() throws Exception {
     KeyRing ring = SecretFiles.readSecret(single.getKeyFile(), KeyRing::parse);
     var token = new Token(1, Role.VIEWER, 77, Instant.now().getEpochSecond() - 60, null, false);
@@ -211,6 +219,7 @@ class TitleLifecycleTest {
   }
 
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void serverCopiesTheSelectedTitlesAndDeletesTheDeletedOnes() throws Exception {
     ContentServer origin = startServer(1, "[]");
     startServer(2, "['film*']");
@@ -242,6 +251,7 @@ class TitleLifecycleTest {
   }
 
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void viewerFinishesAReplacedTitleWhileNewViewersGetTheNewOne() throws Exception {
     startServer(1, "[]");
     publishTitle("film", 1);
@@ -266,6 +276,7 @@ class TitleLifecycleTest {
   }
 
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void manyTitlesPublishInOneRunThatResumes() throws Exception {
     Path videos = Files.createDirectory(directory.resolve("videos"));
     for (int i = 0; i < 600; i++) {

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class TitleCopierTest {
-  private static final List<byte[]> PIECES = List.of(new byte[] {1, 2}, new byte[] {3, 4}, new byte[] {5});
+  private static final List<byte[]> PIECES =
+      List.of(new byte[] {1, 2}, new byte[] {3, 4}, new byte[] {5});
 
   private final Manifest manifest = createManifest();
   @TempDir private Path directory;
@@ -25,12 +26,15 @@ class TitleCopierTest {
   void interruptedCopyKeepsOnlyItsIntactPieces() throws Exception {
     var copier = new TitleCopier(directory);
     assertThatThrownBy(() ->
-            copier.copyTitle(7, manifest, piece -> {
-              if (piece == 2) {
-                throw new IOException("the server is gone");
-              }
-              return PIECES.get(piece);
-            }))
+            copier.copyTitle(
+                7,
+                manifest,
+                piece -> {
+                  if (piece == 2) {
+                    throw new IOException("the server is gone");
+                  }
+                  return PIECES.get(piece);
+                }))
         .hasMessage("the server is gone");
     assertThat(copier.hasFile(7)).isFalse();
     byte[] partial = Files.readAllBytes(directory.resolve("7.partial"));
@@ -38,10 +42,13 @@ class TitleCopierTest {
     Files.write(directory.resolve("7.partial"), partial);
 
     List<Integer> fetched = new ArrayList<>();
-    copier.copyTitle(7, manifest, piece -> {
-      fetched.add(piece);
-      return PIECES.get(piece);
-    });
+    copier.copyTitle(
+        7,
+        manifest,
+        piece -> {
+          fetched.add(piece);
+          return PIECES.get(piece);
+        });
 
     assertThat(fetched).containsExactly(1, 2);
     assertThat(directory.toFile().list()).containsExactly("7.title");
@@ -59,7 +66,8 @@ class TitleCopierTest {
     var title = new Title(7, 5, 2, 1_000);
 
     assertThat(copier.deleteTitle(new CatalogueEntry("other", title, "0".repeat(64)))).isFalse();
-    assertThat(copier.deleteTitle(new CatalogueEntry("film", title, manifest.getDigest()))).isTrue();
+    assertThat(copier.deleteTitle(new CatalogueEntry("film", title, manifest.getDigest())))
+        .isTrue();
     assertThat(directory).isEmptyDirectory();
   }
 

@@ -50,6 +50,9 @@ public final class TitleRoutes {
   /** Every server registers with every shard, so a title's fallback shards can answer too. */
   private static final int MAX_SHARD_ATTEMPTS = 3;
 
+  /** After a withdrawal is undone, a listed server may refuse the title until its next poll. */
+  private static final int UNDO_HOLD_MS = 7_000;
+
   private final ControlPlane control;
   private final Catalogue catalogue;
   private final Supplier<Topology> topology;
@@ -126,6 +129,11 @@ public final class TitleRoutes {
       throw new HttpError(410, record.describeState());
     }
     Endpoint address = parseAddress(call);
+    if (record.isCurrent()
+        && Math.abs(System.currentTimeMillis() - record.version()) < UNDO_HOLD_MS) {
+      return new TitleLocation(
+          record.entry(), control.getRouting().directory(), List.of(), record.version());
+    }
     TitleLocation location = locateRecord(record, address);
     if (idText == null && location.servers().isEmpty()) {
       for (TitleRecord replaced : catalogue.listReplacedRecords(name).reversed()) {

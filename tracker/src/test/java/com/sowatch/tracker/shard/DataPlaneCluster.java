@@ -11,6 +11,7 @@ import com.sowatch.protocol.Usage;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.tls.ClientTls;
 import com.sowatch.replication.ClusterIdentity;
 import com.sowatch.replication.HostSettings;
 import com.sowatch.replication.ReplicationHost;
@@ -101,7 +102,7 @@ final class DataPlaneCluster implements ShardObserver, AutoCloseable {
 
   HttpClient createHttpClient() throws IOException {
     return HttpClient.newBuilder()
-        .sslContext(TlsFiles.createClientContext(tls.certificateFile()))
+        .sslContext(ClientTls.createContext(tls.certificateFile()))
         .build();
   }
 
