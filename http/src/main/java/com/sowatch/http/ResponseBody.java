@@ -11,21 +11,26 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Passes a response from a handler to the event loop, a block at a time. A writer fills one block
- * while the previous one is sent. A response below one block is a single write, and never waits.
+ * while a few earlier ones are sent. A response below one block is a single write, and never waits.
  */
 final class ResponseBody extends OutputStream {
+  /** With one, every block waits for two thread wake-ups; see journal/http-server.md. */
+  private static final int MAX_PENDING_WRITE_COUNT = 4;
+
   private final HttpConnection connection;
   private final long expectedByteCount;
   private final boolean isKeepAlive;
   private @Nullable HttpResponse unsentHead;
-  private @Nullable ChannelFuture lastWrite;
+  private final Queue<ChannelFuture> pendingWrites = new ArrayDeque<>();
   private byte[] block = new byte[0];
   private int blockByteCount;
   private long byteCount;
@@ -68,12 +73,12 @@ final class ResponseBody extends OutputStream {
 
   @Override
   public void flush() throws IOException {
-    awaitLastWrite();
+    awaitWrites(MAX_PENDING_WRITE_COUNT - 1);
     if (unsentHead != null) {
       var _ = connection.channel.write(unsentHead);
       unsentHead = null;
     }
-    lastWrite = connection.channel.writeAndFlush(new DefaultHttpContent(takeBlock()));
+    pendingWrites.add(connection.channel.writeAndFlush(new DefaultHttpContent(takeBlock())));
   }
 
   /** Sends the rest. {@link #close} has no effect, so that a handler that throws cannot do so. */
@@ -81,7 +86,7 @@ final class ResponseBody extends OutputStream {
     if (byteCount < expectedByteCount) {
       throw describeWrongLength();
     }
-    awaitLastWrite();
+    awaitWrites(0);
     HttpResponse head = unsentHead;
     LastHttpContent lastPart =
         head == null
@@ -102,12 +107,18 @@ final class ResponseBody extends OutputStream {
     return content;
   }
 
-  private void awaitLastWrite() throws IOException {
-    ChannelFuture write = lastWrite;
-    if (write != null && !write.isDone()) {
-      connection.awaitClient(() -> write.await(connection.timeout.toNanos(), TimeUnit.NANOSECONDS));
+  private void awaitWrites(int maxPendingCount) throws IOException {
+    while (pendingWrites.size() > maxPendingCount) {
+      ChannelFuture write = pendingWrites.remove();
+      if (!write.isDone()) {
+        connection.awaitClient(
+            () -> write.await(connection.timeout.toNanos(), TimeUnit.NANOSECONDS));
+      }
+      if (!write.isSuccess()) {
+        throw new IOException("cannot write to the client", write.cause());
+      }
     }
-    if (!connection.channel.isActive() || (write != null && !write.isSuccess())) {
+    if (!connection.channel.isActive()) {
       throw new IOException("the connection is closed");
     }
   }
