@@ -55,7 +55,9 @@ final class RunCommand implements Callable<Integer> {
   @Option(
       names = "--policy",
       paramLabel = "NAME",
-      description = "sowatch (default); in sim also viewer-ranked, random, nearest, servers-only.")
+      description =
+          "sowatch (default); in sim also viewer-ranked-sticky, viewer-ranked, random,"
+              + " nearest, servers-only.")
   String policyName = Policy.SOWATCH.getName();
 
   @Mixin ScenarioOptions scenarioOptions;

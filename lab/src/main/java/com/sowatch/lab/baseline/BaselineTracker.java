@@ -23,12 +23,15 @@ public final class BaselineTracker {
   private static final int MAX_SCANNED_SWARM_SIZE = 1_000;
 
   private static final class Member {
+    final long id;
     Listing listing;
     long heardMs;
+    int endPiece;
     int index;
 
     Member(Listing listing) {
       this.listing = listing;
+      id = listing.sourceId();
     }
   }
 
@@ -55,6 +58,7 @@ public final class BaselineTracker {
       }
       member.listing = listing;
       member.heardMs = nowMs;
+      member.endPiece = listing.pieces().getEnd(listing.pieces().getRangeCount() - 1);
     }
 
     void removeSilentMembers(long nowMs) {
@@ -101,28 +105,47 @@ public final class BaselineTracker {
     this.random = random;
   }
 
-  /** Returns the list, if one was asked for. */
+  /** Returns the list and the live kept peers, or null if neither was asked for. */
   public @Nullable List<Listing> handleAnnouncement(Announcement announcement, long nowMs) {
     Swarm swarm = swarms.computeIfAbsent(announcement.titleId(), (int _) -> new Swarm());
     swarm.updateMember(announcement.listing(), nowMs);
-    if (announcement.firstPiece() < 0) {
+    if (announcement.firstPiece() < 0 && announcement.keptIds().isEmpty()) {
       return null;
     }
-    if (nowMs - swarm.sweptMs > 5 * SILENCE_MS) {
-      swarm.removeSilentMembers(nowMs);
+    List<Listing> answer = new ArrayList<>(LIST_SIZE / 2);
+    if (announcement.firstPiece() >= 0) {
+      if (nowMs - swarm.sweptMs > 5 * SILENCE_MS) {
+        swarm.removeSilentMembers(nowMs);
+      }
+      answer.addAll(
+          policy == Policy.NEAREST
+              ? findNearestHolders(swarm, announcement, nowMs)
+              : sampleMembers(swarm, announcement, nowMs));
     }
-    return policy == Policy.NEAREST
-        ? findNearestHolders(swarm, announcement, nowMs)
-        : sampleMembers(swarm, announcement, nowMs);
+    for (int i = 0; i < announcement.keptIds().size(); i++) {
+      Member member = swarm.membersById.get(announcement.keptIds().getLong(i));
+      if (member != null && isListable(member, announcement, nowMs)) {
+        answer.add(member.listing);
+      }
+    }
+    return answer;
   }
 
-  /** A partial Fisher-Yates shuffle. */
+  /**
+   * A partial Fisher-Yates shuffle. To save time, it omits the drawn members that the viewer keeps,
+   * or would discard for holding no later piece.
+   */
   private List<Listing> sampleMembers(Swarm swarm, Announcement request, long nowMs) {
     List<Listing> list = new ArrayList<>(LIST_SIZE);
-    for (int i = 0; i < swarm.members.size() && list.size() < LIST_SIZE; i++) {
+    int drawnCount = 0;
+    for (int i = 0; i < swarm.members.size() && drawnCount < LIST_SIZE; i++) {
       swarm.swapMembers(i, random.nextInt(i, swarm.members.size()));
-      if (isListable(swarm.members.get(i), request, nowMs)) {
-        list.add(swarm.members.get(i).listing);
+      Member member = swarm.members.get(i);
+      if (isListable(member, request, nowMs)) {
+        drawnCount++;
+        if (member.endPiece > request.firstPiece() && !request.keptIds().containsLong(member.id)) {
+          list.add(member.listing);
+        }
       }
     }
     return list;
@@ -174,7 +197,6 @@ public final class BaselineTracker {
   }
 
   private static boolean isListable(Member member, Announcement request, long nowMs) {
-    return nowMs - member.heardMs <= SILENCE_MS
-        && member.listing.sourceId() != request.listing().sourceId();
+    return nowMs - member.heardMs <= SILENCE_MS && member.id != request.listing().sourceId();
   }
 }

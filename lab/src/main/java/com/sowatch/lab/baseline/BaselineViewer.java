@@ -1,5 +1,6 @@
 package com.sowatch.lab.baseline;
 
+import com.sowatch.alto.Topology;
 import com.sowatch.client.logic.PieceFetcher;
 import com.sowatch.client.logic.PieceInventory;
 import com.sowatch.client.logic.Transfer;
@@ -12,9 +13,10 @@ import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Title;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A viewer of a baseline policy. It announces each new piece at once, and asks for a list as often
@@ -23,8 +25,13 @@ import java.util.function.Consumer;
 public final class BaselineViewer implements ViewerLogic, PieceInventory.Listener {
   private static final int HEARTBEAT_MS = 4_500;
 
+  /** With fewer local holders, a sticky viewer asks for a list with every announcement. */
+  private static final int MIN_LOCAL_HOLDER_COUNT = 3;
+
   /** Two round trips and a margin, after which a slot's time must still fit the deadline. */
   private static final int CONNECT_MS = 500;
+
+  private static final LongArrayList NO_IDS = new LongArrayList();
 
   private final World world;
   private final Policy policy;
@@ -33,9 +40,14 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
   private final Endpoint endpoint;
   private final ListSelector selector;
   private final PieceFetcher fetcher;
+  private final @Nullable StickyPeers stickyPeers;
   private List<Integer> sharedTitleIds = List.of();
   private Title title = new Title(0, 1, 1, 1);
   private int slotCount;
+
+  /** The first piece that was missing at the latest announcement. */
+  private int nextPiece;
+
   private long heartbeatMs;
   private long refreshMs;
   private long playedRunTimeMs;
@@ -48,7 +60,11 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
     this.tracker = tracker;
     endpoint = world.geography().getEndpoint(context.peerId());
     slotCount = context.settings().slotCount();
-    selector = new ListSelector(policy != Policy.SERVERS_ONLY);
+    selector = new ListSelector(policy);
+    stickyPeers =
+        policy == Policy.VIEWER_RANKED_STICKY
+            ? new StickyPeers(world.geography(), getLocation())
+            : null;
     fetcher =
         new PieceFetcher(
             context.settings().slotBitsPerSecond(),
@@ -61,22 +77,30 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
   /** Adopts the answer to {@code request}, unless the viewer has since joined or sought. */
   public void onList(Announcement request, List<Listing> list) {
     long runTimeMs = context.group().getNowMs();
-    context.recorder().onBaselineList(request.sentMs(), runTimeMs);
+    if (request.firstPiece() >= 0) {
+      context.recorder().onBaselineList(request.sentMs(), runTimeMs);
+    }
     if (request.sentMs() < playedRunTimeMs) {
       return;
     }
+    int firstPiece = request.firstPiece() >= 0 ? request.firstPiece() : nextPiece;
     // Only the holders of a piece that is due before the next list are worth keeping.
-    int endPiece = request.firstPiece() + 2 + Timing.LEASE_MS / title.pieceDurationMs();
-    List<Listing> holders = new ArrayList<>();
-    for (Listing peer : list) {
-      if (overlaps(peer.pieces(), request.firstPiece(), endPiece)) {
-        holders.add(peer);
-      }
+    int endPiece = firstPiece + 2 + Timing.LEASE_MS / title.pieceDurationMs();
+    Topology map = world.getMap(runTimeMs);
+    if (stickyPeers != null) {
+      List<Listing> peers =
+          stickyPeers.mergePeers(request, list, firstPiece, endPiece, map, selector::isAvoided);
+      selector.setPeers(peers, stickyPeers.countLocalPeers(), request.firstPiece() >= 0);
+      return;
     }
+    List<Listing> holders =
+        list.stream().filter(peer -> peer.holdsAnyPiece(firstPiece, endPiece)).toList();
     selector.setPeers(
         policy == Policy.VIEWER_RANKED
-            ? BaselineTracker.rankListings(holders, world.getMap(runTimeMs), getLocation())
-            : holders);
+            ? BaselineTracker.rankListings(holders, map, getLocation())
+            : holders,
+        0,
+        true);
   }
 
   @Override
@@ -89,10 +113,14 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
   public void play(Title newTitle, int piece, long nowMs) {
     if (!newTitle.equals(title)) {
       title = newTitle;
+      if (stickyPeers != null) {
+        stickyPeers.clear();
+      }
       sharedTitleIds =
           context.settings().sharesCachedTitles() ? context.inventory().getTitleIds() : List.of();
     }
     fetcher.play(title, piece, nowMs);
+    nextPiece = piece;
     long slotTimeMs = title.pieceBytes() * 8_000L / context.settings().slotBitsPerSecond();
     selector.restart(Math.max(CONNECT_MS, Timing.PIECE_DEADLINE_MS - slotTimeMs - CONNECT_MS));
     playedRunTimeMs = context.group().getNowMs();
@@ -131,7 +159,7 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
       heartbeatMs = nowMs + HEARTBEAT_MS;
       sendHeartbeat(nowMs);
     }
-    return Math.min(nextMs, heartbeatMs);
+    return Math.min(Math.min(nextMs, heartbeatMs), selector.getRetryMs(nowMs));
   }
 
   @Override
@@ -144,9 +172,13 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
 
   private void sendHeartbeat(long nowMs) {
     int firstPiece = -1;
-    if (nowMs >= refreshMs || selector.needsList()) {
+    nextPiece = Math.max(nextPiece, fetcher.findNextPiece(Long.MAX_VALUE));
+    boolean isEager =
+        stickyPeers != null && selector.countLocalHolders(nextPiece) < MIN_LOCAL_HOLDER_COUNT;
+    if (nowMs >= refreshMs || selector.needsList() || isEager) {
       refreshMs = nowMs + Timing.REFRESH_MS;
-      firstPiece = fetcher.findNextPiece(nowMs + Timing.REFRESH_MS);
+      firstPiece =
+          stickyPeers != null ? nextPiece : fetcher.findNextPiece(nowMs + Timing.REFRESH_MS);
       applyDescriptor(
           world
               .servers()
@@ -157,32 +189,25 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
                   context.group().getNowMs()));
     }
     if (policy != Policy.SERVERS_ONLY) {
-      announceTitle(title.id(), firstPiece);
+      announceTitle(
+          title.id(), firstPiece, stickyPeers == null ? NO_IDS : stickyPeers.listKeptIds());
       for (int titleId : sharedTitleIds) {
         if (titleId != title.id()) {
-          announceTitle(titleId, -1);
+          announceTitle(titleId, -1, NO_IDS);
         }
       }
     }
   }
 
-  private void announceTitle(int titleId, int firstPiece) {
+  private void announceTitle(int titleId, int firstPiece, LongArrayList keptIds) {
     RangeSet pieces =
         slotCount == 0 ? RangeSet.EMPTY : context.inventory().getReportedPieces(titleId);
     var listing = new Listing(context.peerId(), endpoint, pieces);
-    tracker.accept(new Announcement(titleId, listing, firstPiece, context.group().getNowMs()));
+    tracker.accept(
+        new Announcement(titleId, listing, firstPiece, keptIds, context.group().getNowMs()));
   }
 
   private int getLocation() {
     return PeerIds.getLocation(context.peerId());
-  }
-
-  private static boolean overlaps(RangeSet pieces, int start, int end) {
-    for (int range = 0; range < pieces.getRangeCount(); range++) {
-      if (pieces.getStart(range) < end && start < pieces.getEnd(range)) {
-        return true;
-      }
-    }
-    return false;
   }
 }

@@ -20,11 +20,22 @@ final class ListSelector implements SourceSelector {
 
   private static final int MAX_AVOIDED_COUNT = 8;
 
+  /** How long busy local holders are retried. Any longer, and the fetcher turns to a server. */
+  private static final int LOCAL_WAIT_MS = 700;
+
+  private static final int LOCAL_RETRY_MS = 150;
+
+  /** With more local peers, one is likely to stay, so a deep buffer would only waste bytes. */
+  private static final int MAX_BUFFERING_LOCAL_COUNT = 2;
+
   /** The progress through the list for one piece. */
   private static final class Search {
     final int piece;
     long startMs = Long.MAX_VALUE;
     int position;
+
+    /** When to try the local holders again, after all of them have refused. */
+    long retryMs = Long.MIN_VALUE;
 
     Search(int piece) {
       this.piece = piece;
@@ -34,14 +45,22 @@ final class ListSelector implements SourceSelector {
   private final List<Search> searches = new ArrayList<>(1);
   private final LongArrayList avoidedIds = new LongArrayList();
   private final boolean usesPeers;
+  private final boolean isSticky;
   private @Nullable List<Listing> peers;
   private List<ServerAddress> servers = List.of();
   private int serverIndex;
   private long peerSearchMs;
   private boolean needsList;
 
-  ListSelector(boolean usesPeers) {
-    this.usesPeers = usesPeers;
+  /** This many of the first peers are in the viewer's ISP. Only a sticky viewer counts them. */
+  private int localCount;
+
+  /** Whether the latest piece that needed a source had a local holder. */
+  private boolean isFetchingLocally;
+
+  ListSelector(Policy policy) {
+    usesPeers = policy != Policy.SERVERS_ONLY;
+    isSticky = policy == Policy.VIEWER_RANKED_STICKY;
   }
 
   /**
@@ -53,13 +72,49 @@ final class ListSelector implements SourceSelector {
     peerSearchMs = newPeerSearchMs;
     peers = usesPeers ? null : List.of();
     searches.clear();
+    localCount = 0;
+    isFetchingLocally = false;
   }
 
-  void setPeers(List<Listing> newPeers) {
+  /**
+   * The first {@code newLocalCount} of {@code newPeers} are preferred, being in the viewer's ISP.
+   */
+  void setPeers(List<Listing> newPeers, int newLocalCount, boolean isNewList) {
     peers = newPeers;
-    newPeers.removeIf(peer -> avoidedIds.containsLong(peer.sourceId()));
+    localCount = newLocalCount;
     searches.forEach(search -> search.position = 0);
-    needsList = false;
+    needsList &= !isNewList;
+  }
+
+  boolean isAvoided(long peerId) {
+    return avoidedIds.containsLong(peerId);
+  }
+
+  int countLocalHolders(int piece) {
+    int count = 0;
+    for (int i = 0; peers != null && i < localCount; i++) {
+      count += canServe(peers.get(i), piece) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Returns when a piece that waits for a busy local holder is to ask for a source again. */
+  long getRetryMs(long nowMs) {
+    long retryMs = Long.MAX_VALUE;
+    for (Search search : searches) {
+      retryMs = search.retryMs > nowMs ? Math.min(retryMs, search.retryMs) : retryMs;
+    }
+    return retryMs;
+  }
+
+  /** Fills the deep buffer from scarce local holders, which may soon leave. */
+  @Override
+  public boolean isSourceContended() {
+    return isFetchingLocally && localCount <= MAX_BUFFERING_LOCAL_COUNT;
+  }
+
+  private boolean canServe(Listing peer, int piece) {
+    return peer.pieces().contains(piece) && !isAvoided(peer.sourceId());
   }
 
   void setServers(List<ServerAddress> newServers) {
@@ -77,18 +132,32 @@ final class ListSelector implements SourceSelector {
     if (peers == null) {
       return null;
     }
+    boolean isDue = urgency == Urgency.DUE || urgency == Urgency.CRITICAL;
+    boolean hasLocalHolder = countLocalHolders(piece) > 0;
+    isFetchingLocally = hasLocalHolder || (isFetchingLocally && urgency == Urgency.SPECULATIVE);
     Search search = findSearch(piece);
+    // Until the piece is due, a local holder may still appear.
+    if ((isSticky && !hasLocalHolder && !isDue) || nowMs < search.retryMs) {
+      return null;
+    }
     while (search.position < MAX_PASS_COUNT * peers.size()
         && search.startMs > nowMs - peerSearchMs) {
+      if (hasLocalHolder
+          && search.position == localCount
+          && nowMs + LOCAL_RETRY_MS - LOCAL_WAIT_MS < search.startMs) {
+        search.position = 0;
+        search.retryMs = nowMs + LOCAL_RETRY_MS;
+        return null;
+      }
       Listing peer = peers.get(search.position++ % peers.size());
-      if (peer.pieces().contains(piece) && !avoidedIds.containsLong(peer.sourceId())) {
+      if (canServe(peer, piece)) {
         search.startMs = Math.min(search.startMs, nowMs);
         return peer;
       }
     }
     needsList = true;
     // Before its first attempt, a prefetched piece can wait for the next list.
-    if ((usesPeers && urgency == Urgency.OPTIONAL) || servers.isEmpty()) {
+    if ((usesPeers && !isDue) || servers.isEmpty()) {
       return null;
     }
     search.startMs = Math.min(search.startMs, nowMs);

@@ -25,4 +25,14 @@ public record Listing(long sourceId, Endpoint endpoint, RangeSet pieces) impleme
   public boolean isServer() {
     return PeerIds.isServer(sourceId);
   }
+
+  /** Returns whether the peer holds any piece from {@code start} to {@code end}, exclusive. */
+  boolean holdsAnyPiece(int start, int end) {
+    for (int range = 0; range < pieces.getRangeCount(); range++) {
+      if (pieces.getStart(range) < end && start < pieces.getEnd(range)) {
+        return true;
+      }
+    }
+    return false;
+  }
 }

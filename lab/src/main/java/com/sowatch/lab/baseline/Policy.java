@@ -9,7 +9,9 @@ public enum Policy {
   SOWATCH,
   /** 50 random live uploaders of the title, which the viewer ranks with the map. */
   VIEWER_RANKED,
-  /** The same list, unranked. */
+  /** The same, but the viewer keeps its best peers, learns their new pieces, and buffers. */
+  VIEWER_RANKED_STICKY,
+  /** The list of {@link #VIEWER_RANKED}, unranked. */
   RANDOM,
   /** The 50 cheapest holders, with no reservation. */
   NEAREST,

@@ -113,6 +113,24 @@ class SimulationTest {
   }
 
   @Test
+  void stickyViewersCostLessThanThoseThatForgetTheirPeers() throws IOException {
+    Scenario scenario = loadScenario("steady", SMALL_WORLD + "duration: 30s").withScale(0.001);
+
+    JsonNode sticky = createReport(scenario, Policy.VIEWER_RANKED_STICKY, 1, 1);
+
+    double cost = sticky.get("delivery_cost").asDouble();
+    assertThat(cost)
+        .isLessThan(
+            0.8
+                * createReport(scenario, Policy.VIEWER_RANKED, 1, 1)
+                    .get("delivery_cost")
+                    .asDouble());
+    assertThat(cost).isGreaterThan(sticky.get("delivery_cost_bound").asDouble());
+    assertThat(sticky.get("late_share").asDouble()).isLessThan(0.0001);
+    assertThat(sticky.get("violation_count").asInt()).isZero();
+  }
+
+  @Test
   void nearestHerdsInFlashCrowdAndProductDoesNot() throws IOException {
     Scenario scenario =
         loadScenario("flash-crowd", SMALL_WORLD + "viewers: {count: 1000}\nduration: 140s")
