@@ -180,7 +180,11 @@ public final class ContentServer implements AutoCloseable {
     while (!Thread.currentThread().isInterrupted()) {
       try {
         session.startAgent(
-            incarnation, getAddress().port(), config.slotCount(), admin.getDirectory());
+            incarnation,
+            getAddress().port(),
+            config.alternateAddress(),
+            config.slotCount(),
+            config.selectTrackers(admin.getDirectory()));
         return;
       } catch (IOException | RuntimeException e) {
         if (throttle.tryAcquire()) {

@@ -1,5 +1,6 @@
 package com.sowatch.server;
 
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.auth.Credential;
@@ -54,12 +55,18 @@ final class TrackerSession implements ReplyListener, AutoCloseable {
     agentTransport = interceptor.wrapTransport(transport, eventLoop);
   }
 
-  void startAgent(long incarnation, int port, int slotCount, TrackerDirectory directory) {
+  void startAgent(
+      long incarnation,
+      int port,
+      @Nullable Endpoint alternateEndpoint,
+      int slotCount,
+      TrackerDirectory directory) {
     driver.postEvent(nowMs -> {
       if (!isDraining) {
         var random = new SplittableRandom(incarnation);
         agent =
             new ServerAgent(incarnation, port, slotCount, directory, agentTransport, random, nowMs);
+        agent.setAlternateEndpoint(alternateEndpoint);
       }
     });
   }

@@ -9,6 +9,7 @@ import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
+import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.AccessPass;
@@ -188,7 +189,16 @@ public final class AccountService implements AutoCloseable {
                 .toList(),
             location.servers(),
             pass.toText());
-    sendSecret(call, descriptor.toJson());
+    sendSecret(call, descriptor.selectFamily(parseFamily(call, address)).toJson());
+  }
+
+  private static AddressFamily parseFamily(HttpCall call, InetAddress viewer) throws HttpError {
+    return switch (call.getQueryParameter("family")) {
+      case null -> Endpoint.fromAddress(viewer, 0).getFamily();
+      case "ipv4" -> AddressFamily.IPV4;
+      case "ipv6" -> AddressFamily.IPV6;
+      default -> throw new HttpError(400, "the query parameter family is neither ipv4 nor ipv6");
+    };
   }
 
   private static @Nullable Integer parseTitleId(HttpCall call) throws HttpError {
