@@ -26,11 +26,13 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 JOIN, HEARTBEAT = 0, 4
-NOT_LEADER, WRONG_SHARD, ECHO_REQUIRED = 0, 1, 2
+ECHO_REQUIRED, NO_QUORUM = 2, 11
 FINAL_REFUSALS = {8: "TITLE_WITHDRAWN", 9: "INVALID", 10: "NOT_GRANTED"}
 EXPIRY_NOTICE_TEMPLATE = 3
 ZERO_STAMP = bytes(24)
-RETRANSMIT_SECONDS = 0.5
+REPLY_TIMEOUT_SECONDS = 0.6
+SPACING_SECONDS = 3.5
+EARLY_SEND_COUNT = 5
 TIMEOUT_SECONDS = 30
 
 Endpoint = tuple[str, int]
@@ -64,6 +66,7 @@ class Route:
 @dataclass
 class Reply:
     sequence: int
+    pace_ms: int
     stamp: bytes | None
     assignments: list[Assignment]
     refusal: Refusal | None
@@ -102,8 +105,8 @@ def decode_reply(plaintext: bytes) -> Reply:
     fixed_bytes, template_id = reader.read_block("HH", 8)
     if template_id == EXPIRY_NOTICE_TEMPLATE:
         raise ProtocolError("the credential has expired")
-    _, _, sequence = reader.read_block("Hqq", fixed_bytes)
-    reply = Reply(sequence, None, [], None, None)
+    _, _, sequence, pace_ms = reader.read_block("HqqH", fixed_bytes)
+    reply = Reply(sequence, pace_ms, None, [], None, None)
     for (stamp,) in reader.read_group("24s"):  # acknowledgement
         reply.stamp = stamp
         reader.read_group("")  # extensions
@@ -148,6 +151,7 @@ class TrackerSession:
         self.incarnation = secrets.randbits(63)
         self.sequence = 0
         self.echo = ZERO_STAMP
+        self.timeout_count = 0
 
     def encode_exchange(self, purpose: int, demand: bytes, piece_count: int) -> bytes:
         self.sequence += 1
@@ -163,31 +167,33 @@ class TrackerSession:
         return header + identity + fields + groups
 
     def send_exchange(self, plaintext: bytes) -> Reply | None:
-        """Returns the reply, or None if no replica answers within 2 s."""
+        """Sends one datagram, to the next replica after each timeout. Returns None if it is lost."""
         header, nonce = b"\x02\x01" + self.token, os.urandom(12)
         datagram = header + nonce + self.cipher.encrypt(nonce, plaintext, header)
-        replicas = self.route.replicas
-        family = socket.AF_INET6 if ":" in replicas[0][0] else socket.AF_INET
+        replica = self.route.replicas[self.timeout_count % len(self.route.replicas)]
+        family = socket.AF_INET6 if ":" in replica[0] else socket.AF_INET
         with socket.socket(family, socket.SOCK_DGRAM) as udp_socket:
-            udp_socket.settimeout(RETRANSMIT_SECONDS)
-            for replica_index in (0, 0, 1, 2):
-                udp_socket.sendto(datagram, replicas[replica_index % len(replicas)])
-                try:
-                    sealed = udp_socket.recv(1400)
-                    reply = decode_reply(
-                        self.cipher.decrypt(sealed[10:22], sealed[22:], sealed[:10])
-                    )
-                except (TimeoutError, InvalidTag, ValueError):
-                    continue
-                if reply.sequence == self.sequence:
-                    self.echo = reply.stamp or self.echo
-                    return reply
-        return None
+            udp_socket.settimeout(REPLY_TIMEOUT_SECONDS * (1 + min(self.timeout_count, 3)))
+            udp_socket.sendto(datagram, replica)
+            try:
+                sealed = udp_socket.recv(1400)
+                reply = decode_reply(self.cipher.decrypt(sealed[10:22], sealed[22:], sealed[:10]))
+            except (TimeoutError, InvalidTag, ValueError):
+                self.timeout_count += 1
+                return None
+        if reply.sequence != self.sequence:
+            return None
+        if reply.route and not reply.stamp:  # The route now starts with the tracker to ask.
+            self.timeout_count = 0
+        self.echo = reply.stamp or self.echo
+        return reply
 
     def join_title(self, title_id: int, piece_index: int) -> Assignment:
         deadline = time.monotonic() + TIMEOUT_SECONDS
         is_fallback = False
         while time.monotonic() < deadline:
+            if self.sequence > EARLY_SEND_COUNT:
+                time.sleep(SPACING_SECONDS)
             demand = struct.pack(">iiiBq??", title_id, piece_index, 1, 1, 0, False, is_fallback)
             reply = self.send_exchange(self.encode_exchange(JOIN, demand, 0))
             if reply is None:
@@ -203,7 +209,8 @@ class TrackerSession:
                     raise ProtocolError(f"the join was refused: {FINAL_REFUSALS[refusal.reason]}")
                 if refusal.reason == ECHO_REQUIRED:
                     self.echo = refusal.stamp
-                time.sleep(refusal.retry_after_ms / 1000)
+                self.timeout_count += refusal.reason == NO_QUORUM
+                time.sleep(max(refusal.retry_after_ms, reply.pace_ms) / 1000)
         raise TimeoutError(f"no list for title {title_id} within {TIMEOUT_SECONDS} s")
 
     def release_lease(self) -> None:
