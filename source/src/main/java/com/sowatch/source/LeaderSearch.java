@@ -25,6 +25,7 @@ final class LeaderSearch {
   private @Nullable Endpoint silentAlternate;
 
   private boolean isAskingAlternate;
+  private boolean hasAskedAlternate;
   private int alternateIndex;
   private int timeoutCount;
 
@@ -53,7 +54,7 @@ final class LeaderSearch {
   }
 
   boolean isSuccessorUntried() {
-    return alternateIndex == 0;
+    return !hasAskedAlternate;
   }
 
   Endpoint selectTarget(TrackerDirectory directory, RandomGenerator random) {
@@ -70,6 +71,7 @@ final class LeaderSearch {
       }
       target = alternates.get(index);
       silentAlternate = target;
+      hasAskedAlternate = true;
     }
     return target;
   }
@@ -123,6 +125,7 @@ final class LeaderSearch {
             ? LOSS_MEMORY_COUNT
             : Math.max(0, lossyAnswerCount - 1);
     timeoutCount = 0;
+    hasAskedAlternate = false;
     silentLeader = null;
     leader = target;
     isAskingAlternate = false;

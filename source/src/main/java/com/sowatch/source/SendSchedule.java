@@ -92,7 +92,7 @@ final class SendSchedule {
     }
   }
 
-  /** Until a leader answers, sends at half the rate of a backoff, and nothing early. */
+  /** Until a leader answers, sends at half the rate of a backoff. */
   void startProbing() {
     isProbing = true;
     if (unansweredSinceMs != NEVER) {

@@ -240,6 +240,12 @@ public final class TrackerClient {
       link.schedule.pause(reply.paceMs(), nowMs);
       return;
     }
+    if (isServer
+        && link.schedule.isUnreachable(nowMs)
+        && lastAnswerMs < nowMs - Timing.STAMP_VALIDITY_MS) {
+      // An outage has ended, and the returning viewers need servers at once.
+      links.forEach(other -> other.schedule.requestSend(nowMs));
+    }
     lastAnswerMs = nowMs;
     long firstSentMs = link.firstSentMs;
     link.onAnswered(reply, nowMs);

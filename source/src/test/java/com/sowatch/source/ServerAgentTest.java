@@ -118,6 +118,22 @@ class ServerAgentTest {
     assertThat(sentCount).isLessThan(2 * 60);
   }
 
+  @Test
+  void firstAnswerAfterOutageRegistersWithEveryShard() {
+    answerExchanges(50);
+    lossShare = 1;
+    answerExchanges(600);
+    lossShare = 0;
+    answeredMsByShardId.clear();
+
+    while (answeredMsByShardId.isEmpty()) {
+      answerExchanges(1);
+    }
+    answerExchanges(1);
+
+    assertThat(answeredMsByShardId).containsOnlyKeys(0, 1);
+  }
+
   /** Each round takes 100 ms. Only the second shard's holdings are recorded. */
   private void answerExchanges(int roundCount) {
     for (int round = 0; round < roundCount; round++, nowMs += 100) {

@@ -77,6 +77,16 @@ class TrackerClientTest {
   }
 
   @Test
+  void refreshFollowsOnlyOneHintToLeaderThatItCannotReach() {
+    request = new TrackerClient.Request(Purpose.REFRESH, REPAIR.demand(), Usage.NONE);
+    Endpoint leader = REPLICAS.getFirst();
+
+    runWithHints(2_500, target -> target.equals(leader) ? null : leader);
+
+    assertThat(sent).hasSize(3);
+  }
+
+  @Test
   void lossUnderLiveLeaderSparesFollowersTheNextRetransmission() {
     registerLink();
     request = REPAIR;
