@@ -1,0 +1,108 @@
+package com.sowatch.server.catalogue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.AdminSettings;
+import com.sowatch.admin.CatalogueChanges;
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleRecord;
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpService;
+import com.sowatch.protocol.Title;
+import com.sowatch.source.runtime.CloseStack;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A follower of mock trackers, each with a fixed catalogue. */
+class CatalogueFollowerTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final CatalogueEntry ENTRY =
+      new CatalogueEntry("film", new Title(0, 5, 5, 1_000), "0".repeat(64));
+  private static final TitleRecord AVAILABLE = TitleRecord.fromEntry(ENTRY);
+  private static final TitleRecord WITHDRAWN =
+      new TitleRecord(ENTRY, TitleRecord.State.WITHDRAWN, 0, 9);
+
+  private final CloseStack resources = new CloseStack();
+  @TempDir private Path directory;
+
+  @AfterEach
+  void closeResources() {
+    resources.close();
+  }
+
+  @Test
+  void leavesATrackerThatIsCutOffFromTheControlGroup() throws IOException {
+    CatalogueFollower follower =
+        startFollower(startTracker(false, AVAILABLE), startTracker(true, WITHDRAWN));
+
+    await().atMost(TIMEOUT).until(() -> follower.isUnavailable(0));
+  }
+
+  @Test
+  void staleTrackerDoesNotUndoAStoredWithdrawal() throws IOException {
+    startFollower(startTracker(true, WITHDRAWN)).close();
+
+    assertThat(startFollower(startTracker(false, AVAILABLE)).isUnavailable(0)).isTrue();
+  }
+
+  @Test
+  void forgetsTheRecordsThatAnotherClusterRejects() throws IOException {
+    startFollower(startTracker(true, WITHDRAWN)).close();
+
+    assertThat(startFollower(startTracker(true)).listRecords()).isEmpty();
+  }
+
+  @Test
+  void damagedCopyIsReplaced() throws IOException {
+    startFollower(startTracker(true, AVAILABLE)).close();
+    Path file = directory.resolve("copy");
+    byte[] bytes = Files.readAllBytes(file);
+
+    for (byte[] damaged :
+        List.of(new byte[0], new byte[99], Arrays.copyOf(bytes, bytes.length / 2))) {
+      Files.write(file, damaged);
+      try (CatalogueFollower follower = startFollower(startTracker(true, WITHDRAWN))) {
+        assertThat(follower.listRecords()).containsExactly(WITHDRAWN);
+      }
+    }
+  }
+
+  private CatalogueFollower startFollower(URI... urls) throws IOException {
+    var admin = resources.push(new AdminClient(new AdminSettings(List.of(urls), null), () -> ""));
+    var follower = resources.push(new CatalogueFollower(admin, directory.resolve("copy")));
+    follower.startPolling(TIMEOUT);
+    return follower;
+  }
+
+  /** The tracker rejects the record of title 0 if it is returned. */
+  private URI startTracker(boolean isCurrent, TitleRecord... records) throws IOException {
+    var changes =
+        new CatalogueChanges(
+            Arrays.stream(records).map(record -> new SignedTitleRecord(record, "")).toList(),
+            1,
+            true,
+            Arrays.stream(records).mapToInt(TitleRecord::computeChecksum).sum(),
+            1,
+            isCurrent);
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    HttpService http = resources.push(new HttpService(address, null, _ -> null));
+    http.addRoute("GET", "/v1/catalogue/changes", Access.PUBLIC, call -> call.sendJson(changes));
+    http.addRoute(
+        "POST", "/v1/catalogue/records", Access.PUBLIC, call -> call.sendJson(List.of(0)));
+    http.start();
+    return URI.create("http://127.0.0.1:" + http.getLocalAddress().getPort());
+  }
+}
