@@ -167,7 +167,7 @@ class TrackerSession:
         return header + identity + fields + groups
 
     def send_exchange(self, plaintext: bytes) -> Reply | None:
-        """Sends one datagram, to the next replica after each timeout. Returns None if it is lost."""
+        """Sends one datagram, to the next replica after a timeout. Returns None if it is lost."""
         header, nonce = b"\x02\x01" + self.token, os.urandom(12)
         datagram = header + nonce + self.cipher.encrypt(nonce, plaintext, header)
         replica = self.route.replicas[self.timeout_count % len(self.route.replicas)]
