@@ -43,20 +43,24 @@ changed no figure, and was dropped.
 ## Load
 Counts stay the first goal, because the split planner evens out the shards and a tracker's packet rate follows their number. Measured load overrides them in two ways.
 
-- A thread that is at least 80% busy in each of 10 samples gives up one shard, to a replica that is predicted to be 20 points lower.
+- A thread that is at least 80% busy, or paced, in 5 of 10 samples gives up one shard, to a replica that is predicted to be 20 points lower.
 - No balancing move may put a thread above both 60% and its source's load plus 10 points. The gap between 10 and 20 keeps a shard from returning.
 
 | Problem | Rule |
 |---|---|
 | A slow tracker looks idle once its shards have left, so the count balancer would return them 20 s later | It reports the cost of an exchange in its last overload for 10 minutes, and twice as long after each failed retry. Keeping that in its report leaves the planners without state, so any tracker can compute `is_balanced` |
 | A cold JVM or a passing neighbour would be excluded for as long | The cost is dropped when the tracker serves its former rate below 60% |
-| A crowd of joins costs more for each exchange than the target's heartbeats, so any target looks better | A shard with over 2% joins stays. The split planner deals with it |
+| A crowd of joins costs more for each exchange than the target's heartbeats, so any target looks better | A shard with over 8% joins stays. The split planner deals with it |
 | The limit may be a thread or the machine's packet rate | The prediction is the worse of both |
 
 Wrong guess: choosing the target with the lowest predicted load sent both of a slow tracker's shards to the same survivor, since a third shard adds a smaller share than a second.
 The count balancer then made a third move. The target is now the least busy of those that qualify.
 
-`LoadPlacementTest` closes the loop in a model: a tracker that is three times slower loses both shards in two moves, and costs four more at each retry, after 10, 20 and 40 minutes.
+`LoadPlacementTest` closes the loop in a model: a tracker that is three times slower loses both shards in two moves, and costs two more at each retry.
+
+The first version needed 10 overloaded samples in a row, 20 s since any election and under 2% joins, and chose successors by viewers alone. With 1M viewers on separate machines, a tracker that needed 1.4 times the CPU
+of the others inherited a shard in a crowd and saturated. Its first shard moved 49 s after the power loss, and list p99 was 2 to 12 s meanwhile. A second shard left 5 s later, on samples from before the first move, and the
+count balancer then sent it another. The logs do not show which condition delayed the move, so all three were relaxed. A change of shards now discards all of a tracker's samples, and successors are weighted by CPU time for each exchange.
 
 ## A leader that gives no lists
 | Fault | Detection | Why there |

@@ -134,7 +134,8 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
               layout.getSuccessorId(shards.size()),
               Math.max(MIN_VIEWER_COUNT, sample == null ? 0 : sample.load().viewerCount())));
     }
-    return SuccessorPlanner.planSuccessors(shards, layout.getZones());
+    return SuccessorPlanner.planSuccessors(
+        shards, layout.getZones(), LoadPlanner.computeSlowdowns(this));
   }
 
   /** Returns the eligible leaders whose serving thread can take the group's load. */

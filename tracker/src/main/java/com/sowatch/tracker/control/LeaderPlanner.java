@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.sowatch.replication.Replica;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
@@ -14,8 +15,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Chooses leadership transfers: off nodes that must not lead, toward equal counts, off overloaded
- * threads, then toward distinct followers. See journal/placement.md.
+ * Chooses leadership transfers: off overloaded threads, off nodes that must not lead, toward equal
+ * counts, then toward distinct followers. See journal/placement.md.
  */
 final class LeaderPlanner {
   private final ClusterView view;
@@ -29,13 +30,19 @@ final class LeaderPlanner {
 
   /** Returns the moves that are due. The new leaders of one move take over together. */
   static List<Map<Placement, Integer>> planMoves(ClusterView view) {
-    Map<Placement, Integer> transfers = planTransfers(view);
-    if (!transfers.isEmpty()) {
-      return transfers.entrySet().stream().map(each -> Map.ofEntries(each)).toList();
+    Map<Placement, Integer> loadMove = LoadPlanner.planTransfer(view);
+    List<Map<Placement, Integer>> moves = new ArrayList<>(List.of(loadMove));
+    planTransfers(view)
+        .forEach((group, targetId) -> {
+          if (!loadMove.containsKey(group)) {
+            moves.add(Map.of(group, targetId));
+          }
+        });
+    if (moves.size() == 1 && loadMove.isEmpty()) {
+      moves.add(SwapPlanner.planSwap(view));
     }
-    Map<Placement, Integer> move = LoadPlanner.planTransfer(view);
-    move = move.isEmpty() ? SwapPlanner.planSwap(view) : move;
-    return move.isEmpty() ? List.of() : List.of(move);
+    moves.removeIf(Map::isEmpty);
+    return moves;
   }
 
   /** Returns the new leader of each group whose leadership should move. */

@@ -4,43 +4,74 @@ import com.sowatch.core.runtime.ThreadLoad;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Turns a node's samples into its {@link NodeLoad}. It retains the cost of an overload, because a
  * slow node looks idle once its shards have left, and would otherwise get them back at once.
  */
 final class LoadHistory {
-  static final int WINDOW_SAMPLE_COUNT = 10;
+  /** Of the window. They need not be consecutive, since pacing comes and goes. */
+  static final int MIN_OVERLOADED_SAMPLE_COUNT = 5;
+
   static final Duration MIN_RETENTION = Duration.ofMinutes(10);
 
+  private static final int WINDOW_SAMPLE_COUNT = 10;
   private static final Duration MAX_RETENTION = Duration.ofHours(4);
   private static final double OVERLOAD_UTILIZATION = 0.8;
+  private static final double MEAN_COST_WEIGHT = 1.0 / 60;
+
+  /** Below this many exchanges a second, wake-ups make up most of the cost. */
+  private static final double MIN_BUSY_RATE = 2_000;
 
   private final Map<Integer, Deque<ThreadLoad>> windows = new HashMap<>();
   private long retentionMs = MIN_RETENTION.toMillis();
   private long overloadMs = Long.MIN_VALUE / 2;
   private double overloadCost;
   private double overloadRate;
+  private double meanCost;
+  private List<Set<Integer>> shardIds = List.of();
 
   /** Call once a second, with one sample for each serving thread. */
   NodeLoad addSamples(List<ThreadLoad> samples, long nowMs) {
+    List<Set<Integer>> newShardIds =
+        samples.stream().map(sample -> sample.exchangesPerSecondByShardId().keySet()).toList();
+    if (!newShardIds.equals(shardIds)) {
+      shardIds = newShardIds;
+      windows.clear(); // Threads share the node's processors and packet limit.
+    }
     List<ThreadLoad> means = new ArrayList<>();
     List<Integer> overloadedIndexes = new ArrayList<>();
     for (int index = 0; index < samples.size(); index++) {
       Deque<ThreadLoad> window = windows.computeIfAbsent(index, _ -> new ArrayDeque<>());
-      addSample(window, samples.get(index));
-      means.add(computeMean(window));
-      if (window.size() == WINDOW_SAMPLE_COUNT
-          && window.stream().allMatch(sample -> sample.utilization() >= OVERLOAD_UTILIZATION)) {
+      window.add(samples.get(index));
+      if (window.size() > WINDOW_SAMPLE_COUNT) {
+        window.remove();
+      }
+      List<ThreadLoad> overloaded =
+          window.stream().filter(sample -> sample.utilization() >= OVERLOAD_UTILIZATION).toList();
+      boolean isOverloaded = overloaded.size() >= MIN_OVERLOADED_SAMPLE_COUNT;
+      means.add(computeMean(isOverloaded ? overloaded : window));
+      if (isOverloaded) {
         overloadedIndexes.add(index);
       }
     }
-    updateOverload(new NodeLoad(means, overloadedIndexes, 0), nowMs);
-    return new NodeLoad(means, overloadedIndexes, overloadCost);
+    updateOverload(new NodeLoad(means, overloadedIndexes, 0, 0), nowMs);
+    updateMeanCost(samples);
+    return new NodeLoad(means, overloadedIndexes, overloadCost, meanCost);
+  }
+
+  private void updateMeanCost(List<ThreadLoad> samples) {
+    double rate = samples.stream().mapToDouble(NodeLoad::sumRates).sum();
+    if (rate >= MIN_BUSY_RATE) {
+      double cost = samples.stream().mapToDouble(ThreadLoad::utilization).sum() / rate;
+      meanCost = meanCost == 0 ? cost : meanCost + MEAN_COST_WEIGHT * (cost - meanCost);
+    }
   }
 
   private void updateOverload(NodeLoad load, long nowMs) {
@@ -63,19 +94,7 @@ final class LoadHistory {
     }
   }
 
-  /** Samples from before a change of the thread's shards say nothing about its load now. */
-  private static void addSample(Deque<ThreadLoad> window, ThreadLoad sample) {
-    window.removeIf(old ->
-        !old.exchangesPerSecondByShardId()
-            .keySet()
-            .equals(sample.exchangesPerSecondByShardId().keySet()));
-    window.add(sample);
-    if (window.size() > WINDOW_SAMPLE_COUNT) {
-      window.remove();
-    }
-  }
-
-  private static ThreadLoad computeMean(Deque<ThreadLoad> window) {
+  private static ThreadLoad computeMean(Collection<ThreadLoad> window) {
     Map<Integer, Double> rates = new HashMap<>();
     for (ThreadLoad sample : window) {
       sample

@@ -1,9 +1,11 @@
 package com.sowatch.tracker.control;
 
 import com.sowatch.core.runtime.ThreadLoad;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * Moves a leadership off an overloaded serving thread, and keeps other moves from overloading one.
@@ -13,14 +15,16 @@ final class LoadPlanner {
   static final double SAFE_UTILIZATION = 0.6;
 
   private static final double MIN_GAIN = 0.2;
+  private static final double COST_TOLERANCE = 0.1;
 
   /** Joins above this share of the exchanges are a crowd, whose cost would move with the shard. */
-  private static final double MAX_JOIN_SHARE = 0.02;
+  private static final double MAX_JOIN_SHARE = 0.08;
 
   private LoadPlanner() {}
 
   /** Returns one transfer, to the least busy node that is clearly better, or an empty map. */
   static Map<Placement, Integer> planTransfer(ClusterView view) {
+    List<Map.Entry<Placement, Integer>> transfers = new ArrayList<>();
     for (Map.Entry<Integer, NodeReport.LedShard> each : view.findLedShards().entrySet()) {
       int shardId = each.getKey();
       Placement group = view.layout().groups().get(shardId);
@@ -31,15 +35,14 @@ final class LoadPlanner {
         continue;
       }
       double maxUtilization = source.getThread(shardId).utilization() - MIN_GAIN;
-      Optional<Integer> targetId =
-          view.findEligibleLeaderIds(group).stream()
-              .filter(id -> predictUtilization(view.getLoad(id), shardId, rate) <= maxUtilization)
-              .min(Comparator.comparingDouble(id -> view.getLoad(id).sumRates()));
-      if (targetId.isPresent()) {
-        return Map.of(group, targetId.get());
-      }
+      view.findEligibleLeaderIds(group).stream()
+          .filter(id -> predictUtilization(view.getLoad(id), shardId, rate) <= maxUtilization)
+          .forEach(id -> transfers.add(Map.entry(group, id)));
     }
-    return Map.of();
+    return transfers.stream()
+        .min(Comparator.comparingDouble(transfer -> view.getLoad(transfer.getValue()).sumRates()))
+        .map(transfer -> Map.ofEntries(transfer))
+        .orElse(Map.of());
   }
 
   /** Returns whether a shard's thread would be safe, or about as loaded, on {@code targetId}. */
@@ -54,6 +57,17 @@ final class LoadPlanner {
     return targetId == leaderId
         || target.getThread(shardId).utilization() + source.getRate(shardId) * cost
             <= Math.max(SAFE_UTILIZATION, sourceThread.utilization() + MIN_GAIN / 2);
+  }
+
+  /** Returns each node's cost of an exchange over the median's, ignoring small differences. */
+  static Map<Integer, Double> computeSlowdowns(ClusterView view) {
+    Map<Integer, Double> costs = new HashMap<>();
+    view.reports().forEach((nodeId, report) -> costs.put(nodeId, report.load().meanCost()));
+    costs.values().removeIf(cost -> cost == 0);
+    List<Double> sortedCosts = costs.values().stream().sorted().toList();
+    costs.replaceAll(
+        (_, cost) -> Math.max(1, cost / sortedCosts.get((costs.size() - 1) / 2) - COST_TOLERANCE));
+    return costs;
   }
 
   /** The target's limit may be that of one thread or of the whole node, so the worse one counts. */

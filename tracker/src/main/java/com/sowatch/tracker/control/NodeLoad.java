@@ -8,12 +8,16 @@ import java.util.List;
  * A node's load over the last seconds. A cost is a thread's utilization for each exchange a second.
  *
  * @param threads the mean load of each serving thread
- * @param overloadedIndexes the threads that were overloaded throughout
+ * @param overloadedIndexes the threads that were overloaded for much of that time
  * @param overloadCost the cost in the node's last overload; 0 if that is no longer relevant
+ * @param meanCost over all threads and about the last minute in which the node was busy; or 0
  */
 public record NodeLoad(
-    List<ThreadLoad> threads, List<Integer> overloadedIndexes, double overloadCost) {
-  static final NodeLoad IDLE = new NodeLoad(List.of(ThreadLoad.IDLE), List.of(), 0);
+    List<ThreadLoad> threads,
+    List<Integer> overloadedIndexes,
+    double overloadCost,
+    double meanCost) {
+  static final NodeLoad IDLE = new NodeLoad(List.of(ThreadLoad.IDLE), List.of(), 0, 0);
 
   static double sumRates(ThreadLoad thread) {
     return thread.exchangesPerSecondByShardId().values().stream().mapToDouble(rate -> rate).sum();

@@ -40,13 +40,16 @@ public final class SuccessorPlanner {
 
   private final List<Shard> shards;
   private final Map<Integer, String> zones;
+  private final Map<Integer, Double> slowdowns;
   private final int[] successorIds;
   private final Map<Integer, Double> ledLoads = new HashMap<>();
   private final Map<Takeover, Double> addedLoads = new HashMap<>();
   private final double minGain;
   private double cost;
 
-  private SuccessorPlanner(List<Shard> shards, Map<Integer, String> zones) {
+  private SuccessorPlanner(
+      List<Shard> shards, Map<Integer, String> zones, Map<Integer, Double> slowdowns) {
+    this.slowdowns = slowdowns;
     this.shards = shards;
     this.zones = zones;
     successorIds = shards.stream().mapToInt(Shard::successorId).toArray();
@@ -59,9 +62,11 @@ public final class SuccessorPlanner {
    * Returns the successor of each shard, or {@link Replica#NO_LEADER} if it has no follower.
    *
    * @param zones by node id; a node without an entry shares a zone with no other
+   * @param slowdowns by node id, what a load counts for on that node; 1 without an entry
    */
-  public static List<Integer> planSuccessors(List<Shard> shards, Map<Integer, String> zones) {
-    var planner = new SuccessorPlanner(shards, zones);
+  public static List<Integer> planSuccessors(
+      List<Shard> shards, Map<Integer, String> zones, Map<Integer, Double> slowdowns) {
+    var planner = new SuccessorPlanner(shards, zones, slowdowns);
     IntStream.range(0, shards.size())
         .filter(shardId -> shards.get(shardId).leaderId != Replica.NO_LEADER)
         .boxed()
@@ -151,7 +156,9 @@ public final class SuccessorPlanner {
   }
 
   private double getLoad(Takeover takeover) {
-    return ledLoads.getOrDefault(takeover.survivorId, 0.0) + addedLoads.getOrDefault(takeover, 0.0);
+    return slowdowns.getOrDefault(takeover.survivorId, 1.0)
+        * (ledLoads.getOrDefault(takeover.survivorId, 0.0)
+            + addedLoads.getOrDefault(takeover, 0.0));
   }
 
   /** A zone's name has no space. */

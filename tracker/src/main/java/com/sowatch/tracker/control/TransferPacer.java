@@ -18,13 +18,16 @@ final class TransferPacer {
   /** Balancing waits this long after an election, or after a node has stopped or resumed. */
   static final int STABLE_PERIOD_MS = 20_000;
 
+  /** An overloaded thread waits only until the failover's own burst of work is over. */
+  static final int OVERLOAD_STABLE_PERIOD_MS = 8_000;
+
   private static final int MIN_LARGE_MEMBER_COUNT = 100;
 
   /** By group id, the term of the last leader that was seen or that a transfer will produce. */
   private final Map<String, Long> expectedTerms = new HashMap<>();
 
   private Set<Integer> reportingIds = Set.of();
-  private long nextBalancingMs = Long.MIN_VALUE;
+  private long lastChangeMs = Long.MIN_VALUE;
   private long nextTransferMs = Long.MIN_VALUE;
 
   static boolean isLarge(NodeReport.LedShard shard) {
@@ -43,7 +46,7 @@ final class TransferPacer {
       }
     }
     if (isChanged) {
-      nextBalancingMs = nowMs + STABLE_PERIOD_MS;
+      lastChangeMs = nowMs;
     }
   }
 
@@ -80,7 +83,11 @@ final class TransferPacer {
         return !isBalancing;
       }
       if (isLarge(shard)) {
-        if (nowMs < nextTransferMs || (isBalancing && nowMs < nextBalancingMs)) {
+        int stablePeriodMs =
+            view.getLoad(leaderId).isOverloaded(shard.load().shardId())
+                ? OVERLOAD_STABLE_PERIOD_MS
+                : STABLE_PERIOD_MS;
+        if (nowMs < nextTransferMs || (isBalancing && nowMs < lastChangeMs + stablePeriodMs)) {
           return false;
         }
         isLarge = true;

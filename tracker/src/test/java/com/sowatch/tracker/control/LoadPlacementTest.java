@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -35,9 +36,8 @@ class LoadPlacementTest extends ModelCluster {
     assertThat(maxUtilization).isLessThan(0.4);
     assertThat(runCluster(500)).isEmpty();
 
-    // The retries come after 10 and 20 minutes, and the third after 40; each moves two shards there
-    // and back.
-    assertThat(runCluster(2_400)).hasSize(2 * 4);
+    // One shard goes there and back after 10 minutes, and again after 20 more.
+    assertThat(runCluster(2_400)).hasSize(2 * 2);
   }
 
   @Test
@@ -76,10 +76,54 @@ class LoadPlacementTest extends ModelCluster {
   }
 
   @Test
+  void slowerNodeIsNoSuccessorAlthoughItIsNotOverloaded() {
+    startCluster(3, 6);
+    runUntilBalanced(Set.of());
+    assertThat(layout.successorIds()).contains(1);
+    slowdowns.put(1, 1.6);
+
+    assertThat(runCluster(180)).isEmpty();
+
+    assertThat(createView().planSuccessors()).doesNotContain(1);
+  }
+
+  @Test
+  void noiseInCostChangesNoSuccessor() {
+    startCluster(6, 12);
+    runUntilBalanced(Set.of());
+
+    for (int step = 0; step < 100; step++) {
+      runCluster(1);
+      assertThat(createView().planSuccessors()).isEqualTo(layout.successorIds());
+    }
+  }
+
+  @Test
+  void nodeThatIsPacedOnAndOffLosesOnlyTheShardThatItCannotCarry() {
+    startCluster(6, 12);
+    deadIds.add(0);
+    List<Integer> shardLeaderIds = createView().findShardLeaderIds();
+    int weakId =
+        shardLeaderIds.stream()
+            .filter(id -> Collections.frequency(shardLeaderIds, id) == 3)
+            .findFirst()
+            .orElseThrow();
+    List<Placement> movedGroups = new ArrayList<>();
+
+    for (int step = 0; step < 60; step++) {
+      boolean isPaced =
+          step % 3 > 0 && Collections.frequency(createView().findShardLeaderIds(), weakId) == 3;
+      slowdowns.put(weakId, isPaced ? 3.5 : 1.0);
+      movedGroups.addAll(runCluster(1));
+      assertThat(movedGroups).hasSize(step < 8 ? 0 : 1);
+    }
+  }
+
+  @Test
   void briefOverloadMovesNothing() {
     startCluster(3, 6);
     slowdowns.put(1, 3.0);
-    assertThat(runCluster(LoadHistory.WINDOW_SAMPLE_COUNT - 1)).isEmpty();
+    assertThat(runCluster(LoadHistory.MIN_OVERLOADED_SAMPLE_COUNT - 1)).isEmpty();
     slowdowns.clear();
 
     assertThat(runCluster(60)).isEmpty();
@@ -100,8 +144,8 @@ class LoadPlacementTest extends ModelCluster {
     slowdowns.put(1, 3.0);
     deadIds.add(0);
 
-    assertThat(runCluster(TransferPacer.STABLE_PERIOD_MS / 1_000)).isEmpty();
-    assertThat(runCluster(60)).isNotEmpty();
+    assertThat(runCluster(TransferPacer.OVERLOAD_STABLE_PERIOD_MS / 1_000)).isEmpty();
+    assertThat(runCluster(2)).hasSize(1);
   }
 
   private void startCluster(int nodeCount, int shardCount) {
