@@ -134,6 +134,9 @@ final class LeaseBook implements SourceSelector {
   private int discardCount;
   private boolean isSourceContended;
 
+  /** Contention without a peer's lease means that others wait for this viewer's pieces. */
+  private boolean isLeading;
+
   /** A source was discarded, and no list has replaced it yet. */
   private boolean isReplacementNeeded;
 
@@ -143,7 +146,7 @@ final class LeaseBook implements SourceSelector {
     boolean isCovered = false;
     for (LeasedSource lease : leases) {
       if (lease.canServe(titleId, piece, nowMs)
-          && !(urgency == Urgency.SPECULATIVE && lease.isServer())) {
+          && !(urgency == Urgency.SPECULATIVE && lease.isServer() && !isLeading)) {
         isCovered = true;
         if (!lease.isBusy && (best == null || lease.isServer() == (urgency == Urgency.CRITICAL))) {
           best = lease;
@@ -263,6 +266,7 @@ final class LeaseBook implements SourceSelector {
     }
     if (exchange.demand() != null) {
       isSourceContended = acknowledgement.isSourceContended();
+      isLeading = isSourceContended && namesOnlyServers(shardId, exchange.usage().leases());
     }
     for (RangeExtension extension : acknowledgement.extensions()) {
       LeasedSource lease = findLease(shardId, extension.leaseId());
@@ -272,6 +276,16 @@ final class LeaseBook implements SourceSelector {
         lease.setRange(exchange.demand().firstPiece(), extension.endPiece(), firstSentMs);
       }
     }
+  }
+
+  private boolean namesOnlyServers(int shardId, List<HeldLease> heldLeases) {
+    for (HeldLease held : heldLeases) {
+      LeasedSource lease = findLease(shardId, held.leaseId());
+      if (lease == null || !lease.isServer()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Gives up the shard's leases that cannot serve {@code piece}; all of them if it is negative. */

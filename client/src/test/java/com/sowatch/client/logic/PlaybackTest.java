@@ -49,6 +49,24 @@ class PlaybackTest extends ClusterFixture {
   }
 
   @Test
+  void viewersThatStartTogetherLeaveTheServers() {
+    cluster.addServer(300).uploadBytesPerMs = 4_000;
+    List<TestViewer> viewers = IntStream.range(0, 60).mapToObj(_ -> cluster.addViewer(2)).toList();
+    viewers.forEach(other -> other.play(TITLE, 0));
+    cluster.runFor(40_000);
+    viewers.forEach(other -> other.acceptedTransfers.clear());
+
+    cluster.runFor(80_000);
+
+    List<Transfer> transfers =
+        viewers.stream().flatMap(other -> other.acceptedTransfers.stream()).toList();
+    assertThat(transfers)
+        .filteredOn(transfer -> transfer.getSource().isServer())
+        .hasSizeLessThan(transfers.size() / 3);
+    assertThat(viewers).allMatch(other -> other.latePieceCount == 0);
+  }
+
+  @Test
   void followsPeerThatIsPlayingAhead() {
     TestViewer peer = cluster.addViewer(1);
     peer.play(TITLE, 0);

@@ -20,6 +20,17 @@ public final class Swarm {
   private static final int SHORTAGE_COUNT = 4;
   private static final int SHORTAGE_DURATION_MS = 10_000;
 
+  /** Shortages this close in time are of different viewers, since each reports once in 4 s. */
+  private static final int LOCKSTEP_WINDOW_MS = 2_500;
+
+  private static final int LOCKSTEP_PIECE_DISTANCE = 1;
+
+  /**
+   * A slot that runs ahead serves two viewers in turn, and those serve others. See
+   * journal/lockstep.md.
+   */
+  private static final int SHORTAGES_PER_LEADING_SLOT = 4;
+
   final int titleId;
 
   // A cache for ServerIndex.
@@ -45,6 +56,9 @@ public final class Swarm {
   private final int[] shortagePieces = new int[SHORTAGE_COUNT];
   private final long[] shortageExpiriesMs = new long[SHORTAGE_COUNT];
   private int nextShortageIndex;
+
+  /** The shortages in lockstep since the last viewer was sent ahead. */
+  private int lockstepCount;
 
   public Swarm(int titleId) {
     this.titleId = titleId;
@@ -85,9 +99,27 @@ public final class Swarm {
     return sampleKeys == null ? List.of() : Arrays.stream(sampleKeys, 0, keyCount).boxed().toList();
   }
 
+  /**
+   * Returns whether a viewer with {@code slotCount} slots, for which no peer has {@code piece},
+   * should fetch ahead from its server. Viewers in lockstep cannot serve each other until some do.
+   * Call before {@link #recordShortage}.
+   */
+  public boolean trySendAhead(int piece, int slotCount, long nowMs) {
+    for (int i = 0; i < SHORTAGE_COUNT; i++) {
+      if (shortageExpiriesMs[i] - SHORTAGE_DURATION_MS + LOCKSTEP_WINDOW_MS <= nowMs
+          || Math.abs(shortagePieces[i] - piece) > LOCKSTEP_PIECE_DISTANCE) {
+        return false;
+      }
+    }
+    if (++lockstepCount < SHORTAGES_PER_LEADING_SLOT * slotCount || slotCount == 0) {
+      return false;
+    }
+    lockstepCount = 0;
+    return true;
+  }
+
   /** Notes that no peer could serve {@code piece}. */
   public void recordShortage(int piece, long nowMs) {
-
     shortagePieces[nextShortageIndex] = piece;
     shortageExpiriesMs[nextShortageIndex] = nowMs + SHORTAGE_DURATION_MS;
     nextShortageIndex = (nextShortageIndex + 1) % SHORTAGE_COUNT;

@@ -111,6 +111,10 @@ public final class Assigner {
       selected.add(grantLease(source, viewer, nowMs));
     }
     if (!demand.isUrgent() && (selected.isEmpty() || selected.getLast().source.isServer)) {
+      if (!selected.isEmpty()
+          && swarm.trySendAhead(demand.firstPiece(), viewer.supply.budget, nowMs)) {
+        ClaimBroker.sendAhead(viewer, nowMs);
+      }
       swarm.recordShortage(demand.firstPiece(), nowMs);
     }
     return selected;

@@ -39,6 +39,8 @@ public final class ClaimBroker {
   /** The occupant moves, then confirms it, then the claimant asks: three heartbeats. */
   private static final int CLAIM_DURATION_MS = 14_000;
 
+  private static final int LEADING_DURATION_MS = 120_000;
+
   /** A claim on {@code lease}, by which {@code claimant} would improve its score by {@code bid}. */
   public record Claim(Member claimant, Lease lease, float bid, long expiryMs) {
     public boolean isActive(long nowMs) {
@@ -75,8 +77,16 @@ public final class ClaimBroker {
         : Math.min(peer.claims.claimPrice, TURN_TAKING_PRICE);
   }
 
-  /** Returns whether another viewer is waiting for a slot that {@code viewer} has. */
+  /** See {@link com.sowatch.core.index.Swarm#trySendAhead}. */
+  static void sendAhead(Member viewer, long nowMs) {
+    viewer.claims.leadingUntilMs = nowMs + LEADING_DURATION_MS;
+  }
+
+  /** Returns whether others are waiting for a slot that {@code viewer} has, or for its pieces. */
   public static boolean isSourceContended(Member viewer, long nowMs) {
+    if (nowMs < viewer.claims.leadingUntilMs) {
+      return true;
+    }
     for (Lease lease : viewer.account.leases) {
       if (isContended(lease, nowMs) || getBid(lease, nowMs) > 0) {
         return true;

@@ -17,4 +17,7 @@ public final class ClaimState {
   public long contendedAtMs = Member.NEVER;
 
   public ClaimBroker.@Nullable Claim ownClaim;
+
+  /** Until then, the viewer keeps a deep buffer so that others can follow it. */
+  long leadingUntilMs = Member.NEVER;
 }
