@@ -81,6 +81,14 @@ public final class OpenTitle implements AutoCloseable {
     return grant;
   }
 
+  /**
+   * Returns the measured rate of a downlink that is slower than one upload slot, else infinity.
+   * Choose renditions by it: the time of a read shows only whether its piece had been fetched.
+   */
+  public double getDownlinkLimitBitsPerSecond() {
+    return 8_000 * session.getDownlinkLimitBytesPerMs();
+  }
+
   /** Returns the verified manifest, which has the file index of an HLS or DASH title. */
   public Manifest getManifest() {
     return manifest;

@@ -67,6 +67,7 @@ final class ViewerSession
   private final FallbackTransport transport;
   private final TrackerTransport agentTransport;
   private final LogThrottle damageThrottle = new LogThrottle();
+  private volatile double downlinkLimitBytesPerMs = Double.POSITIVE_INFINITY;
 
   private final SilenceTimer silenceTimer = new SilenceTimer(new SplittableRandom());
 
@@ -420,7 +421,15 @@ final class ViewerSession
     return Objects.requireNonNull(agent);
   }
 
+  double getDownlinkLimitBytesPerMs() {
+    return downlinkLimitBytesPerMs;
+  }
+
   private long pollAgent(long nowMs) {
-    return agent == null ? Long.MAX_VALUE : agent.poll(nowMs);
+    if (agent == null) {
+      return Long.MAX_VALUE;
+    }
+    downlinkLimitBytesPerMs = agent.getDownlinkLimitBytesPerMs();
+    return agent.poll(nowMs);
   }
 }

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import javax.net.ssl.SSLException;
 
 /**
  * A server's TLS identity, as PEM files.
@@ -30,8 +31,11 @@ public record TlsFiles(Path certificateFile, Path keyFile) {
       return SslContextBuilder.forServer(certificates, key)
           .sslProvider(SslProvider.OPENSSL)
           .build();
-    } catch (IllegalArgumentException e) {
-      throw new IOException(certificateFile + " and " + keyFile + ": " + e.getMessage(), e);
+    } catch (IllegalArgumentException | SSLException e) {
+      throw new IOException(
+          "%s and %s: expected PEM with an RSA, ECDSA or Ed25519 key: %s"
+              .formatted(certificateFile, keyFile, e.getMessage()),
+          e);
     }
   }
 

@@ -26,6 +26,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,12 +51,20 @@ final class PlayerGateway implements AutoCloseable {
   }
 
   private final ChannelOpener title;
+  private final DoubleSupplier paceBitsPerSecond;
   private final String entityTag;
   private final Map<String, FileIndex.Entry> filesByUrlPath = new HashMap<>();
   private final String entryUrlPath;
   private final HttpService http;
 
-  PlayerGateway(String name, Manifest manifest, ChannelOpener title, int port, OriginPolicy origins)
+  /** {@code downlinkBitsPerSecond} is as {@link OpenTitle#getDownlinkLimitBitsPerSecond}. */
+  PlayerGateway(
+      String name,
+      Manifest manifest,
+      ChannelOpener title,
+      DoubleSupplier downlinkBitsPerSecond,
+      int port,
+      OriginPolicy origins)
       throws IOException {
     this.title = title;
     // The digest covers every file, and a tag is compared only within one URL.
@@ -62,6 +72,7 @@ final class PlayerGateway implements AutoCloseable {
     // Players infer the format from the extension, and remove dot segments.
     String prefix = name.matches("\\.\\.?") ? "title" : name;
     FileIndex index = manifest.findFileIndex();
+    paceBitsPerSecond = index == null ? () -> Double.POSITIVE_INFINITY : downlinkBitsPerSecond;
     if (index == null) {
       var file = new FileIndex.Entry(name, ByteBuffer.allocate(0), 0, manifest.getByteCount());
       filesByUrlPath.put(prefix, file);
@@ -98,7 +109,7 @@ final class PlayerGateway implements AutoCloseable {
     return AdminClient.encodeText(segment).replace("%2E", ".");
   }
 
-  private void sendFile(HttpCall call) throws IOException {
+  private void sendFile(HttpCall call) throws IOException, InterruptedException {
     FileIndex.Entry file = filesByUrlPath.get(call.getPathParameter("path"));
     if (file == null) {
       throw new HttpError(404, "the title that this viewer is watching has no such file");
@@ -124,12 +135,14 @@ final class PlayerGateway implements AutoCloseable {
 
   private void sendRange(
       HttpCall call, FileIndex.Entry file, ByteRange range, SeekableByteChannel channel)
-      throws IOException {
+      throws IOException, InterruptedException {
     long position = range.offset();
     long end = call.getMethod().equals("HEAD") ? position : position + range.length();
     ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, end - position));
     // The first read precedes the headers, so that its failure can still be an error status.
     readChunk(file, channel, position, end, buffer);
+    // The wait for the piece is no credit, because dash.js measures from the first byte.
+    long startNs = System.nanoTime();
     range.writeHeaders(call::setResponseHeader);
     call.setResponseHeader("ETag", entityTag);
     MediaTypes.writeHeaders(file.path(), call::setResponseHeader);
@@ -140,6 +153,7 @@ final class PlayerGateway implements AutoCloseable {
         // The viewer must not wait for a slow player to learn that this read is over.
         channel.close();
       }
+      delayResponse(startNs, position - Math.max(range.offset(), file.head().limit()));
       call.getResponseBody().write(buffer.array(), 0, buffer.position());
       if (buffer.position() < BUFFER_BYTES && position < end) {
         // The next read may wait for a piece. A whole buffer has been sent already.
@@ -152,6 +166,16 @@ final class PlayerGateway implements AutoCloseable {
         LOGGER.warn("A player is waiting: {}", e.getMessage());
       }
     }
+  }
+
+  /**
+   * Keeps a response's first {@code byteCount} bytes from pieces below the downlink's rate. A
+   * player that got a fetched segment at loopback speed would choose a rendition that the link
+   * cannot carry; see journal/adaptive-streaming.md.
+   */
+  private void delayResponse(long startNs, long byteCount) throws InterruptedException {
+    long durationNs = (long) (byteCount * 8e9 / paceBitsPerSecond.getAsDouble());
+    TimeUnit.NANOSECONDS.sleep(startNs + durationNs - System.nanoTime());
   }
 
   /** Reads bytes of the file from {@code position}. After a timeout the buffer is empty. */

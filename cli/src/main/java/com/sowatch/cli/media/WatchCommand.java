@@ -115,7 +115,12 @@ public final class WatchCommand implements Callable<Integer> {
           OpenTitle title = viewer.openTitle(titleName);
           var gateway =
               new PlayerGateway(
-                  title.getName(), title.getManifest(), title::openChannel, port, origins);
+                  title.getName(),
+                  title.getManifest(),
+                  title::openChannel,
+                  title::getDownlinkLimitBitsPerSecond,
+                  port,
+                  origins);
           URI uri = resources.push(gateway).getUri();
           output.printResult(Map.of("url", uri), uri.toString());
           resources.<AutoCloseable>push(() -> printStatistics(viewer.getStatistics()));

@@ -44,6 +44,7 @@ class PlayerGatewayTest {
   private final AtomicInteger openChannelCount = new AtomicInteger();
   private volatile ReadHook readHook = _ -> {};
   private volatile boolean isWithdrawn;
+  private volatile double downlinkBitsPerSecond = Double.POSITIVE_INFINITY;
   private PlayerGateway gateway;
 
   private interface ReadHook {
@@ -53,7 +54,9 @@ class PlayerGatewayTest {
   @BeforeEach
   void startGateway() throws IOException {
     var origins = new OriginPolicy(List.of("HTTPS://Player.example:443/"));
-    gateway = new PlayerGateway("a/b", MANIFEST, ByteChannel::new, 0, origins);
+    gateway =
+        new PlayerGateway(
+            "a/b", MANIFEST, ByteChannel::new, () -> downlinkBitsPerSecond, 0, origins);
   }
 
   @AfterEach
@@ -151,6 +154,17 @@ class PlayerGatewayTest {
 
     assertThat(sendRequest("GET", "v[1].m4s", "Range: bytes=7-")).startsWith("HTTP/1.1 502");
     assertThat(sendRequest("GET", "v[1].m4s")).endsWith("\n0123456789");
+  }
+
+  @Test
+  void segmentIsNoFasterThanASlowDownlinkAndPlaylistIsNotDelayed() throws IOException {
+    downlinkBitsPerSecond = 6 * 8 / 0.3;
+    long startNs = System.nanoTime();
+
+    assertThat(sendRequest("GET", "v[1].m4s")).endsWith("\n0123456789");
+    assertThat(System.nanoTime() - startNs).isGreaterThan(299_000_000);
+    downlinkBitsPerSecond = 0.001;
+    assertThat(sendRequest("GET", "a.mpd")).endsWith("<MPD/>");
   }
 
   @Test

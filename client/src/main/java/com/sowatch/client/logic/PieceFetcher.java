@@ -460,4 +460,8 @@ public final class PieceFetcher {
       directServers.recordFailure(source, failure, nowMs);
     }
   }
+
+  double getDownlinkLimitBytesPerMs() {
+    return downlink.isSlow() ? downlink.getExpectedBytesPerMs() : Double.POSITIVE_INFINITY;
+  }
 }

@@ -163,4 +163,9 @@ public final class ViewerAgent {
     long fetcherMs = fetcher.poll(nowMs);
     return Math.min(fetcherMs, requester.poll(nowMs));
   }
+
+  /** Returns the measured rate of a downlink that is slower than one slot, else infinity. */
+  public double getDownlinkLimitBytesPerMs() {
+    return fetcher.getDownlinkLimitBytesPerMs();
+  }
 }
