@@ -19,8 +19,8 @@ final class PacketLimitEstimator {
   private static final int PERIOD_MS = 500;
   private static final int PERIOD_COUNT = WINDOW_MS / PERIOD_MS;
 
-  /** Without loss, the estimate grows by this share in each period, to find a limit that rose. */
-  private static final double PROBE_GROWTH = 0.0005;
+  /** The estimate grows by this share in the time that clients take to report an overshoot. */
+  private static final double PROBE_GROWTH = RESERVE / 2;
 
   /** Keeps a few retries at an idle tracker from looking like a storm. */
   private static final int MIN_SAMPLE_COUNT = 50;
@@ -86,7 +86,7 @@ final class PacketLimitEstimator {
     periodStartMs = nowMs;
 
     double loss = Arrays.stream(retryShares).min().orElseThrow();
-    usualLoss = Math.min(loss, usualLoss + PROBE_GROWTH / 2);
+    usualLoss = Math.min(loss, usualLoss + PROBE_GROWTH / 100);
     if (areJoinsLost) {
       // A limit lets a short burst pass, so a short mean would overstate it.
       double meanRate = computeMean(rates, 0, PERIOD_COUNT / 2);
@@ -104,17 +104,16 @@ final class PacketLimitEstimator {
     double meanLoss = (earlierLoss + laterLoss) / 2;
     boolean isHeavy = loss - usualLoss > OVERLOAD_LOSS;
     measuredLoss = meanLoss - usualLoss > OVERLOAD_LOSS ? measuredLoss : 0;
-    if (isAtLimit(rate) && loss - usualLoss > RESERVE / 5) {
-      setLimit(Math.max(measuredLimit, rate));
+    if (rate > (1 + RESERVE) * measuredLimit) {
+      setLimit(Double.POSITIVE_INFINITY);
+    } else if (isAtLimit(rate) && loss - usualLoss > RESERVE / 5) {
+      probedLimit = measuredLimit;
     } else if (!isHeavy
         // The retries after an outage become fewer as each client gets through.
         || laterLoss < (1 - OVERLOAD_LOSS) * earlierLoss
         // Paced clients report a loss only when they return.
         || nowMs - measuredMs < paceMs + WINDOW_MS) {
-      // Those that are not paced report an overshoot sooner. A rate above the measured limit shows
-      // that it has risen.
-      double proof = Math.max(0, rate / measuredLimit - 1);
-      probedLimit *= 1 + (paceMs == 0 ? 4 : 1) * PROBE_GROWTH + proof / PERIOD_COUNT;
+      probedLimit *= 1 + PROBE_GROWTH * PERIOD_MS / (paceMs + WINDOW_MS);
     } else if (Math.abs(meanLoss - measuredLoss) < measuredLoss / 4) {
       // Less load has not changed the loss, so the load is not its cause.
       usualLoss = loss;

@@ -29,12 +29,12 @@ public final class ShardLeader {
   /** A transfer of the leadership that has not begun by then has failed. */
   private static final int MAX_DRAIN_MS = 500;
 
+  /** More retries than this mean that the replies do not arrive. */
+  private static final double MAX_RETRY_SHARE = 0.9;
+
   private record PendingBatch(Batch batch, long proposedMs) {}
 
   final int shardId;
-
-  /** Since the runtime last published its load. */
-  int exchangeCount;
 
   private final Shard shard;
   private final ShardLog log;
@@ -49,6 +49,12 @@ public final class ShardLeader {
   private boolean isEnded;
   private @Nullable Runnable drainListener;
   private long drainEndMs;
+  private long commitDelayMs;
+  private long healthyMs;
+
+  // Since the runtime last published its load.
+  private int exchangeCount;
+  private int retryCount;
 
   ShardLeader(int shardId, Shard shard, ShardLog log, ShardRuntime<?> runtime, long nowMs) {
     this.shardId = shardId;
@@ -57,6 +63,7 @@ public final class ShardLeader {
     this.runtime = runtime;
     node = runtime.node;
     committedMs = nowMs;
+    healthyMs = nowMs;
   }
 
   /** Returns whether the group has started and the routing table has the shard. */
@@ -82,6 +89,27 @@ public final class ShardLeader {
     PendingBatch oldest = pendingBatches.peek();
     return oldest != null
         && nowMs - Math.max(oldest.proposedMs(), committedMs) >= MAX_COMMIT_DELAY_MS;
+  }
+
+  void countExchange(Exchange exchange) {
+    exchangeCount++;
+    retryCount += exchange.isRetry() ? 1 : 0;
+  }
+
+  /**
+   * Returns the exchanges since the previous call. A leader whose replies have long been late or
+   * lost reports none, so that its shard is moved like that of a tracker that no client reaches.
+   */
+  int takeExchangeCount(long nowMs) {
+    int count = exchangeCount;
+    if (retryCount <= MAX_RETRY_SHARE * count
+        && commitDelayMs < MAX_COMMIT_DELAY_MS
+        && !isBacklogged(nowMs)) {
+      healthyMs = nowMs;
+    }
+    exchangeCount = 0;
+    retryCount = 0;
+    return nowMs - healthyMs < PacketLimitEstimator.WINDOW_MS ? count : 0;
   }
 
   void prefetchMembers(long[] peerIds, int count) {
@@ -180,10 +208,12 @@ public final class ShardLeader {
       endTerm();
       return;
     }
-    Batch batch = pendingBatches.remove().batch();
+    PendingBatch pending = pendingBatches.remove();
+    Batch batch = pending.batch();
     pendingBytes -= batch.records().length;
     long nowMs = runtime.scheduler.readMs();
     committedMs = nowMs;
+    commitDelayMs = nowMs - pending.proposedMs();
     if (batch.isDeliverable(nowMs)) {
       runtime.sendReplies(batch.replies());
       runtime.observer.onRepliesSent(batch.replies().size(), nowMs - batch.openedMs());

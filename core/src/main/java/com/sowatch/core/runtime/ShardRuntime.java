@@ -306,7 +306,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     if (leader == null || leader.isStalled(nowMs)) {
       return node.refuseAsNonLeader(exchange);
     }
-    leader.exchangeCount++;
+    leader.countExchange(exchange);
     overload.recordLoss(exchange);
     // Every join of a split title comes to its home shard first. A redirect costs as much as a
     // refusal and adds no member, so it is not shed.
@@ -368,8 +368,8 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   private void publishLoad(long nowMs) {
     Map<Integer, Double> rates = new HashMap<>();
     for (ShardLeader leader : leaders.values()) {
-      rates.put(leader.shardId, 1_000.0 * leader.exchangeCount / (nowMs - loadPublishedMs));
-      leader.exchangeCount = 0;
+      rates.put(
+          leader.shardId, 1_000.0 * leader.takeExchangeCount(nowMs) / (nowMs - loadPublishedMs));
     }
     meter.recordIdleTime(nowMs);
     int paceMs = overload.getAdmission().paceMs();

@@ -83,6 +83,15 @@ class PacketLimitEstimatorTest {
   }
 
   @Test
+  void rateAboveTheLimitDisprovesIt() {
+    runSeconds(10, 1_000, 0.4, 0);
+
+    runSeconds(5, 1_200, 0.4, 6_000);
+
+    assertThat(estimator.getLimit()).isInfinite();
+  }
+
+  @Test
   void longDeclineOfRetriesSetsNoLimit() {
     runSeconds(20, 1_000, 0, 0);
     for (double loss = 1; loss > 0; loss -= 0.08) {

@@ -51,6 +51,10 @@ public record Trackers(
       @Default("2s") Duration mapDelay,
       @Default("16") @Range(max = 1_000_000) double exchangeMicroseconds) {}
 
+  public boolean hasCapacityLimit() {
+    return packetLimit != null || cpuLimit != null;
+  }
+
   /** Returns the value of {@code limit} at {@code elapsedMs} after the end of the warm-up. */
   public double applyLimitRamp(double limit, long elapsedMs) {
     if (elapsedMs >= limitRamp.toMillis() || limit >= RAMP_START_LIMIT) {

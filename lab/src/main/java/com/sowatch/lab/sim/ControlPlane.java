@@ -30,6 +30,7 @@ final class ControlPlane {
   private final TimerWheel wheel;
   private final RandomGenerator random;
   private final SplitPlanner planner = new SplitPlanner();
+  private final LeaderPlacement placement;
   private RoutingTable routing;
 
   ControlPlane(
@@ -44,6 +45,7 @@ final class ControlPlane {
     this.routing = routing;
     this.wheel = wheel;
     settings = world.scenario().trackers();
+    placement = new LeaderPlacement(settings, nodes, shards);
     random = world.seeds().createRandom("control", 0);
     for (MapUpdate update : world.mapUpdates()) {
       wheel.schedule(update.timeMs(), this::distributeMap);
@@ -66,6 +68,7 @@ final class ControlPlane {
     if (!hasQuorum(nowMs)) {
       return;
     }
+    placement.runRound(nowMs);
     Map<Integer, TitleSplit> splits =
         settings.splitHotTitles() ? planner.planSplits(routing, loads, nowMs) : Map.of();
     long version = routing.directory().routingVersion() + (splits.equals(routing.splits()) ? 0 : 1);

@@ -4,15 +4,18 @@ import com.google.common.base.Throwables;
 import com.sowatch.lab.baseline.Policy;
 import com.sowatch.lab.check.Measurements;
 import com.sowatch.lab.check.Metric;
+import com.sowatch.lab.scenario.FaultPeriod;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.TimelineEvent;
 import com.sowatch.lab.workload.World;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The result of one seeded fault schedule.
  *
- * @param failures the first violations of each promise, or the exception that ended the run
+ * @param failures the first violations of each promise and any lasting overload, or the exception
+ *     that ended the run
  */
 public record FaultRun(
     long seed,
@@ -28,9 +31,15 @@ public record FaultRun(
   public static FaultRun runSchedule(Scenario base, long seed) {
     Scenario scenario = FaultSchedule.addFaults(base, seed);
     Measurements measurements;
+    List<String> overloads = List.of();
     try {
-      World world = World.createWorld(scenario, seed);
-      measurements = Simulation.run(world, Policy.SOWATCH, AUDIT_SHARE, 1, _ -> {}).measurements();
+      measurements = runScenario(scenario, seed);
+      if (scenario.trackers().hasCapacityLimit()) {
+        Scenario reference =
+            scenario.withTimeline(
+                scenario.timeline().stream().filter(event -> !FaultPeriod.isFault(event)).toList());
+        overloads = RecoveryCheck.findOverloads(measurements, () -> runScenario(reference, seed));
+      }
     } catch (RuntimeException e) {
       return new FaultRun(
           seed, scenario.timeline(), 0, 0, 0, List.of(Throwables.getStackTraceAsString(e)));
@@ -41,12 +50,21 @@ public record FaultRun(
         measurements.getTotal(Metric.PIECES),
         measurements.getTotal(Metric.CHECKED_LISTINGS),
         measurements.getTotal(Metric.AUDITS),
-        measurements.getViolationExamples().stream()
-            .map(violation ->
-                "%s at %d ms of the run: %s"
-                    .formatted(
-                        violation.promise().getKey(), violation.timeMs(), violation.description()))
+        Stream.concat(
+                measurements.getViolationExamples().stream()
+                    .map(violation ->
+                        "%s at %d ms of the run: %s"
+                            .formatted(
+                                violation.promise().getKey(),
+                                violation.timeMs(),
+                                violation.description())),
+                overloads.stream())
             .toList());
+  }
+
+  private static Measurements runScenario(Scenario scenario, long seed) {
+    World world = World.createWorld(scenario, seed);
+    return Simulation.run(world, Policy.SOWATCH, AUDIT_SHARE, 1, _ -> {}).measurements();
   }
 
   /** Returns the seed, the failures and the timeline, one to a line. */

@@ -28,12 +28,17 @@ public final class FaultSchedule {
   private static final int MAX_FAULT_MS = 60_000;
   private static final Duration SPREAD = Duration.ofSeconds(2);
 
+  /** Trackers with a limit get this long after the last fault to show that they have recovered. */
+  private static final Duration RECOVERY_TIME = Duration.ofSeconds(90);
+
   private final Scenario base;
   private final RandomGenerator random;
   private final List<TimelineEvent> events;
 
   /** Holdings are promised to survive the loss of one disk, so only this tracker loses any. */
   private final int unreliableTracker;
+
+  private long lastEndMs;
 
   private FaultSchedule(Scenario base, long seed) {
     this.base = base;
@@ -48,7 +53,10 @@ public final class FaultSchedule {
     schedule.drawFaults(2, MAX_FAULT_COUNT, schedule::addFault);
     schedule.drawFaults(1, MAX_CLIENT_FAULT_COUNT, schedule::addClientFault);
     schedule.events.sort(Comparator.comparing(TimelineEvent::at));
-    return base.withTimeline(List.copyOf(schedule.events));
+    Scenario scenario = base.withTimeline(List.copyOf(schedule.events));
+    return base.trackers().hasCapacityLimit()
+        ? scenario.withDuration(RECOVERY_TIME.plusSeconds(Math.ceilDiv(schedule.lastEndMs, 1_000)))
+        : scenario;
   }
 
   private void drawFaults(int minCount, int maxCount, BiConsumer<Duration, Duration> addFault) {
@@ -62,6 +70,7 @@ public final class FaultSchedule {
           Duration.ofMillis(
               (long) (100 * StrictMath.pow(MAX_FAULT_MS / 100.0, Math.sqrt(random.nextDouble()))));
       addFault.accept(at, duration);
+      lastEndMs = Math.max(lastEndMs, at.plus(duration).plus(SPREAD).toMillis());
     }
   }
 

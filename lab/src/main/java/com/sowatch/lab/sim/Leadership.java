@@ -91,6 +91,15 @@ final class Leadership implements ShardLog {
     return leader.callShard((shard, nowMs) -> shard.takeLoad(nowMs));
   }
 
+  /** Call between windows. */
+  int countMembers() {
+    return leader.callShard((shard, _) -> shard.getStatistics().memberCount());
+  }
+
+  double getExchangesPerSecond() {
+    return thread.runtime.getLoad().exchangesPerSecondByShardId().getOrDefault(shardId, 0.0);
+  }
+
   void endTerm() {
     hasQuorum = false;
     thread.execute(() -> thread.runtime.stopLeadership(shardId));

@@ -8,6 +8,7 @@ import com.sowatch.core.table.ShardTable;
 import com.sowatch.lab.scenario.Trackers;
 import com.sowatch.protocol.Endpoint;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,9 @@ final class ReplicaGroup {
     }
   }
 
+  /** The tracker that is to lead if the leader fails, or -1. */
+  int successorIndex = -1;
+
   private final int shardId;
   private final Trackers.Timing timing;
   private final RandomGenerator random;
@@ -65,15 +69,26 @@ final class ReplicaGroup {
     return term;
   }
 
-  /** Returns the replicas' endpoints, the committing leader's first. */
+  /** Returns the replicas' endpoints: the committing leader's, the successor's, then the others. */
   List<Endpoint> listEndpoints(long nowMs) {
     Leadership committing = findCommittingLeader(nowMs);
-    List<Endpoint> endpoints = new ArrayList<>();
-    for (Replica replica : replicas) {
-      boolean isLeader = committing != null && replica.node == committing.node;
-      endpoints.add(isLeader ? 0 : endpoints.size(), TrackerNode.getEndpoint(replica.node.index));
-    }
-    return endpoints;
+    return replicas.stream()
+        .map(replica -> replica.node)
+        .sorted(
+            Comparator.comparing(
+                    (TrackerNode node) -> committing == null || node != committing.node)
+                .thenComparing(node -> node.index != successorIndex))
+        .map(node -> TrackerNode.getEndpoint(node.index))
+        .toList();
+  }
+
+  /** Returns the indexes of the other trackers that could lead now. */
+  List<Integer> listEligibleFollowers(long nowMs) {
+    return replicas.stream()
+        .filter(replica ->
+            replica.leadership == null && canVote(replica, nowMs) && !replica.node.isIsolated)
+        .map(replica -> replica.node.index)
+        .toList();
   }
 
   /** Returns what {@code node} would tell a client; see {@link NodeContext.LeaderHints}. */
@@ -120,7 +135,11 @@ final class ReplicaGroup {
     Replica preferred = replicas.getFirst();
     if (committing != null) {
       electionMs = NEVER;
-      if (committing.node != preferred.node
+      Replica successor = committing.node.isIsolated ? findSuccessor(nowMs) : null;
+      if (successor != null && successor.node != committing.node && !successor.node.isIsolated) {
+        startTerm(successor, nowMs);
+      } else if (committing.node != preferred.node
+          && !preferred.node.isIsolated
           && nowMs - REBALANCE_DELAY_MS - 1_000L * (shardId % 16) > preferred.healthySinceMs) {
         startTerm(preferred, nowMs);
       }
@@ -135,13 +154,21 @@ final class ReplicaGroup {
     } else if (nowMs >= electionMs) {
       List<Replica> voters = new ArrayList<>(replicas);
       voters.removeIf(replica -> !canVote(replica, nowMs));
-      // The first voter is the successor that the route names, and it usually wins.
-      startTerm(voters.get(random.nextInt(10) > 0 ? 0 : random.nextInt(voters.size())), nowMs);
+      // The successor usually wins.
+      Replica successor = random.nextInt(10) > 0 ? findSuccessor(nowMs) : null;
+      startTerm(successor != null ? successor : voters.get(random.nextInt(voters.size())), nowMs);
     }
     if (leader != null) {
       leader.setQuorum(leader == findCommittingLeader(nowMs), nowMs);
     }
     replicas.forEach(replica -> updateLeaderContact(replica, nowMs));
+  }
+
+  private @Nullable Replica findSuccessor(long nowMs) {
+    return replicas.stream()
+        .filter(replica -> replica.node.index == successorIndex && canVote(replica, nowMs))
+        .findFirst()
+        .orElse(null);
   }
 
   private void updateLeaderContact(Replica replica, long nowMs) {

@@ -16,6 +16,7 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.TrackerDirectory;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
@@ -175,14 +176,29 @@ final class TrackerCluster implements TrackerService {
     return history.describeLoad();
   }
 
-  /** Leaders go round the trackers, and each round has its followers at other distances. */
+  /**
+   * Leaders go round the trackers, and each round has its followers at other distances, in other
+   * zones if possible.
+   */
   private List<Integer> placeReplicas(int shardId) {
     int trackerCount = scenario.trackers().count();
+    int zoneCount = scenario.trackers().zones();
     int round = shardId / trackerCount;
-    return IntStream.range(0, Math.min(REPLICA_COUNT, trackerCount))
-        .map(rank -> rank == 0 ? 0 : 1 + (rank - 1 + 2 * round) % (trackerCount - 1))
-        .mapToObj(distance -> (shardId + distance) % trackerCount)
-        .toList();
+    List<Integer> members = new ArrayList<>(List.of(shardId % trackerCount));
+    while (members.size() < Math.min(REPLICA_COUNT, trackerCount)) {
+      members.add(
+          IntStream.range(0, trackerCount - 1)
+              .mapToObj(
+                  rank -> (shardId + 1 + (rank + 2 * round) % (trackerCount - 1)) % trackerCount)
+              .filter(index -> !members.contains(index))
+              .min(
+                  Comparator.comparingLong(index ->
+                      members.stream()
+                          .filter(member -> member % zoneCount == index % zoneCount)
+                          .count()))
+              .orElseThrow());
+    }
+    return members;
   }
 
   private JoinShares collectJoinShares(long nowMs) {

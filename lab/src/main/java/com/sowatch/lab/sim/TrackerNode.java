@@ -13,6 +13,7 @@ import com.sowatch.lab.scenario.TrackerEvent.Traffic;
 import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Reply;
+import com.sowatch.tracker.control.IsolationDetector;
 import com.sowatch.tracker.shard.DataPlaneSettings;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,10 @@ final class TrackerNode {
   int diskGeneration;
 
   NodeContext context;
+  IsolationDetector isolationDetector = new IsolationDetector();
+
+  /** Whether the control plane has found that clients reach other trackers, but not this one. */
+  boolean isIsolated;
 
   private final World world;
   private final RandomGenerator random;
@@ -145,6 +150,7 @@ final class TrackerNode {
         isRunning = true;
         pauseEndMs = 0;
         generation++;
+        isolationDetector = new IsolationDetector();
         diskGeneration += isIntact ? 0 : 1;
         context = startProcess(getRouting(), isIntact ? context.topology : MapTopology.EMPTY);
         if (admissionLimit != null) {
