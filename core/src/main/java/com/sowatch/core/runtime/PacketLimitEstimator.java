@@ -3,6 +3,7 @@ package com.sowatch.core.runtime;
 import static com.sowatch.core.runtime.Pacer.RESERVE;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Estimates a limit on the datagrams that reach a tracker. The process cannot see those that are
@@ -14,7 +15,7 @@ final class PacketLimitEstimator {
   static final int WINDOW_MS = 8_000;
 
   /** Loss that rises this far above its usual level starts a measurement. */
-  static final double OVERLOAD_LOSS = 0.15;
+  static final double OVERLOAD_LOSS = 0.1;
 
   private static final int PERIOD_MS = 500;
   private static final int PERIOD_COUNT = WINDOW_MS / PERIOD_MS;
@@ -41,6 +42,7 @@ final class PacketLimitEstimator {
   private long measuredMs = Long.MIN_VALUE / 2;
   private double measuredLimit = Double.POSITIVE_INFINITY;
   private double probedLimit = Double.POSITIVE_INFINITY;
+  private boolean isFromJoins;
   private double lossShare;
   private boolean areJoinsLost;
 
@@ -85,12 +87,18 @@ final class PacketLimitEstimator {
     period = new TrafficSample();
     periodStartMs = nowMs;
 
-    double loss = Arrays.stream(retryShares).min().orElseThrow();
+    // Means of 2 s, because the lowest of single periods would mostly measure their noise.
+    double loss =
+        IntStream.range(0, PERIOD_COUNT / 4)
+            .mapToDouble(index -> computeMean(retryShares, 4 * index, 4 * index + 4))
+            .min()
+            .orElseThrow();
     usualLoss = Math.min(loss, usualLoss + PROBE_GROWTH / 100);
     if (areJoinsLost) {
       // A limit lets a short burst pass, so a short mean would overstate it.
       double meanRate = computeMean(rates, 0, PERIOD_COUNT / 2);
       setLimit(wereJoinsLost ? Math.max(measuredLimit, meanRate) : meanRate);
+      isFromJoins = true;
     } else {
       updateLimit(loss, admission.paceMs(), nowMs);
     }
@@ -104,9 +112,11 @@ final class PacketLimitEstimator {
     double meanLoss = (earlierLoss + laterLoss) / 2;
     boolean isHeavy = loss - usualLoss > OVERLOAD_LOSS;
     measuredLoss = meanLoss - usualLoss > OVERLOAD_LOSS ? measuredLoss : 0;
+    double samplingError = 1 / Math.sqrt(rate * WINDOW_MS / 1_000);
     if (rate > (1 + RESERVE) * measuredLimit) {
-      setLimit(Double.POSITIVE_INFINITY);
-    } else if (isAtLimit(rate) && loss - usualLoss > RESERVE / 5) {
+      // A storm's short measurement may be a little low, and without a limit it would flood in.
+      setLimit(isFromJoins ? rate : Double.POSITIVE_INFINITY);
+    } else if (isAtLimit(rate) && loss - usualLoss > Math.max(RESERVE / 5, samplingError)) {
       probedLimit = measuredLimit;
     } else if (!isHeavy
         // The retries after an outage become fewer as each client gets through.
@@ -132,6 +142,7 @@ final class PacketLimitEstimator {
   private void setLimit(double limit) {
     measuredLimit = limit;
     probedLimit = limit;
+    isFromJoins = false;
   }
 
   private static void insertValue(double[] values, double value) {

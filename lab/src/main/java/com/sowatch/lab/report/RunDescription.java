@@ -9,8 +9,8 @@ import java.util.List;
  * What was run. Every host of one run has an equal description.
  *
  * @param overrides the options that changed the scenario, apart from its scale
- * @param isOverload whether the scenario limits admission or has a join storm, which exempts
- *     refusals from the gate
+ * @param isOverload whether the scenario limits admission, exceeds a limit or has a join storm,
+ *     which exempts refusals from the gate
  */
 public record RunDescription(
     String scenario,
@@ -70,6 +70,7 @@ public record RunDescription(
         scenario.duration().toMillis() / 1e3,
         overrides,
         scenario.trackers().admissionLimit() != null
+            || scenario.trackers().isAboveCapacity()
             || scenario.timeline().stream().anyMatch(ArrivalEvent.JoinStorm.class::isInstance),
         scenario.timeline().stream()
             .filter(event -> scenario.getStartMs(event) < scenario.getEndMs())

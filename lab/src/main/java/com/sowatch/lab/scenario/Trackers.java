@@ -55,6 +55,11 @@ public record Trackers(
     return packetLimit != null || cpuLimit != null;
   }
 
+  /** Returns whether the steady load alone exceeds a limit. */
+  public boolean isAboveCapacity() {
+    return (packetLimit != null && packetLimit < 1) || (cpuLimit != null && cpuLimit < 1);
+  }
+
   /** Returns the value of {@code limit} at {@code elapsedMs} after the end of the warm-up. */
   public double applyLimitRamp(double limit, long elapsedMs) {
     if (elapsedMs >= limitRamp.toMillis() || limit >= RAMP_START_LIMIT) {

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.sowatch.lab.baseline.Policy;
 import com.sowatch.lab.check.Measurements;
 import com.sowatch.lab.check.Metric;
+import com.sowatch.lab.report.RunResult;
 import com.sowatch.lab.scenario.FaultPeriod;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.TimelineEvent;
@@ -33,12 +34,14 @@ public record FaultRun(
     Measurements measurements;
     List<String> overloads = List.of();
     try {
-      measurements = runScenario(scenario, seed);
+      measurements = runScenario(scenario, seed).measurements();
       if (scenario.trackers().hasCapacityLimit()) {
         Scenario reference =
             scenario.withTimeline(
                 scenario.timeline().stream().filter(event -> !FaultPeriod.isFault(event)).toList());
-        overloads = RecoveryCheck.findOverloads(measurements, () -> runScenario(reference, seed));
+        overloads =
+            RecoveryCheck.findOverloads(
+                scenario.trackers(), measurements, () -> runScenario(reference, seed));
       }
     } catch (RuntimeException e) {
       return new FaultRun(
@@ -62,9 +65,9 @@ public record FaultRun(
             .toList());
   }
 
-  private static Measurements runScenario(Scenario scenario, long seed) {
+  private static RunResult runScenario(Scenario scenario, long seed) {
     World world = World.createWorld(scenario, seed);
-    return Simulation.run(world, Policy.SOWATCH, AUDIT_SHARE, 1, _ -> {}).measurements();
+    return Simulation.run(world, Policy.SOWATCH, AUDIT_SHARE, 1, _ -> {});
   }
 
   /** Returns the seed, the failures and the timeline, one to a line. */

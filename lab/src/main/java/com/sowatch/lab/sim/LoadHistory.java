@@ -15,6 +15,9 @@ import java.util.stream.IntStream;
 final class LoadHistory {
   private static final int WINDOW_SECONDS = 10;
 
+  /** The key of the busiest tracker's load in the last 30 s, over that before the scoring. */
+  static final String FINAL_LOAD_KEY = "final_load_over_steady";
+
   private final Scenario scenario;
   private final List<TrackerNode> nodes;
   private final List<ReplicaGroup> shards;
@@ -27,6 +30,7 @@ final class LoadHistory {
 
   private final List<Map<String, Object>> splitChanges = new ArrayList<>();
   private Map<Integer, Integer> partitionCounts = Map.of();
+  private double steadyRate;
 
   LoadHistory(Scenario scenario, List<TrackerNode> nodes, List<ReplicaGroup> shards) {
     this.nodes = nodes;
@@ -51,6 +55,9 @@ final class LoadHistory {
     dropCounts.add(nodes.stream().mapToLong(node -> node.dropCount).sum());
     shardCounts.add(byShard);
     trackerCounts.add(byTracker);
+    if (nowMs <= scenario.getWarmUpMs()) {
+      steadyRate = getBusiestRate(trackerCounts, scenario.getSteadyLoadPeriodMs());
+    }
 
     Map<Integer, Integer> counts = new TreeMap<>();
     routing.splits().forEach((titleId, split) -> counts.put(titleId, split.partitions().size()));
@@ -70,8 +77,12 @@ final class LoadHistory {
 
   /** Returns the same for the busiest serving thread of any tracker. */
   double getBusiestThreadRate(long periodMs) {
-    return IntStream.range(0, threadCounts.getLast().length)
-        .mapToDouble(thread -> getRate(threadCounts, thread, periodMs))
+    return getBusiestRate(threadCounts, periodMs);
+  }
+
+  private static double getBusiestRate(List<long[]> counts, long periodMs) {
+    return IntStream.range(0, counts.getLast().length)
+        .mapToDouble(index -> getRate(counts, index, periodMs))
         .max()
         .orElseThrow();
   }
@@ -107,6 +118,9 @@ final class LoadHistory {
     if (maxImbalance > 0) {
       description.put(
           "busiest_shard_over_mean_worst_10s", DiagnosticsReport.roundValue(maxImbalance));
+    }
+    if (steadyRate > 0) {
+      description.put(FINAL_LOAD_KEY, getBusiestRate(trackerCounts, 30_000) / steadyRate);
     }
     description.put("exchanges_per_second_by_shard_each_10s", series);
     description.put("dropped_exchanges_per_second_each_10s", dropSeries);

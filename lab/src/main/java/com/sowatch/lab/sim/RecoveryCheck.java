@@ -2,9 +2,14 @@ package com.sowatch.lab.sim;
 
 import com.sowatch.lab.check.Measurements;
 import com.sowatch.lab.check.Metric;
+import com.sowatch.lab.report.RunResult;
+import com.sowatch.lab.scenario.Trackers;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Decides whether a run has ended in an overload that its faults left behind. */
 final class RecoveryCheck {
@@ -13,30 +18,44 @@ final class RecoveryCheck {
   /** A share of the needs for an answer, well above what the network of a fault schedule loses. */
   private static final double MAX_OVERLOAD_SHARE = 0.1;
 
+  /** No demand excuses more silence than this. */
+  private static final double MAX_UNANSWERED_SHARE = 0.3;
+
+  /** Closer to the limit, chance decides whether a tracker paces. */
+  private static final double MAX_LOAD = 0.85;
+
   private RecoveryCheck() {}
 
   /**
-   * Returns a description of each lasting overload.
+   * Returns a description of the lasting overload, if there is one.
    *
    * @param reference runs the same timeline without its faults. A crowd or a loss of servers can
-   *     raise the demand above the capacity for good, and trackers may then pace their clients
+   *     raise the demand to the capacity for good, which is no effect of a fault
    */
-  static List<String> findOverloads(Measurements run, Supplier<Measurements> reference) {
+  static List<String> findOverloads(
+      Trackers trackers, Measurements run, Supplier<RunResult> reference) {
     double unansweredShare = computeShare(run, Metric.UNANSWERED_NEEDS, FINAL_SECONDS);
-    if (unansweredShare > MAX_OVERLOAD_SHARE) {
-      return List.of(describeOverload(unansweredShare, "had no answer within 3 s"));
-    }
     double pacedShare = computeShare(run, Metric.PACED_REPLIES, FINAL_SECONDS);
-    if (pacedShare > MAX_OVERLOAD_SHARE
-        && computeShare(reference.get(), Metric.PACED_REPLIES, 3 * FINAL_SECONDS) == 0) {
-      return List.of(describeOverload(pacedShare, "were paced, and none without the faults"));
+    if (Math.max(unansweredShare, pacedShare) <= MAX_OVERLOAD_SHARE
+        || (unansweredShare <= MAX_UNANSWERED_SHARE
+            && isDemandTooHigh(trackers, reference.get()))) {
+      return List.of();
     }
-    return List.of();
+    return List.of(
+        "lasting overload: in the last %d s, %.0f%% of the needs were paced and %.0f%% unanswered"
+            .formatted(FINAL_SECONDS, 100 * pacedShare, 100 * unansweredShare));
   }
 
-  private static String describeOverload(double share, String outcome) {
-    return "lasting overload: %.0f%% of the needs of the last %d s %s"
-        .formatted(100 * share, FINAL_SECONDS, outcome);
+  private static boolean isDemandTooHigh(Trackers trackers, RunResult reference) {
+    var diagnostics = (Map<?, ?>) Objects.requireNonNull(reference.extras().get("diagnostics"));
+    double limit =
+        Stream.of(trackers.packetLimit(), trackers.cpuLimit())
+            .filter(Objects::nonNull)
+            .min(Double::compare)
+            .orElseThrow();
+    return (diagnostics.get(LoadHistory.FINAL_LOAD_KEY) instanceof Double load
+            && load > MAX_LOAD * limit)
+        || computeShare(reference.measurements(), Metric.PACED_REPLIES, FINAL_SECONDS) > 0;
   }
 
   private static double computeShare(Measurements run, Metric metric, int secondCount) {

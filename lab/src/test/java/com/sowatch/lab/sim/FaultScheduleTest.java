@@ -33,4 +33,21 @@ class FaultScheduleTest {
     }
     assertThat(runs.stream().mapToLong(FaultRun::auditCount).sum()).isGreaterThan(1_000);
   }
+
+  /** Seeds 7 and 11 once ended paced, to a limit that was measured during random loss. */
+  @Test
+  void loadedTrackersRecoverFromRandomFaults() throws IOException {
+    Scenario base = ScenarioLoader.loadScenario(Path.of("../scenarios/fault-loaded.yaml"));
+
+    List<FaultRun> runs =
+        LongStream.of(1, 2, 3, 4, 7, 11)
+            .parallel()
+            .mapToObj(seed -> FaultRun.runSchedule(base, seed))
+            .toList();
+
+    for (FaultRun run : runs) {
+      assertThat(run.failures()).withFailMessage(run::formatDetails).isEmpty();
+      assertThat(run.pieceCount()).isGreaterThan(10_000);
+    }
+  }
 }

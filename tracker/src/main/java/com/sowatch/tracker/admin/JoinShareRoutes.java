@@ -25,7 +25,7 @@ public final class JoinShareRoutes {
     // However many account services ask, the other trackers get a few requests a second.
     var cache =
         new JoinShareCache(() -> collectShares(control), Runnable::run, MonotonicClock::readMs);
-    Routes.addJsonRoute(http, "GET", "/v1/join-shares", Access.SERVER, _ -> cache.getShares());
+    Routes.addJsonRoute(http, "GET", "/v1/join-shares", Access.ACCOUNT, _ -> cache.getShares());
   }
 
   private static JoinShares collectShares(ControlPlane control) throws InterruptedException {
