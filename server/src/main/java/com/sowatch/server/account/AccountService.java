@@ -2,6 +2,7 @@ package com.sowatch.server.account;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.JoinShareCache;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TrackerDiscovery;
@@ -32,6 +33,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +60,7 @@ public final class AccountService implements AutoCloseable {
   private final ViewerAuthenticator authenticator;
   private final CatalogueFollower catalogue;
   private final LocationCache locations;
+  private final JoinShareCache joinShares;
   private final TrustedProxies proxies;
   private final HttpService http;
   private final SecureRandom random = new SecureRandom();
@@ -73,6 +76,9 @@ public final class AccountService implements AutoCloseable {
     authenticator = new ViewerAuthenticator(keys::readValue, admin);
     catalogue = resources.push(new CatalogueFollower(admin, null));
     catalogue.startPolling(Duration.ZERO);
+    joinShares =
+        new JoinShareCache(
+            admin::getJoinShares, Thread::startVirtualThread, MonotonicClock::readMs);
     locations = resources.push(new LocationCache(admin, MonotonicClock::readMs));
     http =
         resources.push(
@@ -188,7 +194,12 @@ public final class AccountService implements AutoCloseable {
                 .map(url -> URI.create(ExchangeJson.resolveBaseUrl(url, pass)))
                 .toList(),
             location.servers(),
-            pass.toText());
+            pass.toText(),
+            joinShares
+                .getShares()
+                .drawJoinDelayMs(
+                    location.directory().findShard(entry.title().id(), 0),
+                    ThreadLocalRandom.current()));
     sendSecret(call, descriptor.selectFamily(parseFamily(call, address)).toJson());
   }
 
