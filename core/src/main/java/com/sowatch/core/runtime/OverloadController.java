@@ -2,6 +2,7 @@ package com.sowatch.core.runtime;
 
 import com.sowatch.core.Sender;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Hashing;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
@@ -17,6 +18,10 @@ public final class OverloadController {
   private final LoadMeter meter;
   private final NodeAdmission node;
   private final Pacer pacer;
+
+  /** By hash, the peers whose retries have counted, each mixed with its second. */
+  private final long[] retrierKeys = new long[1 << 12];
+
   private TrafficSample sample = new TrafficSample();
   private volatile Admission admission = Admission.OPEN;
 
@@ -50,8 +55,8 @@ public final class OverloadController {
   }
 
   /** Call for an exchange of a shard that this thread leads. Other retries were lost elsewhere. */
-  void recordLoss(Exchange exchange) {
-    if (exchange.isRetry()) {
+  void recordLoss(long peerId, Exchange exchange, long nowMs) {
+    if (exchange.isRetry() && tryAddRetrier(peerId, nowMs)) {
       sample.retryCount++;
       sample.retriedJoinCount += exchange.purpose() == Purpose.JOIN ? 1 : 0;
     }
@@ -99,5 +104,14 @@ public final class OverloadController {
             own.joinAllowance() == 0 ? 0 : shared.joinAllowance(),
             Math.min(own.joinShare(), shared.joinShare()));
     sample = new TrafficSample();
+  }
+
+  /** A peer counts about once a second, so that one lossy or lying client cannot set a limit. */
+  private boolean tryAddRetrier(long peerId, long nowMs) {
+    long hash = Hashing.mixBits(peerId);
+    int index = (int) hash & (retrierKeys.length - 1);
+    long previousKey = retrierKeys[index];
+    retrierKeys[index] = hash + nowMs / 1_000;
+    return retrierKeys[index] != previousKey;
   }
 }

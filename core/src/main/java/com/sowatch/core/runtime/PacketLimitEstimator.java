@@ -3,7 +3,6 @@ package com.sowatch.core.runtime;
 import static com.sowatch.core.runtime.Pacer.RESERVE;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * Estimates a limit on the datagrams that reach a tracker. The process cannot see those that are
@@ -15,7 +14,7 @@ final class PacketLimitEstimator {
   static final int WINDOW_MS = 8_000;
 
   /** Loss that rises this far above its usual level starts a measurement. */
-  static final double OVERLOAD_LOSS = 0.1;
+  static final double OVERLOAD_LOSS = 0.15;
 
   private static final int PERIOD_MS = 500;
   private static final int PERIOD_COUNT = WINDOW_MS / PERIOD_MS;
@@ -23,8 +22,8 @@ final class PacketLimitEstimator {
   /** The estimate grows by this share in the time that clients take to report an overshoot. */
   private static final double PROBE_GROWTH = RESERVE / 2;
 
-  /** Keeps a few retries at an idle tracker from looking like a storm. */
-  private static final int MIN_SAMPLE_COUNT = 50;
+  /** A period with fewer exchanges is silent. */
+  private static final int MIN_SAMPLE_COUNT = 30;
 
   // By period, the newest first.
   private final double[] rates = new double[PERIOD_COUNT];
@@ -32,6 +31,7 @@ final class PacketLimitEstimator {
 
   private TrafficSample period = new TrafficSample();
   private long periodStartMs;
+  private long silentMs = Long.MIN_VALUE / 2;
 
   /** The loss that has other causes than this tracker's load. */
   private double usualLoss;
@@ -73,26 +73,27 @@ final class PacketLimitEstimator {
     if (nowMs - periodStartMs < PERIOD_MS) {
       return;
     }
-    insertValue(rates, 1_000.0 * period.exchangeCount / (nowMs - periodStartMs));
-    insertValue(retryShares, (double) period.retryCount / Math.max(1, period.exchangeCount));
+    int count = period.exchangeCount;
+    if (count < MIN_SAMPLE_COUNT || nowMs - periodStartMs > 4 * PERIOD_MS) {
+      silentMs = nowMs;
+    }
+    insertValue(rates, 1_000.0 * count / (nowMs - periodStartMs));
+    // The retries that follow a silence report an outage, and can take two windows to arrive.
+    boolean isAfterSilence = nowMs - silentMs < WINDOW_MS;
+    insertValue(retryShares, isAfterSilence ? 0 : (double) period.retryCount / count);
     // A join has no history, so its retry reports loss that is happening now. In a storm, any
     // rise of the loss does.
     boolean wereJoinsLost = areJoinsLost;
-    int count = Math.max(period.exchangeCount, MIN_SAMPLE_COUNT);
     areJoinsLost =
-        period.retriedJoinCount > OVERLOAD_LOSS * count
-            || (admission.joinShare() < 1
-                && admission.paceMs() == 0
-                && period.retryCount > (usualLoss + RESERVE) * count);
+        !isAfterSilence
+            && (period.retriedJoinCount > OVERLOAD_LOSS * count
+                || (admission.joinShare() < 1
+                    && admission.paceMs() == 0
+                    && period.retryCount > (usualLoss + RESERVE + 1 / Math.sqrt(count)) * count));
     period = new TrafficSample();
     periodStartMs = nowMs;
 
-    // Means of 2 s, because the lowest of single periods would mostly measure their noise.
-    double loss =
-        IntStream.range(0, PERIOD_COUNT / 4)
-            .mapToDouble(index -> computeMean(retryShares, 4 * index, 4 * index + 4))
-            .min()
-            .orElseThrow();
+    double loss = Arrays.stream(retryShares).min().orElseThrow();
     usualLoss = Math.min(loss, usualLoss + PROBE_GROWTH / 100);
     if (areJoinsLost) {
       // A limit lets a short burst pass, so a short mean would overstate it.

@@ -307,7 +307,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
       return node.refuseAsNonLeader(exchange);
     }
     leader.countExchange(exchange);
-    overload.recordLoss(exchange);
+    overload.recordLoss(sender.getPeerId(), exchange, nowMs);
     // Every join of a split title comes to its home shard first. A redirect costs as much as a
     // refusal and adds no member, so it is not shed.
     Reply redirect = leader.redirectJoin(sender, exchange);

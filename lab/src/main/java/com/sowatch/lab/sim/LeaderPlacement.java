@@ -56,7 +56,7 @@ final class LeaderPlacement {
           contacts.get(node.index) == ClientContact.ISOLATED
               && contacts.contains(ClientContact.ACTIVE);
     }
-    List<Integer> successorIndexes = SuccessorPlanner.planSuccessors(plans, zones);
+    List<Integer> successorIndexes = SuccessorPlanner.planSuccessors(plans, zones, Map.of());
     for (int shardId = 0; shardId < shards.size(); shardId++) {
       shards.get(shardId).successorIndex = successorIndexes.get(shardId);
     }

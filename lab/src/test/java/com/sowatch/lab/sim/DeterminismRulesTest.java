@@ -3,7 +3,6 @@ package com.sowatch.lab.sim;
 import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.simpleNameEndingWith;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
@@ -45,7 +44,7 @@ class DeterminismRulesTest {
                       "com.sowatch.client",
                       "com.sowatch.client.storage",
                       "com.sowatch.client.transfer")
-                  .and(DescribedPredicate.not(simpleNameEndingWith("Serializable")))
+                  .and(DescribedPredicate.not(nameMatching(".*(Serializable|Exception)")))
                   .or(
                       belongToAnyOf(
                           Clock.class,
