@@ -7,6 +7,7 @@ import com.sowatch.replication.transport.Lane;
 import com.sowatch.replication.transport.Transport;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -76,6 +77,18 @@ final class MemberClient {
       }
     });
     return survey;
+  }
+
+  /**
+   * Opens the connections that a leader needs, whose TLS handshakes would delay its first commit.
+   */
+  void openConnections(Set<Integer> nodeIds) {
+    byte[] request = groupId.getBytes(UTF_8);
+    for (int nodeId : nodeIds) {
+      for (Lane lane : List.of(Lane.CONTROL, Lane.LOG)) {
+        var _ = transport.sendRequest(nodeId, lane, QUERY_STATE, request, QUERY_TIMEOUT);
+      }
+    }
   }
 
   /** Ignores a failure, which only makes the start of the term slower. */

@@ -37,6 +37,7 @@ public final class RaftReplica implements Replica {
   private final ReplicaStorage storage;
   private final Set<Integer> initialMemberIds;
   private final StateMachine stateMachine;
+  private final MemberClient members;
   private final JraftNode node;
   private final RecoveryGate gate = new RecoveryGate();
   private final FailureDetector detector;
@@ -60,7 +61,7 @@ public final class RaftReplica implements Replica {
       Set<Integer> initialMemberIds,
       StateMachine stateMachine) {
     int selfId = host.settings().nodeId();
-    var members = new MemberClient(groupId, host.transport());
+    members = new MemberClient(groupId, host.transport());
     this.groupId = groupId;
     this.host = host;
     this.storage = storage;
@@ -199,8 +200,12 @@ public final class RaftReplica implements Replica {
 
   /** Blocks while the state machine prepares. */
   synchronized void updateStandby(boolean isTransferTarget) {
+    boolean isStandby = isTransferTarget || preVotes.isSuccessor();
     try {
-      stateMachine.setStandby(isTransferTarget || preVotes.isSuccessor());
+      if (isStandby) {
+        members.openConnections(Peers.toNodeIds(node.getConfiguration().listPeers()));
+      }
+      stateMachine.setStandby(isStandby);
     } catch (RuntimeException e) {
       quarantine.enter("the state machine failed", e);
     }

@@ -37,7 +37,7 @@ final class ServingPort {
   }
 
   private final EventLoop loop;
-  private final UdpSocket mainSocket;
+  final UdpSocket mainSocket;
 
   /** Used only by the caller of {@link #bindAddresses}. */
   private final Map<InetAddress, UdpSocket> socketsByAddress = new HashMap<>();

@@ -122,6 +122,13 @@ final class ServingThread
     return node.keyRing;
   }
 
+  /** Blocks the caller, and shares no state with the loop. */
+  void warmUpJit() {
+    long startMs = readMs();
+    int listCount = new JitWarmUp(port.mainSocket).runExchanges();
+    LOGGER.info("Warmed up with {} synthetic lists in {} ms", listCount, readMs() - startMs);
+  }
+
   void stopLeadership(int shardId) {
     execute(() -> runtime.stopLeadership(shardId));
   }

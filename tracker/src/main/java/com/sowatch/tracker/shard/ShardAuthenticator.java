@@ -5,18 +5,20 @@ import com.sowatch.core.Sender;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.auth.CookieGenerator;
+import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.TicketSigner;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The cookies, ticket MACs and sealed replies of one leadership. */
 final class ShardAuthenticator implements Authenticator {
   private final CookieGenerator cookies;
   private final TicketSigner signer = new TicketSigner();
-  private final ServingThread thread;
+  private final BiFunction<ClientSender, Reply, byte @Nullable []> sealer;
 
-  ShardAuthenticator(ServingThread thread) {
-    this.thread = thread;
-    cookies = new CookieGenerator(thread.getKeyRing());
+  ShardAuthenticator(KeyRing keyRing, BiFunction<ClientSender, Reply, byte @Nullable []> sealer) {
+    this.sealer = sealer;
+    cookies = new CookieGenerator(keyRing);
   }
 
   @Override
@@ -31,6 +33,6 @@ final class ShardAuthenticator implements Authenticator {
 
   @Override
   public byte @Nullable [] sealReply(Sender recipient, Reply reply) {
-    return thread.sealReply((ClientSender) recipient, reply);
+    return sealer.apply((ClientSender) recipient, reply);
   }
 }

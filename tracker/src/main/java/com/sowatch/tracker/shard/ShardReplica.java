@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +30,11 @@ import org.slf4j.LoggerFactory;
  */
 final class ShardReplica implements StateMachine {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
+
+  /** The interpreter keeps up with a smaller shard. */
+  private static final int MIN_WARM_UP_RECORD_COUNT = 10_000;
+
+  private static final AtomicBoolean IS_JIT_WARM = new AtomicBoolean();
 
   final int shardId;
   final ClockReadings readings = new ClockReadings();
@@ -78,6 +84,11 @@ final class ShardReplica implements StateMachine {
   @Override
   public synchronized void applyEntry(ByteBuffer entry) {
     table.apply(entry);
+    if (!IS_JIT_WARM.get()
+        && table.getRecordCount() >= MIN_WARM_UP_RECORD_COUNT
+        && !IS_JIT_WARM.getAndSet(true)) {
+      Thread.ofPlatform().name("jit-warm-up").daemon().start(thread::warmUpJit);
+    }
   }
 
   @Override
@@ -97,6 +108,7 @@ final class ShardReplica implements StateMachine {
     long startMs = MonotonicClock.readMs();
     ledTerm = term;
     isLeading = true;
+    IS_JIT_WARM.set(true);
     ShardLeader leader =
         thread.runtime.createLeader(
             shardId,
@@ -104,7 +116,7 @@ final class ShardReplica implements StateMachine {
             table,
             readings.getReadings(),
             new TermLog(term),
-            new ShardAuthenticator(thread),
+            new ShardAuthenticator(thread.getKeyRing(), thread::sealReply),
             observer,
             new SplittableRandom());
     LOGGER.info(
