@@ -27,8 +27,11 @@ import org.jspecify.annotations.Nullable;
 public final class PrefixImporter {
   /** One origin AS, or several in CAIDA's or a router's notation. */
   private static final Pattern ORIGINS =
-      Pattern.compile("(?i)\\{?(?:AS)?(\\d{1,10})(?:[_,](?:AS)?\\d{1,10})*+}?");
+      Pattern.compile("(?i)\\{?(?:AS)?(\\d{1,10})(?:[_,](?:AS)?\\d{1,10})*+(?:\\.0)?}?");
 
+  private static final Pattern NUMERIC =
+      Pattern.compile("(?i)\\{?(AS)?\\d(AS|E[+-]?\\d|[\\d_,.' ])*+}?");
+  private static final Pattern GROUPED_DIGITS = Pattern.compile("\\d{1,3}(,\\d{3})++");
   private static final String UNROUTED_ORIGIN = "AS0";
 
   private final PrefixColumns columns;
@@ -38,6 +41,10 @@ public final class PrefixImporter {
   private final Map<Prefix, PrefixGroup> groupsByIpv4Prefix = new HashMap<>();
   private final Map<Prefix, PrefixGroup> groupsByIpv6Prefix = new HashMap<>();
   private final Map<String, String> spellingsByScope = new HashMap<>();
+
+  /** Whether the ISP column has AS numbers. The first row decides. */
+  private @Nullable Boolean hasOrigins;
+
   private int unroutedRowCount;
   private int otherOriginCount;
 
@@ -78,10 +85,12 @@ public final class PrefixImporter {
   private void readRow(List<String> values) {
     List<Prefix> prefixes = parsePrefixes(values);
     List<String> cells = new ArrayList<>(values.subList(addressColumnCount, values.size()));
-    Matcher origins = ORIGINS.matcher(cells.getFirst());
-    boolean isOrigin = columns.isp() != null && origins.matches();
-    if (isOrigin) {
-      cells.set(0, "AS" + Long.parseLong(origins.group(1)));
+    if (hasOrigins == null) {
+      hasOrigins =
+          columns.isp() != null && NUMERIC.matcher(normalizeDigits(cells.getFirst())).matches();
+    }
+    if (hasOrigins) {
+      cells.set(0, parseOrigin(cells.getFirst()));
       if (cells.getFirst().equals(UNROUTED_ORIGIN)) {
         unroutedRowCount++;
         return;
@@ -96,7 +105,7 @@ public final class PrefixImporter {
           (isIpv6 ? groupsByIpv6Prefix : groupsByIpv4Prefix).putIfAbsent(prefix, group);
       if (other == null) {
         (isIpv6 ? group.ipv6Prefixes : group.ipv4Prefixes).add(prefix);
-      } else if (isOrigin && !(other.name + ":").startsWith(cells.getFirst() + ":")) {
+      } else if (hasOrigins && !(other.name + ":").startsWith(cells.getFirst() + ":")) {
         otherOriginCount++;
       } else if (!other.name.equals(group.name)) {
         throw AltoException.forFieldValue(
@@ -104,6 +113,22 @@ public final class PrefixImporter {
       }
     }
     NetworkMap.checkSize(0, groupsByIpv4Prefix.size() + groupsByIpv6Prefix.size());
+  }
+
+  private String parseOrigin(String text) {
+    String digits = normalizeDigits(text);
+    Matcher origins = ORIGINS.matcher(digits);
+    // Only CAIDA's table, which has a length column, writes a set of origins like that.
+    if (!origins.matches()
+        || (columns.length() == null && GROUPED_DIGITS.matcher(digits).matches())) {
+      throw AltoException.forFieldValue(
+          "isp", text, "is not an AS number in plain digits, such as 64500 or AS64500");
+    }
+    return "AS" + Long.parseLong(origins.group(1));
+  }
+
+  private static String normalizeDigits(String text) {
+    return Normalizer.normalize(text, Normalizer.Form.NFKC);
   }
 
   private List<Prefix> parsePrefixes(List<String> values) {

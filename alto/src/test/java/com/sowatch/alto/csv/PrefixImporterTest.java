@@ -46,7 +46,7 @@ class PrefixImporterTest {
           1       |   | 2 | 3   | 10.0.0.0\t10.0.0.9\t0\tNot routed~192.0.2.0\t192.0.2.191\t64500\tA, Inc.~2001:db8::\t2001:db8:ffff:ffff:ffff:ffff:ffff:ffff\t64501\tB
           1       |   |   | 2   | ; IP-ASN32-DAT file~192.0.2.0/25 64500~192.0.2.0/25 64509~192.0.2.128/26 64500~2001:db8::/32    64501
           Network |   |   | ASN | name,asn,network~"A, Inc.",AS64500,192.0.2.0/25~A,as64500,192.0.2.128/26~B,64501,2001:db8::/32
-          3       |   |   | 2   | name,asn,network~A,64500,192.0.2.0/25~A,64500,192.0.2.128/26~B,64501,2001:db8::/32
+          3       |   |   | 2   | name,asn,network~A,64500,192.0.2.0/25~A,64500.0,192.0.2.128/26~B,64501,2001:db8::/32
           """)
   void publishedTableFormatsGiveTheSameMap(
       String prefix, String length, String end, String isp, String rows) throws IOException {
@@ -61,12 +61,14 @@ class PrefixImporterTest {
       delimiter = '|',
       textBlock =
           """
-          3   | 192.0.2.9,192.0.2.1,64500   | line 1: end: '192.0.2.1' does not follow 192.0.2.9
-          3   | 192.0.2.0,2001:db8::,64500  | does not follow
-          3   | 192.0.2,192.0.2.9,64500     | line 1: prefix: '192.0.2' is not an IP address
-          4   | 192.0.2.0,192.0.2.9,64500   | column 4: the field is missing
+              3   | 192.0.2.9,192.0.2.1,64500   | line 1: end: '192.0.2.1' does not follow 192.0.2.9
+              3   | 192.0.2.0,2001:db8::,64500  | does not follow
+              3   | 192.0.2,192.0.2.9,64500     | line 1: prefix: '192.0.2' is not an IP address
+              4   | 192.0.2.0,192.0.2.9,64500   | column 4: the field is missing
+              3   | 192.0.2.0;192.0.2.9;64,500  | isp: '64,500' is not an AS number
+          3   | 192.0.2.0,192.0.2.9,6.45E+4 | is not an AS number
           3   | a,b,c                       | no row has the columns [1, 2, 3]
-          asn | 192.0.2.0,192.0.2.9,64500   | all by header or all by number
+              asn | 192.0.2.0,192.0.2.9,64500   | all by header or all by number
           """)
   void badTableIsRejected(String ispColumn, String row, String cause) {
     assertThatThrownBy(

@@ -184,7 +184,7 @@ public final class FleetMonitor implements AutoCloseable {
         server.address(),
         server.group(),
         server.isDrained() ? FleetStatus.State.DRAINED : liveness,
-        server.slotCount(),
+        server.isLive() ? server.slotCount() : 0,
         server.leaseCount(),
         server.titleCount());
   }
