@@ -25,9 +25,12 @@ import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URLDecoder;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -79,6 +82,20 @@ public final class HttpCall {
 
   public InetSocketAddress getRemoteAddress() {
     return remoteAddress;
+  }
+
+  /** Returns whether the handshake verified a client certificate, which is still valid. */
+  public boolean hasClientCertificate() {
+    if (!(connection.channel.pipeline().first() instanceof SslHandler tls)) {
+      return false;
+    }
+    try {
+      // The handshake checks no date of a self-signed one.
+      ((X509Certificate) tls.engine().getSession().getPeerCertificates()[0]).checkValidity();
+      return true;
+    } catch (SSLPeerUnverifiedException | CertificateException _) {
+      return false;
+    }
   }
 
   public boolean isSecure() {

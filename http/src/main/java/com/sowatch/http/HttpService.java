@@ -22,6 +22,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -55,6 +56,13 @@ public final class HttpService implements AutoCloseable {
   public interface CredentialVerifier {
     /** Returns the role of a valid, unexpired credential, else null. */
     @Nullable Role verifyCredential(String credential);
+
+    /**
+     * Returns the PEM certificates that clients may authenticate under, or null to ask for none.
+     */
+    default @Nullable Path findClientTrustFile() {
+      return null;
+    }
 
     /** Returns the role of the call's sender, or throws 401. */
     default Role authenticateCall(HttpCall call) throws HttpError {
@@ -113,7 +121,8 @@ public final class HttpService implements AutoCloseable {
       throw new IllegalArgumentException(
           Endpoint.fromSocketAddress(address) + " is not a loopback address, so it needs TLS");
     }
-    SslContext tlsContext = tls == null ? null : tls.createServerContext();
+    SslContext tlsContext =
+        tls == null ? null : tls.createServerContext(verifier.findClientTrustFile());
     router = new Router(verifier);
     eventLoops =
         new MultiThreadIoEventLoopGroup(

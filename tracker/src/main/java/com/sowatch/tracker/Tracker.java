@@ -139,7 +139,7 @@ public final class Tracker implements AutoCloseable {
             new HttpService(
                 admin.address().toSocketAddress(),
                 admin.tls(),
-                new AdminAuthenticator(keys::getKeyRing)));
+                new AdminAuthenticator(keys::getKeyRing, admin.altoClientTrustFile())));
     new TitleRoutes(plane, dataPlane, maps::getTopology).addRoutes(http);
     new CatalogueRoutes(plane.getStore(), keys::getKeyRing, isRestart).addRoutes(http);
     JoinShareRoutes.addRoutes(http, plane, dataPlane);

@@ -61,14 +61,21 @@ public record TrackerConfig(
    * @param url how other trackers reach it; by default, at {@code address}
    * @param trustFile what other trackers' certificates are checked against; by default, this
    *     tracker's own certificate file
+   * @param altoClientTrustFile admits ALTO clients by certificate. It is off by default, since
+   *     every client is then asked for one, which makes browsers prompt; set it for clients that
+   *     have one
    */
   public record Admin(
       @Default("127.0.0.1:7402") Endpoint address,
       @Nullable URI url,
       @Nullable TlsFiles tls,
-      @Nullable Path trustFile) {
+      @Nullable Path trustFile,
+      @Nullable Path altoClientTrustFile) {
     public Admin {
       checkListener(address, tls);
+      if (altoClientTrustFile != null && tls == null) {
+        throw new IllegalArgumentException("altoClientTrustFile has no effect without tls");
+      }
       if (url == null && isWildcard(address)) {
         throw new IllegalArgumentException("url is required, since " + address + " is a wildcard");
       }

@@ -2,12 +2,19 @@ package com.sowatch.cli.tracker;
 
 import static com.sowatch.cli.CommandRunner.runLocal;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.sowatch.configuration.ConfigLoader;
+import com.sowatch.tracker.Tracker;
+import com.sowatch.tracker.TrackerConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -28,6 +35,23 @@ class AltoAuthenticationTest {
   @Timeout(120)
   static void startTracker() throws Exception {
     single = new SingleTracker(directory, true);
+    for (String name : List.of("client", "stranger")) {
+      runLocal(
+          "keys",
+          "certificate",
+          directory.resolve(name + ".pem"),
+          directory.resolve(name + ".key"),
+          "--host=" + name);
+    }
+    single.stopTracker();
+    single.tracker =
+        Tracker.start(
+            ConfigLoader.loadConfig(
+                directory.resolve("tracker.yaml"),
+                TrackerConfig.ROLE,
+                TrackerConfig.class,
+                Map.of("SOWATCH_TRACKER_ADMIN_ALTO_CLIENT_TRUST_FILE", "client.pem")));
+    single.waitUntilReady();
     password = runLocal("token", "server", "--id=9", "--key-file", single.getKeyFile()).strip();
     username = password.substring(0, 31);
     runLocal("map", "generate", directory, "--isps=2", "--groups=4");
@@ -48,6 +72,15 @@ class AltoAuthenticationTest {
             fetchStatus(scheme, username + "A".repeat(password.length() - 31), "/alto/network-map"))
         .isEqualTo("401");
     assertThat(fetchStatus(scheme, password, "/v1/directory")).isEqualTo("401");
+  }
+
+  @Test
+  void trustedCertificateOpensTheAltoServiceAndNothingElse() throws Exception {
+    assertThat(fetchStatusWithCertificate("client", "/alto/network-map")).isEqualTo("200");
+    assertThat(fetchStatusWithCertificate("client", "/v1/directory")).isEqualTo("401");
+    assertThatThrownBy(() -> fetchStatusWithCertificate("stranger", "/alto/network-map"))
+        .as("the handshake fails")
+        .hasMessageContaining("000");
   }
 
   @Test
@@ -73,21 +106,34 @@ class AltoAuthenticationTest {
   }
 
   private static String fetchStatus(String scheme, String secret, String path) throws Exception {
+    return runCurl(path, scheme, "--user", username + ":" + secret);
+  }
+
+  private static String fetchStatusWithCertificate(String name, String path) throws Exception {
+    return runCurl(
+        path,
+        "--cert",
+        directory.resolve(name + ".pem"),
+        "--key",
+        directory.resolve(name + ".key"));
+  }
+
+  private static String runCurl(String path, Object... options) throws Exception {
+    Stream<Object> command =
+        Stream.of(
+            "curl",
+            "--silent",
+            "--noproxy",
+            "*",
+            "--output",
+            directory.resolve("body"),
+            "--write-out",
+            "%{http_code}",
+            "--cacert",
+            directory.resolve("tls.pem"),
+            single.settings.urls().getFirst() + path);
     return Programs.runProgram(
         "",
-        "curl",
-        "--silent",
-        "--noproxy",
-        "*",
-        "--output",
-        directory.resolve("body").toString(),
-        "--write-out",
-        "%{http_code}",
-        "--cacert",
-        directory.resolve("tls.pem").toString(),
-        scheme,
-        "--user",
-        username + ":" + secret,
-        single.settings.urls().getFirst() + path);
+        Stream.concat(command, Stream.of(options)).map(Object::toString).toArray(String[]::new));
   }
 }

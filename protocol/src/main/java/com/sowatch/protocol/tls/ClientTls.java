@@ -40,14 +40,20 @@ public final class ClientTls {
     if (input == null) {
       return new ValidAnchorTrustManager(null);
     }
-    List<X509Certificate> anchors = new ArrayList<>();
+    return new ValidAnchorTrustManager(readCertificates(input));
+  }
+
+  /** Reads one or more PEM certificates. */
+  public static List<X509Certificate> readCertificates(InputStream input)
+      throws CertificateException {
+    List<X509Certificate> certificates = new ArrayList<>();
     for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-      anchors.add((X509Certificate) each);
+      certificates.add((X509Certificate) each);
     }
-    if (anchors.isEmpty()) {
+    if (certificates.isEmpty()) {
       throw new CertificateException("the file has none");
     }
-    return new ValidAnchorTrustManager(anchors);
+    return certificates;
   }
 
   /** Returns a context that trusts the JDK's certificates. */

@@ -12,6 +12,7 @@ import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.auth.Token;
+import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks the admin listener's credentials. Every route takes a bearer credential. The ALTO service,
  * whose clients are other people's, also takes it as the password of Digest (RFC 7285 section
- * 8.3.5) or Basic. No other route does, because a browser would replay those for any site.
+ * 8.3.5) or Basic, or takes a client certificate. No other route does, because a browser would
+ * replay those for any site.
  */
 public final class AdminAuthenticator implements HttpService.CredentialVerifier {
   private static final String ALTO_PREFIX = "/alto/";
@@ -37,9 +39,16 @@ public final class AdminAuthenticator implements HttpService.CredentialVerifier 
   private static final Duration NONCE_VALIDITY = Duration.ofMinutes(5);
 
   private final Supplier<KeyRing> keyRing;
+  private final @Nullable Path altoClientTrustFile;
 
-  public AdminAuthenticator(Supplier<KeyRing> keyRing) {
+  public AdminAuthenticator(Supplier<KeyRing> keyRing, @Nullable Path altoClientTrustFile) {
     this.keyRing = keyRing;
+    this.altoClientTrustFile = altoClientTrustFile;
+  }
+
+  @Override
+  public @Nullable Path findClientTrustFile() {
+    return altoClientTrustFile;
   }
 
   @Override
@@ -55,6 +64,9 @@ public final class AdminAuthenticator implements HttpService.CredentialVerifier 
   public Role authenticateCall(HttpCall call) throws HttpError {
     if (!call.getRequestTarget().startsWith(ALTO_PREFIX) || call.findBearerCredential() != null) {
       return HttpService.CredentialVerifier.super.authenticateCall(call);
+    }
+    if (call.hasClientCertificate()) {
+      return Role.SERVER;
     }
     String[] parts =
         Objects.requireNonNullElse(call.findRequestHeader("Authorization"), "")
