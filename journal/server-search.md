@@ -33,6 +33,8 @@ The two kinds now alternate.
 | Before | 116 | 0.87% | 42% | 1.36M |
 | After | 0 | 0 | 16% | 0.93M |
 
+With every fix, seeds 1 to 12 had no violation. Nor had variants with half those slots (one seed), with no tracker, and with 6 machines a cluster and 40% of clusters down (two seeds each).
+
 The faster search sends fewer requests, because it ends sooner. 93% of list requests are still refused: the servers' slots are leased and mostly idle.
 
 What remains is bounded by physics, not by the pace: if no tracker answers, and more than 64 of a title's servers have each answered 429, the others are retried once a second in all.

@@ -8,7 +8,9 @@ Both were reported from one 15-minute simulation whose scenario was not kept. Re
 |---|---|
 | Storm and kill at 60 s | 12 `durability` violations, from 367 s after the kill |
 | 2,000 titles, 1% or 5% corrupt peers | None |
-| 200 titles, 10% corrupt peers, seeds 1 to 3 | 2, 0 and 9 `hash` violations |
+| 200 titles, 10% corrupt peers, seeds 1 to 3 (`scenarios/long-overload.yaml`) | 2, 0 and 9 `hash` violations |
+
+After the fixes, the three runs that had violations have none.
 
 **The audits were the checker's fault.** It withholds a source's exchanges during an audit, and audits are shed first. A server's record takes several pages, so it
 expired between two of them, 330 s after the last heartbeat that the checker had let through. The checker excused an expired record only if the first page was empty.

@@ -64,8 +64,6 @@ public final class Shard {
   /** A longer gap between calls means that the process was paused. */
   private static final int PAUSE_THRESHOLD_MS = 1_000;
 
-  private static final int SHORTAGE_WEIGHT = 16;
-
   private final int shardId;
   private final Authenticator authenticator;
   private final RecordWriter writer = new RecordWriter();
@@ -405,6 +403,7 @@ public final class Shard {
     source.supply.clockOffsetMs = offer.clockMs() - nowMs;
     source.supply.alternateEndpoint = offer.alternateEndpoint();
     endpoints.updateSource(source);
+    ClaimBroker.detectRecalledSlot(source, nowMs);
     if (offer.update().isComplete()
         && offer.update().sequence() == source.getHoldingsSequence(source.session.incarnation)) {
       source.supply.listableUntilMs = listableUntilMs;
@@ -420,8 +419,8 @@ public final class Shard {
     if (source.isServer) {
       return Math.min(65_535, 2 + recentDemand);
     }
-    return source.account.leaseCount >= source.supply.budget && swarms.hasShortage(source, nowMs)
-        ? SHORTAGE_WEIGHT
+    return source.account.leaseCount >= source.supply.budget
+        ? swarms.findDemandWeight(source, nowMs)
         : 1;
   }
 

@@ -28,6 +28,7 @@ final class ScriptedClient {
   long incarnation = 1;
   int slotCount = -1;
   int loadPercent;
+  int recalledSlotCount;
   int port = 8_000;
   @Nullable Endpoint alternateEndpoint;
 
@@ -119,7 +120,7 @@ final class ScriptedClient {
             ? null
             : new Offer(
                 port,
-                slotCount,
+                slotCount - recalledSlotCount,
                 slotCount,
                 loadPercent,
                 fixture.nowMs + 500_000,

@@ -133,4 +133,30 @@ class ShardLeaseTest {
     assertThat(fixture.shard.getStatistics()).isEqualTo(new ShardStatistics(0, 0, 0, 1));
     assertThat(fixture.table.getRecordCount()).as("the map version and the epoch").isEqualTo(2);
   }
+
+  @Test
+  void recalledSlotIsRenewedAndContended() {
+    ScriptedClient peer = fixture.addPeer(0, 1, 0, 50);
+    ScriptedClient viewer = fixture.addViewer(0);
+    viewer.requestList(Purpose.JOIN, 5);
+
+    peer.recalledSlotCount = 1;
+    peer.sendHeartbeat();
+
+    Reply reply = viewer.requestList(Purpose.REFRESH, 6);
+    assertThat(ScriptedClient.getSourceIds(reply)).containsExactly(peer.peerId);
+    assertThat(reply.acknowledgement().isSourceContended()).isTrue();
+  }
+
+  @Test
+  void viewerOnADistantPeerAttractsTheSlotsOfItsOwnIsp() {
+    ScriptedClient samePeer = fixture.addPeer(1, 0, 0, 50);
+    ScriptedClient otherPeer = fixture.addPeer(2, 0, 0, 50);
+    fixture.addPeer(4, 1, 0, 50);
+
+    fixture.addViewer(0).requestList(Purpose.JOIN, 5);
+
+    assertThat(samePeer.sendHeartbeat().acknowledgement().demandWeight()).isGreaterThan(1);
+    assertThat(otherPeer.sendHeartbeat().acknowledgement().demandWeight()).isEqualTo(1);
+  }
 }

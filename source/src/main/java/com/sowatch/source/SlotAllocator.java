@@ -187,6 +187,9 @@ final class SlotAllocator {
       candidateCount += other.getWeight() > 0 ? 1 : 0;
       heaviest = heaviest == null || other.getWeight() > heaviest.getWeight() ? other : heaviest;
     }
+    if (idleCount <= 0 && isSlotRecalled(share)) {
+      return Numbers.clamp(share.leaseCount - 1, 0, countAvailableSlots(share));
+    }
     int minimumCount = keepsMinimumBudgets && idleCount >= candidateCount ? 1 : 0;
     idleCount = Math.max(0, idleCount - minimumCount * candidateCount);
     long idleShare = minimumCount + idleCount * share.getWeight() / totalWeight;
@@ -197,6 +200,19 @@ final class SlotAllocator {
       }
     }
     return Numbers.clamp(share.leaseCount + idleShare, 0, countAvailableSlots(share));
+  }
+
+  /**
+   * Returns whether another shard would gain more from one of the share's leased slots. A budget
+   * below the leases asks their viewers to take turns, which only those of a peer do.
+   */
+  private boolean isSlotRecalled(Share share) {
+    for (Share other : shares) {
+      if (other.getWeight() > 0 && other.demandWeight > share.demandWeight) {
+        return !keepsMinimumBudgets;
+      }
+    }
+    return false;
   }
 
   /** Returns the slots that are not reserved for any other shard. */

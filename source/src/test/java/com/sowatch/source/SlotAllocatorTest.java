@@ -41,6 +41,19 @@ class SlotAllocatorTest {
   }
 
   @Test
+  void recallsOneLeasedSlotForAShardThatWouldGainMore() {
+    leaseAllSlots(first);
+    confirmOffer(second, 0, 16, 0);
+
+    assertThat(offerBudget(first, 0)).isEqualTo(3);
+    assertThat(first.getLeaseLimit()).isEqualTo(4);
+    assertThat(offerBudget(second, 0)).isZero();
+
+    confirmOffer(first, 3, 1, 0);
+    assertThat(offerBudget(second, 0)).isEqualTo(1);
+  }
+
+  @Test
   void reclaimsUnconfirmedSlotsOnlyAfterEveryStampAndLeaseHasExpired() {
     leaseAllSlots(first);
     confirmOffer(second, 0, 1, 40_000);

@@ -57,4 +57,8 @@ public final class Locator {
         ? (char) packedLocation
         : locateMember(entry.holder);
   }
+
+  public String findIspName(Member member) {
+    return topology.getIspName(locateMember(member));
+  }
 }

@@ -17,20 +17,6 @@ public final class Swarm {
   /** A playing viewer sends about one exchange in this time, unless it idles. */
   private static final int EXCHANGE_PERIOD_MS = 4_000;
 
-  private static final int SHORTAGE_COUNT = 4;
-  private static final int SHORTAGE_DURATION_MS = 10_000;
-
-  /** Shortages this close in time are of different viewers, since each reports once in 4 s. */
-  private static final int LOCKSTEP_WINDOW_MS = 2_500;
-
-  private static final int LOCKSTEP_PIECE_DISTANCE = 1;
-
-  /**
-   * A slot that runs ahead serves two viewers in turn, and those serve others. See
-   * journal/lockstep.md.
-   */
-  private static final int SHORTAGES_PER_LEADING_SLOT = 4;
-
   final int titleId;
 
   // A cache for ServerIndex.
@@ -53,16 +39,12 @@ public final class Swarm {
   private final @Nullable HolderIndex[] holders = new HolderIndex[4];
 
   private long @Nullable [] sampleKeys;
-  private final int[] shortagePieces = new int[SHORTAGE_COUNT];
-  private final long[] shortageExpiriesMs = new long[SHORTAGE_COUNT];
-  private int nextShortageIndex;
+  @Nullable Shortages shortages;
 
-  /** The shortages in lockstep since the last viewer was sent ahead. */
-  private int lockstepCount;
+  private final LockstepDetector lockstep = new LockstepDetector();
 
   public Swarm(int titleId) {
     this.titleId = titleId;
-    Arrays.fill(shortageExpiriesMs, Member.NEVER);
   }
 
   public HolderIndex getHolders(AddressFamily family, boolean isClaimable) {
@@ -101,39 +83,23 @@ public final class Swarm {
 
   /**
    * Returns whether a viewer with {@code slotCount} slots, for which no peer has {@code piece},
-   * should fetch ahead from its server. Viewers in lockstep cannot serve each other until some do.
-   * Call before {@link #recordShortage}.
+   * should fetch ahead from its server. Call before {@link #recordShortage}.
    */
   public boolean trySendAhead(int piece, int slotCount, long nowMs) {
-    for (int i = 0; i < SHORTAGE_COUNT; i++) {
-      if (shortageExpiriesMs[i] - SHORTAGE_DURATION_MS + LOCKSTEP_WINDOW_MS <= nowMs
-          || Math.abs(shortagePieces[i] - piece) > LOCKSTEP_PIECE_DISTANCE) {
-        return false;
-      }
-    }
-    if (++lockstepCount < SHORTAGES_PER_LEADING_SLOT * slotCount || slotCount == 0) {
-      return false;
-    }
-    lockstepCount = 0;
-    return true;
+    return lockstep.trySendAhead(piece, slotCount, nowMs);
   }
 
-  /** Notes that no peer could serve {@code piece}. */
-  public void recordShortage(int piece, long nowMs) {
-    shortagePieces[nextShortageIndex] = piece;
-    shortageExpiriesMs[nextShortageIndex] = nowMs + SHORTAGE_DURATION_MS;
-    nextShortageIndex = (nextShortageIndex + 1) % SHORTAGE_COUNT;
-  }
-
-  /** Returns whether a holder of the range could have relieved a recent shortage. */
-  boolean hasShortage(int startPiece, int endPiece, long nowMs) {
-    for (int i = 0; i < SHORTAGE_COUNT; i++) {
-      if (nowMs < shortageExpiriesMs[i]
-          && shortagePieces[i] >= startPiece
-          && shortagePieces[i] < endPiece) {
-        return true;
-      }
+  /**
+   * Notes that no peer, or no near one, could serve {@code piece} to a viewer in {@code ispName}.
+   */
+  public void recordShortage(
+      long viewerId, String ispName, int piece, boolean hasNoPeer, long nowMs) {
+    if (shortages == null) {
+      shortages = new Shortages();
     }
-    return false;
+    shortages.recordShortage(viewerId, ispName, piece, hasNoPeer, nowMs);
+    if (hasNoPeer) {
+      lockstep.recordShortage(piece, nowMs);
+    }
   }
 }

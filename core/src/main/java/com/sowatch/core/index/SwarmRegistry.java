@@ -92,16 +92,25 @@ public final class SwarmRegistry {
     }
   }
 
-  /** Returns whether {@code peer} holds a piece for which a viewer recently found no peer. */
-  public boolean hasShortage(Member peer, long nowMs) {
+  /**
+   * Returns what one more slot of {@code peer} would gain for the viewers that recently lacked one.
+   */
+  public int findDemandWeight(Member peer, long nowMs) {
+    int weight = Shortages.IDLE_WEIGHT;
     for (long range : peer.record.ranges) {
       Swarm swarm = swarms.get(PieceRanges.getTitleId(range));
-      if (swarm != null
-          && swarm.hasShortage(PieceRanges.getStart(range), PieceRanges.getEnd(range), nowMs)) {
-        return true;
+      if (swarm != null && swarm.shortages != null) {
+        weight =
+            Math.max(
+                weight,
+                swarm.shortages.findWeight(
+                    locator.findIspName(peer),
+                    PieceRanges.getStart(range),
+                    PieceRanges.getEnd(range),
+                    nowMs));
       }
     }
-    return false;
+    return weight;
   }
 
   /** Returns the load since the previous call, and drops unused swarms. */

@@ -115,7 +115,10 @@ public final class Assigner {
           && swarm.trySendAhead(demand.firstPiece(), viewer.supply.budget, nowMs)) {
         ClaimBroker.sendAhead(viewer, nowMs);
       }
-      swarm.recordShortage(demand.firstPiece(), nowMs);
+      ranker.recordShortage(true);
+    } else if (!demand.isUrgent()
+        && ranker.scoreSource(selected.getLast().source) > Ranker.COSTLY_SCORE) {
+      ranker.recordShortage(false);
     }
     return selected;
   }
@@ -173,6 +176,7 @@ public final class Assigner {
     if (ranker.findPeer(score - UPGRADE_MARGIN) != null) {
       return true;
     }
+    ranker.recordShortage(false);
     claims.placeClaim(lease.viewer, score, nowMs);
     return false;
   }

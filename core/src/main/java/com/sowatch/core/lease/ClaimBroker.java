@@ -140,6 +140,19 @@ public final class ClaimBroker {
     }
   }
 
+  /**
+   * A peer that lets its leases be renewed but not replaced needs a slot for another shard, so its
+   * viewers take turns with that shard's.
+   */
+  public static void detectRecalledSlot(Member source, long nowMs) {
+    int leaseCount = source.account.leaseCount;
+    if (!source.isServer
+        && source.supply.budget < leaseCount
+        && leaseCount <= source.supply.leaseLimit) {
+      source.claims.contendedAtMs = nowMs;
+    }
+  }
+
   /** Ends the viewer's claim, if any, because it has taken a new source. */
   public static void withdrawClaim(Member viewer) {
     if (viewer.claims.ownClaim != null) {

@@ -104,6 +104,12 @@ public final class Ranker implements HolderIndex.Visitor {
         || (source.isServer && isDrained(source));
   }
 
+  /** Notes that the viewer has no peer, or only a costly one. */
+  public void recordShortage(boolean hasNoPeer) {
+    swarm.recordShortage(
+        viewer.peerId, locator.findIspName(viewer), demand.firstPiece(), hasNoPeer, nowMs);
+  }
+
   public int findEndPiece(Member source) {
     return source.findEndPiece(demand.titleId(), demand.firstPiece());
   }
@@ -307,6 +313,6 @@ public final class Ranker implements HolderIndex.Visitor {
 
   private boolean isServerOnly(Member peer) {
     return !policy.serverOnlyIsps().isEmpty()
-        && policy.serverOnlyIsps().contains(topology.getIspName(locator.locateMember(peer)));
+        && policy.serverOnlyIsps().contains(locator.findIspName(peer));
   }
 }
