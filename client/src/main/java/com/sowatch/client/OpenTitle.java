@@ -110,7 +110,7 @@ public final class OpenTitle implements AutoCloseable {
     if (bytes == null) {
       return session.requestPiece(this, position);
     }
-    recordRead(position);
+    recordRead(position, false);
     return CompletableFuture.completedFuture(Optional.of(bytes));
   }
 
@@ -118,8 +118,8 @@ public final class OpenTitle implements AutoCloseable {
     session.onRequestCancelled();
   }
 
-  void recordRead(long position) {
-    session.recordRead(this, position);
+  void recordRead(long position, boolean isClosing) {
+    session.recordRead(this, position, isClosing);
   }
 
   /** Returns the piece for which a request gave {@code result}; nothing if its file is damaged. */

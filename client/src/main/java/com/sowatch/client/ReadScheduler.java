@@ -73,9 +73,12 @@ final class ReadScheduler implements MemoryCache {
     }
   }
 
-  void recordRead(long position, long nowMs) {
-    if (isFollowingReaders) {
+  void recordRead(long position, boolean isClosing, long nowMs) {
+    if (!isClosing) {
+      followReaders(nowMs);
       agent.recordRead(position, nowMs);
+    } else if (isFollowingReaders) {
+      agent.recordClose(position, nowMs);
     }
   }
 

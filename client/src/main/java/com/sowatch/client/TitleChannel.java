@@ -77,7 +77,7 @@ final class TitleChannel implements SeekableByteChannel {
       unreportedPosition = position - 1;
       return;
     }
-    openTitle.recordRead(position - 1);
+    openTitle.recordRead(position - 1, false);
     unreportedPosition = -1;
     reportedPosition = position;
     reportedMs = nowMs;
@@ -131,7 +131,7 @@ final class TitleChannel implements SeekableByteChannel {
     long lastPosition = unreportedPosition;
     unreportedPosition = -1;
     if (lastPosition >= 0) {
-      openTitle.recordRead(lastPosition);
+      openTitle.recordRead(lastPosition, true);
     }
   }
 

@@ -202,10 +202,10 @@ final class ViewerSession
     });
   }
 
-  void recordRead(OpenTitle title, long position) {
+  void recordRead(OpenTitle title, long position, boolean isClosing) {
     driver.postEvent(nowMs -> {
       if (playing != null && playing.title() == title) {
-        playing.reads().recordRead(position, nowMs);
+        playing.reads().recordRead(position, isClosing, nowMs);
       }
     });
   }

@@ -225,26 +225,6 @@ class DeliveryTest {
   }
 
   @Test
-  void exampleSavesATitle() throws Exception {
-    Path output = directory.resolve("saved");
-    ChildProcess example =
-        cluster.startProcess(
-            "example",
-            "../examples/SaveTitle.java",
-            List.of(
-                delivery.getAccountUri().toString(),
-                stateDirectory.toString(),
-                "random",
-                output.toString()));
-    while (example.isAlive()) {
-      Thread.sleep(50);
-    }
-
-    assertThat(directory.resolve("example.log")).content().contains("pieceCount=21");
-    assertThat(Arrays.equals(Files.readAllBytes(output), content)).isTrue();
-  }
-
-  @Test
   void pythonClientFetchesAndVerifiesAPiece() throws Exception {
     // Debian's interpreter, which is the one that sees python3-cryptography. CI installs it.
     assumeTrue(

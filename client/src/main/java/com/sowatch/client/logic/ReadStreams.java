@@ -4,6 +4,7 @@ import com.sowatch.protocol.content.Track;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Groups reads into streams by their positions, and decides which streams the player has left. */
 final class ReadStreams {
@@ -31,24 +32,14 @@ final class ReadStreams {
    * the others; those that the player still uses resume with their next read.
    */
   ReadStream recordRead(long position, IntPredicate isAwaited, long nowMs) {
-    int piece = (int) (position / pieceBytes);
-    Track track =
-        tracks.stream().filter(candidate -> piece < candidate.endPiece()).findFirst().orElseThrow();
-    ReadStream nearest = null;
-    for (ReadStream stream : streams) {
-      if (stream.track.equals(track)
-          && Math.abs(stream.piece - piece) <= MAX_PIECE_DISTANCE
-          && (nearest == null
-              || Math.abs(stream.position - position) < Math.abs(nearest.position - position))) {
-        nearest = stream;
-      }
-    }
+    ReadStream nearest = findStream(position);
     for (ReadStream stream : streams) {
       stream.isSuspended |=
           (nearest == null || nowMs - stream.lastReadMs > MAX_IDLE_MS)
               && !isAwaited.test(stream.piece);
     }
-    ReadStream current = nearest == null ? new ReadStream(track, pieceBytes, position) : nearest;
+    ReadStream current =
+        nearest == null ? new ReadStream(findTrack(position), pieceBytes, position) : nearest;
     // The first read of a title may be an application's way to fill the cache before it plays.
     current.isSequential |= streams.isEmpty();
     streams.remove(current);
@@ -58,6 +49,14 @@ final class ReadStreams {
     }
     current.recordRead(position, nowMs);
     return current;
+  }
+
+  /** A channel may close after its player has sought, so this revives no stream. */
+  void recordClose(long position, long nowMs) {
+    ReadStream stream = findStream(position);
+    if (stream != null && !stream.isSuspended && position > stream.position) {
+      stream.recordRead(position, nowMs);
+    }
   }
 
   void suspendStreamsAt(int piece) {
@@ -75,5 +74,26 @@ final class ReadStreams {
 
   List<ReadStream> listActiveStreams() {
     return streams.stream().filter(stream -> !stream.isSuspended).toList();
+  }
+
+  private @Nullable ReadStream findStream(long position) {
+    Track track = findTrack(position);
+    ReadStream nearest = null;
+    for (ReadStream stream : streams) {
+      if (stream.track.equals(track)
+          && Math.abs(stream.piece - position / pieceBytes) <= MAX_PIECE_DISTANCE
+          && (nearest == null
+              || Math.abs(stream.position - position) < Math.abs(nearest.position - position))) {
+        nearest = stream;
+      }
+    }
+    return nearest;
+  }
+
+  private Track findTrack(long position) {
+    return tracks.stream()
+        .filter(track -> position / pieceBytes < track.endPiece())
+        .findFirst()
+        .orElseThrow();
   }
 }

@@ -71,6 +71,10 @@ final class ReaderQueue extends JobQueue {
     return streams.recordRead(position, this::isAwaited, nowMs);
   }
 
+  void recordClose(long position, long nowMs) {
+    streams.recordClose(position, nowMs);
+  }
+
   /** A reader is blocked at {@code position}, whose piece is not held. */
   void awaitPiece(long position, long nowMs) {
     ReadStream stream = recordRead(position, nowMs);

@@ -97,6 +97,11 @@ public final class ViewerAgent {
     fetcher.getReaderQueue().recordRead(position, nowMs);
   }
 
+  /** A reader has ended at {@code position}. */
+  public void recordClose(long position, long nowMs) {
+    fetcher.getReaderQueue().recordClose(position, nowMs);
+  }
+
   /** As {@link #recordRead}, for a reader that is blocked until its piece is accepted. */
   public void awaitPiece(long position, long nowMs) {
     fetcher.getReaderQueue().awaitPiece(position, nowMs);

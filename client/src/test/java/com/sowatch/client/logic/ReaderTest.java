@@ -73,6 +73,17 @@ class ReaderTest extends ClusterFixture {
   }
 
   @Test
+  void channelThatClosesAfterASeekIsNotPrefetched() {
+    readSequentially(0);
+    viewer.readAt(50 * PIECE_BYTES);
+
+    viewer.agent.recordClose(200_000, cluster.nowMs);
+
+    cluster.runFor(20_000);
+    assertThat(viewer.acceptedTransfers).extracting(Transfer::getPiece).containsExactly(0, 50);
+  }
+
+  @Test
   void probeFetchesOnlyItsOwnPiece() {
     viewer.readAt(999 * PIECE_BYTES);
     viewer.fetchPieces(1);
