@@ -37,3 +37,5 @@ A stall shorter than 4 s a piece is for the same reason invisible to the viewer.
 ## Wrong guesses
 - Shortening the stream's piece duration while it starves. The paused clock then ran on at 8 times the pace, and would have fetched 60 s at every seek. A pipeline of one piece more than the slots replaced it before it ran.
 - Prefetching only after 64 KB of sequential reads, so that probes cost one piece. That broke applications that read one byte to warm the cache; the first stream of a title is exempt.
+
+Random reads with small caches then found a lease that was never released, in 115 of 1,500 seeds: a piece that the cache could not pin stayed in the window, and so in every demand.

@@ -264,8 +264,11 @@ final class ReaderQueue extends JobQueue {
         continue;
       }
       // A prefetched piece that is not pinned could be evicted before its turn.
-      if (jobCount >= slotCount
-          || (memory.getCapacity() == 0 && !inventory.isPinned(title.id(), piece))) {
+      if (memory.getCapacity() == 0 && !inventory.isPinned(title.id(), piece)) {
+        stream.endPiece = piece;
+        break;
+      }
+      if (jobCount >= slotCount) {
         break;
       }
       long startMs = stream.bufferPolicy.findStartMs(turnMs, isSourceContended, maxBufferMs, nowMs);

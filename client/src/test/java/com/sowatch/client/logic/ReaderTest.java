@@ -4,10 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.content.Track;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Playback that follows readers. */
@@ -228,6 +232,61 @@ class ReaderTest extends ClusterFixture {
     cluster.runFor(60_000);
 
     assertThat(viewer.startedTransfers).extracting(Transfer::getPiece).containsExactly(598, 599);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void randomReadsAreAllServedAndFetchingThenEnds(int seed) {
+    var random = new Random(seed);
+    viewer.followReaders(TITLE, TRACKS);
+    viewer.inventory.setCapacity(1 << random.nextInt(7));
+    viewer.downlinkBytesPerMs = 300 << random.nextInt(6);
+    TestViewer peer = cluster.addSeeder(TITLE, 2);
+    long[] positions = random.longs(4, 0, 980 * PIECE_BYTES).toArray();
+    Set<Integer> awaitedPieces = new HashSet<>();
+    for (int step = 0; step < 150; step++) {
+      int reader = random.nextInt(positions.length);
+      int piece = (int) (positions[reader] / PIECE_BYTES);
+      switch (random.nextInt(12)) {
+        case 0 -> peer.uploadBytesPerMs = random.nextInt(3) * 600;
+        case 1 -> peer.isCorrupt = random.nextInt(4) == 0;
+        case 2 -> {
+          viewer.abandonPiece(piece);
+          awaitedPieces.remove(piece);
+          positions[reader] = random.nextLong(980 * PIECE_BYTES);
+        }
+        default -> {
+          if (!awaitedPieces.contains(piece)) {
+            positions[reader] =
+                (positions[reader] + random.nextLong(PIECE_BYTES)) % TITLE.byteCount();
+            int nextPiece = (int) (positions[reader] / PIECE_BYTES);
+            if (!viewer.containsPiece(TITLE.id(), nextPiece)) {
+              awaitedPieces.add(nextPiece);
+            }
+            viewer.readAt(positions[reader]);
+          }
+        }
+      }
+      runAndServeReads(random.nextInt(1_500), awaitedPieces);
+    }
+
+    runAndServeReads(60_000, awaitedPieces);
+    assertThat(awaitedPieces).isEmpty();
+    cluster.runFor(400_000);
+    viewer.startedTransfers.clear();
+    cluster.runFor(30_000);
+    assertThat(viewer.startedTransfers).isEmpty();
+    assertThat(cluster.countLeases()).isZero();
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("reader.seeds", 30));
+  }
+
+  private void runAndServeReads(int durationMs, Set<Integer> awaitedPieces) {
+    viewer.acceptedTransfers.clear();
+    cluster.runFor(durationMs);
+    viewer.acceptedTransfers.forEach(transfer -> awaitedPieces.remove(transfer.getPiece()));
   }
 
   /** Reads enough of {@code piece} to start prefetching. */
