@@ -123,6 +123,9 @@ final class NodeReporter {
     if (!certificateProblem.isEmpty()) {
       return certificateProblem;
     }
+    if (!mapProblem.isEmpty()) {
+      return mapProblem;
+    }
     if (!layout.hasValue()) {
       return "waiting for the cluster to form";
     }
@@ -141,6 +144,6 @@ final class NodeReporter {
             replica.groupId()
                 + (replica.detail().isEmpty() ? " has no leader" : ": " + replica.detail()))
         .findFirst()
-        .orElse(mapProblem);
+        .orElse("");
   }
 }
