@@ -269,3 +269,12 @@ the time since the last collection, not the allocation. So Nettle halves the num
 ### What is left
 The profile is flat. Of the serving thread: system calls 21%, holder searches 16% (cost lookups are 6%), other shard logic 16%, prefetching 7%, Netty 8 to 11%, cryptography and codecs
 about 15%. In the log threads, a quarter is the inode's write in `fdatasync`, which recycled segments would remove. Polling by the control and map threads costs about 0.02 cores a tracker.
+
+## Tuning that was weighed against its size
+By the figures above; none was measured again.
+
+| Tuning | Lines | Gain | Verdict |
+|---|---|---|---|
+| Nettle's AES-GCM | 240, an interface in `protocol` and a system library | 3 to 7% of a serving thread, only with a switch | Removed by "Remove the optional Nettle cipher"; 6736049 and a8fc598 have it |
+| `MemberPrefetcher` | 110 | 0.8 µs of 16, or 5%, by default | Kept. Nothing else depends on it, and it changes no state |
+| `CompilerThreads` | 85 | On a shared CPU, 84% to 99.9% of a storm answered ([admission.md](admission.md#steps)) | Kept. It matters exactly when a cold tracker is overloaded |

@@ -18,7 +18,6 @@ import com.sowatch.protocol.auth.SessionKeyDeriver;
 import com.sowatch.protocol.auth.Token;
 import com.sowatch.protocol.wire.ClientCodec;
 import com.sowatch.source.net.UdpSocket;
-import com.sowatch.tracker.crypto.Ciphers;
 import io.netty.channel.ManualIoEventLoop;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -47,7 +46,7 @@ final class ClientSocket implements AutoCloseable {
   private final ManualIoEventLoop loop =
       new ManualIoEventLoop(Thread.currentThread(), UdpSocket.createIoHandlerFactory());
   private final UdpSocket socket;
-  private final ClientCodec codec = new ClientCodec(Ciphers.createConfigured());
+  private final ClientCodec codec = new ClientCodec();
   private final SessionKeyDeriver deriver;
   private final PassSigner passSigner;
   private final RecentKeys recentKeys = new RecentKeys();

@@ -25,10 +25,6 @@ public final class ClientCodec {
     this(NonceSequence.startAtRandom());
   }
 
-  public ClientCodec(AesGcm aesGcm) {
-    cipher = new DatagramCipher(aesGcm, NonceSequence.startAtRandom());
-  }
-
   ClientCodec(NonceSequence nonces) {
     cipher = new DatagramCipher(nonces);
   }

@@ -22,12 +22,7 @@ public final class TrackerCodec {
   private final SessionKeyDeriver deriver;
 
   public TrackerCodec(KeyRing keyRing) {
-    this(keyRing, AesGcm.createDefault());
-  }
-
-  public TrackerCodec(KeyRing keyRing, AesGcm aesGcm) {
-    deriver = keyRing.createDeriver();
-    cipher = new DatagramCipher(aesGcm, NonceSequence.startAtRandom());
+    this(keyRing, NonceSequence.startAtRandom());
   }
 
   TrackerCodec(KeyRing keyRing, NonceSequence nonces) {

@@ -22,7 +22,6 @@ import com.sowatch.source.net.LogThrottle;
 import com.sowatch.source.net.UdpSocket;
 import com.sowatch.source.runtime.FatalErrors;
 import com.sowatch.source.runtime.MonotonicClock;
-import com.sowatch.tracker.crypto.Ciphers;
 import com.sowatch.tracker.shard.ClientSender.DatagramSender;
 import com.sowatch.tracker.shard.ClientSender.FutureSender;
 import com.sowatch.tracker.shard.DataPlaneMetrics.DropCause;
@@ -85,7 +84,7 @@ final class ServingThread
     this.loop = loop;
     this.port = port;
     keyRing = node.keyRing;
-    codec = new TrackerCodec(keyRing, Ciphers.createConfigured());
+    codec = new TrackerCodec(keyRing);
     grants = new GrantChecker(keyRing);
     int bufferBytes = port.getReceiveBufferBytes();
     runtime =
@@ -299,7 +298,7 @@ final class ServingThread
     if (keyRing != node.keyRing) {
       keyRing = node.keyRing;
       grants = new GrantChecker(keyRing);
-      codec = new TrackerCodec(keyRing, Ciphers.createConfigured());
+      codec = new TrackerCodec(keyRing);
     }
   }
 
