@@ -58,6 +58,7 @@ groups:
         expr: >
           sum by (instance) (rate(sowatch_tracker_refusals_total{reason="overloaded"}[2m]))
           / sum by (instance) (rate(sowatch_tracker_exchanges_total[2m])) > 0.001
+          or sum by (instance) (rate(sowatch_tracker_paced_replies_total[2m])) > 0
         for: 2m
         labels: {severity: critical}
         annotations:

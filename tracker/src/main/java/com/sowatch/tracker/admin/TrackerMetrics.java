@@ -157,6 +157,10 @@ final class TrackerMetrics {
             .boxed()
             .collect(
                 Collectors.toMap(i -> Labels.of("thread", i.toString()), i -> busyMs[i] / 1e3)));
+    addCounter(
+        "paced_replies",
+        "Replies that slowed their client, because of overload.",
+        Map.of(Labels.EMPTY, metrics.getPacedCount()));
     addCounter("lists", "Source lists sent.", Map.of(Labels.EMPTY, metrics.getListCount()));
   }
 

@@ -38,6 +38,7 @@ public final class DataPlaneMetrics {
   private final RejectionLog rejections = new RejectionLog();
   private final List<LongAdder> busyCounters = new CopyOnWriteArrayList<>();
   private final LongAdder listCount = new LongAdder();
+  private final LongAdder pacedCount = new LongAdder();
   private final LongAdder latencySumMs = new LongAdder();
   private final AtomicLongArray latencyCounts = new AtomicLongArray(LATENCY_BOUNDS_MS.size() + 1);
 
@@ -57,6 +58,11 @@ public final class DataPlaneMetrics {
 
   public long getDropCount(DropCause cause) {
     return drops.getCount(cause);
+  }
+
+  /** Counts the replies that told their client to wait. */
+  public long getPacedCount() {
+    return pacedCount.sum();
   }
 
   public long getListCount() {
@@ -110,6 +116,9 @@ public final class DataPlaneMetrics {
   void recordReply(Reply reply) {
     if (reply.refusal() != null) {
       refusals.incrementCount(reply.refusal().reason());
+    }
+    if (reply.paceMs() > 0) {
+      pacedCount.increment();
     }
     if (reply.list() != null) {
       listCount.increment();
