@@ -5,7 +5,7 @@ info:
   description: >
     The admin API, and the exchange over HTTPS. Any tracker answers any request.
     `x-access` is the least role that an operation needs: public, account, server, or by default operator.
-    Every write may be repeated. Source ids are 64-bit integers.
+    Every write may be repeated. Source ids are strings, and so is any integer beyond 2^53.
 servers:
   - url: http://127.0.0.1:7402
 security:
@@ -19,7 +19,7 @@ paths:
       responses:
         '200':
           description: OK
-          content: {application/json: {schema: {type: object}}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Health'}}}
         default: {$ref: '#/components/responses/Error'}
   /ready:
     get:
@@ -29,7 +29,7 @@ paths:
       responses:
         '200':
           description: OK
-          content: {application/json: {schema: {type: object}}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Health'}}}
         '503': {description: Not ready. The error gives the cause.}
         default: {$ref: '#/components/responses/Error'}
   /metrics:
@@ -277,7 +277,7 @@ paths:
       responses:
         '200':
           description: OK
-          content: {application/json: {schema: {type: object}}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/TitleSplit'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/nodes/{id}/state:
     put:
@@ -290,7 +290,7 @@ paths:
       responses:
         '200':
           description: OK
-          content: {application/json: {schema: {type: object}}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/TrackerNode'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/shard-count:
     put:
@@ -337,7 +337,8 @@ paths:
     put:
       summary: Stop assigning a server or a peer.
       parameters:
-        - {name: id, in: path, required: true, schema: {type: integer}}
+        - {name: id, in: path, required: true, schema: {$ref: '#/components/schemas/Int64'}}
+        - {name: force, in: query, description: Accept an id that no tracker knows., schema: {type: boolean}}
       responses:
         '200':
           description: OK
@@ -346,7 +347,8 @@ paths:
     delete:
       summary: Undo that.
       parameters:
-        - {name: id, in: path, required: true, schema: {type: integer}}
+        - {name: id, in: path, required: true, schema: {$ref: '#/components/schemas/Int64'}}
+        - {name: force, in: query, description: Accept an id that no tracker knows., schema: {type: boolean}}
       responses:
         '200':
           description: OK
@@ -415,7 +417,7 @@ paths:
       responses:
         '200':
           description: OK
-          content: {application/json: {schema: {type: object}}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/MapStatus'}}}
         default: {$ref: '#/components/responses/Error'}
     post:
       summary: Push or patch maps. The body is the network document, then the cost document.
@@ -436,7 +438,7 @@ paths:
       responses:
         '200':
           description: OK
-          content: {application/json: {schema: {type: object}}}
+          content: {application/json: {schema: {oneOf: [{$ref: '#/components/schemas/MapVersion'}, {$ref: '#/components/schemas/PushPreview'}]}}}
         '412': {description: if_version is not current.}
         '428': {description: The push exceeds max_dropped_percent.}
         default: {$ref: '#/components/responses/Error'}
@@ -446,7 +448,7 @@ paths:
       responses:
         '200':
           description: OK
-          content: {application/json: {schema: {type: object}}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/MapVersion'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/maps/history:
     get:
@@ -454,7 +456,7 @@ paths:
       responses:
         '200':
           description: OK
-          content: {application/json: {schema: {type: array, items: {type: object}}}}
+          content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/MapVersion'}}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/maps/diff:
     get:
@@ -466,7 +468,7 @@ paths:
       responses:
         '200':
           description: For pids, prefixes and costs, the count of changes and up to limit of them.
-          content: {application/json: {schema: {type: object}}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/MapChanges'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/maps/export/{name}:
     get:
@@ -493,7 +495,7 @@ paths:
       responses:
         '200':
           description: OK
-          content: {application/json: {schema: {type: object}}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/MapVersion'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/maps/feed:
     delete:
@@ -506,7 +508,7 @@ paths:
       responses:
         '200':
           description: OK
-          content: {application/json: {schema: {type: object}}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/MapVersion'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/maps/subscription:
     put:
@@ -515,7 +517,7 @@ paths:
         - {name: isp, in: query, schema: {type: string}}
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object}}}
+        content: {application/json: {schema: {$ref: '#/components/schemas/Subscription'}}}
       responses:
         '200':
           description: OK
@@ -721,12 +723,14 @@ components:
       properties:
         routing_version: {type: integer}
         shard_replicas: {type: array, items: {type: array, items: {type: string}}}
+        dual_stack_endpoints: {type: array, items: {type: object, properties: {primary: {type: string}, alternate: {type: string}}}}
     Location:
       type: object
       properties:
         entry: {$ref: '#/components/schemas/CatalogueEntry'}
         directory: {$ref: '#/components/schemas/Directory'}
         servers: {type: array, items: {$ref: '#/components/schemas/Server'}}
+        version: {type: integer}
     Server:
       type: object
       properties:
@@ -737,9 +741,8 @@ components:
       properties:
         shard_id: {type: integer}
         leader_id: {type: integer}
-        successor_id: {type: integer}
-        voter_ids: {type: array, items: {type: integer}}
         ranking: {$ref: '#/components/schemas/Ranking'}
+        servers: {type: array, items: {$ref: '#/components/schemas/FleetServer'}}
     Ranking:
       type: object
       properties:
@@ -750,7 +753,7 @@ components:
     Candidate:
       type: object
       properties:
-        source_id: {type: integer}
+        source_id: {$ref: '#/components/schemas/Int64'}
         is_server: {type: boolean}
         group: {type: string}
         cost: {type: number}
@@ -783,7 +786,7 @@ components:
       type: object
       properties:
         server_price: {type: number}
-        excluded_source_ids: {type: array, items: {type: integer}}
+        excluded_source_ids: {type: array, items: {$ref: '#/components/schemas/Int64'}}
         withdrawn_title_ids: {type: array, items: {type: integer}}
         server_only_isps: {type: array, items: {type: string}}
         drained_group_names: {type: array, items: {type: string}}
@@ -798,6 +801,9 @@ components:
         nodes: {type: array, items: {$ref: '#/components/schemas/Node'}}
         groups: {type: array, items: {$ref: '#/components/schemas/Group'}}
         hot_titles: {type: array, items: {$ref: '#/components/schemas/HotTitle'}}
+        are_trackers_ready: {type: boolean}
+        fleet: {$ref: '#/components/schemas/Fleet'}
+        warnings: {type: array, items: {type: string}}
     Node:
       type: object
       properties:
@@ -820,6 +826,8 @@ components:
         roles: {type: object, additionalProperties: {type: string}}
         viewer_count: {type: integer}
         lease_count: {type: integer}
+        successor_id: {type: integer}
+        voter_ids: {type: array, items: {type: integer}}
     HotTitle:
       type: object
       properties:
@@ -860,6 +868,83 @@ components:
       properties:
         rates: {type: object, additionalProperties: {type: number}}
         isp_rates: {type: object, additionalProperties: {type: object, additionalProperties: {type: number}}}
+    Health:
+      type: object
+      properties:
+        health: {type: string}
+    TitleSplit:
+      type: object
+      properties:
+        partitions: {type: array, items: {type: object, properties: {first_key: {$ref: '#/components/schemas/Int64'}, shard_id: {type: integer}}}}
+    TrackerNode:
+      type: object
+      properties:
+        id: {type: integer}
+        state: {enum: [active, draining, removing, removed]}
+        zone: {type: [string, 'null']}
+        replication_address: {type: string}
+        datagram_addresses: {type: array, items: {type: string}}
+        alternate_address: {type: [string, 'null']}
+        admin_url: {type: string}
+    MapVersion:
+      type: object
+      required: [version]
+      properties:
+        version: {type: integer}
+        id: {$ref: '#/components/schemas/Int64'}
+        parent_id: {$ref: '#/components/schemas/Int64'}
+        request_id: {$ref: '#/components/schemas/Int64'}
+        time_ms: {type: integer}
+        description: {type: string}
+    CostType:
+      type: object
+      properties:
+        mode: {type: string}
+        metric: {type: string}
+    MapSummary:
+      type: object
+      properties:
+        pid_count: {type: integer}
+        isp_count: {type: integer}
+        prefix_count: {type: integer}
+        cost_count: {type: integer}
+        cost_type: {$ref: '#/components/schemas/CostType'}
+        notes: {type: array, items: {type: string}}
+    MapStatus:
+      type: object
+      properties:
+        active: {$ref: '#/components/schemas/MapVersion'}
+        summary: {$ref: '#/components/schemas/MapSummary'}
+        feeds: {type: object, additionalProperties: {$ref: '#/components/schemas/MapSummary'}}
+        upstreams: {type: object, additionalProperties: {type: object, properties: {directory_url: {type: string}, status: {type: string}}}}
+    MapChanges:
+      type: object
+      properties:
+        pids: {type: object, properties: {count: {type: integer}, changes: {type: array, items: {type: object, properties: {name: {type: string}, is_added: {type: boolean}}}}}}
+        prefixes: {type: object, properties: {count: {type: integer}, changes: {type: array, items: {type: object, properties: {prefix: {type: string}, old_pid: {type: [string, 'null']}, new_pid: {type: [string, 'null']}}}}}}
+        costs: {type: object, properties: {count: {type: integer}, changes: {type: array, items: {type: object, properties: {source: {type: string}, destination: {type: string}, old_cost: {type: [number, 'null']}, new_cost: {type: [number, 'null']}}}}}}
+        old_cost_type: {$ref: '#/components/schemas/CostType'}
+        new_cost_type: {$ref: '#/components/schemas/CostType'}
+    PushPreview:
+      type: object
+      required: [base_version]
+      properties:
+        base_version: {type: integer}
+        maps: {$ref: '#/components/schemas/MapSummary'}
+        changes: {$ref: '#/components/schemas/MapChanges'}
+        old_prefix_count: {type: integer}
+        dropped_prefix_count: {type: integer}
+    Subscription:
+      type: object
+      required: [id, directory_url, poll_interval_seconds]
+      properties:
+        id: {type: string}
+        directory_url: {type: string}
+        poll_interval_seconds: {type: integer}
+        credential: {type: [string, 'null']}
+        login: {type: [object, 'null'], properties: {username: {type: string}, password: {type: string}}}
+        trusted_certificates: {type: [string, 'null']}
+        client_certificate: {type: [object, 'null'], properties: {certificates: {type: string}, key: {type: string}}}
     Int64:
       description: A signed 64-bit integer. Trackers write a string, and read either form.
       type: [string, integer]
@@ -878,6 +963,7 @@ components:
         demand: {$ref: '#/components/schemas/Demand'}
         usage: {$ref: '#/components/schemas/Usage'}
         audit_first_scope: {type: integer}
+        is_retry: {type: boolean}
     Stamp:
       type: object
       required: [term, time_ms, cookie]
@@ -895,6 +981,7 @@ components:
         load_percent: {type: integer}
         clock_ms: {$ref: '#/components/schemas/Int64'}
         update: {$ref: '#/components/schemas/HoldingsUpdate'}
+        alternate_endpoint: {type: string}
     HoldingsUpdate:
       type: object
       required: [base_sequence, sequence, is_complete, holdings]
@@ -929,6 +1016,7 @@ components:
         piece_count: {type: integer}
         late_piece_count: {type: integer}
         direct_kibibytes: {type: integer}
+        released_leases: {type: array, items: {$ref: '#/components/schemas/HeldLease'}}
     HeldLease:
       type: object
       required: [lease_id, delivered_kibibytes]
@@ -940,7 +1028,7 @@ components:
       required: [source_id, kind]
       properties:
         source_id: {$ref: '#/components/schemas/Int64'}
-        kind: {enum: [UNREACHABLE, SLOW, REFUSED, CORRUPT]}
+        kind: {enum: [UNREACHABLE, SLOW, REFUSED, CORRUPT, SUSPECTED]}
     Reply:
       type: object
       required: [shard_id, incarnation, sequence]
@@ -952,9 +1040,10 @@ components:
         list: {$ref: '#/components/schemas/SourceList'}
         refusal: {$ref: '#/components/schemas/Refusal'}
         route: {$ref: '#/components/schemas/ShardRoute'}
+        pace_ms: {type: integer}
     Acknowledgement:
       type: object
-      required: [stamp, is_echo_fresh, interval_ms, holdings_sequence, lease_count, demand_weight, extensions, stored_holdings]
+      required: [stamp, is_echo_fresh, interval_ms, holdings_sequence, lease_count, demand_weight, extensions, stored_holdings, is_source_contended]
       properties:
         stamp: {$ref: '#/components/schemas/Stamp'}
         is_echo_fresh: {type: boolean}
@@ -964,6 +1053,7 @@ components:
         demand_weight: {type: integer}
         extensions: {type: array, maxItems: 8, items: {$ref: '#/components/schemas/RangeExtension'}}
         stored_holdings: {type: array, items: {$ref: '#/components/schemas/Holding'}}
+        is_source_contended: {type: boolean}
     RangeExtension:
       type: object
       required: [lease_id, end_piece]
@@ -991,7 +1081,7 @@ components:
       type: object
       required: [reason, retry_after_ms, stamp]
       properties:
-        reason: {enum: [NOT_LEADER, WRONG_SHARD, ECHO_REQUIRED, OVERLOADED, RATE_LIMITED, MAP_BEHIND, DEFERRED, NO_SOURCE, TITLE_WITHDRAWN, INVALID]}
+        reason: {enum: [NOT_LEADER, WRONG_SHARD, ECHO_REQUIRED, OVERLOADED, RATE_LIMITED, MAP_BEHIND, DEFERRED, NO_SOURCE, TITLE_WITHDRAWN, INVALID, NOT_GRANTED, NO_QUORUM]}
         retry_after_ms: {type: integer}
         stamp: {$ref: '#/components/schemas/Stamp'}
     ShardRoute:
