@@ -1,5 +1,7 @@
 # Timeouts on the HTTP listeners
 
+The timeouts remain; the server that this describes was [replaced](http-server.md).
+
 The JDK's server reads TLS handshakes, headers and bodies with blocking calls and no timeout. Only the map routes guarded their bodies. A stalled client
 holds a virtual thread, which is cheap, and one of the 4,096 connections that a listener allows, which is not.
 

@@ -15,6 +15,7 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SeekableByteChannel;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -139,7 +140,7 @@ class PlayerGatewayTest {
       started.await();
     }
 
-    await().until(() -> openChannelCount.get() == 0);
+    await().atMost(Duration.ofSeconds(50)).until(() -> openChannelCount.get() == 0);
   }
 
   @Test

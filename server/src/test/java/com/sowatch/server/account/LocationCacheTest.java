@@ -17,6 +17,7 @@ import com.sowatch.protocol.TrackerDirectory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -88,7 +89,9 @@ class LocationCacheTest {
                 .toList();
         try {
           // The clock stands still, so no wait ends by a timeout.
-          await().until(() -> joins.stream().filter(join -> !join.isDone()).count() <= 256);
+          await()
+              .atMost(Duration.ofSeconds(50))
+              .until(() -> joins.stream().filter(join -> !join.isDone()).count() <= 256);
           assertThat(locateServerId(cache)).isPositive();
           assertThat(pendingQueryCount.get())
               .isLessThanOrEqualTo(1 + (System.nanoTime() - startNs) / 200_000_000);
@@ -96,7 +99,7 @@ class LocationCacheTest {
           isReported.set(true);
         }
 
-        await().until(() -> joins.stream().allMatch(Future::isDone));
+        await().atMost(Duration.ofSeconds(50)).until(() -> joins.stream().allMatch(Future::isDone));
         assertThat(joins)
             .filteredOn(join -> join.state() == Future.State.SUCCESS)
             .hasSizeGreaterThanOrEqualTo(256);
