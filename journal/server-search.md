@@ -25,6 +25,8 @@ case for overloaded servers went from 3 to 11 requests a second, and for full on
 The first version took due servers strictly in order of their last request. A pass over 64 overloaded servers then delayed a merely full one by 3 s, which an existing test caught.
 The two kinds now alternate.
 
+Sorting all 3,000 servers for each descriptor took 2 to 4 ms of a serving thread, on a busy machine. Sorting only the sites, and stopping at 512 accepting servers, takes 0.15 ms.
+
 ## Result
 `server-shortage`, scale 0.01, seed 1, with the new search and the simulator's complete descriptors:
 

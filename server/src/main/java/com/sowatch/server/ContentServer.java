@@ -213,7 +213,7 @@ public final class ContentServer implements AutoCloseable {
     session.setCredential(current);
     BitSet titleIds = content.getIntactTitleIds();
     titleIds.stream().filter(catalogue::isUnavailable).boxed().toList().forEach(titleIds::clear);
-    session.reportState(titleIds, admission.getDirectLoadPercent());
+    session.reportState(titleIds, admission.getLoadPercent());
   }
 
   /** Only an {@link Error} ends the calling loop, and the process with it. */

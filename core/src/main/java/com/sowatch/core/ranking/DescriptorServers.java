@@ -3,33 +3,15 @@ package com.sowatch.core.ranking;
 import com.sowatch.core.index.ServerIndex;
 import com.sowatch.core.member.Member;
 import com.sowatch.protocol.AddressFamily;
-import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.ServerAddress;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.EnumMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 
 /** Orders a title's servers for a viewer's direct path. */
 final class DescriptorServers {
-  /** In order of preference. A viewer keeps its descriptor for longer than an outage lasts. */
-  private enum State {
-    ACCEPTING,
-    REFUSING,
-    SILENT
-  }
-
-  /** {@code indexInSite} counts the site's servers in the same state. */
-  private record Entry(State state, int indexInSite, float score, ServerAddress address) {}
-
-  /** One server of each site precedes the second of any, since a site's servers fail together. */
-  private static final Comparator<Entry> ORDER =
-      Comparator.comparing(Entry::state)
-          .thenComparingInt(Entry::indexInSite)
-          .thenComparingDouble(Entry::score);
-
   private final Ranker ranker;
 
   /** Rotates each site's servers, which spreads viewers over them. */
@@ -42,43 +24,60 @@ final class DescriptorServers {
   /** Returns the servers for the ranker's current request: those of {@code family} first. */
   List<ServerAddress> listServers(ServerIndex.Site[] sites, AddressFamily family, long nowMs) {
 
-    List<ServerAddress> servers = new ArrayList<>(listFamily(sites, family, nowMs));
-    servers.addAll(listFamily(sites, family.getOtherFamily(), nowMs));
+    // A score's bits order like the non-negative float.
+    long[] order = new long[sites.length];
+    Arrays.setAll(
+        order,
+        index ->
+            (long) Float.floatToRawIntBits(ranker.scoreSite(sites[index])) << Integer.SIZE | index);
+    Arrays.sort(order);
+    ServerIndex.Site[] sortedSites = new ServerIndex.Site[sites.length];
+    Arrays.setAll(sortedSites, index -> sites[(int) order[index]]);
+    List<ServerAddress> servers = new ArrayList<>(listFamily(sortedSites, family, nowMs));
+    servers.addAll(listFamily(sortedSites, family.getOtherFamily(), nowMs));
     queryCount++;
     return servers;
   }
 
+  /**
+   * One server of each site precedes the second of any, since a site's servers fail together.
+   * Silent servers are included, since a viewer keeps its descriptor for longer than an outage
+   * lasts.
+   */
   private List<ServerAddress> listFamily(
       ServerIndex.Site[] sites, AddressFamily family, long nowMs) {
-    List<Entry> entries = new ArrayList<>();
-    Map<State, Integer> countsInSite = new EnumMap<>(State.class);
-    for (ServerIndex.Site site : sites) {
-      countsInSite.clear();
-      for (int i = 0; i < site.servers.size(); i++) {
-        Member server = site.servers.get(Math.floorMod((long) queryCount + i, site.servers.size()));
-        Endpoint endpoint = server.findEndpoint(family);
-        if (endpoint != null && ranker.findEndPiece(server) > 0 && !ranker.isExcluded(server)) {
-          State state = getState(server, nowMs);
-          entries.add(
-              new Entry(
-                  state,
-                  countsInSite.merge(state, 1, Integer::sum),
-                  ranker.scoreSource(server),
-                  new ServerAddress(server.peerId, endpoint)));
+    List<Member> accepting = new ArrayList<>();
+    List<Member> refusing = new ArrayList<>();
+    List<Member> silent = new ArrayList<>();
+    int roundCount = 1;
+    for (int round = 0;
+        round < roundCount && accepting.size() < Limits.MAX_DESCRIPTOR_SERVER_COUNT;
+        round++) {
+      for (ServerIndex.Site site : sites) {
+        int size = site.servers.size();
+        roundCount = Math.max(roundCount, size);
+        Member server =
+            round < size ? site.servers.get(Math.floorMod((long) queryCount + round, size)) : null;
+        if (server == null
+            || !server.isReachableFrom(family)
+            || ranker.findEndPiece(server) == 0
+            || ranker.isExcluded(server)) {
+          continue;
+        }
+        if (!server.isListable(nowMs) || nowMs >= server.supply.overdueMs) {
+          silent.add(server);
+        } else {
+          (server.supply.loadPercent < 100 && !server.isBackedOff(nowMs) ? accepting : refusing)
+              .add(server);
         }
       }
     }
-    return entries.stream()
-        .sorted(ORDER)
+    accepting.addAll(refusing);
+    accepting.addAll(silent);
+    return accepting.stream()
         .limit(Limits.MAX_DESCRIPTOR_SERVER_COUNT)
-        .map(Entry::address)
+        .map(server ->
+            new ServerAddress(server.peerId, Objects.requireNonNull(server.findEndpoint(family))))
         .toList();
-  }
-
-  private static State getState(Member server, long nowMs) {
-    if (!server.isListable(nowMs) || nowMs >= server.supply.overdueMs) {
-      return State.SILENT;
-    }
-    return server.supply.loadPercent < 100 ? State.ACCEPTING : State.REFUSING;
   }
 }

@@ -276,7 +276,7 @@ public final class Ranker implements HolderIndex.Visitor {
         + (score > COSTLY_SCORE && isLastSlot ? LAST_SLOT_PRICE : 0);
   }
 
-  private float scoreSite(ServerIndex.Site site) {
+  float scoreSite(ServerIndex.Site site) {
     boolean isFailing =
         site.reputation.isBackedOff(nowMs)
             || (viewer.avoidedSources != null && viewer.avoidedSources.containsSite(site, nowMs));

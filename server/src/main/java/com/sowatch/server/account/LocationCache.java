@@ -1,5 +1,7 @@
 package com.sowatch.server.account;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleLocation;
@@ -92,6 +94,10 @@ final class LocationCache implements AutoCloseable {
   private final WaiterLimit serverWaiters =
       new WaiterLimit(MAX_WAITER_COUNT, MAX_WAITER_COUNT_PER_TITLE);
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+
+  /** Every title names up to 512 of the same servers. */
+  private final Interner<ServerAddress> serverAddresses = Interners.newWeakInterner();
+
   private final LogThrottle throttle = new LogThrottle();
   private volatile @Nullable TrackerDirectory directory;
   private volatile long nextAttemptMs;
@@ -231,7 +237,7 @@ final class LocationCache implements AutoCloseable {
             (_, old) ->
                 new CachedTitle(
                     location.entry(),
-                    location.servers(),
+                    location.servers().stream().map(serverAddresses::intern).toList(),
                     location.version(),
                     old == null ? new AtomicLong() : old.nextQueryMs()));
       } else {

@@ -63,7 +63,7 @@ public final class UploadAdmission {
     gate.setSlotCount(slotCount);
   }
 
-  public synchronized int getDirectLoadPercent() {
+  public synchronized int getLoadPercent() {
     return gate.getLoadPercent(MonotonicClock.readMs());
   }
 
