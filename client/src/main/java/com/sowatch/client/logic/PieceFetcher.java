@@ -228,7 +228,11 @@ public final class PieceFetcher {
       return Long.MAX_VALUE;
     }
     int previousSlotCount = current.getSlotCount();
-    long nextMs = current.updateJobs(selector.isSourceContended(), nowMs);
+    long nextMs =
+        current.updateJobs(
+            selector.isSourceContended()
+                && current.title.pieceDurationMs() < BufferPolicy.MIN_JUST_IN_TIME_DURATION_MS,
+            nowMs);
     if (current.getSlotCount() > previousSlotCount) {
       selector.requestSources();
     }
