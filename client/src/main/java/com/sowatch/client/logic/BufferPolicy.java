@@ -45,7 +45,4 @@ public final class BufferPolicy {
     isFilling = bufferMs <= (isFilling ? Math.min(maxBufferMs, targetMs) : REFILL_MS);
     return isFilling ? nowMs : turnMs - REFILL_MS;
   }
-
-  /** Titles with pieces of this duration or more hold a lease only around each transfer. */
-  static final int MIN_JUST_IN_TIME_DURATION_MS = 8_000;
 }

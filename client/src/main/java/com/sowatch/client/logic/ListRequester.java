@@ -175,14 +175,7 @@ final class ListRequester implements TrackerClient.Delegate {
     int shardId = link.getShardId();
     int blockedPiece = leaseBook.getBlockedPiece();
     int firstPiece =
-        blockedPiece >= 0
-            ? blockedPiece
-            : fetcher.findNextPiece(
-                nowMs
-                    + (title != null
-                            && title.pieceDurationMs() >= BufferPolicy.MIN_JUST_IN_TIME_DURATION_MS
-                        ? BufferPolicy.PREFETCH_MS + 500
-                        : BufferPolicy.REFILL_MS));
+        blockedPiece >= 0 ? blockedPiece : fetcher.findNextPiece(nowMs + BufferPolicy.REFILL_MS);
     boolean isPrimary = link == membership.getPrimary();
     Purpose purpose = Purpose.HEARTBEAT;
     Demand demand = null;

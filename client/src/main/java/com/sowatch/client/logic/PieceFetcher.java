@@ -228,11 +228,7 @@ public final class PieceFetcher {
       return Long.MAX_VALUE;
     }
     int previousSlotCount = current.getSlotCount();
-    long nextMs =
-        current.updateJobs(
-            selector.isSourceContended()
-                && current.title.pieceDurationMs() < BufferPolicy.MIN_JUST_IN_TIME_DURATION_MS,
-            nowMs);
+    long nextMs = current.updateJobs(selector.isSourceContended(), nowMs);
     if (current.getSlotCount() > previousSlotCount) {
       selector.requestSources();
     }
