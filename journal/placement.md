@@ -22,7 +22,7 @@ The control group is founded on the three lowest seeds, before any zone is known
 | The controller sends hints with its poll | A new control leader or a restarted tracker has none, and clients never learn them. Not built |
 | **Successors in the layout** | Chosen. They outlast the control leader, order the clients' routes, and tell a replica to [prepare](failover.md#a-faster-failover) |
 
-`SuccessorPlanner` minimizes the survivors' squared viewers over the loss of each tracker and each zone. I expected that to suffice. It does for a tracker, but a zone's four shards
+`SuccessorPlanner` minimizes the survivors' squared loads over the loss of each tracker and each zone. I expected that to suffice. It does for a tracker, but a zone's four shards
 can all lack a follower on one survivor, and then no choice of successors helps. `SwapPlanner` therefore exchanges two leaders where that gives a zone's shards more distinct followers.
 Both transfers start together, because the count balancer would undo the first half alone.
 
@@ -39,6 +39,9 @@ The most shards on one survivor, in a model with the real planners, equal shards
 
 A cluster makes about two swaps after its founding. Planning takes 1 ms for 12 shards and 75 ms for 96, twice a second. A further tie-break against repeating a set of three hosts
 changed no figure, and was dropped.
+
+Wrong guess: a threshold of a quarter of a shard would keep successors stable. Under an irregular generator, one-second viewer counts changed them 36 times in 45 s, and each change makes a replica load a shard.
+The planner now reads 10 s means, and runs every 15 s unless a successor cannot lead.
 
 ## Load
 Counts stay the first goal, because the split planner evens out the shards and a tracker's packet rate follows their number. Measured load overrides them in two ways.

@@ -6,16 +6,16 @@ import com.sowatch.tracker.control.IsolationDetector.ClientContact;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A layout with the reports of the nodes that answered. */
 public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports) {
-  /** Smaller shards count as this large, since their estimates are noise. */
-  private static final int MIN_VIEWER_COUNT = 1_000;
+  /** Shards with fewer exchanges a second count as equal. */
+  private static final int MIN_EXCHANGE_RATE = 250;
 
   /** Returns the status of a node's replica, or null if the node or the replica is down. */
   public @Nullable ReplicaStatus findReplica(int nodeId, Placement group) {
@@ -116,15 +116,10 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
 
   /** Returns the successor that each shard's leader should have. */
   List<Integer> planSuccessors() {
-    Map<Integer, NodeReport.LedShard> samples = findLedShards();
     List<SuccessorPlanner.Shard> shards = new ArrayList<>();
     for (Placement group : layout.getShards()) {
       int leaderId = findLeaderId(group);
-      NodeReport.LedShard sample = samples.get(shards.size());
-      List<Integer> followerIds =
-          findAvailableVoterIds(group).stream()
-              .filter(id -> id != leaderId && !isMapStale(id))
-              .toList();
+      List<Integer> followerIds = findFollowerIds(group);
       List<Integer> fastIds =
           followerIds.stream().filter(id -> getLoad(id).overloadCost() == 0).toList();
       shards.add(
@@ -132,16 +127,37 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
               leaderId,
               fastIds.isEmpty() ? followerIds : fastIds,
               layout.getSuccessorId(shards.size()),
-              Math.max(MIN_VIEWER_COUNT, sample == null ? 0 : sample.load().viewerCount())));
+              Math.max(MIN_EXCHANGE_RATE, getLoad(leaderId).getRate(shards.size()))));
     }
     return SuccessorPlanner.planSuccessors(
         shards, layout.getZones(), LoadPlanner.computeSlowdowns(this));
+  }
+
+  /** Returns whether a shard's successor cannot lead, or is missing although one could. */
+  boolean needsSuccessor() {
+    return IntStream.range(0, layout.getShards().size())
+        .filter(shardId -> findLeader(layout.groups().get(shardId)) != null)
+        .anyMatch(shardId -> {
+          List<Integer> followerIds = findFollowerIds(layout.groups().get(shardId));
+          int successorId = layout.getSuccessorId(shardId);
+          return followerIds.isEmpty()
+              ? successorId != Replica.NO_LEADER
+              : !followerIds.contains(successorId);
+        });
+  }
+
+  private List<Integer> findFollowerIds(Placement group) {
+    int leaderId = findLeaderId(group);
+    return findAvailableVoterIds(group).stream()
+        .filter(id -> id != leaderId && !isMapStale(id))
+        .toList();
   }
 
   /** Returns the eligible leaders whose serving thread can take the group's load. */
   List<Integer> findTargetIds(Placement group) {
     return findEligibleLeaderIds(group).stream()
         .filter(nodeId -> group.isControlGroup() || LoadPlanner.hasCapacity(this, group, nodeId))
+        .filter(nodeId -> nodeId == findLeaderId(group) || !hasLostClients(nodeId))
         .toList();
   }
 
@@ -152,10 +168,13 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
 
   /** Returns whether clients reach other nodes, but not this one. */
   public boolean isIsolated(int nodeId) {
-    NodeReport report = reports.get(nodeId);
-    return report != null
-        && report.clientContact() == ClientContact.ISOLATED
+    return hasLostClients(nodeId)
         && reports.values().stream().anyMatch(each -> each.clientContact() == ClientContact.ACTIVE);
+  }
+
+  private boolean hasLostClients(int nodeId) {
+    NodeReport report = reports.get(nodeId);
+    return report != null && report.clientContact() == ClientContact.ISOLATED;
   }
 
   boolean isMapStale(int nodeId) {

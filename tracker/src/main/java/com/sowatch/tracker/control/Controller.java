@@ -29,6 +29,9 @@ final class Controller implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
   private static final int POLL_INTERVAL_MS = 500;
 
+  /** A new successor must load its shard, so a change of load alone replaces one rarely. */
+  private static final int SUCCESSOR_INTERVAL_MS = 15_000;
+
   private final ControlSettings settings;
   private final ControlServer server;
   private final Setting<Layout> layout;
@@ -44,6 +47,7 @@ final class Controller implements AutoCloseable {
   private VoterPlanner voterPlanner;
   private List<Integer> leaderHints = List.of();
   private long nextPollMs = Long.MIN_VALUE;
+  private long nextSuccessorPlanMs = Long.MIN_VALUE;
   private long nextSplitMs = Long.MIN_VALUE;
   private @Nullable ShardAddition observedAddition;
   private long nextAdditionStepMs;
@@ -93,7 +97,7 @@ final class Controller implements AutoCloseable {
     Layout planned =
         new ReplicaPlanner(view, findFailedIds(view, nowMs))
             .planLayout()
-            .withSuccessors(view.planSuccessors());
+            .withSuccessors(chooseSuccessors(view, nowMs));
     if (!planned.equals(view.layout())) {
       layout.updateValue(current -> current.equals(view.layout()) ? planned : current);
     }
@@ -119,6 +123,14 @@ final class Controller implements AutoCloseable {
     server.openLeadership(
         reports.values().stream()
             .collect(Collectors.toMap(report -> report.node().id(), NodeReport::controlRevision)));
+  }
+
+  private List<Integer> chooseSuccessors(ClusterView view, long nowMs) {
+    if (nowMs < nextSuccessorPlanMs && !view.needsSuccessor()) {
+      return view.layout().successorIds();
+    }
+    nextSuccessorPlanMs = nowMs + SUCCESSOR_INTERVAL_MS;
+    return view.planSuccessors();
   }
 
   private Set<Integer> findFailedIds(ClusterView view, long nowMs) {

@@ -43,6 +43,13 @@ class IsolationTest extends ModelCluster {
     assertThat(moveCount + runCluster(60)).isZero();
   }
 
+  @Test
+  void isolatedNodeGetsNothingBackWhileAllAreCutOff() {
+    assertThat(runCluster(10, 1)).isEqualTo(2);
+
+    assertThat(runCluster(60, 0, 1, 2)).isZero();
+  }
+
   /** Returns the number of transfers. */
   private int runCluster(int durationSeconds, Integer... isolatedIds) {
     int moveCount = 0;

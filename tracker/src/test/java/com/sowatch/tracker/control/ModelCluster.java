@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.core.ShardStatistics;
 import com.sowatch.core.routing.ShardLoad;
+import com.sowatch.core.runtime.ThreadLoad;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.replication.ReplicaStatus;
 import java.net.URI;
@@ -26,7 +27,7 @@ abstract class ModelCluster {
   final Map<String, Long> terms = new HashMap<>();
   final TransferPacer pacer = new TransferPacer();
   final Map<Integer, String> zones = new HashMap<>();
-  final Map<Integer, Integer> viewerCounts = new HashMap<>();
+  final Map<Integer, Double> exchangeRates = new HashMap<>();
   final Map<String, List<Integer>> voterIds = new HashMap<>();
   final Set<Integer> staleMapIds = new HashSet<>();
   final Map<Integer, NodeLoad> loads = new HashMap<>();
@@ -112,7 +113,9 @@ abstract class ModelCluster {
               List.of(),
               replicas,
               hasSamples ? createSamples() : List.of(),
-              loads.getOrDefault(node.id(), NodeLoad.IDLE),
+              loads.getOrDefault(
+                  node.id(),
+                  new NodeLoad(List.of(new ThreadLoad(0, exchangeRates)), List.of(), 0, 0)),
               clientContacts.get(node.id())));
     }
     reports.keySet().removeAll(deadIds);
@@ -137,13 +140,12 @@ abstract class ModelCluster {
         "");
   }
 
-  /** Large shards; by default, their new leaders have not yet measured any viewer. */
+  /** Large shards whose new leaders have not yet measured any viewer. */
   private List<NodeReport.LedShard> createSamples() {
     return IntStream.range(0, layout.getShards().size())
         .mapToObj(shardId ->
             new NodeReport.LedShard(
-                new ShardLoad(
-                    shardId, viewerCounts.getOrDefault(shardId, 0), joinsPerSecond, List.of()),
+                new ShardLoad(shardId, 0, joinsPerSecond, List.of()),
                 new ShardStatistics(10_000, 0, 0, 1)))
         .toList();
   }

@@ -92,9 +92,9 @@ class ZoneTest extends ModelCluster {
     foundCluster(3, 3);
     runUntilBalanced(Set.of());
     int busyId = createView().findShardLeaderIds().getFirst();
-    viewerCounts.put(0, 90_000);
-    viewerCounts.put(1, 30_000);
-    viewerCounts.put(2, 30_000);
+    exchangeRates.put(0, 30_000.0);
+    exchangeRates.put(1, 10_000.0);
+    exchangeRates.put(2, 10_000.0);
 
     assertThat(createView().planSuccessors()).doesNotContain(busyId, -1);
   }
@@ -105,9 +105,21 @@ class ZoneTest extends ModelCluster {
     var random = new Random(1);
 
     for (int step = 0; step < 100; step++) {
-      IntStream.range(0, 12).forEach(id -> viewerCounts.put(id, random.nextInt(79_000, 81_000)));
+      IntStream.range(0, 12)
+          .forEach(id -> exchangeRates.put(id, random.nextDouble(19_750, 20_250)));
       assertThat(createView().planSuccessors()).isEqualTo(layout.successorIds());
     }
+  }
+
+  @Test
+  void successorIsReplacedAtOnceOnlyIfItCannotLead() {
+    foundZonedCluster(6, 12);
+    exchangeRates.put(0, 90_000.0);
+    assertThat(createView().needsSuccessor()).isFalse();
+
+    deadIds.add(layout.getSuccessorId(0));
+
+    assertThat(createView().needsSuccessor()).isTrue();
   }
 
   @Test
