@@ -37,14 +37,16 @@ final class SelfSignedCertificate {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
       generator.initialize(new ECGenParameterSpec("secp256r1"));
       KeyPair keyPair = generator.generateKeyPair();
-      var subject = new X500Name("CN=sowatch");
+      var serialNumber = new BigInteger(128, new SecureRandom());
+      // Of the certificates in a trust file that share a subject, OpenSSL tries only the first.
+      var subject = new X500Name("CN=sowatch " + serialNumber.toString(16));
       Instant now = Instant.now();
       GeneralName[] names =
           hosts.stream().map(SelfSignedCertificate::toGeneralName).toArray(GeneralName[]::new);
       var certificate =
           new JcaX509v3CertificateBuilder(
                   subject,
-                  new BigInteger(128, new SecureRandom()),
+                  serialNumber,
                   Date.from(now.minus(Duration.ofDays(1))),
                   Date.from(now.plus(validity)),
                   subject,
