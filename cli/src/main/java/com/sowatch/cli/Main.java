@@ -22,6 +22,7 @@ import com.sowatch.cli.tracker.TitleCommand;
 import com.sowatch.cli.tracker.TokenCommand;
 import com.sowatch.cli.tracker.TrackerCommand;
 import com.sowatch.replication.ReplicationException;
+import com.sowatch.server.publishing.InvalidTitlesException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -29,8 +30,10 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
@@ -145,8 +148,12 @@ public final class Main {
     return CommandLine.ExitCode.SOFTWARE;
   }
 
-  private static String describeFailure(Exception error) {
+  private static String describeFailure(Throwable error) {
     return switch (error) {
+      case InvalidTitlesException e ->
+          Arrays.stream(e.getSuppressed())
+              .map(Main::describeFailure)
+              .collect(Collectors.joining("\n  ", e.getMessage() + "\n  ", ""));
       case NoSuchFileException e -> e.getFile() + ": no such file";
       case AccessDeniedException e -> e.getFile() + ": permission denied";
       case FileAlreadyExistsException e -> e.getFile() + ": already exists";

@@ -289,7 +289,14 @@ class TitleLifecycleTest {
     Path empty = Files.createFile(videos.resolve("empty"));
     assertThat(single.runner.tryCommand(command).errors()).contains(empty + " is not");
     assertThat(single.client.listTitles()).isEmpty();
-    Files.delete(empty);
+    Path link = Files.createSymbolicLink(videos.resolve("link"), Path.of("missing"));
+    Path control = Files.writeString(videos.resolve("tab\tname"), "video");
+    assertThat(single.runner.tryCommand(command).errors())
+        .contains("3 of 603 titles", empty + " is not", link + ": no such file", "printable");
+    assertThat(single.client.listTitles()).isEmpty();
+    for (Path path : List.of(empty, link, control)) {
+      Files.delete(path);
+    }
     assertThat(single.runner.runCommand(command)).contains("600 titles", "; 0 of them");
 
     // As after a kill: a registered title has no file, and the run's files are left.

@@ -118,23 +118,44 @@ public final class Publisher {
     }
   }
 
+  /** Reports all invalid titles together, because each run reads the whole library. */
   private void checkRequests(List<PublishRequest> requests) throws IOException {
-    Map<String, Path> pathsByName = new HashMap<>();
-    for (PublishRequest request : requests) {
-      try {
-        TitleRegistration.checkName(request.name());
-      } catch (IllegalArgumentException e) {
-        throw new IllegalArgumentException(request.path() + ": " + e.getMessage(), e);
-      }
-      Path other = pathsByName.put(request.name(), request.path());
-      if (other != null) {
-        throw new IllegalArgumentException(
-            "%s and %s have the same name".formatted(other, request.path()));
-      }
+    if (requests.size() == 1) {
+      checkName(requests.getFirst()); // The lookup of a single title puts its name in a URL.
     }
     fetchEntries(requests).forEach(entry -> entriesByName.put(entry.name(), entry));
+    Map<String, Path> pathsByName = new HashMap<>();
+    List<IOException> failures = new ArrayList<>();
     for (PublishRequest request : requests) {
-      CatalogueEntry existing = entriesByName.get(request.name());
+      try {
+        checkName(request);
+        Path other = pathsByName.put(request.name(), request.path());
+        if (other != null) {
+          throw new IOException("%s and %s have the same name".formatted(other, request.path()));
+        }
+        checkSource(request);
+      } catch (IOException e) {
+        failures.add(e);
+      }
+    }
+    if (!failures.isEmpty()) {
+      throw failures.size() == 1
+          ? failures.getFirst()
+          : new InvalidTitlesException(failures, requests.size());
+    }
+  }
+
+  private static void checkName(PublishRequest request) throws IOException {
+    try {
+      TitleRegistration.checkName(request.name());
+    } catch (IllegalArgumentException e) {
+      throw new IOException(request.path() + ": " + e.getMessage(), e);
+    }
+  }
+
+  private void checkSource(PublishRequest request) throws IOException {
+    CatalogueEntry existing = entriesByName.get(request.name());
+    try {
       TitleSource source = request.readSource(existing);
       var _ = request.findPieceDurationMs(source);
       String difference =
@@ -142,6 +163,8 @@ public final class Publisher {
       if (difference != null && replacedRetention == null) {
         throw request.describeConflict(difference);
       }
+    } catch (IllegalArgumentException e) {
+      throw new IOException(e.getMessage(), e);
     }
   }
 
