@@ -83,7 +83,11 @@ final class LeaderSearch {
 
   void onTimeout() {
     silentLeader = target.equals(leader) ? leader : silentLeader;
-    if (++timeoutCount == 1 && lossyAnswerCount > 0) {
+    timeoutCount++;
+    // Once the successor has been asked, a source's last attempts within its stamp's validity
+    // follow.
+    boolean isLastChance = timeoutCount <= 3 && hasAskedAlternate && !isAskingAlternate;
+    if ((timeoutCount == 1 && lossyAnswerCount > 0) || isLastChance) {
       return;
     }
     alternateIndex += isAskingAlternate ? 1 : 0;

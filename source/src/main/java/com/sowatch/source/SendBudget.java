@@ -1,17 +1,26 @@
 package com.sowatch.source;
 
+import com.sowatch.protocol.Numbers;
+import com.sowatch.protocol.Timing;
+
 /**
  * The tokens that a client's links share. A link may always send on its schedule, which is no
  * faster than a heartbeat. Any earlier datagram takes a token, and only acknowledgements add
  * tokens, so trackers that do not answer get no more than the schedule. See journal/stability.md.
  */
 final class SendBudget {
-  /** Longer than the repetitions of one request, and shorter than a heartbeat's spacing. */
+  /** On a path that is not lossy, losing a heartbeat and its repetition means an outage. */
   private static final int OUTAGE_SILENCE_MS = 2_500;
+
+  /** A path counts as lossy after two isolated losses within this many answers. */
+  private static final int LOSS_SCORE = 16;
 
   private final int capacity;
   private final int refillCount;
   private int tokenCount;
+  private int lossScore;
+  private boolean hasFailed;
+  private long unansweredSinceMs = Long.MAX_VALUE;
 
   private SendBudget(int capacity, int refillCount) {
     this.capacity = capacity;
@@ -39,17 +48,33 @@ final class SendBudget {
     tokenCount--;
   }
 
+  void onSent(long nowMs) {
+    unansweredSinceMs = Math.min(unansweredSinceMs, nowMs);
+  }
+
+  /** Returns for how long the client has been sending without an answer from any leader. */
+  long getSilenceMs(long nowMs) {
+    return nowMs - Math.min(unansweredSinceMs, nowMs);
+  }
+
+  void onAnswered(long nowMs) {
+    boolean isIsolatedLoss = hasFailed && getSilenceMs(nowMs) < 2 * OUTAGE_SILENCE_MS;
+    lossScore = Numbers.clamp(lossScore + (isIsolatedLoss ? LOSS_SCORE : -1), 0, 4 * LOSS_SCORE);
+    hasFailed = false;
+    unansweredSinceMs = Long.MAX_VALUE;
+  }
+
   void onAcknowledged() {
     tokenCount = Math.min(capacity, tokenCount + refillCount);
   }
 
   /**
-   * Forfeits the tokens in an outage. Every client would otherwise spend them when its leases end,
-   * or when the trackers return.
-   *
-   * @param silenceMs for how long the client has been sending without a reply from any leader
+   * A datagram was lost, or found no leader. An outage forfeits the tokens, which every client
+   * would otherwise spend when its leases end, or when the trackers return.
    */
-  void onTimeout(long silenceMs) {
-    tokenCount = silenceMs >= OUTAGE_SILENCE_MS ? 0 : tokenCount;
+  void onFailure(long nowMs) {
+    hasFailed = true;
+    int outageMs = lossScore > LOSS_SCORE ? Timing.STAMP_VALIDITY_MS : OUTAGE_SILENCE_MS;
+    tokenCount = getSilenceMs(nowMs) >= outageMs ? 0 : tokenCount;
   }
 }

@@ -18,6 +18,12 @@ final class SendSchedule {
   /** A viewer may be waiting for a list, so its first retransmission comes earlier. */
   private static final int MIN_LIST_TIMEOUT_MS = 100;
 
+  /**
+   * Gives a source four attempts before its stamp expires, and raises the load of an outage by less
+   * than a third.
+   */
+  private static final int RETRY_SPACING_MS = 3_200;
+
   /** The mean spacing of datagrams to a shard that has failed for as long as a stamp lasts. */
   private static final int BACKOFF_SPACING_MS = 6_000;
 
@@ -72,6 +78,17 @@ final class SendSchedule {
     return unansweredSinceMs != NEVER && nowMs - unansweredSinceMs >= Timing.STAMP_VALIDITY_MS;
   }
 
+  /** Returns whether the silence is too long to be explained by lost datagrams. */
+  private boolean isBackedOff(long nowMs) {
+    return unansweredSinceMs != NEVER
+        && nowMs - unansweredSinceMs >= 3L * RETRY_SPACING_MS + paceMs;
+  }
+
+  /** Returns whether a datagram was lost since a leader last answered. */
+  boolean hasTimedOut() {
+    return hasTimedOut;
+  }
+
   /** Asks for an early datagram at {@code timeMs}. */
   void requestSend(long timeMs) {
     requestedMs = Math.min(requestedMs, timeMs);
@@ -118,6 +135,7 @@ final class SendSchedule {
 
   void onSent(int replyTimeoutMs, RandomGenerator random, long nowMs) {
     unansweredSinceMs = Math.min(unansweredSinceMs, nowMs);
+    budget.onSent(nowMs);
     int spacingMs = drawSpacingMs(random, nowMs);
     long previousMs = nowMs;
     if (nowMs < scheduledMs) {
@@ -131,13 +149,13 @@ final class SendSchedule {
     timeoutMs = nowMs + replyTimeoutMs;
   }
 
-  /**
-   * Three quarters of the interval give a source four attempts before its stamp expires, and raise
-   * the load of an outage by a third at most.
-   */
   private int drawSpacingMs(RandomGenerator random, long nowMs) {
-    int spacingMs = Math.min(intervalMs * 3 / 4, BACKOFF_SPACING_MS);
-    if (isProbing || nowMs - unansweredSinceMs >= 2L * Timing.STAMP_VALIDITY_MS / 3) {
+    // A link with a long interval has no source to keep listed.
+    int spacingMs =
+        intervalMs >= BACKOFF_SPACING_MS
+            ? BACKOFF_SPACING_MS
+            : Math.min(intervalMs * 3 / 4, RETRY_SPACING_MS);
+    if (isProbing || isBackedOff(nowMs)) {
       int meanMs = isProbing ? 2 * BACKOFF_SPACING_MS : Math.min(2 * spacingMs, BACKOFF_SPACING_MS);
       spacingMs = random.nextInt(meanMs * 3 / 4, meanMs * 5 / 4);
     }
@@ -151,17 +169,22 @@ final class SendSchedule {
         2L * smoothedRoundTripMs, isUrgent ? MIN_LIST_TIMEOUT_MS : MIN_TIMEOUT_MS, MAX_TIMEOUT_MS);
   }
 
-  /** {@code lastAnswerMs} is when the client last had a reply from any shard's leader. */
-  void onTimeout(long lastAnswerMs, long nowMs) {
+  void onTimeout(long nowMs) {
     timeoutMs = NEVER;
     isLastDatagramLost = true;
     hasTimedOut = true;
-    budget.onTimeout(nowMs - Math.max(lastAnswerMs, unansweredSinceMs));
+    budget.onFailure(nowMs);
   }
 
-  /** A tracker that does not lead has replied. Only its first hint is followed at once. */
-  void onRedirected(boolean hasLeader, int retryAfterMs, long nowMs) {
-    if (hasLeader) {
+  /**
+   * A tracker that does not lead has replied. Only its first hint is followed at once.
+   *
+   * @param canWait whether the hint can be left to the next scheduled datagram
+   */
+  void onRedirected(boolean hasLeader, boolean canWait, int retryAfterMs, long nowMs) {
+    if (!hasLeader) {
+      budget.onFailure(nowMs);
+    } else if (!canWait) {
       requestSend(hasHint ? nowMs + retryAfterMs : nowMs);
     }
     hasHint |= hasLeader;
@@ -182,6 +205,7 @@ final class SendSchedule {
     // The cap keeps a failover from inflating the estimate, yet lets it grow to fit a long path.
     int sampleMs = (int) Math.min(nowMs - firstSentMs, 2L * getReplyTimeoutMs(false));
     smoothedRoundTripMs += (sampleMs - smoothedRoundTripMs) / (smoothedRoundTripMs == 0 ? 1 : 4);
+    budget.onAnswered(nowMs);
     unansweredSinceMs = NEVER;
     timeoutMs = NEVER;
     hasTimedOut = false;

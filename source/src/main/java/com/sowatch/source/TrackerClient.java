@@ -55,7 +55,6 @@ public final class TrackerClient {
   private TrackerDirectory directory;
   private long lastSequence;
   private long lastReplyMs = Long.MIN_VALUE;
-  private long lastAnswerMs = Long.MIN_VALUE;
   private int loadPercent;
   private @Nullable Endpoint alternateEndpoint;
   private boolean isSource;
@@ -184,7 +183,7 @@ public final class TrackerClient {
     for (int i = links.size() - 1; i >= 0; i--) {
       TrackerLink link = links.get(i);
       if (nowMs >= link.schedule.getTimeoutMs()) {
-        link.onTimeout(lastReplyMs, lastAnswerMs, nowMs);
+        link.onTimeout(lastReplyMs, nowMs);
         repeatIfUrgent(link, nowMs);
       }
       if (nowMs >= link.schedule.getSendMs() && !(link.isClosing && link.isUnknownToShard())) {
@@ -235,18 +234,22 @@ public final class TrackerClient {
     }
     Refusal refusal = reply.refusal();
     if (refusal != null && refusal.reason().isFromNonLeader()) {
-      link.onRefusedByNonLeader(refusal, nowMs);
+      // After a planned move, following every hint at once would double the shard's datagrams.
+      boolean isRoutineHeartbeat =
+          exchange.purpose() == Purpose.HEARTBEAT
+              && link.isEchoFresh
+              && !isServer
+              && !link.isClosing
+              && !link.schedule.hasTimedOut();
+      link.onRefusedByNonLeader(refusal, isRoutineHeartbeat, nowMs);
       repeatIfUrgent(link, nowMs + refusal.retryAfterMs());
       link.schedule.pause(reply.paceMs(), nowMs);
       return;
     }
-    if (isServer
-        && link.schedule.isUnreachable(nowMs)
-        && lastAnswerMs < nowMs - Timing.STAMP_VALIDITY_MS) {
+    if (isServer && budget.getSilenceMs(nowMs) >= Timing.STAMP_VALIDITY_MS) {
       // An outage has ended, and the returning viewers need servers at once.
       links.forEach(other -> other.schedule.requestSend(nowMs));
     }
-    lastAnswerMs = nowMs;
     long firstSentMs = link.firstSentMs;
     link.onAnswered(reply, nowMs);
     if (reply.acknowledgement() != null) {

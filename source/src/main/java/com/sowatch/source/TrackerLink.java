@@ -107,10 +107,11 @@ public final class TrackerLink {
   /**
    * Returns whether there is evidence that the shard is down: a replica has reported no quorum, or
    * it stays silent while other trackers answer. Silence alone may be an overload or a fault of the
-   * client's network, which a move to another shard would only spread.
+   * client's network, which a move to another shard would only spread. The result is false until
+   * the link's next datagram is due, so that a move takes that datagram's place.
    */
-  public boolean isShardDown() {
-    return outageEvidence >= outageThreshold;
+  public boolean isShardDown(long nowMs) {
+    return outageEvidence >= outageThreshold && nowMs >= schedule.getSendMs();
   }
 
   /** Until a leader answers, only checks now and then whether the shard is back. */
@@ -171,22 +172,21 @@ public final class TrackerLink {
    * The latest datagram is lost.
    *
    * @param lastReplyMs when the client last had a reply from any tracker, on any link
-   * @param lastAnswerMs the same, from any leader
    */
-  void onTimeout(long lastReplyMs, long lastAnswerMs, long nowMs) {
+  void onTimeout(long lastReplyMs, long nowMs) {
     outageEvidence += lastReplyMs > schedule.getUnansweredSinceMs() ? 1 : 0;
     search.onTimeout();
-    schedule.onTimeout(lastAnswerMs, nowMs);
+    schedule.onTimeout(nowMs);
   }
 
-  void onRefusedByNonLeader(Refusal refusal, long nowMs) {
+  void onRefusedByNonLeader(Refusal refusal, boolean canWait, long nowMs) {
     if (refusal.reason() == RefusalReason.NO_QUORUM) {
       outageEvidence += MIN_OUTAGE_EVIDENCE;
       search.onLeaderUnknown();
-      schedule.onRedirected(false, refusal.retryAfterMs(), nowMs);
+      schedule.onRedirected(false, canWait, refusal.retryAfterMs(), nowMs);
       schedule.pause(refusal.retryAfterMs(), nowMs);
     } else {
-      schedule.onRedirected(search.followHint(), refusal.retryAfterMs(), nowMs);
+      schedule.onRedirected(search.followHint(), canWait, refusal.retryAfterMs(), nowMs);
     }
   }
 

@@ -119,6 +119,18 @@ class TrackerClientTest {
   }
 
   @Test
+  void leaderGetsThreeHeartbeatsBeforeStampExpiresEvenIfSuccessorIsDead() {
+    registerLink();
+    sent.clear();
+
+    runFor(Timing.STAMP_VALIDITY_MS - 500);
+
+    assertThat(sent)
+        .filteredOn(datagram -> datagram.target().equals(REPLICAS.getFirst()))
+        .hasSize(3);
+  }
+
+  @Test
   void silentShardGetsOnlyScheduledDatagramsHoweverOftenListIsNeeded() {
     registerLink();
     sent.clear();
@@ -208,26 +220,41 @@ class TrackerClientTest {
   }
 
   @Test
+  void linkOpenedDuringOutageSendsNothingEarly() {
+    registerLink();
+    runFor(INTERVAL_MS);
+    refuseLastExchange(RefusalReason.NO_QUORUM, 5_000);
+    runFor(5_000);
+    refuseLastExchange(RefusalReason.NO_QUORUM, 4_000);
+    request = REPAIR;
+
+    client.openLink(new Route(1, 1, 2, REPLICAS), nowMs);
+    runFor(2_500);
+
+    assertThat(sent).hasSize(1);
+  }
+
+  @Test
   void silenceAloneIsNoEvidenceOfOutage() {
     registerLink();
 
     runFor(300_000);
 
-    assertThat(link.isShardDown()).isFalse();
+    assertThat(link.isShardDown(Long.MAX_VALUE)).isFalse();
   }
 
   @Test
   void reportsOfNoQuorumAreEvidenceOfOutage() {
     registerLink();
 
-    assertThat(link.isShardDown()).isFalse();
+    assertThat(link.isShardDown(Long.MAX_VALUE)).isFalse();
 
     for (int i = 0; i < 2; i++) {
       runFor(i == 0 ? INTERVAL_MS : 5_000);
       refuseLastExchange(RefusalReason.NO_QUORUM, 5_000);
     }
 
-    assertThat(link.isShardDown()).isTrue();
+    assertThat(link.isShardDown(Long.MAX_VALUE)).isTrue();
   }
 
   @Test
@@ -258,6 +285,21 @@ class TrackerClientTest {
     deliverReply(Reply.refuse(getLastExchange(), new Refusal(RefusalReason.NOT_LEADER, 150), hint));
 
     assertThat(sent.getLast().target()).isEqualTo(REPLICAS.getLast());
+  }
+
+  @Test
+  void redirectedHeartbeatAddsNoDatagram() {
+    registerLink();
+    runFor(INTERVAL_MS);
+    Exchange heartbeat = getLastExchange();
+    sent.clear();
+    Route hint = new Route(0, 1, 1, REPLICAS.reversed());
+
+    deliverReply(Reply.refuse(heartbeat, new Refusal(RefusalReason.NOT_LEADER, 150), hint));
+
+    assertThat(sent).isEmpty();
+    runFor(INTERVAL_MS * 3 / 4);
+    assertThat(sent).extracting(Datagram::target).containsExactly(REPLICAS.getLast());
   }
 
   @Test
@@ -403,7 +445,7 @@ class TrackerClientTest {
 
     runFor(Timing.BUDGET_RECLAIM_MS - 1);
     assertThat(client.getLinks()).hasSize(1);
-    runFor(6_000);
+    runFor(INTERVAL_MS + 7_500); // The advance of the echo, and the longest spacing.
     assertThat(client.getLinks()).isEmpty();
   }
 

@@ -124,7 +124,7 @@ final class SwarmMembership {
       endDrain(nowMs);
     }
     TrackerDirectory directory = client.getDirectory();
-    if (primary == null || !primary.isShardDown() || directory.getShardCount() == 1) {
+    if (primary == null || !primary.isShardDown(nowMs) || directory.getShardCount() == 1) {
       return false;
     }
     TrackerLink home = unreachableHome;
