@@ -124,7 +124,10 @@ final class PacketLimitEstimator {
         || laterLoss < (1 - OVERLOAD_LOSS) * earlierLoss
         // Paced clients report a loss only when they return.
         || nowMs - measuredMs < paceMs + WINDOW_MS) {
-      probedLimit *= 1 + PROBE_GROWTH * PERIOD_MS / (paceMs + WINDOW_MS);
+      // A false limit is near the demand and leads to a short pace. With a long one, a probe is
+      // unlikely to succeed, and each datagram that it loses leaves a viewer without an answer.
+      double growth = paceMs > WINDOW_MS ? PROBE_GROWTH / 4 : PROBE_GROWTH;
+      probedLimit *= 1 + growth * PERIOD_MS / (paceMs + WINDOW_MS);
     } else if (Math.abs(meanLoss - measuredLoss) < measuredLoss / 4) {
       // Less load has not changed the loss, so the load is not its cause.
       usualLoss = loss;

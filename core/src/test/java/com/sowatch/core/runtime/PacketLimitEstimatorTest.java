@@ -76,10 +76,23 @@ class PacketLimitEstimatorTest {
     runSeconds(10, 1_000, 0.5, 0);
 
     for (int second = 0; second < 120 && estimator.getLimit() < 3_000; second++) {
-      runSeconds(1, (int) (0.95 * estimator.getLimit()), 0, 10_000);
+      runSeconds(1, (int) (0.95 * estimator.getLimit()), 0, 5_000);
     }
 
     assertThat(estimator.getLimit()).isGreaterThan(3_000);
+  }
+
+  @Test
+  void longPaceSlowsTheProbeButDoesNotEndIt() {
+    runSeconds(10, 1_000, 0.5, 0);
+
+    runSeconds(120, 950, 0, 13_000);
+    assertThat(estimator.getLimit()).isLessThan(1_050);
+
+    for (int second = 0; second < 300 && Double.isFinite(estimator.getLimit()); second++) {
+      runSeconds(1, (int) (0.95 * estimator.getLimit()), 0, 13_000);
+    }
+    assertThat(estimator.getLimit()).isInfinite();
   }
 
   @Test
