@@ -1,6 +1,8 @@
 # Admission by measured saturation
 
-The first design is followed by [its replacement](#second-design), which is the current one, by [its corrections](#corrections), and by the end of [shedding members](#shedding-members).
+**Superseded by [pacing](pacing.md)**; "Pace clients in place of detecting saturation" removed all of this. The rest is the record of that controller.
+
+The first design is followed by [its replacement](#second-design), by [its corrections](#corrections), and by the end of [shedding members](#shedding-members).
 
 ## Problem
 The admission limit was a fixed rate. 24 cold trackers saturated below it, and one answered 80% of its exchanges with `NOT_LEADER` ([scale.md](scale.md)).

@@ -49,3 +49,29 @@ phases follow; a test compares it with Kuhn's algorithm. It takes under 2% of a 
 ## Overload
 Three times the admission limit from joiners that wait and retry would be 5.5M more agents in memory. Each attempt is instead a new viewer that
 leaves when it is shed, which offers the trackers the same load. It does not load the servers' direct path as waiting viewers would.
+
+## One runtime, with a CPU cost and a packet limit
+The serving thread and the leader had been written again here and in the client tests. The copies had no queue, no overload control and no stalled state, used batches of 10 ms instead of 20, and
+stepped down after one timeout instead of six. All three now run `ShardRuntime` on an injected scheduler, log and transport. A task of a window is a tracker, not a shard, because its threads share a packet limit.
+
+**Calibration.** Release 0.1, one shard, 100,000 viewers, on a 32-vCPU EPYC VM with a load of 10 to 40; the serving threads' time is from `schedstat`, every 2 s.
+
+| Exchanges a second | Of them refused | Cores |
+|---|---|---|
+| 9,300 | 0 | 0.24 |
+| 16,200 | 0 | 0.35 |
+| 23,700 | 0 | 0.47 |
+| 43,000 to 45,600 | 17,700 to 18,200 | 0.75 to 0.91 |
+
+An exchange costs 16 µs at the margin and 20 on average. A refusal costs 13 to 20 µs with the storm's compilation; [a quieter machine](admission.md#cause) gave 13 and 9 to 10. The model takes 16 µs, and 70% for a refusal.
+It has no cost for replication, collection or a cold JVM.
+
+**The collapse.** `packet-limit.yaml` with the clients of 33d20ae and the old saturation detector, at 098f296, one seed:
+
+| | Real trackers behind nftables | `sim` |
+|---|---|---|
+| Requests in the busiest 5 s, over normal | 5.6 | 5.6 |
+| Server share: normal; worst | 9%; 51% | 8.9%; 53% |
+| Later | 32% after 100 s | 13% after 30 to 40 s |
+
+The peak agrees, and the model recovers sooner. The cause of that difference was not examined.
