@@ -1,0 +1,58 @@
+package com.sowatch.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.lab.baseline.Policy;
+import com.sowatch.lab.check.Measurements;
+import com.sowatch.lab.check.Metric;
+import com.sowatch.lab.scenario.ScenarioLoader;
+import com.sowatch.lab.workload.World;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LeaderPlacementTest {
+  private static final String SCENARIO =
+      """
+      extends: %s
+      warm_up: 30s
+      duration: 50s
+      network: {isps: 6, groups: 60, groups_per_metro: 5}
+      catalogue: {titles: 60}
+      servers: {classes: {standard: {clusters: 10, machines: 1}}}
+      viewers: {count: 1000}
+      trackers: {count: 3, shards: 3}
+      timeline: [{at: 10s, tracker: 0, duration: 60s, event: %s}]
+      """;
+
+  @TempDir Path directory;
+
+  /** The leader keeps its quorum in each case, so no election replaces it. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "partition_tracker, traffic: clients",
+        "partition_tracker, traffic: replies",
+        "slow_tracker_disk, commit_delay: 3500ms"
+      })
+  void leaderThatServesNobodyLosesItsShardWithin30Seconds(String event) throws IOException {
+    Path base = Path.of("../scenarios/steady.yaml").toAbsolutePath();
+    var scenario =
+        ScenarioLoader.loadScenario(
+            Files.writeString(directory.resolve("test.yaml"), SCENARIO.formatted(base, event)));
+
+    Measurements run =
+        Simulation.run(World.createWorld(scenario, 1), Policy.SOWATCH, 0, 1, _ -> {})
+            .measurements();
+
+    long[] goodputs = run.getSeries(Metric.TIMELY_ACKNOWLEDGEMENTS);
+    long normalCount = Arrays.stream(goodputs, 0, 10).sum();
+    assertThat(Arrays.stream(goodputs, 11, 13).sum()).isLessThan(normalCount / 5 * 85 / 100);
+    assertThat(Arrays.stream(goodputs, 40, 50).sum()).isGreaterThan(normalCount * 9 / 10);
+    assertThat(run.getViolationExamples()).isEmpty();
+  }
+}
