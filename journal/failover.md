@@ -62,3 +62,30 @@ as soon as the partition healed. The former leader could not yet win, probably b
 
 ## Wrong guess
 Greedy placement was expected to give each of 24 trackers at least 8 of 12 possible neighbours. The last triple of each round is forced, and some get 7.
+
+## A faster failover
+The gap after a kill was 1.1 s, which alone exceeds a list p99 of 1 s. All figures here come from real processes on a machine that other jobs kept saturated.
+
+| Change | Its own gain |
+|---|---|
+| Probe the leader's port after 0.4 timeouts of silence, repeat the probe, and start the election from our own timer | `replication/benchmark failover 12 3`, three alternating runs: from SIGKILL to a new leader, 540 to 693 ms before and 284 to 646 ms after (medians 590 and 420). SIGSTOP stays at 1.02 to 1.12 s |
+| The successor keeps members and leases as objects (`ShardStandby`) | Building a shard of 167,000 viewers in a loop: 130 to 330 ms before, 4 to 17 ms after, and 70 ms as a JVM's first. In trackers, 127 and 266 ms for 126,000 records before, and 21 to 57 ms for 109,000 to 174,000 after. It costs the successor 0.75 µs an exchange |
+| Before a transfer, the target becomes a standby and the leader drains its batches | No reply is dropped. Not timed by itself |
+| A process that has never led runs 40,000 synthetic exchanges first (`JitWarmUp`), and a successor opens its connections in advance | Those exchanges cost 34 to 39 µs each, and the next 40,000 cost 15 to 19. No gain showed in list latency at 33,000 viewers a shard (below). It is kept for shards of 83,000, which would take three quarters of a cold thread |
+
+List p99 in the worst 5 s, with 100,000 modelled viewers on 3 trackers and 3 shards, and the clients' and runtime's changes too:
+
+| Event | Runs |
+|---|---|
+| SIGKILL of a leader | 137, 236 and 269 ms |
+| A planned move between running trackers | 74 and 77 ms, against 27 to 31 without an event |
+| A planned move to a tracker that started 25 s earlier | 531 and 126 ms without the warm-up, 193 ms with it. **This misses 100 ms** |
+
+Three more runs, one of them with 240,000 viewers, were void because the generator lagged.
+
+I expected 220 ms after SIGKILL. The port keeps accepting until the kernel has freed the process's memory, which probably explains the rest: with one probe only, such a leader would count as paused for 1 s.
+A follower could also react to the closing of its connection, but that comes no earlier than the refusal, so it was not built. A shorter election timeout was not tried: JRaft also uses it for the vote,
+which must outlast two syncs.
+
+Wrong guess: the first standby still set each member's time and scheduled each expiry when the term started. That pass took 90 to 200 ms, as long as building the objects, because every step missed the cache.
+Times are now set on first use, and 1,000 members are scheduled in each tick.

@@ -41,3 +41,16 @@ So each tracker announces its address to one member every 0.5 s, in turn, and ea
 ## The hang in a change of members
 JRaft tests whether an added node has caught up only when a response arrives, and waits for as long as heartbeats succeed. On an idle group, the only response can precede the wait. The leader now appends an entry
 that replicas skip, every 200 ms during a change. After a minute it steps down, because JRaft has no public way to cancel a change. `OperationsTest` has both cases.
+
+## Figures
+`unshare --mount --net tools/benchmark-recovery`: three tracker processes with 6 shards on tmpfs, and 20,000 modelled viewers. Two runs on a saturated machine. Both were void for the generator's lag;
+neither had a violation, with 289 audits of holdings each.
+
+| Case | Until | Seconds |
+|---|---|---|
+| A restart 30 s after another tracker's death | Every group has a leader, JVM start included | 12.8, 7.9 |
+| The dead tracker returns | Ready, JVM start included | 16.9, 12.9 |
+| One disk is full for 5 s | Ready, from the end | 2.5, 2.5 |
+| All disks are full for 5 s | The same | 2.9, 3.7 |
+| A leader cannot store the map | It leads nothing and is not ready, from the push | 5.1, 5.3 |
+| An empty disk without a live seed | Ready, JVM start included | 16.2, 8.3 |

@@ -40,7 +40,7 @@ The most shards on one survivor, in a model with the real planners, equal shards
 A cluster makes about two swaps after its founding. Planning takes 1 ms for 12 shards and 75 ms for 96, twice a second. A further tie-break against repeating a set of three hosts
 changed no figure, and was dropped.
 
-Wrong guess: a threshold of a quarter of a shard would keep successors stable. Under an irregular generator, one-second viewer counts changed them 36 times in 45 s, and each change makes a replica load a shard.
+Wrong guess: a threshold of a quarter of a shard would keep successors stable. Under an irregular generator, one-second viewer counts changed them 38 times in 45 s, and each change makes a replica load a shard.
 The planner now reads 10 s means, and runs every 15 s unless a successor cannot lead.
 
 ## Load
@@ -80,3 +80,10 @@ Rendezvous hashing moves only the titles that the new shards take, and viewers a
   and redirect the joins that clients send there too early. The wire format is unchanged.
 - A viewer that moves sends to two shards for up to 45 s, so moving half of them at once would exceed 1.5 times the normal rate. Activating one shard at a time would move 67% of the titles
   to get from 12 to 24, some of them twice, where 50% must. Instead a tenth of the titles, by hash, switches to the new count every 15 s.
+
+With 40,000 modelled viewers on 3 trackers, growing from 3 to 6 shards made no piece late and violated no promise. The busiest 5 s had 1.22 times the normal rate, and the server share stayed within 0.6 points of 30.8%.
+The run was void, since the generator lagged 259 ms at p99; an earlier one that lagged 11 s had 1.55 times the rate.
+
+## On real trackers
+One run, with 40,000 modelled viewers on 3 trackers and 6 shards. A firewall rule dropped one tracker's datagrams, and its two shards had new leaders 4.5 s later. A second tracker was then confined to one core beside 12 busy loops.
+Its three shards left after 8, 13 and 19 s, and none returned in the remaining minute. No piece was late.
