@@ -56,7 +56,8 @@ final class LeaderPlacement {
           contacts.get(node.index) == ClientContact.ISOLATED
               && contacts.contains(ClientContact.ACTIVE);
     }
-    List<Integer> successorIndexes = SuccessorPlanner.planSuccessors(plans, zones, Map.of());
+    List<Integer> successorIndexes =
+        SuccessorPlanner.planSuccessors(plans, zones, Map.of(), _ -> TrackerNode.THREAD_COUNT);
     for (int shardId = 0; shardId < shards.size(); shardId++) {
       shards.get(shardId).successorIndex = successorIndexes.get(shardId);
     }

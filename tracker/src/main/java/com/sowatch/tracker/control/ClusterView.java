@@ -130,7 +130,10 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
               Math.max(MIN_EXCHANGE_RATE, getLoad(leaderId).getRate(shards.size()))));
     }
     return SuccessorPlanner.planSuccessors(
-        shards, layout.getZones(), LoadPlanner.computeSlowdowns(this));
+        shards,
+        layout.getZones(),
+        LoadPlanner.computeSlowdowns(this),
+        nodeId -> layout.getNode(nodeId).datagramAddresses().size());
   }
 
   /** Returns whether a shard's successor cannot lead, or is missing although one could. */

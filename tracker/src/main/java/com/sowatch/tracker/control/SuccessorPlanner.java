@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -38,9 +39,13 @@ public final class SuccessorPlanner {
 
   private record Takeover(int failedId, int survivorId) {}
 
+  private record NodeThread(int nodeId, int index) {}
+
   private final List<Shard> shards;
   private final Map<Integer, String> zones;
   private final Map<Integer, Double> slowdowns;
+  private final IntUnaryOperator threadCounts;
+  private final Set<NodeThread> ledThreads = new HashSet<>();
   private final int[] successorIds;
   private final Map<Integer, Double> ledLoads = new HashMap<>();
   private final Map<Takeover, Double> addedLoads = new HashMap<>();
@@ -48,10 +53,17 @@ public final class SuccessorPlanner {
   private double cost;
 
   private SuccessorPlanner(
-      List<Shard> shards, Map<Integer, String> zones, Map<Integer, Double> slowdowns) {
+      List<Shard> shards,
+      Map<Integer, String> zones,
+      Map<Integer, Double> slowdowns,
+      IntUnaryOperator threadCounts) {
     this.slowdowns = slowdowns;
     this.shards = shards;
     this.zones = zones;
+    this.threadCounts = threadCounts;
+    IntStream.range(0, shards.size())
+        .filter(shardId -> shards.get(shardId).leaderId != Replica.NO_LEADER)
+        .forEach(shardId -> ledThreads.add(getThread(shards.get(shardId).leaderId, shardId)));
     successorIds = shards.stream().mapToInt(Shard::successorId).toArray();
     shards.forEach(shard -> ledLoads.merge(shard.leaderId, shard.load, Double::sum));
     double meanLoad = shards.stream().mapToDouble(Shard::load).average().orElse(0);
@@ -63,10 +75,14 @@ public final class SuccessorPlanner {
    *
    * @param zones by node id; a node without an entry shares a zone with no other
    * @param slowdowns by node id, what a load counts for on that node; 1 without an entry
+   * @param threadCounts returns a node's number of serving threads
    */
   public static List<Integer> planSuccessors(
-      List<Shard> shards, Map<Integer, String> zones, Map<Integer, Double> slowdowns) {
-    var planner = new SuccessorPlanner(shards, zones, slowdowns);
+      List<Shard> shards,
+      Map<Integer, String> zones,
+      Map<Integer, Double> slowdowns,
+      IntUnaryOperator threadCounts) {
+    var planner = new SuccessorPlanner(shards, zones, slowdowns, threadCounts);
     IntStream.range(0, shards.size())
         .filter(shardId -> shards.get(shardId).leaderId != Replica.NO_LEADER)
         .boxed()
@@ -127,14 +143,24 @@ public final class SuccessorPlanner {
     return false;
   }
 
-  /** Prefers the followers that outlast the leader's zone. */
+  /**
+   * Prefers the followers that outlast the leader's zone, and among them those whose thread for the
+   * shard is idle: two shards on one thread saturate it long before their node.
+   */
   private List<Integer> listCandidates(int shardId) {
     Shard shard = shards.get(shardId);
     List<Integer> remoteIds =
         shard.followerIds.stream()
             .filter(id -> !getZone(id).equals(getZone(shard.leaderId)))
             .toList();
-    return remoteIds.isEmpty() ? shard.followerIds : remoteIds;
+    List<Integer> candidateIds = remoteIds.isEmpty() ? shard.followerIds : remoteIds;
+    List<Integer> idleIds =
+        candidateIds.stream().filter(id -> !ledThreads.contains(getThread(id, shardId))).toList();
+    return idleIds.isEmpty() ? candidateIds : idleIds;
+  }
+
+  private NodeThread getThread(int nodeId, int shardId) {
+    return new NodeThread(nodeId, shardId % threadCounts.applyAsInt(nodeId));
   }
 
   private void assignSuccessor(int shardId, int nodeId) {
