@@ -54,9 +54,11 @@ as the packet limit, and modelled transfers. The CPU rows replace `packet_limit`
 | `member-overload` | CPU | `sim` | **93.3%**; 99.89% | 92% | 0 | 21,541; 2.9% |
 | | Packets | `sim`, 8 minutes | **94.5%**; **97.8%** | **85%** | **10** | 47,563; 3.6% |
 | | Packets | Real, before the slower probe | **80.4%**; **89.7%** | **65%** | **11** | 57,866; 17% |
+| | Packets | Real | **79.1%**; **88.9%** | **52%** | **13** | 54,728; 17% |
 
 Under a packet limit, the servers expire in the first 30 s, and the later loss comes from the probes for a higher limit, about every 90 s. Probing four times more slowly at a long pace
-took the share after 40 s from 96.7% in two runs of 3 minutes to 97.8%.
+took the share after 40 s from 96.7% in two runs of 3 minutes to 97.8% in `sim`, and showed no gain on real trackers. Those settle more slowly than the model, and lose
+more in a probe. Moves of leaders between overloaded trackers, which `sim` lacks, are suspected and were not confirmed.
 
 ## Why the start of an overload is not explicit
 At three times a packet limit, a tracker needs 13 s to tell every viewer once, and 8 s more to be sure of the limit. No protocol answers 99% within 3 s then. A storm's first 1.5 to 2.5 s of joins

@@ -75,3 +75,10 @@ It has no cost for replication, collection or a cold JVM.
 | Later | 32% after 100 s | 13% after 30 to 40 s |
 
 The peak agrees, and the model recovers sooner. The cause of that difference was not examined.
+
+**The cost of the injection.** The serving threads' CPU for each exchange, with 100,000 viewers on one shard and 8 vCPUs, alternating: 19.6, 19.3 and 19.7 µs before 098f296, and 19.7, 20.0 and 19.8 with it.
+The pacer that followed was not measured by itself.
+
+**What the CPU cost found.** In `peak` at 2M viewers, shard 3 failed over to the tracker that led shard 10, on the same one of seven threads. That thread paced 56,000 exchanges a second for 140 s,
+and 0.41% of lists were refused. Successors had been chosen by the load of whole trackers. They now prefer an idle thread. A tenth of the size, with ten times the cost, then met the gate without pacing.
+Two shards that fail together can still meet on one thread.
