@@ -349,6 +349,7 @@ class TrackerClientTest {
 
     runFor(60_000);
 
+    assertThat(link.schedule.isUnreachable(nowMs)).isTrue();
     assertThat(sent).hasSizeBetween(10, 20);
   }
 

@@ -152,11 +152,7 @@ class SourceLifecycleTest extends ClusterFixture {
         .allMatch(exchange -> requireNonNull(exchange.offer()).leaseLimit() == 0);
 
     cluster.getShard(TITLE, 1).isReachable = true;
-    server.sentExchanges.clear();
-    int shardId = cluster.directory.findShard(TITLE.id(), 1);
-    cluster.runUntil(
-        () -> server.sentExchanges.stream().anyMatch(exchange -> exchange.shardId() == shardId));
-    cluster.runFor(2_000);
+    cluster.runFor(4_000);
     viewer.play(TITLE, 0);
 
     assertAssignedSource(viewer.fetchPieces(2), server);

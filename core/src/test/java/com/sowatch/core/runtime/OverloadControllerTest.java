@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.Refusal;
+import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Usage;
 import java.util.SplittableRandom;
@@ -52,6 +54,19 @@ class OverloadControllerTest {
     assertThat(controller.getAdmission().joinAllowance()).isZero();
     assertThat(node.addSample(new TrafficSample(), 20_000).joinAllowance())
         .isEqualTo(Integer.MAX_VALUE);
+  }
+
+  @Test
+  void saturatedProcessorRefusesOnlyJoinsAndAuditsWithRetryTime() {
+    runJoins(index -> index, 5);
+    var random = new SplittableRandom(1);
+
+    assertThat(Purpose.values())
+        .filteredOn(purpose -> controller.findRefusal(purpose, random) != null)
+        .containsExactly(Purpose.JOIN, Purpose.AUDIT);
+    Refusal refusal = controller.findRefusal(Purpose.JOIN, random);
+    assertThat(refusal.reason()).isEqualTo(RefusalReason.OVERLOADED);
+    assertThat(refusal.retryAfterMs()).isBetween(10_000, Pacer.MAX_PACE_MS);
   }
 
   private void runJoins(LongUnaryOperator peerIds, int costMs) {
