@@ -7,7 +7,9 @@ import com.sowatch.alto.Topology;
 import com.sowatch.core.Authenticator;
 import com.sowatch.core.Sender;
 import com.sowatch.core.ShardObserver;
+import com.sowatch.core.ShardStandby;
 import com.sowatch.core.ShardStatistics;
+import com.sowatch.core.member.ClockReading;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.core.runtime.ClientTransport;
@@ -36,6 +38,7 @@ import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,12 +90,25 @@ final class TestCluster {
     }
 
     void electLeader() {
+      electLeader(List.of());
+    }
+
+    /** Starts a term from a standby, with a current clock reading of each recent leader. */
+    void electSuccessor() {
+      electLeader(
+          LongStream.rangeClosed(Math.max(1, term - 3), term)
+              .mapToObj(ledTerm -> new ClockReading(ledTerm, nowMs, nowMs))
+              .toList());
+      ShardStandby.startFollowing(table);
+    }
+
+    private void electLeader(List<ClockReading> readings) {
       runtime.startLeadership(
           runtime.createLeader(
               shardId,
               ++term,
               table,
-              List.of(),
+              readings,
               this,
               new NullAuthenticator(),
               new ShardObserver() {
@@ -144,7 +160,7 @@ final class TestCluster {
     @Override
     public void setReading(boolean isReading) {}
 
-    private void receiveExchange(TestNode sender, Exchange exchange) {
+    void receiveExchange(TestNode sender, Exchange exchange) {
       if (isReachable) {
         runtime.addDatagram(new TestDatagram(sender, exchange, nowMs));
         runtime.finishRead(true);
