@@ -45,6 +45,11 @@ public final class PrefixImporter {
   /** Whether the ISP column has AS numbers. The first row decides. */
   private @Nullable Boolean hasOrigins;
 
+  private String firstIsp = "";
+
+  /** The rows whose ISP is a number, minus the others. Counted only without origins. */
+  private int numericRowMargin;
+
   private int unroutedRowCount;
   private int otherOriginCount;
 
@@ -79,6 +84,11 @@ public final class PrefixImporter {
     if (importer.groupsByName.isEmpty()) {
       throw AltoException.forSyntax("the table has no rows").withContext(file.toString());
     }
+    if (importer.numericRowMargin > 0) {
+      throw AltoException.forFieldValue(
+              "isp", importer.firstIsp, "in the first row is not an AS number, unlike most rows")
+          .withContext(file.toString());
+    }
     return importer.createResult(Objects.requireNonNullElse(maxPidCount, NetworkMap.MAX_PID_COUNT));
   }
 
@@ -86,8 +96,8 @@ public final class PrefixImporter {
     List<Prefix> prefixes = parsePrefixes(values);
     List<String> cells = new ArrayList<>(values.subList(addressColumnCount, values.size()));
     if (hasOrigins == null) {
-      hasOrigins =
-          columns.isp() != null && NUMERIC.matcher(normalizeDigits(cells.getFirst())).matches();
+      firstIsp = cells.getFirst();
+      hasOrigins = columns.isp() != null && isNumeric(firstIsp);
     }
     if (hasOrigins) {
       cells.set(0, parseOrigin(cells.getFirst()));
@@ -95,6 +105,8 @@ public final class PrefixImporter {
         unroutedRowCount++;
         return;
       }
+    } else if (columns.isp() != null) {
+      numericRowMargin += isNumeric(cells.getFirst()) ? 1 : -1;
     }
     PrefixGroup group =
         groupsByCells.computeIfAbsent(
@@ -125,6 +137,10 @@ public final class PrefixImporter {
           "isp", text, "is not an AS number in plain digits, such as 64500 or AS64500");
     }
     return "AS" + Long.parseLong(origins.group(1));
+  }
+
+  private static boolean isNumeric(String text) {
+    return NUMERIC.matcher(normalizeDigits(text)).matches();
   }
 
   private static String normalizeDigits(String text) {

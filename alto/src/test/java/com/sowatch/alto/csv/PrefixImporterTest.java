@@ -77,6 +77,19 @@ class PrefixImporterTest {
   }
 
   @Test
+  void invalidFirstOriginIsRejectedButAnIspMayHaveANumericName() throws IOException {
+    var columns = new PrefixColumns("1", null, null, "2", null, null);
+    String origins = "10.0.0.0/8,#N/A\n11.0.0.0/8,0\n12.0.0.0/8,64500";
+    String names = "10.0.0.0/8,Acme\n11.0.0.0/8,3\n12.0.0.0/8,Zenith";
+
+    assertThatThrownBy(() -> readTable(origins, columns, null))
+        .hasMessageContaining("isp: '#N/A' in the first row is not an AS number");
+    assertThat(readTable(names, columns, null).network().getPids())
+        .map(Pid::name)
+        .containsExactly("3", "Acme", "Zenith");
+  }
+
+  @Test
   void foldingKeepsEveryPrefixAndMakesNoDistantAddressesNear() throws IOException {
     String table =
         """
