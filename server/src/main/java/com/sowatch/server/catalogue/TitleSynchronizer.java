@@ -118,8 +118,7 @@ public final class TitleSynchronizer implements AutoCloseable {
       return;
     }
     if (record.state() == TitleRecord.State.DELETED) {
-      if (isReported || !deletedIds.get(titleId)) {
-        deletedIds.set(titleId);
+      if ((isReported || !deletedIds.get(titleId)) && !isBackingOff(titleId)) {
         deleteTitle(record.entry());
       }
     } else if (!isReported
@@ -133,12 +132,14 @@ public final class TitleSynchronizer implements AutoCloseable {
   }
 
   private void deleteTitle(CatalogueEntry entry) {
+    int titleId = entry.title().id();
     try {
-      if (!isBackingOff(entry.title().id()) && copier.deleteTitle(entry)) {
-        LOGGER.info("Deleted the file of title {}", entry.title().id());
+      if (copier.deleteTitle(entry)) {
+        LOGGER.info("Deleted the file of title {}", titleId);
       }
+      deletedIds.set(titleId);
     } catch (IOException e) {
-      recordFailure("delete", entry.title().id(), e);
+      recordFailure("delete", titleId, e);
     }
   }
 

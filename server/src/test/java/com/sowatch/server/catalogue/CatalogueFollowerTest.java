@@ -12,6 +12,8 @@ import com.sowatch.admin.TitleRecord;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Title;
+import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.server.content.TitleCopier;
 import com.sowatch.source.runtime.CloseStack;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -21,7 +23,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,9 +85,39 @@ class CatalogueFollowerTest {
     }
   }
 
+  @Test
+  void synchronizerRetriesTheFailedDeletionOfAnUnreportedTitle() throws IOException {
+    // A directory that is not empty cannot be deleted.
+    Path partialFile = Files.createDirectory(directory.resolve("0.partial"));
+    Path child = Files.createFile(partialFile.resolve("child"));
+    URI url = startTracker(true, new TitleRecord(ENTRY, TitleRecord.State.DELETED, 0, 9));
+    var roundCount = new AtomicInteger();
+    var settings =
+        new TitleSynchronizer.Settings(
+            Pattern.compile(".*"),
+            1,
+            InetAddress.getLoopbackAddress(),
+            KeyRing.generate()::deriveAccessKeys,
+            () -> {
+              roundCount.incrementAndGet();
+              return new BitSet();
+            });
+    resources.push(
+        new TitleSynchronizer(
+            startFollower(url), createClient(url), new TitleCopier(directory), settings));
+    await().atMost(TIMEOUT).until(() -> roundCount.get() >= 2);
+
+    Files.delete(child);
+
+    await().atMost(TIMEOUT).until(() -> Files.notExists(partialFile));
+  }
+
+  private AdminClient createClient(URI... urls) throws IOException {
+    return resources.push(new AdminClient(new AdminSettings(List.of(urls), null), () -> ""));
+  }
+
   private CatalogueFollower startFollower(URI... urls) throws IOException {
-    var admin = resources.push(new AdminClient(new AdminSettings(List.of(urls), null), () -> ""));
-    var follower = resources.push(new CatalogueFollower(admin, directory.resolve("copy")));
+    var follower = resources.push(new CatalogueFollower(createClient(urls), directory.resolve("copy")));
     follower.startPolling(TIMEOUT);
     return follower;
   }
