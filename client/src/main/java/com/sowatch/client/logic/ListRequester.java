@@ -42,7 +42,7 @@ final class ListRequester implements TrackerClient.Delegate {
   private static final int DESCRIPTOR_TIMEOUT_MS = 2_000;
 
   private final PieceFetcher fetcher;
-  private final LeaseBook leaseBook;
+  private final LeaseTable leaseTable;
   private final ViewerEnvironment environment;
   private final TrackerClient client;
   private final SwarmMembership membership;
@@ -83,13 +83,13 @@ final class ListRequester implements TrackerClient.Delegate {
       TrackerDirectory directory,
       PieceInventory inventory,
       PieceFetcher fetcher,
-      LeaseBook leaseBook,
+      LeaseTable leaseTable,
       ViewerEnvironment environment,
       RandomGenerator random,
       long nowMs) {
     this.fetcher = fetcher;
     this.random = random;
-    this.leaseBook = leaseBook;
+    this.leaseTable = leaseTable;
     this.environment = environment;
     mapVersion = start.mapVersion();
     storedMapVersion = mapVersion;
@@ -104,7 +104,7 @@ final class ListRequester implements TrackerClient.Delegate {
             this,
             random,
             nowMs);
-    membership = new SwarmMembership(client, inventory, leaseBook, settings.sharesCachedTitles());
+    membership = new SwarmMembership(client, inventory, leaseTable, settings.sharesCachedTitles());
   }
 
   TrackerClient getClient() {
@@ -151,10 +151,10 @@ final class ListRequester implements TrackerClient.Delegate {
     }
     long nextMs = descriptorDueMs;
     TrackerLink primary = membership.getPrimary();
-    if (primary != null && leaseBook.getBlockedPiece() >= 0) {
+    if (primary != null && leaseTable.getBlockedPiece() >= 0) {
       boolean isNewNeed =
-          leaseBook.getBlockedPiece() != requestedPiece
-              || leaseBook.getDiscardCount() != requestedDiscardCount;
+          leaseTable.getBlockedPiece() != requestedPiece
+              || leaseTable.getDiscardCount() != requestedDiscardCount;
       long requestMs =
           Math.max(
               getListNotBeforeMs(),
@@ -173,14 +173,14 @@ final class ListRequester implements TrackerClient.Delegate {
   @Override
   public TrackerClient.@Nullable Request buildRequest(TrackerLink link, long nowMs) {
     int shardId = link.getShardId();
-    int blockedPiece = leaseBook.getBlockedPiece();
+    int blockedPiece = leaseTable.getBlockedPiece();
     int firstPiece =
         blockedPiece >= 0 ? blockedPiece : fetcher.findNextPiece(nowMs + BufferPolicy.REFILL_MS);
     boolean isPrimary = link == membership.getPrimary();
     Purpose purpose = Purpose.HEARTBEAT;
     Demand demand = null;
     if (title == null || !isPrimary || firstPiece < 0) {
-      leaseBook.dropUselessLeases(shardId, title == null ? -1 : title.id(), firstPiece, nowMs);
+      leaseTable.dropUselessLeases(shardId, title == null ? -1 : title.id(), firstPiece, nowMs);
     } else {
       purpose = choosePurpose(shardId, blockedPiece >= 0, nowMs);
       if (isJoined || purpose == Purpose.JOIN) {
@@ -194,7 +194,7 @@ final class ListRequester implements TrackerClient.Delegate {
                 pieceCount,
                 fetcher.getSlotCount(),
                 mapVersion,
-                leaseBook.isBlockedPieceCritical(),
+                leaseTable.isBlockedPieceCritical(),
                 isMoving || membership.isInFallback());
       } else if (!link.hasStamp()) {
         // A heartbeat must not bring in a viewer whose join was shed.
@@ -205,13 +205,13 @@ final class ListRequester implements TrackerClient.Delegate {
       isListRequestPending = purpose.isListRequest();
       if (isListRequestPending) {
         requestedPiece = firstPiece;
-        requestedDiscardCount = leaseBook.getDiscardCount();
+        requestedDiscardCount = leaseTable.getDiscardCount();
         requestedMs = nowMs;
         isListRefused = false;
       }
     }
     return new TrackerClient.Request(
-        purpose, demand, leaseBook.takeUsage(shardId, fetcher.takeUsage(), nowMs));
+        purpose, demand, leaseTable.takeUsage(shardId, fetcher.takeUsage(), nowMs));
   }
 
   private long getListNotBeforeMs() {
@@ -225,7 +225,7 @@ final class ListRequester implements TrackerClient.Delegate {
     if (!isJoined) {
       return Purpose.JOIN;
     }
-    long expiryMs = leaseBook.getEarliestExpiryMs(shardId);
+    long expiryMs = leaseTable.getEarliestExpiryMs(shardId);
     if (isBlocked || expiryMs < nowMs + MIN_LEASE_REMAINDER_MS) {
       return Purpose.REPAIR;
     }
@@ -278,7 +278,7 @@ final class ListRequester implements TrackerClient.Delegate {
             && title != null
             && demand.titleId() == title.id();
     if (reply.acknowledgement() != null) {
-      leaseBook.applyAcknowledgement(
+      leaseTable.applyAcknowledgement(
           link.getShardId(), exchange, reply.acknowledgement(), firstSentMs);
     }
     if (isCurrent) {
@@ -311,10 +311,10 @@ final class ListRequester implements TrackerClient.Delegate {
     isJoined |= reply.acknowledgement() != null;
     SourceList list = reply.list();
     if (list != null && list.mapVersion() >= mapVersion) {
-      leaseBook.applyList(link.getShardId(), list, firstSentMs);
+      leaseTable.applyList(link.getShardId(), list, firstSentMs);
       isMoving = false;
-      if (leaseBook.isSourceContended()
-          && leaseBook.hasReleasedLease(link.getShardId(), exchange.usage().leases())) {
+      if (leaseTable.isSourceContended()
+          && leaseTable.hasReleasedLease(link.getShardId(), exchange.usage().leases())) {
         // The replaced lease stays charged until an exchange omits it.
         link.requestExchange(nowMs);
       }

@@ -30,7 +30,7 @@ final class SwarmMembership {
 
   private final TrackerClient client;
   private final PieceInventory inventory;
-  private final LeaseBook leaseBook;
+  private final LeaseTable leaseTable;
   private final boolean sharesCachedTitles;
 
   private int titleId = -1;
@@ -46,11 +46,11 @@ final class SwarmMembership {
   SwarmMembership(
       TrackerClient client,
       PieceInventory inventory,
-      LeaseBook leaseBook,
+      LeaseTable leaseTable,
       boolean sharesCachedTitles) {
     this.client = client;
     this.inventory = inventory;
-    this.leaseBook = leaseBook;
+    this.leaseTable = leaseTable;
     this.sharesCachedTitles = sharesCachedTitles;
   }
 
@@ -100,7 +100,7 @@ final class SwarmMembership {
   boolean onAcknowledged(TrackerLink link, long nowMs) {
     if (link == draining
         && !link.hasReservedSlots()
-        && leaseBook.getEarliestExpiryMs(link.getShardId()) == Long.MAX_VALUE) {
+        && leaseTable.getEarliestExpiryMs(link.getShardId()) == Long.MAX_VALUE) {
       endDrain(nowMs);
     } else if (link == unreachableHome) {
       unreachableHome = null;
@@ -250,7 +250,7 @@ final class SwarmMembership {
   }
 
   private void closeLink(TrackerLink link, long nowMs) {
-    leaseBook.forgetShard(link.getShardId());
+    leaseTable.forgetShard(link.getShardId());
     client.closeLink(link, nowMs);
   }
 }

@@ -27,7 +27,7 @@ public final class ViewerAgent {
    */
   public record Start(long incarnation, boolean isRestart, long mapVersion) {}
 
-  private final LeaseBook leaseBook = new LeaseBook();
+  private final LeaseTable leaseTable = new LeaseTable();
   private final PieceFetcher fetcher;
   private final ListRequester requester;
   private final TrackerClient client;
@@ -45,10 +45,10 @@ public final class ViewerAgent {
       ViewerEnvironment environment,
       RandomGenerator random,
       long nowMs) {
-    fetcher = new PieceFetcher(settings.slotBitsPerSecond(), inventory, leaseBook, environment);
+    fetcher = new PieceFetcher(settings.slotBitsPerSecond(), inventory, leaseTable, environment);
     requester =
         new ListRequester(
-            settings, start, directory, inventory, fetcher, leaseBook, environment, random, nowMs);
+            settings, start, directory, inventory, fetcher, leaseTable, environment, random, nowMs);
     client = requester.getClient();
     SwarmMembership membership = requester.getMembership();
     inventory.setListener(
@@ -164,7 +164,7 @@ public final class ViewerAgent {
 
   /** Does what is due, and returns when to poll next at the latest. */
   public long poll(long nowMs) {
-    leaseBook.clearBlockedPiece();
+    leaseTable.clearBlockedPiece();
     long fetcherMs = fetcher.poll(nowMs);
     return Math.min(fetcherMs, requester.poll(nowMs));
   }

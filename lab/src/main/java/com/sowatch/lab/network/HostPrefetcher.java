@@ -30,7 +30,7 @@ final class HostPrefetcher {
               logic.agent.requester.membership logic.agent.client.allocator.shares
               logic.agent.client.links.*.holdings.changes.* logic.agent.client.links.*.share
               logic.agent.client.links.*.schedule.budget logic.agent.client.links.*.search
-              logic.agent.leaseBook.leases.*.assignment.ticket
+              logic.agent.leaseTable.leases.*.assignment.ticket
               recorder.links.records.* recorder.cache.ranges recorder.playback.fetches.records.*
               recorder.lists.leases.records.*
               """);

@@ -16,44 +16,44 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-class LeaseBookTest {
+class LeaseTableTest {
   private static final int TITLE_ID = 1;
 
-  private final LeaseBook book = new LeaseBook();
+  private final LeaseTable table = new LeaseTable();
 
   @Test
   void leaseCountsFromFirstSendAndStartsNoTransferThatCouldOutliveIt() {
-    book.applyList(0, createList(1, 1), 1_000);
+    table.applyList(0, createList(1, 1), 1_000);
     long expiryMs = 1_000 + Timing.LEASE_MS;
 
     assertThat(acquireSource(expiryMs - Timing.PIECE_DEADLINE_MS + 1)).isNull();
-    assertThat(book.takeUsage(0, Usage.NONE, expiryMs - 1).leases()).hasSize(1);
-    assertThat(book.takeUsage(0, Usage.NONE, expiryMs).leases()).isEmpty();
+    assertThat(table.takeUsage(0, Usage.NONE, expiryMs - 1).leases()).hasSize(1);
+    assertThat(table.takeUsage(0, Usage.NONE, expiryMs).leases()).isEmpty();
   }
 
   @Test
   void renewalIsOneLeaseWithOneTransferAtATime() {
-    book.applyList(0, createList(1, 1), 0);
+    table.applyList(0, createList(1, 1), 0);
     assertThat(acquireSource(0)).isNotNull();
 
-    book.applyList(0, createList(1, 1), 0);
+    table.applyList(0, createList(1, 1), 0);
 
     assertThat(acquireSource(0)).isNull();
-    assertThat(book.takeUsage(0, Usage.NONE, 0).leases()).hasSize(1);
+    assertThat(table.takeUsage(0, Usage.NONE, 0).leases()).hasSize(1);
   }
 
   @Test
   void replacedLeaseIsHeldUntilItsTransferEnds() {
-    book.applyList(0, createList(1, 1), 0);
+    table.applyList(0, createList(1, 1), 0);
     Source source = requireNonNull(acquireSource(0));
-    book.applyList(0, createList(2, 1), 0);
-    assertThat(book.takeUsage(0, Usage.NONE, 0).leases())
+    table.applyList(0, createList(2, 1), 0);
+    assertThat(table.takeUsage(0, Usage.NONE, 0).leases())
         .extracting(HeldLease::leaseId)
         .containsExactly(1L, 2L);
 
-    book.releaseSource(source, 0, 0);
+    table.releaseSource(source, 0, 0);
 
-    assertThat(book.takeUsage(0, Usage.NONE, 0).leases())
+    assertThat(table.takeUsage(0, Usage.NONE, 0).leases())
         .extracting(HeldLease::leaseId)
         .containsExactly(2L);
   }
@@ -61,32 +61,32 @@ class LeaseBookTest {
   @Test
   void heldLeasesFitInOneExchange() {
     for (int round = 0; round < 3; round++) {
-      book.applyList(0, createList(10 * round, Limits.MAX_LIST_SIZE), 0);
+      table.applyList(0, createList(10 * round, Limits.MAX_LIST_SIZE), 0);
       IntStream.range(0, Limits.MAX_LIST_SIZE - 1).forEach(_ -> acquireSource(0));
     }
 
-    assertThat(book.takeUsage(0, Usage.NONE, 0).leases()).hasSize(Limits.MAX_HELD_LEASE_COUNT);
+    assertThat(table.takeUsage(0, Usage.NONE, 0).leases()).hasSize(Limits.MAX_HELD_LEASE_COUNT);
   }
 
   @Test
   void unreportedFailureExcludesSourceOnlyFromListsOfItsShard() {
-    book.applyList(0, createList(1, 1), 0);
+    table.applyList(0, createList(1, 1), 0);
     Source source = requireNonNull(acquireSource(0));
-    book.discardSource(source, FailureKind.SLOW, 0);
-    book.releaseSource(source, 0, 0);
+    table.discardSource(source, FailureKind.SLOW, 0);
+    table.releaseSource(source, 0, 0);
 
-    book.applyList(0, createList(1, 1), 0);
+    table.applyList(0, createList(1, 1), 0);
     assertThat(acquireSource(0)).isNull();
-    book.applyList(1, createList(1, 1), 0);
+    table.applyList(1, createList(1, 1), 0);
     assertThat(acquireSource(0)).isNotNull();
 
-    book.clearBlockedPiece();
+    table.clearBlockedPiece();
     assertThat(acquireSource(0)).isNull();
-    assertThat(book.getBlockedPiece()).as("a busy lease calls for no repair").isNegative();
+    assertThat(table.getBlockedPiece()).as("a busy lease calls for no repair").isNegative();
   }
 
   private @Nullable Source acquireSource(long nowMs) {
-    return book.acquireSource(TITLE_ID, 0, SourceSelector.Urgency.DUE, nowMs);
+    return table.acquireSource(TITLE_ID, 0, SourceSelector.Urgency.DUE, nowMs);
   }
 
   /** Each lease has the id of its source. */

@@ -20,7 +20,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The assignments that a viewer holds, and the failures that it has yet to report. */
-final class LeaseBook implements SourceSelector {
+final class LeaseTable implements SourceSelector {
   /** About the notice that a source gives before it evicts a piece. */
   private static final int FORMER_RANGE_MS = 12_000;
 
