@@ -188,7 +188,7 @@ public final class PublishCommand implements Callable<Integer> {
             title.id(),
             title.byteCount(),
             title.getPieceCount(),
-            title.pieceBytes() * 0.008 / title.pieceDurationMs()));
+            title.computeBitsPerSecond() / 1e6));
   }
 
   private OptionalDouble computeBitsPerSecond(Path path) throws IOException {

@@ -80,7 +80,7 @@ final class Content {
                   resolveTitleFile(directory, titleId, "published"),
                   getTitleName(titleId),
                   title.pieceBytes(),
-                  title.pieceBytes() * 8_000.0 / title.pieceDurationMs())
+                  title.computeBitsPerSecond())
               .title();
       Files.delete(sourceFile);
       if (!published.equals(title)) {

@@ -2,6 +2,7 @@ package com.sowatch.protocol.content;
 
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Title;
 
 /**
  * Consecutive pieces of a title that are played in order, such as one rendition.
@@ -13,6 +14,6 @@ public record Track(int firstPiece, int endPiece, int pieceDurationMs) {
   public Track {
     Arguments.checkRange("firstPiece", firstPiece, 0, Limits.MAX_PIECE_COUNT - 1);
     Arguments.checkRange("endPiece", endPiece, firstPiece + 1L, Limits.MAX_PIECE_COUNT);
-    Arguments.checkRange("pieceDurationMs", pieceDurationMs, 1, 3_600_000);
+    Arguments.checkRange("pieceDurationMs", pieceDurationMs, 1, Title.MAX_PIECE_DURATION_MS);
   }
 }

@@ -1,6 +1,7 @@
 package com.sowatch.server.media;
 
 import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.FileIndex;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.Track;
@@ -27,7 +28,6 @@ final class TitleBuilder {
   private static final int MAX_HEAD_BYTES = 1 << 20;
 
   private static final int MAX_SMALL_FILE_BYTES = 4_096;
-  private static final int MAX_PIECE_DURATION_MS = 3_600_000;
   private static final int MAX_SEGMENT_COUNT = 1_000_000;
 
   private final PackageDirectory directory;
@@ -112,8 +112,8 @@ final class TitleBuilder {
     private int computePieceDurationMs(int pieceBytes) {
       long durationMs = Math.round(1_000 * durationSeconds * pieceBytes / getTailLength());
       return durationSeconds == 0
-          ? MAX_PIECE_DURATION_MS
-          : Math.clamp(durationMs, 1, MAX_PIECE_DURATION_MS);
+          ? Title.MAX_PIECE_DURATION_MS
+          : Math.clamp(durationMs, 1, Title.MAX_PIECE_DURATION_MS);
     }
   }
 

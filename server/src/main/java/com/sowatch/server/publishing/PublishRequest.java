@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record PublishRequest(
     Path path, String name, OptionalInt pieceBytes, OptionalDouble bitsPerSecond) {
-  static final int MAX_PIECE_DURATION_MS = 3_600_000;
-
   TitleSource readSource(@Nullable CatalogueEntry existing) throws IOException {
     int inheritedBytes =
         existing == null ? Title.DEFAULT_PIECE_BYTES : existing.title().pieceBytes();
@@ -34,7 +32,8 @@ public record PublishRequest(
     }
     long durationMs =
         Math.round(source.layout().pieceBytes() * 8_000.0 / bitsPerSecond.getAsDouble());
-    Arguments.checkRange("the duration of one piece in ms", durationMs, 1, MAX_PIECE_DURATION_MS);
+    Arguments.checkRange(
+        "the duration of one piece in ms", durationMs, 1, Title.MAX_PIECE_DURATION_MS);
     return OptionalInt.of((int) durationMs);
   }
 
@@ -49,9 +48,7 @@ public record PublishRequest(
     if (findPieceDurationMs(source).orElse(existing.pieceDurationMs())
         != existing.pieceDurationMs()) {
       return String.format(
-          Locale.ROOT,
-          "a bitrate of %.2f Mbit/s",
-          existing.pieceBytes() * 0.008 / existing.pieceDurationMs());
+          Locale.ROOT, "a bitrate of %.2f Mbit/s", existing.computeBitsPerSecond() / 1e6);
     }
     return null;
   }

@@ -8,6 +8,7 @@ import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRegistration;
 import com.sowatch.http.HttpError;
 import com.sowatch.protocol.FileMoves;
+import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.server.content.StagedTitle;
 import com.sowatch.server.media.TitleSource;
@@ -313,7 +314,7 @@ public final class Publisher {
     }
     double pieceMillibits = source.layout().pieceBytes() * 8_000.0;
     long durationMs = Math.round(pieceMillibits / bitsPerSecond.orElse(DEFAULT_BITS_PER_SECOND));
-    return Math.clamp(durationMs, 1, PublishRequest.MAX_PIECE_DURATION_MS);
+    return Math.clamp(durationMs, 1, Title.MAX_PIECE_DURATION_MS);
   }
 
   private static Prepared awaitTitle(Future<Prepared> future) throws IOException {

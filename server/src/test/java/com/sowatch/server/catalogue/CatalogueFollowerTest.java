@@ -117,7 +117,8 @@ class CatalogueFollowerTest {
   }
 
   private CatalogueFollower startFollower(URI... urls) throws IOException {
-    var follower = resources.push(new CatalogueFollower(createClient(urls), directory.resolve("copy")));
+    var follower =
+        resources.push(new CatalogueFollower(createClient(urls), directory.resolve("copy")));
     follower.startPolling(TIMEOUT);
     return follower;
   }
