@@ -49,8 +49,33 @@ The gateway's throughput on a cached title, with `curl`, on an overloaded machin
 |---|---|
 | JDK: the handler writes to the socket | 280–390 |
 | Netty, one block in flight | 100–150 |
-| **Four blocks** | 150–210 |
+| Four blocks | 150–210 |
 | Sixteen blocks | 150–220 |
 | Four blocks, and the kernel's own send buffer | 130–200 |
 
-Each block now crosses to another thread and is copied twice more. That is still 240 times a 5 Mbit/s title, so the gap stays.
+**Wrong guess:** that the gap came from the extra thread and copies, and had to stay.
+
+## The write window
+
+The gateway reads and hashes a whole piece of 2 MB, then writes it. The JDK's server left that to a kernel send buffer of up to 4 MB, which drained during the next hash.
+With four blocks in flight the socket idles instead, so hashing and sending take turns. Sixteen blocks are only half a piece. This explanation is inferred from the table, not from a profile.
+
+`tools/benchmark-gateway`: 500 MB from the cache, real processes on loopback, on 22 vCPUs of an overloaded machine. Five alternating runs after three of warm-up, in two series.
+
+| Series | Gateway | MB/s | CPU s/GB |
+|---|---|---|---|
+| 1 | JDK | 334–378 | 2.8–4.0 |
+| 1 | Four blocks | 208–292 | 4.6–5.1 |
+| 1 | Four blocks, written straight to pooled direct buffers | 217–317 | 4.2–5.3 |
+| 1 | 32 blocks, direct | 338–422 | 3.3–4.3 |
+| 1 | 32 blocks, direct, and the kernel's own send buffer | 355–455 | 3.4–4.1 |
+| 2 | JDK | 315–336 | 2.8–4.0 |
+| 2 | Four blocks | 189–216 | 4.4–5.4 |
+| 2 | A growing window | 273–330 | 3.7–4.7 |
+| 2 | **A growing window, direct** | 302–349 | 3.4–4.1 |
+
+The window is one block for each MiB of the body so far, from 4 to 32. A fixed 32, like the kernel's own buffer, would make every seek read into the next piece, which the viewer
+fetches as if the player were waiting for it. It would also let a client that reads nothing hold 2 MB on any listener. Bodies under 5 MiB keep the window of four.
+
+Direct buffers halve the young collections (156 to 84), and gain about a tenth once the window is large. **Wrong guess:** that the three recent pieces which a title
+keeps would cause full collections in the viewer's small heap. Every variant had one.

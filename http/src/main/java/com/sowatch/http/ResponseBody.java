@@ -20,11 +20,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Passes a response from a handler to the event loop, a block at a time. A writer fills one block
- * while a few earlier ones are sent. A response below one block is a single write, and never waits.
+ * while a window of earlier ones is sent. A response below one block is one write, and never waits.
  */
 final class ResponseBody extends OutputStream {
   /** With one, every block waits for two thread wake-ups; see journal/http-server.md. */
-  private static final int MAX_PENDING_WRITE_COUNT = 4;
+  private static final int MIN_WINDOW_BLOCK_COUNT = 4;
+
+  /** Keeps the socket busy while a handler reads and hashes its next 2 MB. */
+  private static final int MAX_WINDOW_BLOCK_COUNT = 32;
+
+  /** The window grows with the body, so a client that reads little gets little buffered for it. */
+  private static final int BODY_BYTES_PER_WINDOW_BLOCK = 1 << 20;
 
   private final HttpConnection connection;
   private final long expectedByteCount;
@@ -58,27 +64,22 @@ final class ResponseBody extends OutputStream {
     }
     for (int copiedCount = 0; copiedCount < count; ) {
       int length = Math.min(count - copiedCount, HttpConnection.BLOCK_BYTES - blockByteCount);
-      if (blockByteCount + length > block.length) {
-        int capacity = Math.max(blockByteCount + length, 2 * block.length);
-        block = Arrays.copyOf(block, Math.min(capacity, HttpConnection.BLOCK_BYTES));
+      if (length == HttpConnection.BLOCK_BYTES) {
+        prepareWrite();
+        // Netty would copy a heap buffer to a direct one.
+        ByteBuf content = connection.channel.alloc().ioBuffer(length);
+        sendBlock(content.writeBytes(bytes, offset + copiedCount, length));
+      } else {
+        appendToBlock(bytes, offset + copiedCount, length);
       }
-      System.arraycopy(bytes, offset + copiedCount, block, blockByteCount, length);
-      blockByteCount += length;
       copiedCount += length;
-      if (blockByteCount == HttpConnection.BLOCK_BYTES) {
-        flush();
-      }
     }
   }
 
   @Override
   public void flush() throws IOException {
-    awaitWrites(MAX_PENDING_WRITE_COUNT - 1);
-    if (unsentHead != null) {
-      var _ = connection.channel.write(unsentHead);
-      unsentHead = null;
-    }
-    pendingWrites.add(connection.channel.writeAndFlush(new DefaultHttpContent(takeBlock())));
+    prepareWrite();
+    sendBlock(takeBlock());
   }
 
   /** Sends the rest. {@link #close} has no effect, so that a handler that throws cannot do so. */
@@ -98,6 +99,35 @@ final class ResponseBody extends OutputStream {
                 head.headers(),
                 EmptyHttpHeaders.INSTANCE);
     connection.finishCall(lastPart, isKeepAlive);
+  }
+
+  private void appendToBlock(byte[] bytes, int offset, int length) throws IOException {
+    if (blockByteCount + length > block.length) {
+      int capacity = Math.max(blockByteCount + length, 2 * block.length);
+      block = Arrays.copyOf(block, Math.min(capacity, HttpConnection.BLOCK_BYTES));
+    }
+    System.arraycopy(bytes, offset, block, blockByteCount, length);
+    blockByteCount += length;
+    if (blockByteCount == HttpConnection.BLOCK_BYTES) {
+      flush();
+    }
+  }
+
+  private void prepareWrite() throws IOException {
+    int windowBlockCount =
+        Math.clamp(
+            byteCount / BODY_BYTES_PER_WINDOW_BLOCK,
+            MIN_WINDOW_BLOCK_COUNT,
+            MAX_WINDOW_BLOCK_COUNT);
+    awaitWrites(windowBlockCount - 1);
+    if (unsentHead != null) {
+      var _ = connection.channel.write(unsentHead);
+      unsentHead = null;
+    }
+  }
+
+  private void sendBlock(ByteBuf content) {
+    pendingWrites.add(connection.channel.writeAndFlush(new DefaultHttpContent(content)));
   }
 
   private ByteBuf takeBlock() {

@@ -6,16 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.http.HttpService.ClientLimits;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
@@ -219,6 +222,35 @@ class SlowClientTest {
       socket.shutdownOutput();
 
       assertThat(readUntilClosed(socket)).containsSubsequence("404", "200 OK", "\r\n\r\n3", "204");
+    }
+  }
+
+  @Test
+  void longBodyFromAReusedBufferArrivesIntact() throws IOException {
+    startService(null, IdleWatchdog.DEFAULT_TIMEOUT);
+    var random = new Random(1);
+    byte[] expected = new byte[40_000_000];
+    random.nextBytes(expected);
+    service.addRoute(
+        "GET",
+        "/long",
+        Access.PUBLIC,
+        call -> {
+          call.sendHeaders(200, expected.length);
+          byte[] buffer = new byte[3 * HttpConnection.BLOCK_BYTES];
+          var input = new ByteArrayInputStream(expected);
+          for (int count; (count = input.read(buffer, 1, random.nextInt(buffer.length))) >= 0; ) {
+            call.getResponseBody().write(buffer, 1, count);
+          }
+        });
+
+    try (Socket socket = sendRequest("GET /long HTTP/1.0\r\n\r\n")) {
+      byte[] response = socket.getInputStream().readAllBytes();
+      int bodyOffset = response.length - expected.length;
+
+      assertThat(new String(response, 0, bodyOffset, US_ASCII)).endsWith("\r\n\r\n");
+      assertThat(ByteBuffer.wrap(response).position(bodyOffset).mismatch(ByteBuffer.wrap(expected)))
+          .isEqualTo(-1);
     }
   }
 
