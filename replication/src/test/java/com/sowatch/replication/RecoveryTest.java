@@ -211,6 +211,24 @@ class RecoveryTest extends ClusterFixture {
     cluster.waitForConvergence(1, 2, 3);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void replacedDiskElectsTheOnlyOtherVoterAlthoughItDoesNotNameIt(Disk disk) throws Exception {
+    commitAndBackUpNode2();
+    cluster.startNode(4, Set.of(), new RecordingStateMachine());
+    cluster.moveLeadership(2);
+    cluster.runOnLeader(leader -> leader.changeMembers(Set.of(2, 4), WAIT_TIMEOUT));
+    cluster.commitEntries(100);
+    cluster.stopNodes(1, 2, 3, 4);
+    replaceDisk(2, disk);
+
+    cluster.startNode(2, Set.of(), new RecordingStateMachine());
+    cluster.startNode(4, Set.of(), new RecordingStateMachine());
+
+    cluster.commitEntries(1);
+    cluster.waitForConvergence(2, 4);
+  }
+
   /** Leaves 100 entries on all nodes and in a copy of node 2's disk, with node 1 leading. */
   private void commitAndBackUpNode2() throws IOException {
     cluster.startNodes(1, 2, 3);

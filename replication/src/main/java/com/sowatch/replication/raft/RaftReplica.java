@@ -241,6 +241,19 @@ public final class RaftReplica implements Replica {
         && preVotes.allowInbound(candidateId, request, node.getLastLogId());
   }
 
+  /**
+   * JRaft refuses the pre-vote of a node that the local log does not name. After the loss of a
+   * disk, that can be the only other voter. Its better log may have later members, so it gets the
+   * pre-vote once no leader is left. The vote itself is still JRaft's decision.
+   */
+  boolean isUnknownCandidateElectable(int candidateId, RequestVoteRequest request) {
+    var candidateLogId = new LogId(request.getLastLogIndex(), request.getLastLogTerm());
+    return !node.getConfiguration().contains(Peers.toPeer(candidateId))
+        && request.getTerm() >= getTerm()
+        && candidateLogId.compareTo(node.getLastLogId()) > 0
+        && detector.confirmFailure();
+  }
+
   void checkRunning() {
     String failure = isStopped ? "stopped" : quarantine.getReason();
     if (failure != null) {

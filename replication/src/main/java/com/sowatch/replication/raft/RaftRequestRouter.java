@@ -78,15 +78,22 @@ public final class RaftRequestRouter {
     return invokeJraftBlocking(_ -> {
       if (!replica.getGate().isVoteAllowed(request)
           || (request.getPreVote() && !replica.allowPreVote(senderId, request))) {
-        return RequestVoteResponse.newBuilder()
-            .setTerm(replica.getTerm())
-            .setGranted(false)
-            .build();
+        return createVoteResponse(replica, false);
       }
-      return request.getPreVote()
-          ? replica.getNode().handlePreVoteRequest(request)
-          : replica.getNode().handleRequestVoteRequest(request);
+      if (!request.getPreVote()) {
+        return replica.getNode().handleRequestVoteRequest(request);
+      }
+      return replica.isUnknownCandidateElectable(senderId, request)
+          ? createVoteResponse(replica, true)
+          : replica.getNode().handlePreVoteRequest(request);
     });
+  }
+
+  private static RequestVoteResponse createVoteResponse(RaftReplica replica, boolean isGranted) {
+    return RequestVoteResponse.newBuilder()
+        .setTerm(replica.getTerm())
+        .setGranted(isGranted)
+        .build();
   }
 
   private CompletableFuture<byte[]> handleTimeoutNow(int senderId, TimeoutNowRequest request) {
