@@ -54,3 +54,9 @@ neither had a violation, with 289 audits of holdings each.
 | All disks are full for 5 s | The same | 2.9, 3.7 |
 | A leader cannot store the map | It leads nothing and is not ready, from the push | 5.1, 5.3 |
 | An empty disk without a live seed | Ready, JVM start included | 16.2, 8.3 |
+
+Two schedules of `--random-faults` on 4 trackers made 38 changes of voters, with no violation in 3,188 audits; both were void for a lag of under 300 ms. An earlier run of one of them, in which the generator lagged
+17 s and a tracker got a stray SIGHUP, counted one `silence` violation of 20.7 s.
+
+A later schedule found what the tests and the model had missed, since the model checks only safety: when one of two voters lost its disk, its empty configuration refused the other's pre-votes, and the group had no leader.
+"Elect a leader when one of two voters has lost its disk" fixes that.
