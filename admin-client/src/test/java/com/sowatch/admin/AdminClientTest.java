@@ -135,7 +135,8 @@ class AdminClientTest {
     AdminClient client =
         createClient("OPERATOR", otherTls.certificateFile(), url, getUrl("https", otherService));
     assertThatThrownBy(() -> client.getJson("/value", Integer.class))
-        .hasMessageContainingAll("PKIX path", "No subject alternative names matching");
+        .hasMessageContainingAll(
+            "its TLS certificate is not trusted", "No subject alternative names matching");
   }
 
   private TlsFiles generateTls(String name, String host) throws IOException {
