@@ -1,6 +1,7 @@
 package com.sowatch.source;
 
 import com.sowatch.protocol.Numbers;
+import com.sowatch.protocol.Timing;
 
 /**
  * The tokens that a client's links share. A link may always send on its schedule, which is no
@@ -28,7 +29,7 @@ final class SendBudget {
   }
 
   static SendBudget createForViewer() {
-    return new SendBudget(8, 1);
+    return new SendBudget(5, 1);
   }
 
   /**
@@ -73,6 +74,7 @@ final class SendBudget {
    */
   void onFailure(long nowMs) {
     hasFailed = true;
-    tokenCount = refillCount == 1 ? Math.max(0, tokenCount - 3) : tokenCount;
+    int outageMs = lossScore > LOSS_SCORE ? Timing.STAMP_VALIDITY_MS : OUTAGE_SILENCE_MS;
+    tokenCount = getSilenceMs(nowMs) >= outageMs ? 0 : tokenCount;
   }
 }
