@@ -109,14 +109,6 @@ public final class Assigner {
         break;
       }
       selected.add(grantLease(source, viewer, nowMs));
-      if (!source.isServer && !source.hasFreeSlot()) {
-        Member alternative = ranker.findSource(Float.POSITIVE_INFINITY);
-        float price =
-            alternative == null
-                ? Float.POSITIVE_INFINITY
-                : ranker.scoreSource(alternative) - ranker.scoreSource(source);
-        claims.setPrice(selected.getLast(), price, nowMs);
-      }
     }
     if (!demand.isUrgent() && (selected.isEmpty() || selected.getLast().source.isServer)) {
       if (!selected.isEmpty()
