@@ -54,9 +54,11 @@ The budget must be empty in an outage, and not on a lossy path. The second setti
 | 8 tokens, three timeouts | 9.4 | Not run |
 | 10 tokens | 10 to 18, in that test | 1.59, from hints followed at the recovery |
 | 5 tokens, forfeited after 2.5 s of silence | 2.2 to 4.1 | 1.34 |
-| **The same after 5 s** | 2.3 | 1.33 |
+| The same after 5 s | 2.3 | 1.33 |
+| **After 2.5 s, or 15 s on a path with two recent isolated losses** | 1.7 | 1.36 (real) |
 
-"Charge timeouts to the send budget" has the losing rule, and the next commit removes it. A link that has just seen a loss under a live leader repeats there first, which saved 4.5% of the datagrams on that path.
+"Charge timeouts to the send budget" has a short form of the losing rule, and the next commit removes it. Forfeiting after 5 s left 0.6 to 2.5% of the needs unanswered at three
+times a packet limit, against 0.1 to 0.7%. A link that has just seen a loss under a live leader repeats there first, which saved 4.5% of the datagrams on that path.
 
 Silence was first measured per link. A real run then lost every quorum for 30 s by accident, and peaked at 1.77: `NO_QUORUM` is no timeout, and a fallback's new link had no silence,
 so each move spent five tokens. It is now the client's.
@@ -71,11 +73,12 @@ A successor needs three things to accept an offer under its predecessor's stamp.
 | The address cookie | Log the key; or pass it with the reading | Derived from the key ring |
 
 `model/liveness.pml` and `model/slots.pml` fail without each rule. A replica whose leader is silent holds an exchange instead of naming the dead leader, so a client sends two datagrams and has its
-list as soon as the successor has loaded the shard. A planned move still costs each client one redirect, which is the 1.37 above.
+list as soon as the successor has loaded the shard. A planned move at first cost each client a redirect and an immediate resend, which is the 1.37 above. A routine
+heartbeat now leaves the hint to its next scheduled datagram: 1.12, with a list p99 of 49 to 91 ms in that window (9,000 viewers).
 
 ## Expiries
 With the order leader, successor, leader, third replica, a dead successor left two attempts at the leader, and the fourth came after the stamp's end for intervals above 4.5 s. The spacing
-is now at most 3.2 s, and the fourth attempt goes to the leader.
+is now at most 3.2 s, and the attempts after the successor's go to the leader. The same run then expired none.
 
 ## Fallback
 | Two trackers down for 100 s | Send rate | Rise |
@@ -96,7 +99,7 @@ until its first refresh, so nobody can claim it for 20 s. And all viewers of con
 | None, with a shorter warm-up | 2.1 |
 | One refresh within 8 s | 1.8 |
 | Three refreshes, within 6 s each | 1.7 |
-| A price for each lease at its grant | 1.8 |
+| A price for each lease at its grant ("Price a lease at its grant", then removed) | 1.8 |
 | **Refreshes for 10 to 30 s, and a first fill that ends at a random level**, with the full warm-up | 2.4 to 1.7 |
 
 Switched off one at a time under the packet limit, the refreshes gained 0.4 and the random fill nothing measurable; applied to every fill, it had gained 0.3 and cost 0.4 points of delivery cost.
@@ -104,9 +107,12 @@ Switched off one at a time under the packet limit, the refreshes gained 0.4 and 
 ## Wrong guesses
 - A short retry schedule was expected to be what lossy paths miss. With unlimited tokens and the same schedule, direct pieces fell from 9.4 to 1.1.
 - The retry flag was meant to show only a packet limit. It was also set after every failover and every outage, and trackers then refused up to 5.8% of the lists as overloaded. It now needs a
-  loss at the same tracker, within 10 s.
+  loss at the same tracker. Omitting it after 10 s of silence also hid heavy overload, so the tracker discounts an outage instead.
+- Not repeating anything under a pace looked free. It lowered the reported loss, so a lossy network stayed paced.
 - Refreshes were meant to be repeated as slowly as heartbeats. They count in the list p99, and one repetition at the successor is affordable because they are a fifth of the exchanges.
 
 ## Left
-- A leader that its clients cannot reach, but its followers can, keeps leading. Its viewers fall back, and use servers for about a minute: 22 points.
+- When every shard loses its quorum for 100 s, the recovery misses the gate: 1.51 times the rate, and a rise of 3.2 (three trackers, 9,000 viewers).
+- A link that has lost a datagram in its last 8 exchanges asks a dead leader twice. In one of three seeds of the kill, those were over 1% of a window's lists, and the p99 was 3.2 s. A memory of 2,
+  or one that needs two losses, gave 151 ms, but left about 1.0% of the needs unanswered at three times a packet limit, against 0.7% and a limit of 1%. Neither was kept.
 - A refresh that is lost twice waits 6 s, so a tracker that drops a fifth of its datagrams shows a list p99 of seconds, although the viewers' lists stay valid.
