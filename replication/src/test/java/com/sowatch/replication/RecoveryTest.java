@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sowatch.replication.ReplicaStatus.Role;
 import com.sowatch.replication.raft.RaftReplicas;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -227,6 +228,36 @@ class RecoveryTest extends ClusterFixture {
 
     cluster.commitEntries(1);
     cluster.waitForConvergence(2, 4);
+  }
+
+  @Test
+  void returningVoterIsElectedIfOnlyItsLogStillAddsIt() throws Exception {
+    // Node 1 must add node 3 before it steps down for lack of a quorum, after 6 timeouts.
+    cluster.useElectionTimeout(Duration.ofSeconds(1));
+    commitAndBackUpNode2();
+    cluster.moveLeadership(1);
+    cluster.runOnLeader(leader -> leader.changeMembers(Set.of(1, 2), WAIT_TIMEOUT));
+    cluster.commitEntries(100);
+    cluster.moveLeadership(1);
+    cluster.blockTraffic(1, 2);
+    RaftReplicas.changeMembersUnchecked(cluster.getNode(1).replica(), Set.of(1, 2, 3));
+    cluster.waitUntil(
+        "node 1 logs the change",
+        () -> {
+          // JRaft notices that node 3 has caught up only when it acknowledges an entry.
+          cluster.getNode(1).replica().propose(new byte[0], cluster.getStatus(1).term(), _ -> {});
+          return cluster.getStatus(1).memberIds().contains(3);
+        });
+    long changeIndex = cluster.getStatus(1).lastLogIndex();
+    cluster.waitUntil("node 3 has it", () -> cluster.getStatus(3).lastLogIndex() >= changeIndex);
+    cluster.stopNodes(1, 2, 3);
+    cluster.eraseDisk(1);
+    cluster.unblockTraffic();
+
+    cluster.startNodes(1, 2, 3);
+
+    cluster.commitEntries(1);
+    cluster.waitForConvergence(1, 2, 3);
   }
 
   /** Leaves 100 entries on all nodes and in a copy of node 2's disk, with node 1 leading. */
