@@ -104,6 +104,19 @@ until its first refresh, so nobody can claim it for 20 s. And all viewers of con
 
 Switched off one at a time under the packet limit, the refreshes gained 0.4 and the random fill nothing measurable; applied to every fill, it had gained 0.3 and cost 0.4 points of delivery cost.
 
+## Result
+Six real trackers with 12 shards behind an nftables packet limit, and 30,000 viewers with modelled transfers, on 8 to 10 vCPUs at fe2aa7d. Seeds 1 to 3; no run had a violation or was void.
+
+| Fault | Send rate over normal (limit 1.5) | Rise (limit 2) |
+|---|---|---|
+| Clients cut off for 10 s, at 33d20ae (seed 1) | 5.61 | 28.5 |
+| Clients cut off for 10 s | 1.36, 1.36, 1.36 | 0.97, 0.66, 0.51 |
+| Clients cut off for 60 s | 1.32, 1.32, 1.32 | 1.83, 1.62, 1.68; at 9e6aca4, 1.81, 1.66, 1.74 |
+| A tracker killed for 10 s | 1.05, 1.06, 1.06 | 0.71, 0.78, 0.46 |
+
+In `sim` at scale 0.02, the first version of these clients changed the delivery cost of `steady` from 69.27% to 69.28%, and of `peak` from 67.39% to 67.43%. At 9e6aca4, `peak` on three trackers and shards
+met the gate and expired no source; its list p99 was 295 ms in the kill's 5 s and 1,079 ms in the pause's. A real run of it at scale 0.12 on one machine of 8 vCPUs was void from generator lag, and missed the gate.
+
 ## Wrong guesses
 - A short retry schedule was expected to be what lossy paths miss. With unlimited tokens and the same schedule, direct pieces fell from 9.4 to 1.1.
 - The retry flag was meant to show only a packet limit. It was also set after every failover and every outage, and trackers then refused up to 5.8% of the lists as overloaded. It now needs a
