@@ -16,7 +16,7 @@ It reproduces on one 8-vCPU VM with three trackers, six shards and 20,000 viewer
 | List requests refused | 0.8% | 0.006% |
 
 The two new terms replace the killed leader. The changes below were measured only together, and the datagram row also includes the clients'
-[backoff](admission.md). [docs/scale.md](../docs/scale.md) has power losses at full size.
+[backoff](admission.md). [release-results.md](release-results.md#2m-viewers) has power losses at full size.
 
 ## Causes and changes
 | Cause | Change |

@@ -2,7 +2,7 @@
 
 ## Problem
 `lab host` had only run as two threads of one process. The goal was `peak` with 2M viewers on at least 16 trackers and 100 generator machines, with a
-power loss. 200 core-hours allowed two full-size attempts at first, and 230 more a third. [docs/scale.md](../docs/scale.md) describes the machines.
+power loss. 200 core-hours allowed two full-size attempts at first, and 230 more a third. [release-results.md](release-results.md#scale-across-machines) describes the machines.
 
 ## Attempts
 | | Viewers | Trackers | Generators | Outcome |

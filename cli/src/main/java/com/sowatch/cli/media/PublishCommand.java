@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -35,6 +36,10 @@ import picocli.CommandLine.Spec;
     description = "Copy titles into a content directory, hash their pieces and register them.")
 public final class PublishCommand implements Callable<Integer> {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
+
+  /** Windows hides its two by an attribute, which a copy to another system loses. */
+  private static final Pattern HIDDEN_NAME =
+      Pattern.compile("(?is)\\..*|thumbs\\.db|desktop\\.ini");
 
   @Parameters(
       paramLabel = "PATH",
@@ -134,7 +139,10 @@ public final class PublishCommand implements Callable<Integer> {
     List<Path> allPaths = new ArrayList<>(paths);
     for (Path directory : parentDirectories) {
       try (Stream<Path> entries = Files.list(directory)) {
-        entries.filter(path -> !getName(path).startsWith(".")).sorted().forEach(allPaths::add);
+        entries
+            .filter(path -> !HIDDEN_NAME.matcher(getName(path)).matches())
+            .sorted()
+            .forEach(allPaths::add);
       }
     }
     if (allPaths.isEmpty()) {

@@ -283,6 +283,7 @@ class TitleLifecycleTest {
       Files.writeString(videos.resolve("%03d".formatted(i)), "video " + i);
     }
     Files.createFile(videos.resolve(".DS_Store"));
+    Files.writeString(videos.resolve("Thumbs.db"), "thumbnails");
     Path content = directory.resolve("content-1");
     Object[] command = {"publish", "--each", videos, "--content-directory", content};
 
