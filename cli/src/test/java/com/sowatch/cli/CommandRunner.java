@@ -2,7 +2,7 @@ package com.sowatch.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.lab.launcher.LocalCluster;
+import com.sowatch.launcher.LocalCluster;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.URI;

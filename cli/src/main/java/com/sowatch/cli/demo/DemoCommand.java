@@ -1,7 +1,7 @@
 package com.sowatch.cli.demo;
 
 import com.sowatch.cli.OutputOptions;
-import com.sowatch.lab.launcher.Directories;
+import com.sowatch.launcher.Directories;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package com.sowatch.cli.tracker;
 
-import com.sowatch.lab.launcher.Directories;
-import com.sowatch.lab.launcher.LocalCluster;
-import com.sowatch.lab.launcher.LocalDelivery;
+import com.sowatch.launcher.Directories;
+import com.sowatch.launcher.LocalCluster;
+import com.sowatch.launcher.LocalDelivery;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.source.runtime.Shutdown;
 import com.sowatch.tracker.TrackerConfig;

@@ -2,8 +2,8 @@ package com.sowatch.cli.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.lab.launcher.LocalCluster;
-import com.sowatch.lab.launcher.PortBlock;
+import com.sowatch.launcher.LocalCluster;
+import com.sowatch.launcher.PortBlock;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sowatch.cli.CommandRunner;
-import com.sowatch.lab.launcher.LocalCluster;
-import com.sowatch.lab.launcher.LocalDelivery;
+import com.sowatch.launcher.LocalCluster;
+import com.sowatch.launcher.LocalDelivery;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -8,7 +8,7 @@ import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.configuration.ConfigLoader;
-import com.sowatch.lab.launcher.PortBlock;
+import com.sowatch.launcher.PortBlock;
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Purpose;

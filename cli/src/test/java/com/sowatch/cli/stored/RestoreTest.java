@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.TitleRegistration;
-import com.sowatch.lab.launcher.Directories;
+import com.sowatch.launcher.Directories;
 import com.sowatch.protocol.Json;
 import com.sowatch.tracker.map.MapClient;
 import java.io.IOException;

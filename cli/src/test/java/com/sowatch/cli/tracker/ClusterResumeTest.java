@@ -6,8 +6,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.cli.Main;
-import com.sowatch.lab.launcher.ChildProcess;
-import com.sowatch.lab.launcher.LocalCluster;
+import com.sowatch.launcher.ChildProcess;
+import com.sowatch.launcher.LocalCluster;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

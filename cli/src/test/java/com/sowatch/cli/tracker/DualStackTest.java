@@ -9,7 +9,7 @@ import com.sowatch.client.Viewer;
 import com.sowatch.client.ViewerBuilder;
 import com.sowatch.client.ViewerStatistics;
 import com.sowatch.configuration.ConfigLoader;
-import com.sowatch.lab.launcher.PortBlock;
+import com.sowatch.launcher.PortBlock;
 import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;

@@ -9,7 +9,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.configuration.ConfigLoader;
-import com.sowatch.lab.launcher.PortBlock;
+import com.sowatch.launcher.PortBlock;
 import com.sowatch.protocol.Json;
 import com.sowatch.server.ContentServer;
 import com.sowatch.source.runtime.CloseStack;

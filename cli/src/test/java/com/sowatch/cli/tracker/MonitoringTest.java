@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.client.HttpAccountClient;
-import com.sowatch.lab.launcher.PortBlock;
+import com.sowatch.launcher.PortBlock;
 import com.sowatch.protocol.Endpoint;
 import java.io.IOException;
 import java.nio.file.Files;

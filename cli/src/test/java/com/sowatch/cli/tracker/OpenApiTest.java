@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.configuration.ConfigLoader;
-import com.sowatch.lab.launcher.PortBlock;
+import com.sowatch.launcher.PortBlock;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;

@@ -7,7 +7,7 @@ import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.configuration.ConfigLoader;
-import com.sowatch.lab.launcher.PortBlock;
+import com.sowatch.launcher.PortBlock;
 import com.sowatch.tracker.Tracker;
 import com.sowatch.tracker.TrackerConfig;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package com.sowatch.lab.bytes;
 
 import com.sowatch.lab.check.MeasurementsFormat;
 import com.sowatch.lab.cluster.JobGroup;
-import com.sowatch.lab.launcher.ChildProcess;
+import com.sowatch.launcher.ChildProcess;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,12 +2,12 @@ package com.sowatch.lab.cluster;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.ClusterStatus;
-import com.sowatch.lab.launcher.CpuSet;
-import com.sowatch.lab.launcher.LocalCluster;
-import com.sowatch.lab.launcher.LocalTracker;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.Trackers;
 import com.sowatch.lab.workload.World;
+import com.sowatch.launcher.CpuSet;
+import com.sowatch.launcher.LocalCluster;
+import com.sowatch.launcher.LocalTracker;
 import com.sowatch.protocol.auth.KeyRing;
 import java.io.IOException;
 import java.nio.file.Path;

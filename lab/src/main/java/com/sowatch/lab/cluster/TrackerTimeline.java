@@ -1,13 +1,13 @@
 package com.sowatch.lab.cluster;
 
 import com.sowatch.admin.ClusterStatus;
-import com.sowatch.lab.launcher.ChildProcess;
-import com.sowatch.lab.launcher.LocalCluster;
-import com.sowatch.lab.launcher.LocalTracker;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.TrackerEvent;
 import com.sowatch.lab.scenario.TrackerEvent.Disk;
 import com.sowatch.lab.scenario.TrackerEvent.Traffic;
+import com.sowatch.launcher.ChildProcess;
+import com.sowatch.launcher.LocalCluster;
+import com.sowatch.launcher.LocalTracker;
 import com.sowatch.protocol.Endpoint;
 import java.io.IOException;
 import java.util.Comparator;

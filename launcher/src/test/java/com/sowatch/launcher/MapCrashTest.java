@@ -1,4 +1,4 @@
-package com.sowatch.lab.launcher;
+package com.sowatch.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

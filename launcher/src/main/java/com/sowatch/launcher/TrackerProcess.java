@@ -1,4 +1,4 @@
-package com.sowatch.lab.launcher;
+package com.sowatch.launcher;
 
 import com.sowatch.configuration.ConfigLoader;
 import com.sowatch.source.runtime.Shutdown;

@@ -1,4 +1,4 @@
-package com.sowatch.lab.launcher;
+package com.sowatch.launcher;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,2 +1,2 @@
 /** Starts real processes on this machine, for the lab, the demo and multi-process tests. */
-package com.sowatch.lab.launcher;
+package com.sowatch.launcher;

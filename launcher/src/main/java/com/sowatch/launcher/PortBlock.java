@@ -1,4 +1,4 @@
-package com.sowatch.lab.launcher;
+package com.sowatch.launcher;
 
 import com.sowatch.protocol.Endpoint;
 import java.io.IOException;

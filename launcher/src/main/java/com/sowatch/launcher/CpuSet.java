@@ -1,4 +1,4 @@
-package com.sowatch.lab.launcher;
+package com.sowatch.launcher;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
