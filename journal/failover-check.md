@@ -24,13 +24,16 @@ The first command of [guarantees.md](../docs/guarantees.md): 480 s, four real tr
 | ffbb7e1 | 171, 221, 223, 231, 233, 242, 252 | 3,901,698 | 200,128 | 0 | 231 and 233 did not recover; the generator lagged in 171, 231, 242 and 252 |
 | 9e6aca4 | 171, 242, 252, 321, 323, 343, 373 | 3,923,228 | 204,633 | 0 | 242 lagged |
 | f44f849, with the fix below | 231, 233, 463 | 1,496,028 | 80,285 | 0 | None |
+| 20f3b78 | 151, 521, 523, 541, 543 | 1,935,323 | 89,768 | 0 | None |
 
 - Fifteen runs were stopped early, to free machines for a later build or to pin their trackers. They have no report.
-- Seed 151 was aborted twice, with the generator 30 s behind, both times beside a second run.
+- Seed 151 was aborted twice, with the generator 30 s behind, both times beside a second run. Alone, it completed.
 - All three complete runs without `--tracker-cpus` were void, with a generator lag of 0.35 to 6.8 s at p99; two of them ran beside a simulation of low priority. The documented command now has that option. Seeds 231 and 242 lagged once with it too; the cause was not found.
 - During seed 373, `sowatch shard grow` raised the shards from 8 to 11.
 - `epoch-silence`, 780 s at ffbb7e1: no violation in 827,155 listings and 5,518 audits.
 - `fault-base`, 3,000 schedules each at ffbb7e1 and 20f3b78: none failed, in 20.3M and 19.7M listings, and 529,000 and 509,000 audits.
+- `fault-loaded`, 200 schedules from seed 20001 at 20f3b78: no violation, but **seed 20118 failed** with a lasting overload. In its last 30 s, 15% of the needs were paced, against a limit of 10%, and 1% unanswered.
+  It has 33 s of 33% loss, during which most viewers switch titles. It was not diagnosed.
 - The runs miss the gate, which they are not meant to meet: their faults take all trackers, and servers too.
 
 ## A group of two voters never recovered from a lost disk
