@@ -69,3 +69,7 @@ precede any delay, stay, and retry. Only `admission_limit`, set below the real c
 - Under loss, clients send every second attempt to a follower, which takes a quarter of a saturated tracker's packets, and half of a server's attempts.
 - Wait longer after each probe that fails.
 - While members are paced, no join is admitted. Replacing those that leave would lower the server share in a long overload.
+
+## 10,000 loaded fault schedules
+`fault-loaded.yaml` from seed 100001 had no violation on either build. Lasting overloads rose from 4 at c7eca1f to 24 at 0276624. Eighteen of the 24 had nothing paced and 10 to 33% of the needs unanswered
+(seeds 100025, 105142, 108590), which none of the 4 had. The clients began to defer hints in between (fe2aa7d), which is the suspect; it was not bisected. The other six were paced (seeds 100684, 103282, 108353).
