@@ -297,7 +297,9 @@ final class ListRequester implements TrackerClient.Delegate {
    * improve that. They add no datagram, and their random end spreads the later ones.
    */
   private void detectRecovery(Exchange exchange, Reply reply, long nowMs) {
-    if (exchange.purpose() == Purpose.REPAIR
+    // Once its leases have expired, a viewer between two pieces gets its list for a heartbeat.
+    boolean isFirstList = reply.list() != null && acknowledgedMs < nowMs - Timing.LEASE_MS;
+    if ((exchange.purpose() == Purpose.REPAIR || isFirstList)
         && reply.paceMs() == 0
         && acknowledgedMs < nowMs - Timing.STAMP_VALIDITY_MS) {
       recoveryEndMs = nowMs + Timing.REFRESH_MS / 2 + random.nextInt(Timing.REFRESH_MS);
