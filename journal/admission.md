@@ -262,7 +262,7 @@ Alternating, on 20 vCPUs, at `--scale 0.22`. All six runs were valid, with no vi
 | 2 | 16.5% → 0.004% | 13,027 → 0 | 39 → 1 | 15,167 → 659 | 78% → 61% |
 | 3 | 18.7% → 0.007% | 17,559 → 0 | 36 → 1 | 18,815 → 659 | 65% → 55% |
 
-Unedited builds then ran [the whole timeline](../docs/performance.md#peak) with 915,000 viewers on 6 shards, once each. Both runs were valid.
+Unedited builds then ran [the whole timeline](release-results.md#peak) with 915,000 viewers on 6 shards, once each. Both runs were valid.
 
 | Commit | Refused | Expired | List p99; in the worst 5 s |
 |---|---|---|---|
