@@ -36,6 +36,9 @@ public final class Measurements {
   /** The histogram of the time from a piece's first attempt to its acceptance. */
   public static final String FETCH_TIME = "fetch";
 
+  /** The histogram of the time from a join or seek to its first piece, unless that was cached. */
+  public static final String FIRST_PIECE_TIME = "first_piece";
+
   private static final int MAX_EXAMPLES_PER_PROMISE = 5;
 
   final RecorderSettings settings;
@@ -187,6 +190,12 @@ public final class Measurements {
   void recordFetchTime(long firstAttemptMs, long acceptedMs) {
     if (isScored(acceptedMs)) {
       fetchTimes.recordValue(acceptedMs - firstAttemptMs);
+    }
+  }
+
+  void recordFirstPieceTime(long turnMs, long acceptedMs) {
+    if (isScored(turnMs)) {
+      getHistogram(FIRST_PIECE_TIME).recordValue(acceptedMs - turnMs);
     }
   }
 

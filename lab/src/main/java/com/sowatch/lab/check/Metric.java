@@ -33,6 +33,10 @@ public enum Metric {
   /** Transfers that failed for another reason, or were cancelled. */
   INCOMPLETE_TRANSFERS,
   CORRUPT_TRANSFERS,
+  /** Attempts to connect to a peer. */
+  PATHS,
+  /** The part of {@link #PATHS} that was given up before it connected. */
+  FAILED_PATHS,
   /** Lists received, amendments included. */
   LISTS,
   /** List requests that ended with a list, a refusal or a deferral. */

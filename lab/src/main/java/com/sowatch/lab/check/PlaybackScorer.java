@@ -92,6 +92,7 @@ final class PlaybackScorer {
   private int nextPiece;
 
   private long turnMs;
+  private boolean isAtFirstPiece = true;
 
   PlaybackScorer(ViewerRecorder viewer, Title title, int piece, long nowMs) {
     this.viewer = viewer;
@@ -146,6 +147,7 @@ final class PlaybackScorer {
       addTime(Metric.PLAYED_MS, Metric.GATED_PLAYED_MS, turnMs + stallMs, title.pieceDurationMs());
       measurements.add(Metric.PLAYED_BYTES, turnMs + stallMs, title.getPieceLength(nextPiece));
       turnMs += title.pieceDurationMs() + stallMs;
+      isAtFirstPiece = false;
       nextPiece++;
     }
   }
@@ -197,6 +199,9 @@ final class PlaybackScorer {
       measurements.add(Metric.GATED_LATE_PIECES, deadlineMs, lateCount);
     }
     if (fetch != null) {
+      if (isAtFirstPiece && fetch.piece == nextPiece) {
+        measurements.recordFirstPieceTime(pieceTurnMs, endMs);
+      }
       measurements.add(Metric.DIRECT_PIECES, deadlineMs, fetch.isDirect ? 1 : 0);
       if (lateCount > 0) {
         recordStarvations(fetch, Math.max(deadlineMs, viewer.getConnectedSinceMs()), endMs);

@@ -29,6 +29,10 @@ record Figure(String label, String pointer, DoubleFunction<String> formatter) {
           new Figure("Pieces by direct admission", "/direct_share", Figure::formatShare),
           new Figure(
               "Transfers refused by sources", "/refused_transfer_share", Figure::formatShare),
+          new Figure("Paths to peers tried", "/totals/paths", Figure::formatCount),
+          new Figure("Paths to peers failed", "/failed_path_share", Figure::formatShare),
+          new Figure("Time to first piece p50", "/first_piece_p50_ms", Figure::formatMs),
+          new Figure("Time to first piece p99", "/first_piece_p99_ms", Figure::formatMs),
           new Figure("Fetch time p50", "/fetch_p50_ms", Figure::formatMs),
           new Figure("Fetch time p90", "/fetch_p90_ms", Figure::formatMs),
           new Figure("Fetch time p99", "/fetch_p99_ms", Figure::formatMs),

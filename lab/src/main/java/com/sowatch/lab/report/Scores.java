@@ -71,6 +71,12 @@ final class Scores {
         .max()
         .ifPresent(ms -> report.put("list_p99_ms_worst_5s", ms));
     putPercentiles(report, "fetch", measurements.getHistogram(Measurements.FETCH_TIME));
+    putPercentiles(report, "first_piece", measurements.getHistogram(Measurements.FIRST_PIECE_TIME));
+    putShare(
+        report,
+        "failed_path_share",
+        measurements.getTotal(Metric.FAILED_PATHS),
+        measurements.getTotal(Metric.PATHS));
     report.put("deferred_count", measurements.getTotal(Metric.DEFERRED_LIST_REQUESTS));
     ObjectNode refusals = report.putObject("refusals");
     measurements

@@ -2,7 +2,9 @@ package com.sowatch.lab.scenario;
 
 import com.sowatch.configuration.Default;
 import com.sowatch.configuration.Range;
+import com.sowatch.launcher.RouterKind;
 import java.time.Duration;
+import java.util.stream.DoubleStream;
 
 /**
  * ISPs, metros and groups. ISP 0 is the largest.
@@ -24,6 +26,7 @@ public record Network(
     @Range(max = 0.9) double costJitter,
     RoundTrips roundTrips,
     Datagrams datagrams,
+    @Default("{open: 1}") Reachability reachability,
     @Default("10000") @Range(min = 0.1) double interIspMbit,
     @Default("0.0001") @Range(max = 0.5) double clockDrift) {
   public Network {
@@ -52,4 +55,32 @@ public record Network(
       @Default("0") @Range(max = 1) double duplication,
       @Default("0") @Range(max = 1) double reordering,
       @Default("100ms") @Range(max = 600) Duration maxDelay) {}
+
+  /**
+   * The shares of viewers behind each {@link RouterKind}.
+   *
+   * @param failedPairShare the pairs of peers between which no packet passes
+   */
+  public record Reachability(
+      @Default("0") @Range(max = 1) double open,
+      @Default("0") @Range(max = 1) double independentMapping,
+      @Default("0") @Range(max = 1) double acceptingInput,
+      @Default("0") @Range(max = 1) double dependentMapping,
+      @Default("0") @Range(max = 1) double udpBlocked,
+      @Default("0") @Range(max = 1) double failedPairShare) {
+    public Reachability {
+      Shares.checkSum(
+          DoubleStream.of(open, independentMapping, acceptingInput, dependentMapping, udpBlocked));
+    }
+
+    public double getShare(RouterKind kind) {
+      return switch (kind) {
+        case OPEN -> open;
+        case INDEPENDENT_MAPPING -> independentMapping;
+        case ACCEPTING_INPUT -> acceptingInput;
+        case DEPENDENT_MAPPING -> dependentMapping;
+        case UDP_BLOCKED -> udpBlocked;
+      };
+    }
+  }
 }

@@ -28,10 +28,12 @@ public final class Geography {
   }
 
   private final SyntheticNetwork network;
+  private final Routers routers;
   private final double[] viewerWeights;
   private final int[] roundTripsMs;
 
   Geography(Network settings, int hostingLocationCount, Seeds seeds) {
+    routers = new Routers(settings.reachability(), seeds);
     double[] ispShares =
         SyntheticNetwork.computeIspShares(
             settings.isps(), settings.largestIspShare(), settings.ispZipf());
@@ -74,6 +76,10 @@ public final class Geography {
     return network;
   }
 
+  public Routers getRouters() {
+    return routers;
+  }
+
   public int getIsp(int location) {
     return network.getIsp(location);
   }
@@ -100,7 +106,6 @@ public final class Geography {
 
   /** Returns the endpoint of a host after {@code addressIndex} changes of its address. */
   public Endpoint getEndpoint(long peerId, int addressIndex) {
-
     return new Endpoint(
         network.getIpv6Prefix(PeerIds.getLocation(peerId)).high(),
         (long) addressIndex << Integer.SIZE | PeerIds.getSerial(peerId),

@@ -55,6 +55,30 @@ class ScoringTest {
   }
 
   @Test
+  void firstPieceTimeRunsFromJoinOrSeekAndOmitsCachedPieces() {
+    viewer.onPlay(TITLE, 0, 1_000);
+    fetchPiece(1, 1_010, 1_100);
+    fetchPiece(0, 1_050, 1_200);
+    viewer.onPlay(TITLE, 1, 6_000);
+    viewer.onPlay(TITLE, 5, 7_000);
+    fetchPiece(5, 7_000, 7_100);
+    viewer.onStop(8_000);
+
+    assertThat(run.finish().getHistogram(Measurements.FIRST_PIECE_TIME).recordedValues())
+        .map(value -> value.getValueIteratedTo())
+        .containsExactly(100L, 200L);
+  }
+
+  @Test
+  void firstPieceThatNeverArrivesCountsWithItsWait() {
+    viewer.onPlay(TITLE, 0, 1_000);
+    viewer.onStop(9_000);
+
+    assertThat(run.finish().getHistogram(Measurements.FIRST_PIECE_TIME).getMinValue())
+        .isBetween(7_900L, 8_000L);
+  }
+
+  @Test
   void pieceAtItsDeadlineIsOnTime() {
     viewer.onPlay(TITLE, 0, 1_000);
     fetchPiece(0, 1_000, 5_000);
