@@ -63,12 +63,14 @@ elect a leader without the replaced disk. After fencing, its vote is needed.
 | Held exchanges, transfer | Hold. A reply still waits for a commit in its own term, and liveness is dated by the echo |
 | Fencing | No counterexample to durability |
 
-Two counterexamples remain, found by reading and not reproduced:
+Reading found two counterexamples, both fixed since:
 
 - **A restart during `shard grow`.** A restarted server ends its hold once every shard that it knows has confirmed. If its first tracker and all those leaders lack the new shard count, it misses its predecessor's leases in the new shards.
   Assignments can then exceed its slots for up to 47 s. Uploads cannot, because those tickets name the former process. Titles move 15 s after the announcement, so the trackers must be that stale, unless a viewer falls back earlier.
-  The fix is to log the count in the old shards before the announcement, which changes the shard records. Until then `guarantees.md` states the assumption.
+  The old shards now log the count before the announcement, and give it to every server (`ShardCountTest`). A freshness lease on the routing table would have made safety depend on the control group,
+  and always waiting 47 s would have slowed every restart. The record is a new kind in format 3: a new version byte in each batch would stop old followers during a rolling upgrade.
 - **A lower report in an incomplete update** carries the number of its last change, not that of the reduction. A delayed, higher offer can then renew leases at a new leader until the next exchange. The source has freed no slot by then.
+  A reduction now renumbers the pending changes too (`HoldingsLogTest`).
 
 ## Can the checks fail?
 Each row removes one rule. I expected the fault schedules to find most of them.

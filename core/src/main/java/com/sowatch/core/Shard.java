@@ -22,6 +22,7 @@ import com.sowatch.core.ranking.ServerInspector;
 import com.sowatch.core.reputation.UsageProcessor;
 import com.sowatch.core.routing.LocalityKey;
 import com.sowatch.core.routing.RoutingTable;
+import com.sowatch.core.routing.ShardCountRecord;
 import com.sowatch.core.routing.ShardLoad;
 import com.sowatch.core.table.RecordWriter;
 import com.sowatch.core.table.ShardTable;
@@ -80,6 +81,7 @@ public final class Shard {
   private final ServerInspector serverInspector;
   private final ListService listService;
   private final HeartbeatScheduler scheduler;
+  private final ShardCountRecord shardCount;
   private RoutingTable routing;
   private List<Batch.AddressedReply> replies = new ArrayList<>();
   private long batchOpenedMs;
@@ -105,6 +107,7 @@ public final class Shard {
     this.shardId = shardId;
     this.routing = routing;
     this.authenticator = authenticator;
+    shardCount = new ShardCountRecord(table, writer);
     locator = new Locator(topology);
     swarms = new SwarmRegistry(locator, nowMs);
     servers = new ServerIndex(locator);
@@ -234,6 +237,11 @@ public final class Shard {
 
   public void setRouting(RoutingTable newRouting) {
     routing = newRouting;
+    shardCount.recordUnannouncedShards(routing);
+  }
+
+  public ShardCountRecord getShardCountRecord() {
+    return shardCount;
   }
 
   public void setPolicy(ShardPolicy policy) {
@@ -250,7 +258,8 @@ public final class Shard {
         members.getMemberCount(),
         ledger.getLeaseCount(),
         swarms.getSwarmCount(),
-        listService.getCommittedMapVersion());
+        listService.getCommittedMapVersion(),
+        shardCount.getCommittedCount());
   }
 
   /** Returns whether this leader knows a viewer, peer or server with that id. */
@@ -314,7 +323,10 @@ public final class Shard {
 
   private void applyExchange(
       Member member, Sender sender, Exchange exchange, Stamp stamp, long echoMs, int paceMs) {
-    Route redirect = findRedirect(sender, exchange);
+    Route redirect =
+        sender.getRole() == Role.SERVER
+            ? shardCount.findCorrectedRoute(routing, shardId)
+            : findRedirect(sender, exchange);
     long nowMs = stamp.timeMs();
     boolean isEchoFresh = echoMs != Member.NEVER;
     boolean isRetransmission =

@@ -130,7 +130,7 @@ class ShardLeaseTest {
 
     fixture.advanceTime(Timing.HOLDINGS_RETENTION_MS + 10_000);
     fixture.shard.takeLoad(fixture.nowMs);
-    assertThat(fixture.shard.getStatistics()).isEqualTo(new ShardStatistics(0, 0, 0, 1));
+    assertThat(fixture.shard.getStatistics()).isEqualTo(new ShardStatistics(0, 0, 0, 1, 0));
     assertThat(fixture.table.getRecordCount()).as("the map version and the epoch").isEqualTo(2);
   }
 

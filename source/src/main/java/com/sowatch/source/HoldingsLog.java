@@ -49,10 +49,20 @@ final class HoldingsLog {
     changes.get(changes.size() - 1).sequence = latestSequence;
   }
 
-  /** Gives the unchanged holdings a new number, which the shard logs, and returns it. */
+  /**
+   * Numbers every later update above all earlier ones, and returns a bound between them. An
+   * incomplete update has the number of its last change, so the pending changes are renumbered too.
+   */
   long advanceSequence() {
-    latestSequence = counter.takeNext();
-    return latestSequence;
+    long boundSequence = counter.takeNext();
+    latestSequence = boundSequence;
+    for (Change change : changes) {
+      if (change.sequence > acknowledgedSequence) {
+        latestSequence = counter.takeNext();
+        change.sequence = latestSequence;
+      }
+    }
+    return boundSequence;
   }
 
   boolean containsScope(int scope) {

@@ -113,7 +113,11 @@ public final class ServerAgent implements TrackerClient.Delegate {
   @Override
   public void onReply(
       TrackerLink link, Exchange exchange, long firstSentMs, Reply reply, long nowMs) {
+    // The link ignores a stale leader's route, whose logged shard count may be the higher one.
     Route route = link.search.getRoute();
+    if (reply.route() != null && reply.route().shardCount() > route.shardCount()) {
+      route = reply.route();
+    }
     for (int shardId = client.getLinks().size();
         shardId < route.shardCount() && !isStopping;
         shardId++) {

@@ -48,6 +48,25 @@ class HoldingsLogTest {
   }
 
   @Test
+  void incompleteUpdateAfterReductionOutranksEarlierUpdates() {
+    log.putHolding(new Holding(0, RangeSet.of(0, 5)));
+    HoldingsUpdate earlier = log.buildUpdate();
+    for (int scope = 1; scope < Limits.MAX_HOLDINGS_BYTES; scope++) {
+      log.putHolding(new Holding(scope, RangeSet.of(0, 5)));
+    }
+    HoldingsUpdate earlierIncomplete = log.buildUpdate();
+
+    long reductionSequence = log.advanceSequence();
+
+    HoldingsUpdate update = log.buildUpdate();
+    assertThat(update.isComplete()).isFalse();
+    assertThat(update.sequence()).isGreaterThanOrEqualTo(reductionSequence);
+    assertThat(reductionSequence)
+        .isGreaterThan(earlier.sequence())
+        .isGreaterThan(earlierIncomplete.sequence());
+  }
+
+  @Test
   void keepsEvictionUntilAcknowledged() {
     log.putHolding(new Holding(1, RangeSet.of(0, 5)));
     log.putHolding(new Holding(1, RangeSet.EMPTY));

@@ -40,6 +40,7 @@ class ServerAgentTest {
           new Random(1),
           0);
   private int shardCount = 2;
+  private long routingVersion = 2;
   private int firstShardWeight = 2;
   private final Random lossRandom = new Random(1);
   private final Map<Integer, Long> answeredMsByShardId = new HashMap<>();
@@ -57,6 +58,16 @@ class ServerAgentTest {
     assertThat(agent.isRegistered()).isTrue();
     assertThat(latestOffers).containsOnlyKeys(0, 1, 2);
     assertThat(latestOffers.values().stream().mapToInt(Offer::budget).sum()).isEqualTo(SLOT_COUNT);
+  }
+
+  @Test
+  void registersWithShardThatOnlyAStaleLeaderHasLogged() {
+    shardCount = 3;
+    routingVersion = 0;
+
+    answerExchanges(50);
+
+    assertThat(latestOffers).containsOnlyKeys(0, 1, 2);
   }
 
   @Test
@@ -175,7 +186,7 @@ class ServerAgentTest {
                 acknowledgement,
                 null,
                 null,
-                new Route(shardId, 2, shardCount, REPLICAS)),
+                new Route(shardId, routingVersion, shardCount, REPLICAS)),
             nowMs);
       }
     }

@@ -10,9 +10,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param splits by title id, the titles that are not hosted whole by their home shard
  * @param migration null unless titles are moving to added shards
+ * @param createdShardCount includes added shards that the directory does not announce yet
  */
 public record RoutingTable(
-    TrackerDirectory directory, Map<Integer, TitleSplit> splits, @Nullable Migration migration) {
+    TrackerDirectory directory,
+    Map<Integer, TitleSplit> splits,
+    @Nullable Migration migration,
+    int createdShardCount) {
   /**
    * Keeps titles on the shards from before an addition, so that viewers move a few at a time.
    *
@@ -25,7 +29,7 @@ public record RoutingTable(
   }
 
   public RoutingTable(TrackerDirectory directory, Map<Integer, TitleSplit> splits) {
-    this(directory, splits, null);
+    this(directory, splits, null, directory.getShardCount());
   }
 
   public int findShard(int titleId, long localityKey) {

@@ -32,7 +32,7 @@ public final class ShardLeader {
   /** More retries than this mean that the replies do not arrive. */
   private static final double MAX_RETRY_SHARE = 0.9;
 
-  private record PendingBatch(Batch batch, long proposedMs) {}
+  private record PendingBatch(Batch batch, long proposedMs, int shardCount) {}
 
   final int shardId;
 
@@ -197,7 +197,8 @@ public final class ShardLeader {
     batchExchangeCount = 0;
     Batch batch = shard.sealBatch();
     if (batch != null) {
-      pendingBatches.add(new PendingBatch(batch, nowMs));
+      pendingBatches.add(
+          new PendingBatch(batch, nowMs, shard.getShardCountRecord().getRecordedCount()));
       pendingBytes += batch.records().length;
       log.proposeRecords(batch.records(), this::completeBatch);
     }
@@ -210,6 +211,7 @@ public final class ShardLeader {
     }
     PendingBatch pending = pendingBatches.remove();
     Batch batch = pending.batch();
+    shard.getShardCountRecord().onCommitted(pending.shardCount());
     pendingBytes -= batch.records().length;
     long nowMs = runtime.scheduler.readMs();
     committedMs = nowMs;

@@ -32,7 +32,8 @@ public final class ShardTable {
     SOURCE(1),
     LEASE(2),
     RETENTION_EPOCH(3),
-    SHARED_ENDPOINT(4);
+    SHARED_ENDPOINT(4),
+    SHARD_COUNT(5);
 
     final byte code;
 

@@ -153,7 +153,7 @@ final class Controller implements AutoCloseable {
       observedAddition = addition;
       nextAdditionStepMs = nowMs + ShardAddition.STEP_INTERVAL.toMillis();
     }
-    if (!addition.isAnnounced() || nowMs >= nextAdditionStepMs) {
+    if (addition.isAnnounced() ? nowMs >= nextAdditionStepMs : addition.isCountLogged(view)) {
       ShardAddition next =
           addition.advanceStep(
               view.findLedShards().values().stream().anyMatch(TransferPacer::isLarge));

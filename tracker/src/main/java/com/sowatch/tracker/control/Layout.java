@@ -165,10 +165,10 @@ public record Layout(
     var previous =
         new TrackerDirectory(
             routingVersion, shardReplicas.subList(0, addition.previousCount()), dualStackEndpoints);
+    var migration = new RoutingTable.Migration(previous, addition.movedPercent());
     return addition.isAnnounced()
-        ? new RoutingTable(
-            directory, splits, new RoutingTable.Migration(previous, addition.movedPercent()))
-        : new RoutingTable(previous, splits);
+        ? new RoutingTable(directory, splits, migration, directory.getShardCount())
+        : new RoutingTable(previous, splits, null, directory.getShardCount());
   }
 
   Layout withNode(TrackerNode node) {

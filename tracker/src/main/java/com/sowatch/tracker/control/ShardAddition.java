@@ -4,8 +4,9 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The progress of added shards. Their groups are created first, then announced so that servers
- * register with them, and only then given titles, a few at a time.
+ * The progress of added shards. Their groups are created first. Once the earlier shards have logged
+ * the new count, they are announced so that servers register with them, and only then given titles,
+ * a few at a time.
  *
  * @param previousCount the number of shards before the addition
  * @param isAnnounced whether clients are told of the added shards
@@ -20,6 +21,15 @@ public record ShardAddition(int previousCount, boolean isAnnounced, int movedPer
 
   static ShardAddition start(int previousCount) {
     return new ShardAddition(previousCount, false, 0);
+  }
+
+  /** Returns whether each of the earlier shards has committed the new number of shards. */
+  boolean isCountLogged(ClusterView view) {
+    int shardCount = view.layout().getShards().size();
+    return view.findLedShards().headMap(previousCount).values().stream()
+            .filter(shard -> shard.statistics().loggedShardCount() >= shardCount)
+            .count()
+        == previousCount;
   }
 
   /** Returns the next step, or null after the last. Without much load, all titles move at once. */

@@ -27,6 +27,7 @@ abstract class ModelCluster {
   final Map<String, Long> terms = new HashMap<>();
   final TransferPacer pacer = new TransferPacer();
   final Map<Integer, String> zones = new HashMap<>();
+  final Map<Integer, Integer> loggedShardCounts = new HashMap<>();
   final Map<Integer, Double> exchangeRates = new HashMap<>();
   final Map<String, List<Integer>> voterIds = new HashMap<>();
   final Set<Integer> staleMapIds = new HashSet<>();
@@ -146,7 +147,7 @@ abstract class ModelCluster {
         .mapToObj(shardId ->
             new NodeReport.LedShard(
                 new ShardLoad(shardId, 0, joinsPerSecond, List.of()),
-                new ShardStatistics(10_000, 0, 0, 1)))
+                new ShardStatistics(10_000, 0, 0, 1, loggedShardCounts.getOrDefault(shardId, 0))))
         .toList();
   }
 

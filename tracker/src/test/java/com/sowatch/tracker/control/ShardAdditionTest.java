@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import com.sowatch.core.routing.RoutingTable;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,18 @@ class ShardAdditionTest extends ModelCluster {
       moveCount += countMoves(homeIds);
     }
     assertThat(moveCount).isEqualTo(countMoves(firstHomeIds)).isBetween(1_800L, 2_200L);
+  }
+
+  @Test
+  void announcementWaitsUntilEachEarlierShardHasLoggedTheCount() {
+    foundCluster(3, 2);
+    layout = Operations.addShards(layout, 4, layout.getMemberIds());
+    assertThat(createRouting().createdShardCount()).isEqualTo(4);
+
+    loggedShardCounts.putAll(Map.of(0, 4, 1, 2, 2, 4, 3, 4));
+    assertThat(layout.addition().isCountLogged(createView())).isFalse();
+    loggedShardCounts.putAll(Map.of(1, 4, 2, 0));
+    assertThat(layout.addition().isCountLogged(createView())).isTrue();
   }
 
   @Test
