@@ -3,6 +3,7 @@ package com.sowatch.client.logic;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.RetentionValue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -12,9 +13,10 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The index of a viewer's cache, which evicts the oldest piece that is not pinned for playback. A
- * piece stops being reported a few pieces before it is evicted, so that the eviction reaches the
- * tracker before a viewer that was sent here asks for it.
+ * The index of a viewer's cache. Of the pieces that are not pinned for playback, it evicts those
+ * without a retention value, oldest first, and then the least valuable. A piece stops being
+ * reported a few pieces before it is evicted, so that the eviction reaches the tracker before a
+ * viewer that was sent here asks for it. See journal/retention.md.
  */
 public final class PieceInventory {
   /** Observes changes. */
@@ -43,7 +45,17 @@ public final class PieceInventory {
 
   private static final int NOTICE_PIECE_COUNT = 3;
 
+  /** The newest pieces, this fraction of the cache, are kept for the viewers just behind. */
+  public static final int RECENT_SHARE_DIVISOR = 10;
+
+  /** Each further range costs its viewers a change of source. */
+  private static final int SPLIT_PENALTY = RetentionValue.STEPS_PER_DOUBLING;
+
+  /** A shorter range counts as half as valuable. */
+  private static final int SHORT_RANGE_PIECE_COUNT = 24;
+
   private final List<Run> reportedRuns = new ArrayList<>(2);
+  private @Nullable RetentionTable retention;
 
   /** The keys of the pieces that are held but no longer reported, oldest first. None is pinned. */
   private final long[] expiringKeys = new long[NOTICE_PIECE_COUNT + 1];
@@ -189,6 +201,36 @@ public final class PieceInventory {
     setReportedPieces(titleId, pieces.addRange(start, end));
   }
 
+  /** Sets the value of a range, and of the title's adjacent pieces that have none. */
+  public void putRetentionValue(RetentionValue value) {
+    retention = Objects.requireNonNullElseGet(retention, RetentionTable::new);
+    retention.putValue(value);
+  }
+
+  /** Combines a tracker's value with the earlier ones of its range. */
+  void blendRetentionValue(RetentionValue value) {
+    if (getReportedPieces(value.titleId()).isEmpty()) {
+      return;
+    }
+    int storedValue =
+        retention == null
+            ? RetentionTable.UNKNOWN_VALUE
+            : retention.findExactValue(value.titleId(), value.startPiece());
+    putRetentionValue(
+        storedValue == RetentionTable.UNKNOWN_VALUE
+            ? value
+            : new RetentionValue(
+                value.titleId(),
+                value.startPiece(),
+                value.endPiece(),
+                RetentionValue.blendValues(storedValue, value.value())));
+  }
+
+  /** Returns what {@link #putRetentionValue} needs to restore the values. */
+  public List<RetentionValue> listRetentionValues() {
+    return retention == null ? List.of() : retention.listValues();
+  }
+
   /** Forgets a piece whose stored bytes are missing or damaged. */
   public void removePiece(int titleId, int piece) {
     removeExpiringKeys(createKey(titleId, piece), createKey(titleId, piece) + 1);
@@ -204,6 +246,9 @@ public final class PieceInventory {
         }
         reportedCount--;
         setReportedPieces(titleId, getReportedPieces(titleId).removeRange(piece, piece + 1));
+        if (retention != null && getReportedPieces(titleId).isEmpty()) {
+          retention.removeTitle(titleId);
+        }
         return;
       }
     }
@@ -226,7 +271,7 @@ public final class PieceInventory {
 
   private void evictExcess() {
     while (reportedCount > getMaxReportedCount()) {
-      long key = findOldestUnpinnedKey();
+      long key = retention == null ? findOldestUnpinnedKey() : findLeastValuableKey(retention);
       removePiece(getTitleId(key), (int) key);
       expiringKeys[expiringCount++] = key;
       evictExpiringPieces();
@@ -242,6 +287,45 @@ public final class PieceInventory {
       }
     }
     throw new IllegalStateException("all " + reportedCount + " reported pieces are pinned");
+  }
+
+  /** Compares the stretches of equal value, and shortens a range from an end where it can. */
+  private long findLeastValuableKey(RetentionTable values) {
+    long lowestKey = -1;
+    int lowestScore = Integer.MAX_VALUE;
+    int remainingCount = reportedCount - capacity / RECENT_SHARE_DIVISOR;
+    for (int i = 0; i < reportedRuns.size() && remainingCount > 0; i++) {
+      Run run = reportedRuns.get(i);
+      int titleId = run.titleId;
+      RangeSet pieces = getReportedPieces(titleId);
+      int runEnd = run.start + Math.min(run.end - run.start, remainingCount);
+      remainingCount -= runEnd - run.start;
+      int end;
+      for (int start = findUnpinnedPiece(titleId, run.start);
+          start < runEnd;
+          start = findUnpinnedPiece(titleId, end)) {
+        int score = values.findValue(titleId, start);
+        if (score == RetentionTable.UNKNOWN_VALUE) {
+          return createKey(titleId, start);
+        }
+        end = Math.min(runEnd, values.findEndPiece(titleId, start));
+        int rangeEnd = pieces.findNextAbsent(start);
+        int piece = start;
+        if (!pieces.contains(start - 1)) {
+          boolean isShort = rangeEnd - start < SHORT_RANGE_PIECE_COUNT;
+          score -= isShort ? RetentionValue.STEPS_PER_DOUBLING : 0;
+        } else if (end == rangeEnd && !isPinned(titleId, end - 1)) {
+          piece = end - 1;
+        } else {
+          score += SPLIT_PENALTY;
+        }
+        if (score < lowestScore) {
+          lowestScore = score;
+          lowestKey = createKey(titleId, piece);
+        }
+      }
+    }
+    return lowestKey >= 0 ? lowestKey : findOldestUnpinnedKey();
   }
 
   private void evictExpiringPieces() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.RetentionValue;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -51,6 +52,97 @@ class PieceInventoryTest {
     assertThatIllegalArgumentException().isThrownBy(() -> inventory.addPieces(1, -1, 5));
 
     assertThat(inventory.getTitleIds()).isEmpty();
+  }
+
+  @Test
+  void evictsNewerTitleOfLowerValueExceptForItsRecentPieces() {
+    PieceInventory inventory = new PieceInventory(103);
+    inventory.addPieces(1, 0, 80);
+    inventory.putRetentionValue(new RetentionValue(1, 0, 80, 150));
+    inventory.putRetentionValue(new RetentionValue(2, 0, 32, 20));
+
+    addOneByOne(inventory, 2, 0, 300);
+
+    assertThat(inventory.getReportedPieces(1)).isEqualTo(RangeSet.of(0, 80));
+    assertThat(inventory.getReportedPieces(2)).isEqualTo(RangeSet.of(280, 300));
+  }
+
+  @Test
+  void keepsRecentPiecesForFollowersWhateverTheirValue() {
+    PieceInventory inventory = new PieceInventory(103);
+    inventory.addPieces(1, 0, 100);
+    inventory.putRetentionValue(new RetentionValue(1, 0, 100, 150));
+
+    addOneByOne(inventory, 2, 0, 300);
+
+    assertThat(inventory.getReportedPieces(1)).isEqualTo(RangeSet.of(10, 100));
+    assertThat(inventory.getReportedPieces(2)).isEqualTo(RangeSet.of(290, 300));
+  }
+
+  @Test
+  void splitsRangeOnlyForMuchLowerValue() {
+    assertThat(evictAroundMiddleValue(97)).isEqualTo(RangeSet.of(0, 80));
+    assertThat(evictAroundMiddleValue(50)).isEqualTo(RangeSet.of(0, 32, 48, 96));
+  }
+
+  private static RangeSet evictAroundMiddleValue(int middleValue) {
+    PieceInventory inventory = new PieceInventory(123);
+    inventory.addPieces(1, 0, 96);
+    inventory.putRetentionValue(new RetentionValue(1, 0, 32, 110));
+    inventory.putRetentionValue(new RetentionValue(1, 32, 64, middleValue));
+    inventory.putRetentionValue(new RetentionValue(1, 64, 96, 100));
+    inventory.putRetentionValue(new RetentionValue(2, 0, 32, 200));
+    addOneByOne(inventory, 2, 0, 40);
+    return inventory.getReportedPieces(1);
+  }
+
+  @Test
+  void blendsValuesOfHeldTitlesAndForgetsThoseOfEvictedOnes() {
+    PieceInventory inventory = new PieceInventory(20);
+    inventory.addPieces(1, 0, 1);
+
+    inventory.blendRetentionValue(new RetentionValue(1, 0, 32, 100));
+    inventory.blendRetentionValue(new RetentionValue(1, 0, 32, 20));
+    inventory.blendRetentionValue(new RetentionValue(2, 0, 32, 20));
+
+    assertThat(inventory.listRetentionValues())
+        .extracting(RetentionValue::value)
+        .containsExactly(60);
+    inventory.removePiece(1, 0);
+    assertThat(inventory.listRetentionValues()).isEmpty();
+  }
+
+  @Property(tries = 200, seed = "1")
+  void keepsPinnedPiecesAndFillsCapacityWhateverTheValues(@ForAll long seed) {
+    Random random = new Random(seed);
+    PieceInventory inventory = new PieceInventory(43);
+    Set<Piece> held = new HashSet<>();
+    for (int step = 0; step < 60; step++) {
+      RecordingListener listener = new RecordingListener();
+      inventory.setListener(listener);
+      Piece first = new Piece(random.nextInt(3), random.nextInt(80));
+      int endPiece = first.index() + random.nextInt(1, 20);
+      inventory.putRetentionValue(
+          new RetentionValue(first.titleId(), first.index(), endPiece, random.nextInt(1, 40)));
+      inventory.pinPieces(random.nextInt(3), random.nextInt(80));
+      listener.evictedPieces.forEach(held::remove);
+      listener.evictedPieces.clear();
+      held.addAll(listPieces(first, endPiece - first.index()));
+      int expectedCount = Math.min(43, held.size());
+
+      inventory.addPieces(first.titleId(), first.index(), endPiece);
+
+      listener.evictedPieces.forEach(held::remove);
+      assertThat(listener.evictedPieces)
+          .noneMatch(piece -> inventory.isPinned(piece.titleId(), piece.index()));
+      assertThat(held)
+          .hasSize(expectedCount)
+          .allMatch(piece -> inventory.containsPiece(piece.titleId(), piece.index()));
+    }
+  }
+
+  private static void addOneByOne(PieceInventory inventory, int titleId, int start, int end) {
+    IntStream.range(start, end).forEach(piece -> inventory.addPieces(titleId, piece, piece + 1));
   }
 
   @Property(tries = 100, seed = "1")

@@ -1,0 +1,68 @@
+package com.sowatch.core.retention;
+
+import com.sowatch.protocol.RetentionValue;
+
+/**
+ * The worth of one more copy of a piece: the delivery cost that it saves in an hour online. See
+ * journal/retention.md.
+ */
+public final class RetentionModel {
+  /** Copies are counted for blocks of this many pieces, by who holds the middle one. */
+  public static final int BLOCK_PIECE_COUNT = 32;
+
+  /** Each other copy that is online now multiplies the chance of a later miss by this much. */
+  private static final double MISS_FACTOR = 0.4;
+
+  /** A server usually lies outside the ISP of a rare title's viewer, and then costs twice. */
+  private static final double SERVER_SURCHARGE = 0.8;
+
+  /** The value of saving one fetch an hour. */
+  private static final int UNIT_VALUE = 160;
+
+  private static final double[] MISS_SHARES = new double[64];
+
+  static {
+    for (int count = 0; count < MISS_SHARES.length; count++) {
+      MISS_SHARES[count] = StrictMath.pow(MISS_FACTOR, count);
+    }
+  }
+
+  /**
+   * The other online copies of a block at peers that have slots and that most viewers can reach.
+   * The open ones, which every viewer can reach, are among them.
+   */
+  public record Copies(int ispCount, int ispOpenCount, int totalCount, int totalOpenCount) {}
+
+  private RetentionModel() {}
+
+  /**
+   * Returns a {@link RetentionValue#value}.
+   *
+   * @param ispFetchRate fetches an hour of one piece of the title, in the holder's ISP
+   * @param totalFetchRate the same in all ISPs
+   * @param restrictedShare for an open holder, the share of viewers that reach only open peers;
+   *     else 0
+   */
+  public static int computeValue(
+      double ispFetchRate, double totalFetchRate, Copies others, double restrictedShare) {
+    double saving =
+        ispFetchRate * computeMissShare(others.ispCount, others.ispOpenCount, restrictedShare)
+            + SERVER_SURCHARGE
+                * totalFetchRate
+                * computeMissShare(others.totalCount, others.totalOpenCount, restrictedShare);
+    // The exponent and the top of the mantissa are a logarithm that is the same on every machine.
+    long logarithm = Double.doubleToRawLongBits(saving) - Double.doubleToRawLongBits(1);
+    return Math.clamp(
+        UNIT_VALUE + Math.floorDiv(logarithm, (1L << 52) / RetentionValue.STEPS_PER_DOUBLING),
+        RetentionValue.MIN_VALUE,
+        RetentionValue.MAX_VALUE);
+  }
+
+  private static double computeMissShare(int count, int openCount, double restrictedShare) {
+    return (1 - restrictedShare) * getMissShare(count) + restrictedShare * getMissShare(openCount);
+  }
+
+  private static double getMissShare(int count) {
+    return MISS_SHARES[Math.min(count, MISS_SHARES.length - 1)];
+  }
+}
