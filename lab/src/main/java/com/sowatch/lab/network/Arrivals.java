@@ -7,6 +7,7 @@ import com.sowatch.lab.scenario.TimelineEvent;
 import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.lab.workload.Population;
 import com.sowatch.lab.workload.Session;
+import com.sowatch.lab.workload.TitleValueHistory;
 import com.sowatch.lab.workload.ViewerProfile;
 import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Timing;
@@ -30,6 +31,7 @@ public final class Arrivals {
   private final int groupIndex;
   private final int groupCount;
   private final TimerWheel wheel;
+  private final DevicePool devices;
   private final LongSupplier exchangeCounter;
   private final ObjLongConsumer<ViewerPlan> starter;
   private final Scenario scenario;
@@ -48,6 +50,7 @@ public final class Arrivals {
         group.index,
         group.groupCount,
         group.wheel,
+        group.devices,
         group::getExchangeCount,
         group::startViewer);
   }
@@ -57,20 +60,22 @@ public final class Arrivals {
       int groupIndex,
       int groupCount,
       TimerWheel wheel,
+      DevicePool devices,
       LongSupplier exchangeCounter,
       ObjLongConsumer<ViewerPlan> starter) {
     this.world = world;
     this.groupIndex = groupIndex;
     this.groupCount = groupCount;
     this.wheel = wheel;
+    this.devices = devices;
     this.exchangeCounter = exchangeCounter;
     this.starter = starter;
     scenario = world.scenario();
     population = world.population();
     random = world.seeds().createRandom("arrivals", groupIndex);
     profiles = population.createProfileSampler(Selector.ALL);
-    nextSerial =
-        Math.ceilDiv(world.servers().getMachineCount() + 1, groupCount) * groupCount + groupIndex;
+    int firstSerial = world.devices().getFirstSerial() + world.devices().getCount();
+    nextSerial = Math.ceilDiv(firstSerial, groupCount) * groupCount + groupIndex;
   }
 
   /** Returns the viewers that a run with one host group starts, without those of join storms. */
@@ -82,6 +87,7 @@ public final class Arrivals {
             0,
             1,
             wheel,
+            new DevicePool(world, TitleValueHistory.createOldestFirst(world), 0, 1),
             () -> 0,
             (plan, nowMs) -> {
               if (nowMs < plan.session().endMs()) {
@@ -105,7 +111,12 @@ public final class Arrivals {
       wheel.schedule(
           FIRST_VIEWER_MS + random.nextLong(spreadMs),
           nowMs ->
-              startViewer(ViewerPlan.Kind.FIRST_START, profiles.apply(random), session, nowMs));
+              startViewer(
+                  ViewerPlan.Kind.FIRST_START,
+                  Selector.ALL,
+                  profiles.apply(random),
+                  session,
+                  nowMs));
     }
     schedulePoissonProcess(
         FIRST_VIEWER_MS,
@@ -114,6 +125,7 @@ public final class Arrivals {
         nowMs ->
             startViewer(
                 ViewerPlan.Kind.FIRST_START,
+                Selector.ALL,
                 profiles.apply(random),
                 population.sampleSession(nowMs, null, null, random),
                 nowMs));
@@ -153,6 +165,7 @@ public final class Arrivals {
           nowMs ->
               startViewer(
                   ViewerPlan.Kind.JOIN_EVENT,
+                  join.select(),
                   joinProfiles.apply(random),
                   population.sampleSession(nowMs, title, join.piece(), random),
                   nowMs));
@@ -169,7 +182,7 @@ public final class Arrivals {
         nowMs -> {
           ViewerProfile profile = profiles.apply(random);
           Session session = population.sampleSession(nowMs, null, null, random);
-          startViewer(
+          startNewDevice(
               ViewerPlan.Kind.JOIN_STORM,
               profile.withEquipment(0, 0, profile.downlinkMbit(), profile.cachePieceCount()),
               new Session(
@@ -191,11 +204,24 @@ public final class Arrivals {
     }
   }
 
+  /**
+   * Starts an offline device that {@code selector} takes, or else a new one with {@code profile}.
+   */
   private void startViewer(
+      ViewerPlan.Kind kind, Selector selector, ViewerProfile profile, Session session, long nowMs) {
+    ViewerPlan plan = devices.createPlan(kind, selector, session, nowMs);
+    if (plan == null) {
+      startNewDevice(kind, profile, session, nowMs);
+    } else {
+      starter.accept(plan, nowMs);
+    }
+  }
+
+  private void startNewDevice(
       ViewerPlan.Kind kind, ViewerProfile profile, Session session, long nowMs) {
     long peerId = PeerIds.createId(nextSerial, false, profile.location());
     nextSerial = Math.addExact(nextSerial, groupCount);
     List<Session.Run> cache = session.findPlayedRuns(nowMs, profile.cachePieceCount());
-    starter.accept(new ViewerPlan(peerId, kind, profile, session, cache, 0), nowMs);
+    starter.accept(new ViewerPlan(peerId, kind, profile, session, cache, 0, false), nowMs);
   }
 }

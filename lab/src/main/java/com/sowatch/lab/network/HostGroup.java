@@ -59,6 +59,7 @@ public final class HostGroup {
   final Diagnostics diagnostics;
   final TimerWheel wheel = new TimerWheel(HostPrefetcher::prefetchTasks);
   final HostTable hosts;
+  final DevicePool devices;
   final List<ViewerHost> viewers = new ArrayList<>();
 
   /**
@@ -86,6 +87,7 @@ public final class HostGroup {
     this.recorder = recorder;
     this.logicFactory = logicFactory;
     hosts = new HostTable(groupCount);
+    devices = new DevicePool(world, logicFactory.getCacheHistory(world), index, groupCount);
     diagnostics = new Diagnostics(world);
     random = world.seeds().createRandom("hosts", index);
     replayer = new DatagramReplayer(this);
@@ -233,6 +235,7 @@ public final class HostGroup {
       viewer.listIndex = viewers.size();
       viewers.add(viewer);
       addHost(viewer);
+      devices.onViewerStarted(viewer);
       restartPresence(viewer);
       viewer.followSession(nowMs);
     }
@@ -259,6 +262,7 @@ public final class HostGroup {
     hosts.removeHost(host);
     if (host instanceof ViewerHost viewer) {
       endPresence(viewer);
+      devices.onViewerEnded(viewer, getNowMs());
       ViewerHost last = viewers.getLast();
       last.listIndex = viewer.listIndex;
       viewers.set(last.listIndex, last);

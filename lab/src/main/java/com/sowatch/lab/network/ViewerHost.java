@@ -78,8 +78,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
             profile.slotCount(),
             Math.round(viewers.slotMbit() * 1e6),
             viewers.shareCachedTitles());
-    var start =
-        new ViewerAgent.Start(incarnation, plan.kind() == ViewerPlan.Kind.RESTART, mapVersion);
+    var start = new ViewerAgent.Start(incarnation, plan.isRestart(), mapVersion);
     logic =
         group.logicFactory.createLogic(
             new ViewerLogic.Context(group, peerId, settings, start, inventory, this, recorder),
@@ -88,9 +87,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
 
   /** By default, the SDK lets the system choose its port at each start. */
   private static int choosePort(HostGroup group, ViewerPlan plan) {
-    return plan.kind() == ViewerPlan.Kind.RESTART
-        ? group.random.nextInt(32_768, 65_536)
-        : Geography.SOURCE_PORT;
+    return plan.isRestart() ? group.random.nextInt(32_768, 65_536) : Geography.SOURCE_PORT;
   }
 
   /** Plays from the session's position at {@code nowMs}, or leaves if it has ended. */
@@ -131,7 +128,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   /** Returns what a later process of this viewer starts from. */
   ViewerPlan createRestartPlan() {
     return new ViewerPlan(
-        peerId, ViewerPlan.Kind.RESTART, profile, session, listCachedRuns(false), mapVersion);
+        peerId, ViewerPlan.Kind.RESTART, profile, session, listCachedRuns(false), mapVersion, true);
   }
 
   DemandLog.Presence createPresence(long nowMs) {
@@ -145,7 +142,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   }
 
   /** Returns the reported runs, optionally with the pieces before them that await eviction. */
-  private List<Session.Run> listCachedRuns(boolean includesUnreported) {
+  List<Session.Run> listCachedRuns(boolean includesUnreported) {
     List<Session.Run> cache = new ArrayList<>();
     for (int cachedTitleId : inventory.getTitleIds().reversed()) {
       RangeSet pieces = inventory.getReportedPieces(cachedTitleId);

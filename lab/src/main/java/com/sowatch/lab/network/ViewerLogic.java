@@ -6,6 +6,9 @@ import com.sowatch.client.logic.ViewerAgent;
 import com.sowatch.client.logic.ViewerEnvironment;
 import com.sowatch.client.logic.ViewerSettings;
 import com.sowatch.lab.check.ViewerRecorder;
+import com.sowatch.lab.workload.CacheHistory;
+import com.sowatch.lab.workload.TitleValueHistory;
+import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.ServerAddress;
@@ -37,6 +40,11 @@ public interface ViewerLogic {
     /** Returns whether the policy needs the product's shards, and servers registered with them. */
     default boolean usesShards() {
       return true;
+    }
+
+    /** Returns the earlier sessions of {@code world}'s devices under the policy's eviction rule. */
+    default CacheHistory getCacheHistory(World world) {
+      return TitleValueHistory.createOldestFirst(world);
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param cache oldest first
  * @param mapVersion what an earlier process stored
+ * @param isRestart whether an earlier process had the same id
  */
 public record ViewerPlan(
     long peerId,
@@ -16,7 +17,8 @@ public record ViewerPlan(
     ViewerProfile profile,
     Session session,
     List<Session.Run> cache,
-    long mapVersion) {
+    long mapVersion,
+    boolean isRestart) {
   /** Why the process starts. */
   public enum Kind {
     FIRST_START,

@@ -1,5 +1,6 @@
 package com.sowatch.lab.scenario;
 
+import com.sowatch.configuration.Default;
 import com.sowatch.configuration.Range;
 import java.util.Map;
 
@@ -7,9 +8,14 @@ import java.util.Map;
  * The titles at the start of the run. A title's id is its popularity rank, from 0.
  *
  * @param zipf the exponent of popularity
+ * @param ranksPerTitle each title stands for this many consecutive ranks of a larger catalogue, and
+ *     has their mean popularity
  */
 public record Catalogue(
-    @Range(min = 1) int titles, @Range(max = 10) double zipf, Map<String, TitleClass> classes) {
+    @Range(min = 1) int titles,
+    @Range(max = 10) double zipf,
+    @Default("1") @Range(min = 1, max = 1_000) int ranksPerTitle,
+    Map<String, TitleClass> classes) {
   public Catalogue {
     Shares.checkSum(classes.values().stream().mapToDouble(TitleClass::share));
   }

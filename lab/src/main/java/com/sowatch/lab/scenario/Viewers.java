@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The population. Arrivals are a Poisson process at the rate that keeps its mean at {@code count}.
  *
+ * @param devices null if every viewer is a new device with an empty cache
  * @param downlinkMbit log-uniformly distributed
  * @param slotMbit the rate that a slot promises
  */
 public record Viewers(
     @Range(max = 100_000_000) int count,
     Sessions sessions,
+    @Nullable Devices devices,
     Bounds downlinkMbit,
     @Range(min = 1) int cachePieces,
     @Default("true") boolean shareCachedTitles,
@@ -37,6 +39,16 @@ public record Viewers(
       @Range(max = 1) double randomStartShare,
       @Range(max = 3_600) double seeksPerHour,
       @Range(max = 1) double leaveWithoutNoticeShare) {}
+
+  /**
+   * The devices from which viewers are drawn. Each keeps its id and its cache while it is offline.
+   *
+   * @param perViewer their number over {@code count}
+   * @param earlierSessions how many sessions fill each cache before the run
+   */
+  public record Devices(
+      @Range(min = 1, max = 10) double perViewer,
+      @Default("20") @Range(max = 1_000) int earlierSessions) {}
 
   /** A kind of viewer. The optional components replace those of {@link Viewers}. */
   public record ViewerClass(

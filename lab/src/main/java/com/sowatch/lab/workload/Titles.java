@@ -6,11 +6,14 @@ import com.sowatch.lab.scenario.ServerEvent;
 import com.sowatch.lab.scenario.TimelineEvent;
 import com.sowatch.protocol.Title;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Every title of a run: the catalogue in order of popularity, then those that events publish. */
 public final class Titles {
@@ -24,8 +27,19 @@ public final class Titles {
     var classSampler =
         new WeightedSampler(classes.stream().mapToDouble(Catalogue.TitleClass::share));
     RandomGenerator random = seeds.createRandom("titles", 0);
-    while (titles.size() < catalogue.titles()) {
-      Catalogue.TitleClass kind = classes.get(classSampler.sampleIndex(random));
+    double[] weights =
+        IntStream.range(0, catalogue.titles())
+            .mapToDouble(titleId -> computeWeight(catalogue, titleId))
+            .toArray();
+    double[] classWeights = new double[classes.size()];
+    for (double weight : weights) {
+      // A sample's first titles have so many viewers that random classes would distort the mix.
+      int classIndex =
+          catalogue.ranksPerTitle() == 1
+              ? classSampler.sampleIndex(random)
+              : findLeastViewedClass(classes, classWeights, weight);
+      classWeights[classIndex] += weight;
+      Catalogue.TitleClass kind = classes.get(classIndex);
       int pieceCount =
           random.nextInt(
               (int) Math.ceil(kind.pieces().min()), (int) Math.ceil(kind.pieces().max()) + 1);
@@ -37,10 +51,7 @@ public final class Titles {
         addTitle(title.pieces(), title.pieceBytes(), title.bitrateMbit());
       }
     }
-    popularity =
-        new WeightedSampler(
-            IntStream.rangeClosed(1, catalogue.titles())
-                .mapToDouble(rank -> StrictMath.pow(rank, -catalogue.zipf())));
+    popularity = new WeightedSampler(Arrays.stream(weights));
   }
 
   public Title getTitle(int titleId) {
@@ -55,6 +66,24 @@ public final class Titles {
 
   Title sampleTitle(RandomGenerator random) {
     return getTitle(popularity.sampleIndex(random));
+  }
+
+  private static double computeWeight(Catalogue catalogue, int titleId) {
+    long lastRank = (titleId + 1L) * catalogue.ranksPerTitle();
+    return LongStream.rangeClosed(lastRank - catalogue.ranksPerTitle() + 1, lastRank)
+        .mapToDouble(rank -> StrictMath.pow((double) rank, -catalogue.zipf()))
+        .sum();
+  }
+
+  /** Returns the class whose weight, with {@code addedWeight}, is least for its share. */
+  private static int findLeastViewedClass(
+      List<Catalogue.TitleClass> classes, double[] classWeights, double addedWeight) {
+    return IntStream.range(0, classes.size())
+        .boxed()
+        .min(
+            Comparator.comparingDouble(
+                index -> (classWeights[index] + addedWeight) / classes.get(index).share()))
+        .orElseThrow();
   }
 
   private void addTitle(int pieceCount, int pieceBytes, double bitrateMbit) {

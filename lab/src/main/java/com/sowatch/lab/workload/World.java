@@ -12,6 +12,7 @@ public record World(
     Titles titles,
     ServerFleet servers,
     Population population,
+    Devices devices,
     List<MapUpdate> mapUpdates) {
   public static World createWorld(Scenario scenario, long seed) {
     var seeds = new Seeds(seed);
@@ -21,13 +22,16 @@ public record World(
             .sum();
     var geography = new Geography(scenario.network(), hostedClusterCount, seeds);
     var titles = new Titles(scenario, seeds);
+    var servers = new ServerFleet(scenario, geography, titles, seeds);
+    var population = new Population(scenario.viewers(), geography, titles, seeds);
     return new World(
         scenario,
         seeds,
         geography,
         titles,
-        new ServerFleet(scenario, geography, titles, seeds),
-        new Population(scenario.viewers(), geography, titles, seeds),
+        servers,
+        population,
+        new Devices(scenario, population, servers.getMachineCount() + 1, seeds),
         MapUpdate.createUpdates(scenario, geography, seeds));
   }
 

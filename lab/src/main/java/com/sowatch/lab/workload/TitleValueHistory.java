@@ -1,0 +1,86 @@
+package com.sowatch.lab.workload;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import java.util.random.RandomGenerator;
+
+/**
+ * Earlier sessions of devices that evict the title with the least value, and its oldest pieces
+ * first. A title's value is constant, so devices are independent.
+ */
+public final class TitleValueHistory implements CacheHistory {
+  private final World world;
+  private final IntToDoubleFunction titleValues;
+
+  /** {@code titleValues} takes a title id. */
+  public TitleValueHistory(World world, IntToDoubleFunction titleValues) {
+    this.world = world;
+    this.titleValues = titleValues;
+  }
+
+  public static CacheHistory createOldestFirst(World world) {
+    return new TitleValueHistory(world, _ -> 0);
+  }
+
+  @Override
+  public List<Session.Run> createCache(
+      int deviceIndex, ViewerProfile profile, List<Session.Run> playedRuns) {
+    RandomGenerator random = world.seeds().createRandom("earlier sessions", deviceIndex);
+    List<Session.Run> cache = new ArrayList<>();
+    for (int i = 0; i < world.devices().getEarlierSessionCount(); i++) {
+      Session session = world.population().sampleSession(0, null, null, random);
+      for (Session.Run run : session.findPlayedRuns(session.endMs(), Integer.MAX_VALUE)) {
+        addRun(cache, run, profile.cachePieceCount());
+      }
+    }
+    playedRuns.forEach(run -> addRun(cache, run, profile.cachePieceCount()));
+    return cache;
+  }
+
+  private void addRun(List<Session.Run> cache, Session.Run run, int capacity) {
+    appendAbsentPieces(cache, run.titleId(), run.start(), run.end(), 0);
+    int excessCount = -capacity;
+    for (Session.Run held : cache) {
+      excessCount += held.end() - held.start();
+    }
+    while (excessCount > 0) {
+      int index = findLeastValuedIndex(cache);
+      Session.Run held = cache.get(index);
+      if (held.end() - held.start() <= excessCount) {
+        cache.remove(index);
+      } else {
+        cache.set(index, new Session.Run(held.titleId(), held.start() + excessCount, held.end()));
+      }
+      excessCount -= held.end() - held.start();
+    }
+  }
+
+  /** A piece that is played from the cache keeps its age, as in the product. */
+  private static void appendAbsentPieces(
+      List<Session.Run> cache, int titleId, int start, int end, int firstIndex) {
+    for (int i = firstIndex; start < end && i < cache.size(); i++) {
+      Session.Run held = cache.get(i);
+      if (held.titleId() == titleId && held.start() < end && start < held.end()) {
+        appendAbsentPieces(cache, titleId, start, held.start(), i + 1);
+        start = held.end();
+      }
+    }
+    if (start < end) {
+      cache.add(new Session.Run(titleId, start, end));
+    }
+  }
+
+  private int findLeastValuedIndex(List<Session.Run> cache) {
+    int leastIndex = 0;
+    double leastValue = Double.POSITIVE_INFINITY;
+    for (int i = 0; i < cache.size(); i++) {
+      double value = titleValues.applyAsDouble(cache.get(i).titleId());
+      if (value < leastValue) {
+        leastValue = value;
+        leastIndex = i;
+      }
+    }
+    return leastIndex;
+  }
+}
