@@ -99,6 +99,17 @@ public final class ChildProcess implements AutoCloseable {
     }
   }
 
+  /** Returns whether the process has ended with status 0. Throws if it has failed. */
+  public boolean hasSucceeded() throws IOException {
+    if (process.isAlive()) {
+      return false;
+    }
+    if (process.exitValue() != 0) {
+      checkAlive();
+    }
+    return true;
+  }
+
   /** Sends SIGSTOP. */
   public void pause() throws IOException {
     sendSignal("STOP");

@@ -9,6 +9,7 @@ import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.workload.World;
 import com.sowatch.launcher.ChildProcess;
 import com.sowatch.launcher.Directories;
+import com.sowatch.launcher.NetworkNamespace;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.source.runtime.CloseStack;
@@ -29,17 +30,17 @@ public final class BytesRun {
   /** Returns what this machine lacks for the mode, or null. */
   public static @Nullable String findMissingRequirement() throws InterruptedException {
     try {
-      Commands.runCommand(
+      NetworkNamespace.runCommand(
           "unshare",
           "--net",
           "--mount",
           "sh",
           "-ec",
           "ip link add name a type veth peer name b; tc qdisc add dev a root htb;"
-              + " mount -t tmpfs tmpfs /mnt");
+              + " mount -t tmpfs tmpfs /mnt; nft add table ip router");
       return null;
     } catch (IOException e) {
-      return "bytes mode needs Linux, root, and the programs ip, tc, mount and unshare: "
+      return "bytes mode needs Linux, root, and the programs ip, tc, nft, mount and unshare: "
           + e.getMessage();
     }
   }

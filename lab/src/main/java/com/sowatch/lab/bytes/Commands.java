@@ -1,12 +1,8 @@
 package com.sowatch.lab.bytes;
 
 import com.google.errorprone.annotations.FormatMethod;
+import com.sowatch.launcher.NetworkNamespace;
 import java.io.IOException;
-import java.io.Writer;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.Locale;
 
 /** Configures the network namespace of this process. */
@@ -19,23 +15,6 @@ final class Commands {
 
   private final StringBuilder ipBatch = new StringBuilder();
   private final StringBuilder tcBatch = new StringBuilder();
-
-  static void runCommand(String... command) throws IOException, InterruptedException {
-    runWithInput("", command);
-  }
-
-  /** Lets packets with local and loopback addresses cross links. Call before creating the links. */
-  static void allowLocalAddresses() throws IOException {
-    for (String scope : List.of("all", "default")) {
-      setKernelParameter("conf/" + scope + "/rp_filter", 0);
-      setKernelParameter("conf/" + scope + "/accept_local", 1);
-      setKernelParameter("conf/" + scope + "/route_localnet", 1);
-    }
-  }
-
-  static void setKernelParameter(String ipv4Name, int value) throws IOException {
-    Files.writeString(Path.of("/proc/sys/net/ipv4", ipv4Name), Integer.toString(value));
-  }
 
   /** Adds a line for {@code ip}. */
   @FormatMethod
@@ -86,27 +65,10 @@ final class Commands {
   /** Runs the {@code ip} lines, then the {@code tc} lines. */
   void runBatches() throws IOException, InterruptedException {
     if (!ipBatch.isEmpty()) {
-      runWithInput(ipBatch.toString(), "ip", "-batch", "-");
+      NetworkNamespace.runWithInput(ipBatch.toString(), "ip", "-batch", "-");
     }
     if (!tcBatch.isEmpty()) {
-      runWithInput(tcBatch.toString(), "tc", "-batch", "-");
-    }
-  }
-
-  private static void runWithInput(String input, String... command)
-      throws IOException, InterruptedException {
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-    // A separate thread, so that neither pipe can block the other.
-    Thread.startVirtualThread(() -> {
-      try (Writer writer = process.outputWriter(StandardCharsets.UTF_8)) {
-        writer.write(input);
-      } catch (IOException _) {
-        process.destroy();
-      }
-    });
-    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    if (process.waitFor() != 0) {
-      throw new IOException(command[0] + " failed: " + output.strip());
+      NetworkNamespace.runWithInput(tcBatch.toString(), "tc", "-batch", "-");
     }
   }
 }

@@ -2,6 +2,7 @@ package com.sowatch.lab.bytes;
 
 import com.sowatch.lab.cluster.JobGroup;
 import com.sowatch.lab.workload.Geography;
+import com.sowatch.launcher.NetworkNamespace;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,9 +27,7 @@ final class CoreNetwork {
 
   CoreNetwork(Topology topology) throws IOException, InterruptedException {
     this.topology = topology;
-    Commands.allowLocalAddresses();
-    Commands.setKernelParameter("ip_forward", 1);
-    Commands.runCommand("ip", "link", "set", "dev", "lo", "up");
+    NetworkNamespace.enableForwarding();
     hasNetem = probeNetem();
   }
 
@@ -45,11 +44,11 @@ final class CoreNetwork {
     var commands = new Commands();
     commands.addIpCommand(
         "link add name %s type veth peer name %s netns %d", device, IspNetwork.DEVICE, processId);
-    commands.addIpCommand("link set dev %s %s", device, Topology.LINK_OPTIONS);
+    commands.addIpCommand("link set dev %s %s", device, NetworkNamespace.LINK_OPTIONS);
     if (hasNetem) {
       commands.addIpCommand("link add name %s type veth peer name return%d", delayDevice, isp);
-      commands.addIpCommand("link set dev %s %s", delayDevice, Topology.LINK_OPTIONS);
-      commands.addIpCommand("link set dev return%d %s", isp, Topology.LINK_OPTIONS);
+      commands.addIpCommand("link set dev %s %s", delayDevice, NetworkNamespace.LINK_OPTIONS);
+      commands.addIpCommand("link set dev return%d %s", isp, NetworkNamespace.LINK_OPTIONS);
     } else {
       int threadCount = Math.ceilDiv(topology.listLinks(isp).size() + 1, HOSTS_PER_DELAY_THREAD);
       for (int i = 0; i < threadCount; i++) {
@@ -60,11 +59,12 @@ final class CoreNetwork {
           "link set dev %s txqueuelen %d up", delayDevice, MAX_DELAYED_PACKET_COUNT);
     }
     commands.addIpCommand(
-        "route add default %s dev %s table %d", Topology.NEXT_HOP, delayDevice, 100 + isp);
+        "route add default %s dev %s table %d", NetworkNamespace.NEXT_HOP, delayDevice, 100 + isp);
     commands.addIpCommand("rule add pref 10 iif %s lookup %d", device, 100 + isp);
     for (int group : topology.listGroups(isp)) {
       commands.addIpCommand(
-          "route add %s %s dev %s", topology.formatPrefix(group), Topology.NEXT_HOP, device);
+          "route add %s %s dev %s",
+          topology.formatPrefix(group), NetworkNamespace.NEXT_HOP, device);
     }
     commands.addShaper(device);
     for (Topology.AccessLink link : topology.listLinks(isp)) {
@@ -121,7 +121,8 @@ final class CoreNetwork {
 
   private static boolean probeNetem() throws InterruptedException {
     try {
-      Commands.runCommand("unshare", "--net", "tc", "qdisc", "add", "dev", "lo", "root", "netem");
+      NetworkNamespace.runCommand(
+          "unshare", "--net", "tc", "qdisc", "add", "dev", "lo", "root", "netem");
       return true;
     } catch (IOException _) {
       return false;

@@ -12,6 +12,7 @@ import com.sowatch.lab.workload.World;
 import com.sowatch.launcher.ChildProcess;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.LocalDelivery;
+import com.sowatch.launcher.NetworkNamespace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,7 +53,7 @@ final class CoreProcess {
   }
 
   private void runCore() throws IOException, InterruptedException {
-    Commands.runCommand(
+    NetworkNamespace.runCommand(
         "mount",
         "-t",
         "tmpfs",

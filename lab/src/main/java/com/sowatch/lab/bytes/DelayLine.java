@@ -1,6 +1,7 @@
 package com.sowatch.lab.bytes;
 
 import com.sowatch.lab.workload.Geography;
+import com.sowatch.launcher.NetworkNamespace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -65,7 +66,7 @@ final class DelayLine {
   private static void raisePriority() throws IOException, InterruptedException {
     String threadId = Path.of("/proc/thread-self").toRealPath().getFileName().toString();
     try {
-      Commands.runCommand("renice", "--priority", "-10", "--pid", threadId);
+      NetworkNamespace.runCommand("renice", "--priority", "-10", "--pid", threadId);
     } catch (IOException e) {
       LOGGER.warn("The delay runs at normal priority: {}", e.getMessage());
     }

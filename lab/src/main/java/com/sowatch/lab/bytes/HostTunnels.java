@@ -1,6 +1,7 @@
 package com.sowatch.lab.bytes;
 
 import com.sowatch.lab.cluster.HostSettings;
+import com.sowatch.launcher.NetworkNamespace;
 import com.sowatch.protocol.Endpoint;
 import java.io.IOException;
 
@@ -26,9 +27,10 @@ final class HostTunnels {
         commands.addIpCommand(
             "link set dev %s address %s up", device, formatMacAddress(sharing.hostIndex()));
         commands.addIpCommand(
-            "neighbor add %s lladdr %s dev %s", Topology.GATEWAY, formatMacAddress(host), device);
+            "neighbor add %s lladdr %s dev %s",
+            NetworkNamespace.GATEWAY, formatMacAddress(host), device);
         commands.addIpCommand(
-            "route add %s %s dev %s", formatCoreAddress(host), Topology.NEXT_HOP, device);
+            "route add %s %s dev %s", formatCoreAddress(host), NetworkNamespace.NEXT_HOP, device);
       }
     }
     for (int group : topology.listGroups()) {
@@ -36,14 +38,14 @@ final class HostTunnels {
       if (host != sharing.hostIndex()) {
         commands.addIpCommand(
             "route add %s %s dev %s",
-            topology.formatPrefix(group), Topology.NEXT_HOP, getDeviceName(host));
+            topology.formatPrefix(group), NetworkNamespace.NEXT_HOP, getDeviceName(host));
       }
     }
     if (sharing.hostIndex() != 0) {
       commands.addIpCommand("address del 127.0.0.1/8 dev lo");
       commands.addIpCommand(
           "route add 127.0.0.1 %s dev %s src %s",
-          Topology.NEXT_HOP, getDeviceName(0), formatCoreAddress(sharing.hostIndex()));
+          NetworkNamespace.NEXT_HOP, getDeviceName(0), formatCoreAddress(sharing.hostIndex()));
       commands.addIpCommand("rule add pref 5 to 127.0.0.1 lookup main");
     }
     commands.runBatches();
@@ -56,7 +58,7 @@ final class HostTunnels {
     int pairId = Math.min(host, sharing.hostIndex()) << 8 | Math.max(host, sharing.hostIndex());
     // The kernel may take minutes to remove the devices of an earlier run, which hold their ids.
     int networkId = (job.runId().hashCode() ^ pairId) & 0xff_ffff;
-    Commands.runCommand(
+    NetworkNamespace.runCommand(
         ("nsenter --target %d --net ip link add name %s netns %d type vxlan id %d remote %s"
                 + " dstport %d nolearning")
             .formatted(

@@ -7,6 +7,7 @@ import com.sowatch.lab.network.Arrivals;
 import com.sowatch.lab.workload.Cluster;
 import com.sowatch.lab.workload.World;
 import com.sowatch.launcher.ChildProcess;
+import com.sowatch.launcher.NetworkNamespace;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.ServerAddress;
@@ -66,6 +67,7 @@ final class IspProcess {
     Job job = files.readMessage(RunFiles.JOB, Job.class);
     World world = job.loadWorld();
     var topology = new Topology(world);
+    NetworkNamespace.enableForwarding();
     files.writeMessage(RunFiles.ISP_STARTED + isp, true);
     // This process is killed if the core process ends, so it needs no liveness check.
     var services = files.waitForMessage(RunFiles.SERVICES, Services.class, () -> {});

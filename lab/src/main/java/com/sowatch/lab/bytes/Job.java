@@ -5,9 +5,9 @@ import com.sowatch.lab.cluster.HostSettings;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.ScenarioLoader;
 import com.sowatch.lab.workload.World;
+import com.sowatch.launcher.NetworkNamespace;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -66,9 +66,7 @@ record Job(
 
   /** Returns the world, after checking that this process has left the launcher's namespace. */
   World loadWorld() throws IOException {
-    if (readNamespace(ProcessHandle.current().pid()).equals(readNamespace(launcherProcessId))) {
-      throw new IOException("this process must have a network namespace of its own");
-    }
+    NetworkNamespace.checkIsolated();
     Scenario scenario = ScenarioLoader.loadScenario(scenarioFile);
     return World.createWorld(
         scenario
@@ -76,9 +74,5 @@ record Job(
             .withDuration(Duration.ofMillis(durationMs))
             .withTrackerCount(trackerCount),
         seed);
-  }
-
-  private static String readNamespace(long processId) throws IOException {
-    return Files.readSymbolicLink(Path.of("/proc/" + processId + "/ns/net")).toString();
   }
 }

@@ -3,6 +3,7 @@ package com.sowatch.lab.bytes;
 import com.sowatch.lab.check.MeasurementsFormat;
 import com.sowatch.lab.cluster.JobGroup;
 import com.sowatch.launcher.ChildProcess;
+import com.sowatch.launcher.NetworkNamespace;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -77,9 +78,9 @@ record RunFiles(Path directory) {
    */
   ChildProcess startProcess(Class<?> mainClass, String name, List<String> unshareCommand)
       throws IOException {
-    return ChildProcess.start(
+    return NetworkNamespace.startProcess(
         unshareCommand,
-        mainClass.getName(),
+        mainClass,
         JVM_OPTIONS,
         List.of(directory.toString(), name),
         directory.resolve(name + ".log"));

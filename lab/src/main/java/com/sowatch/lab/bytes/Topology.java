@@ -21,16 +21,6 @@ import org.jspecify.annotations.Nullable;
 /** The ISPs, addresses and access links of a run. */
 final class Topology {
   /**
-   * The next hop of every route. No interface has this address: links have ARP off, and one MAC
-   * address at both ends.
-   */
-  static final String GATEWAY = "198.18.0.1";
-
-  static final String NEXT_HOP = "via " + GATEWAY + " onlink";
-
-  static final String LINK_OPTIONS = "address 02:00:00:00:00:01 arp off up";
-
-  /**
    * A host's link to its ISP. An uplink of 0 is not limited, since it carries only requests and
    * ACKs.
    */
@@ -74,6 +64,10 @@ final class Topology {
 
   List<Integer> listGroups(int isp) {
     return listGroups().stream().filter(group -> geography.getIsp(group) == isp).toList();
+  }
+
+  List<Arrivals.Arrival> listArrivals() {
+    return arrivals;
   }
 
   List<Arrivals.Arrival> listArrivals(int isp) {

@@ -40,7 +40,7 @@ final class ViewerDriver {
     probe =
         new ViewerProbe(
             context, plan, context.content().fillStateDirectory(stateDirectory, plan.cache()));
-    InetAddress address = context.topology().getAddress(plan.peerId());
+    InetAddress address = context.network().getLocalAddress(plan.peerId());
     // The account service ranks a descriptor's servers by the address that asks.
     httpClient = HttpClient.newBuilder().localAddress(address).executor(Runnable::run).build();
     ViewerProfile profile = plan.profile();

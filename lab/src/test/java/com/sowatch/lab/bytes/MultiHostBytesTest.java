@@ -10,6 +10,7 @@ import com.sowatch.lab.report.RunDescription;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.ScenarioLoader;
 import com.sowatch.launcher.ChildProcess;
+import com.sowatch.launcher.NetworkNamespace;
 import com.sowatch.protocol.Endpoint;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -96,7 +97,7 @@ class MultiHostBytesTest {
 
   private static void runInNamespace(ChildProcess host, String script)
       throws IOException, InterruptedException {
-    Commands.runCommand(
+    NetworkNamespace.runCommand(
         "nsenter", "--target", Long.toString(host.getProcessId()), "--net", "sh", "-ec", script);
   }
 
