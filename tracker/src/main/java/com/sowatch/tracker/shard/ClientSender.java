@@ -9,7 +9,6 @@ import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.SessionKey;
 import com.sowatch.protocol.auth.Token;
 import com.sowatch.source.net.UdpSocket;
-import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -95,8 +94,8 @@ abstract sealed class ClientSender implements Sender {
       return new Endpoint(originHigh, originLow, 0).getFamily();
     }
 
-    InetSocketAddress getReplyAddress() {
-      return new Endpoint(originHigh, originLow, originPort).toSocketAddress();
+    Endpoint getOrigin() {
+      return new Endpoint(originHigh, originLow, originPort);
     }
   }
 

@@ -16,9 +16,9 @@ import com.sowatch.replication.Messenger;
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicationHost;
 import com.sowatch.source.net.UdpSocket;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.local.LocalIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -40,6 +40,7 @@ public final class DataPlane implements AutoCloseable {
   private final NodeState node;
   private final IntFunction<ShardObserver> observers;
   private final EventLoopGroup loops;
+  private final EventLoopGroup socketLoops;
   private final List<ServingThread> threads = new ArrayList<>();
   private final List<ServingPort> ports = new ArrayList<>();
   private AddressMonitor addressMonitor = new AddressMonitor(List.of());
@@ -58,6 +59,11 @@ public final class DataPlane implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             settings.threadCount(),
             new DefaultThreadFactory("serving"),
+            LocalIoHandler.newFactory());
+    socketLoops =
+        new MultiThreadIoEventLoopGroup(
+            settings.threadCount(),
+            new DefaultThreadFactory("socket"),
             UdpSocket.createIoHandlerFactory());
   }
 
@@ -206,12 +212,12 @@ public final class DataPlane implements AutoCloseable {
   public void close() {
     addressMonitor.close();
     loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    socketLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
   private void startThread(InetSocketAddress address) throws IOException {
-    EventLoop loop = loops.next();
-    ports.add(new ServingPort(loop, address));
-    threads.add(new ServingThread(node, loop, ports.getLast()));
+    ports.add(new ServingPort(socketLoops.next(), address));
+    threads.add(new ServingThread(node, loops.next(), ports.getLast()));
   }
 
   boolean hasClockReading(int shardId, long term) {

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,6 +92,15 @@ final class ServingPort {
         // A public address behind NAT is not local, and a new IPv6 address is tentative at first.
         LOGGER.debug("Skipping an address: {}", e.getMessage());
       }
+    }
+  }
+
+  /** Runs {@code task} on the loop, unless that has shut down. */
+  void execute(Runnable task) {
+    try {
+      loop.execute(task);
+    } catch (RejectedExecutionException e) {
+      LOGGER.debug("Dropped a task, because the port has closed", e);
     }
   }
 

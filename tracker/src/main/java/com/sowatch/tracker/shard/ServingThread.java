@@ -3,7 +3,6 @@ package com.sowatch.tracker.shard;
 import com.sowatch.core.Sender;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.runtime.ClientTransport;
-import com.sowatch.core.runtime.ReceivedDatagram;
 import com.sowatch.core.runtime.Scheduler;
 import com.sowatch.core.runtime.ShardFunction;
 import com.sowatch.core.runtime.ShardLeader;
@@ -19,15 +18,17 @@ import com.sowatch.protocol.wire.AuthorizedExchange;
 import com.sowatch.protocol.wire.Datagrams;
 import com.sowatch.protocol.wire.TrackerCodec;
 import com.sowatch.source.net.LogThrottle;
-import com.sowatch.source.net.UdpSocket;
 import com.sowatch.source.runtime.FatalErrors;
 import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.tracker.shard.ClientSender.DatagramSender;
 import com.sowatch.tracker.shard.ClientSender.FutureSender;
 import com.sowatch.tracker.shard.DataPlaneMetrics.DropCause;
+import com.sowatch.tracker.shard.SocketThread.Request;
+import com.sowatch.tracker.shard.SocketThread.Response;
 import io.netty.channel.EventLoop;
-import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -39,11 +40,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The event loop, the socket and the codec under one {@link ShardRuntime}. A datagram is read,
- * opened, handled and answered on this thread; other threads see only whole batches.
+ * The event loop and the codec under one {@link ShardRuntime}. A datagram is opened, handled and
+ * answered on this thread; other threads see only whole batches.
  */
-final class ServingThread
-    implements ServingPort.Receiver, Scheduler, ClientTransport<ServingThread.Request> {
+final class ServingThread implements Scheduler, ClientTransport<Request> {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServingThread.class);
 
   private static final int MAX_WAITING_CALL_COUNT = 4_096;
@@ -54,35 +54,24 @@ final class ServingThread
   private static final int MIN_RECEIVE_BUFFER_BYTES = 4 << 20;
   private static final LogThrottle BUFFER_WARNING_THROTTLE = new LogThrottle();
 
-  /** The parts are allocated together, so they share cache lines when the request is opened. */
-  record Request(ByteBuffer datagram, Endpoint origin, UdpSocket socket, long receivedMs)
-      implements ReceivedDatagram {
-    @Override
-    public long getClaimedPeerId() {
-      return TrackerCodec.readClaimedPeerId(datagram);
-    }
-
-    @Override
-    public long getReceivedMs() {
-      return receivedMs;
-    }
-  }
-
   final ShardRuntime<Request> runtime;
   private final NodeState node;
   private final EventLoop loop;
   private final ServingPort port;
+  private final SocketThread socketThread;
   private final Semaphore callPermits = new Semaphore(MAX_WAITING_CALL_COUNT);
   private KeyRing keyRing;
   private TrackerCodec codec;
   private GrantChecker grants;
-  private int readCount;
-  private long dropsCountedMs = MonotonicClock.readMs();
+  private List<Response> responses = new ArrayList<>();
+  private boolean isReading = true;
+  private boolean isReadRequested = true;
 
   ServingThread(NodeState node, EventLoop loop, ServingPort port) {
     this.node = node;
     this.loop = loop;
     this.port = port;
+    socketThread = new SocketThread(port, node.metrics, read -> execute(() -> handleRead(read)));
     keyRing = node.keyRing;
     codec = new TrackerCodec(keyRing);
     grants = new GrantChecker(keyRing);
@@ -114,7 +103,7 @@ final class ServingThread
   }
 
   void startReceiving() {
-    port.startReceiving(this);
+    socketThread.startReceiving();
   }
 
   KeyRing getKeyRing() {
@@ -175,22 +164,14 @@ final class ServingThread
 
   // Called on the loop.
 
-  @Override
-  public void onDatagram(ByteBuffer datagram, InetSocketAddress origin, UdpSocket socket) {
-    readCount++;
-    // An oversized datagram is truncated to a length that the codec rejects.
-    byte[] copy = new byte[Math.min(datagram.remaining(), Datagrams.MAX_BYTES + 1)];
-    datagram.get(datagram.position(), copy);
-    runtime.addDatagram(
-        new Request(ByteBuffer.wrap(copy), Endpoint.fromSocketAddress(origin), socket, readMs()));
-  }
-
-  @Override
-  public void onReadComplete() {
-    boolean isSocketEmpty = readCount < UdpSocket.Capacity.LARGE.getMaxReadCount();
-    readCount = 0;
-    runtime.finishRead(isSocketEmpty);
-    countSocketDrops();
+  void handleRead(SocketThread.Read read) {
+    isReadRequested = false;
+    try {
+      read.requests().forEach(runtime::addDatagram);
+      runtime.finishRead(read.isSocketEmpty());
+    } finally {
+      setReading(isReading);
+    }
   }
 
   @Override
@@ -204,8 +185,9 @@ final class ServingThread
     } catch (RejectedException e) {
       node.metrics.getRejections().recordRejection(e, origin.toSocketAddress());
       if (e.getRejectionCause() == RejectionCause.EXPIRED) {
-        writeDatagram(
-            received.socket(), codec.sealExpiryNotice(datagram), origin.toSocketAddress());
+        responses.add(
+            new Response(
+                copyDatagram(codec.sealExpiryNotice(datagram)), origin, received.socket()));
       }
       return;
     }
@@ -223,10 +205,7 @@ final class ServingThread
     if (!(recipient instanceof DatagramSender sender)) {
       return null;
     }
-    ByteBuffer sealed = sealDatagram(sender, reply);
-    byte[] datagram = new byte[sealed.remaining()];
-    sealed.get(datagram);
-    return datagram;
+    return sealDatagram(sender, reply).array();
   }
 
   private ByteBuffer sealDatagram(DatagramSender recipient, Reply reply) {
@@ -235,7 +214,13 @@ final class ServingThread
         routing == null
             ? reply
             : routing.directory().selectFamily(reply, recipient.getOriginFamily());
-    return codec.sealReply(recipient.getPeerId(), recipient.getSessionKey(), addressed);
+    return copyDatagram(
+        codec.sealReply(recipient.getPeerId(), recipient.getSessionKey(), addressed));
+  }
+
+  /** The codec reuses its buffer. */
+  private static ByteBuffer copyDatagram(ByteBuffer sealed) {
+    return ByteBuffer.allocate(sealed.remaining()).put(sealed).flip();
   }
 
   @Override
@@ -249,7 +234,7 @@ final class ServingThread
         if (datagram.remaining() > Datagrams.MAX_AMPLIFICATION * sender.requestLength) {
           node.metrics.drops.incrementCount(DropCause.OVERSIZED);
         } else {
-          writeDatagram(sender.socket, datagram, sender.getReplyAddress());
+          responses.add(new Response(datagram, sender.getOrigin(), sender.socket));
         }
       }
     }
@@ -257,12 +242,19 @@ final class ServingThread
 
   @Override
   public void flush() {
-    port.flush();
+    if (!responses.isEmpty()) {
+      socketThread.sendResponses(responses);
+      responses = new ArrayList<>();
+    }
   }
 
   @Override
-  public void setReading(boolean isReading) {
-    port.setReading(isReading);
+  public void setReading(boolean newIsReading) {
+    isReading = newIsReading;
+    if (isReading && !isReadRequested) {
+      isReadRequested = true;
+      socketThread.requestRead();
+    }
   }
 
   /** Unlike a plain task, one that is scheduled without a delay lets a read go first. */
@@ -287,26 +279,12 @@ final class ServingThread
     return denial == null;
   }
 
-  private void writeDatagram(UdpSocket socket, ByteBuffer datagram, InetSocketAddress recipient) {
-    if (!socket.write(datagram, recipient)) {
-      node.metrics.drops.incrementCount(DropCause.SEND_QUEUE_FULL);
-    }
-  }
-
   @SuppressWarnings("ReferenceEquality")
   private void adoptKeyRing() {
     if (keyRing != node.keyRing) {
       keyRing = node.keyRing;
       grants = new GrantChecker(keyRing);
       codec = new TrackerCodec(keyRing);
-    }
-  }
-
-  private void countSocketDrops() {
-    long nowMs = readMs();
-    if (nowMs - dropsCountedMs >= 1_000) {
-      dropsCountedMs = nowMs;
-      node.metrics.drops.addCount(DropCause.RECEIVE_BUFFER_FULL, port.takeDropCount());
     }
   }
 }

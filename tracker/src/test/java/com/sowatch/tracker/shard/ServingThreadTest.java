@@ -4,6 +4,7 @@ import static com.sowatch.tracker.shard.DataPlaneCluster.ANY_LOOPBACK_PORT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.core.runtime.ShardRuntime;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectionCause;
 import com.sowatch.source.net.UdpSocket;
@@ -13,6 +14,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -61,11 +63,16 @@ class ServingThreadTest {
       throws ExecutionException, InterruptedException {
     return loop.submit(
             () -> {
-              for (int count = 1; count <= datagramCount; count++) {
-                thread.onDatagram(ByteBuffer.allocate(1), ANY_LOOPBACK_PORT, null);
-                if (count % FULL_READ_COUNT == 0 || count == datagramCount) {
-                  thread.onReadComplete();
-                }
+              var request =
+                  new SocketThread.Request(
+                      ByteBuffer.allocate(1),
+                      Endpoint.fromSocketAddress(ANY_LOOPBACK_PORT),
+                      null,
+                      thread.readMs());
+              for (int count = datagramCount; count > 0; count -= FULL_READ_COUNT) {
+                thread.handleRead(
+                    new SocketThread.Read(
+                        Collections.nCopies(Math.min(count, FULL_READ_COUNT), request)));
               }
               return node.metrics.getDropCount(DropCause.SATURATED)
                   + Stream.of(RejectionCause.values())
