@@ -36,7 +36,7 @@ final class LoadPlanner {
       }
       double maxUtilization = source.getThread(shardId).utilization() - MIN_GAIN;
       view.findEligibleLeaderIds(group).stream()
-          .filter(id -> predictUtilization(view.getLoad(id), shardId, rate) <= maxUtilization)
+          .filter(id -> predictUtilization(view, id, shardId, rate) <= maxUtilization)
           .forEach(id -> transfers.add(Map.entry(group, id)));
     }
     return transfers.stream()
@@ -64,17 +64,33 @@ final class LoadPlanner {
     Map<Integer, Double> costs = new HashMap<>();
     view.reports().forEach((nodeId, report) -> costs.put(nodeId, report.load().meanCost()));
     costs.values().removeIf(cost -> cost == 0);
-    List<Double> sortedCosts = costs.values().stream().sorted().toList();
-    costs.replaceAll(
-        (_, cost) -> Math.max(1, cost / sortedCosts.get((costs.size() - 1) / 2) - COST_TOLERANCE));
+    double medianCost = computeMedianCost(view);
+    costs.replaceAll((_, cost) -> Math.max(1, cost / medianCost - COST_TOLERANCE));
     return costs;
   }
 
+  /** Returns 0 if no node has been busy. */
+  private static double computeMedianCost(ClusterView view) {
+    double[] costs =
+        view.reports().values().stream()
+            .mapToDouble(report -> report.load().meanCost())
+            .filter(cost -> cost > 0)
+            .sorted()
+            .toArray();
+    return costs.length == 0 ? 0 : costs[(costs.length - 1) / 2];
+  }
+
   /** The target's limit may be that of one thread or of the whole node, so the worse one counts. */
-  private static double predictUtilization(NodeLoad target, int shardId, double rate) {
+  private static double predictUtilization(
+      ClusterView view, int targetId, int shardId, double rate) {
+    NodeLoad target = view.getLoad(targetId);
     ThreadLoad busiest = target.findBusiestThread();
-    double cost = Math.max(target.overloadCost(), NodeLoad.computeCost(busiest));
     double nodeRate = target.sumRates();
+    // An idle node has no measured cost. Taking it for 0 would pass a busy shard from node to node.
+    double cost =
+        Math.max(
+            target.overloadCost(),
+            nodeRate == 0 ? computeMedianCost(view) : NodeLoad.computeCost(busiest));
     return Math.max(
         target.getThread(shardId).utilization() + rate * cost,
         nodeRate == 0 ? 0 : busiest.utilization() * (nodeRate + rate) / nodeRate);

@@ -76,6 +76,26 @@ class LoadPlacementTest extends ModelCluster {
   }
 
   @Test
+  void busyShardDoesNotMoveToIdleNodeOfUnknownSpeed() {
+    shardUtilization = 0.5;
+    startCluster(3, 2);
+    for (int step = 0; step < 8; step++) {
+      shardUtilization += 0.05;
+      assertThat(runCluster(30)).isEmpty();
+    }
+  }
+
+  @Test
+  void shardOfSlowNodeMovesToIdleNode() {
+    startCluster(3, 2);
+    List<Integer> shardLeaderIds = createView().findShardLeaderIds();
+    slowdowns.put(shardLeaderIds.getFirst(), 3.0);
+
+    assertThat(runCluster(60)).hasSize(1);
+    assertThat(createView().findShardLeaderIds().getFirst()).isNotIn(shardLeaderIds);
+  }
+
+  @Test
   void slowerNodeIsNoSuccessorAlthoughItIsNotOverloaded() {
     startCluster(3, 6);
     runUntilBalanced(Set.of());
