@@ -252,7 +252,9 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
 
   /** All threads of a node resume together, so replication handles their batches in one wake-up. */
   private void pauseReading(long nowMs) {
-    long resumeMs = nowMs + readPauseMs - Math.floorMod(nowMs, readPauseMs);
+    // A follower fills no batch, and after a move its hint is on the path of each list.
+    int pauseMs = leaders.isEmpty() ? Math.min(readPauseMs, RELEASE_INTERVAL_MS) : readPauseMs;
+    long resumeMs = nowMs + pauseMs - Math.floorMod(nowMs, pauseMs);
     isReadPaused = true;
     transport.setReading(false);
     scheduler.scheduleTask(
