@@ -736,6 +736,7 @@ components:
       properties:
         server_id: {type: integer}
         endpoint: {type: string}
+        key_fingerprint: {type: string}
     Explanation:
       type: object
       properties:
@@ -790,6 +791,7 @@ components:
         withdrawn_title_ids: {type: array, items: {type: integer}}
         server_only_isps: {type: array, items: {type: string}}
         drained_group_names: {type: array, items: {type: string}}
+        traversal: {type: string, enum: ['on', 'off', blind]}
     Status:
       type: object
       properties:
@@ -964,6 +966,16 @@ components:
         usage: {$ref: '#/components/schemas/Usage'}
         audit_first_scope: {type: integer}
         is_retry: {type: boolean}
+        connectivity: {$ref: '#/components/schemas/Connectivity'}
+    Connectivity:
+      type: object
+      required: [reachability, mapping_cookie, is_rendezvous_requested]
+      properties:
+        reachability: {type: string, enum: [UNKNOWN, OPEN, INDEPENDENT_MAPPING, DEPENDENT_MAPPING, UDP_BLOCKED]}
+        mapping_cookie: {$ref: '#/components/schemas/Int64'}
+        is_rendezvous_requested: {type: boolean}
+        local_endpoint: {type: string}
+        key_fingerprint: {type: string}
     Stamp:
       type: object
       required: [term, time_ms, cookie]
@@ -1028,7 +1040,7 @@ components:
       required: [source_id, kind]
       properties:
         source_id: {$ref: '#/components/schemas/Int64'}
-        kind: {enum: [UNREACHABLE, SLOW, REFUSED, CORRUPT, SUSPECTED]}
+        kind: {enum: [UNREACHABLE, SLOW, REFUSED, CORRUPT, SUSPECTED, NO_PATH]}
     Reply:
       type: object
       required: [shard_id, incarnation, sequence]
@@ -1077,6 +1089,9 @@ components:
         endpoint: {type: string}
         end_piece: {type: integer}
         ticket: {type: string}
+        path_kind: {type: string, enum: [TCP, DIRECT, RENDEZVOUS]}
+        local_endpoint: {type: string}
+        key_fingerprint: {type: string}
     Refusal:
       type: object
       required: [reason, retry_after_ms, stamp]

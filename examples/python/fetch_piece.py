@@ -110,6 +110,7 @@ def decode_reply(plaintext: bytes) -> Reply:
     for (stamp,) in reader.read_group("24s"):  # acknowledgement
         reply.stamp = stamp
         reader.read_group("")  # extensions
+        reader.read_group("")  # mapping
         reader.read_block("", *reader.read_block("H", 2))  # stored_holdings
     for _ in reader.read_group(""):  # list
         reply.assignments = [

@@ -39,6 +39,30 @@
       <type name="macHigh" primitiveType="int64"/>
       <type name="macLow" primitiveType="int64"/>
     </composite>
+    <!-- All zeros if absent. -->
+    <composite name="LocalEndpoint">
+      <type name="address" primitiveType="int32"/>
+      <type name="port" primitiveType="uint16"/>
+    </composite>
+    <!-- All zeros if absent. -->
+    <composite name="Fingerprint">
+      <type name="word0" primitiveType="int64"/>
+      <type name="word1" primitiveType="int64"/>
+      <type name="word2" primitiveType="int64"/>
+      <type name="word3" primitiveType="int64"/>
+    </composite>
+    <enum name="ReachabilityCode" encodingType="uint8">
+      <validValue name="UNKNOWN">0</validValue>
+      <validValue name="OPEN">1</validValue>
+      <validValue name="INDEPENDENT_MAPPING">2</validValue>
+      <validValue name="DEPENDENT_MAPPING">3</validValue>
+      <validValue name="UDP_BLOCKED">4</validValue>
+    </enum>
+    <enum name="PathCode" encodingType="uint8">
+      <validValue name="TCP">0</validValue>
+      <validValue name="DIRECT">1</validValue>
+      <validValue name="RENDEZVOUS">2</validValue>
+    </enum>
     <enum name="BooleanCode" encodingType="uint8">
       <validValue name="FALSE">0</validValue>
       <validValue name="TRUE">1</validValue>
@@ -56,6 +80,7 @@
       <validValue name="REFUSED">2</validValue>
       <validValue name="CORRUPT">3</validValue>
       <validValue name="SUSPECTED">4</validValue>
+      <validValue name="NO_PATH">5</validValue>
     </enum>
     <enum name="RefusalCode" encodingType="uint8">
       <validValue name="NOT_LEADER">0</validValue>
@@ -121,9 +146,16 @@
       <field id="85" name="macHigh" type="int64"/>
       <field id="86" name="macLow" type="int64"/>
     </group>
-    <!-- Part of the offer. Only dual-stack servers send it; others may omit the group's header. -->
+    <!-- The remaining groups may be omitted from the end. This one is part of a server's offer. -->
     <group id="90" name="alternateEndpoint">
       <field id="91" name="endpoint" type="Endpoint"/>
+    </group>
+    <group id="100" name="connectivity">
+      <field id="101" name="reachability" type="ReachabilityCode"/>
+      <field id="102" name="mappingCookie" type="int64"/>
+      <field id="103" name="isRendezvousRequested" type="BooleanCode"/>
+      <field id="104" name="localEndpoint" type="LocalEndpoint"/>
+      <field id="105" name="keyFingerprint" type="Fingerprint"/>
     </group>
   </sbe:message>
 
@@ -144,6 +176,10 @@
         <field id="21" name="leaseId" type="int64"/>
         <field id="22" name="endPiece" type="int32"/>
       </group>
+      <group id="25" name="mapping">
+        <field id="26" name="endpoint" type="Endpoint"/>
+        <field id="27" name="cookie" type="int64"/>
+      </group>
       <data id="29" name="storedHoldings" type="holdingsEncoding"/>
     </group>
     <group id="30" name="sourceList">
@@ -156,6 +192,9 @@
         <field id="43" name="endpoint" type="Endpoint"/>
         <field id="44" name="endPiece" type="int32"/>
         <field id="45" name="ticket" type="Ticket"/>
+        <field id="46" name="pathKind" type="PathCode"/>
+        <field id="47" name="localEndpoint" type="LocalEndpoint"/>
+        <field id="48" name="keyFingerprint" type="Fingerprint"/>
       </group>
     </group>
     <group id="50" name="refusal">
@@ -174,4 +213,24 @@
   </sbe:message>
 
   <sbe:message name="ExpiryNotice" id="3"/>
+
+  <sbe:message name="Probe" id="4">
+    <field id="1" name="probeId" type="int64"/>
+    <field id="2" name="isFilterTest" type="BooleanCode"/>
+  </sbe:message>
+
+  <sbe:message name="Reflection" id="5">
+    <field id="1" name="probeId" type="int64"/>
+    <field id="2" name="observed" type="Endpoint"/>
+    <field id="3" name="isUnsolicited" type="BooleanCode"/>
+    <field id="4" name="alternatePort" type="uint16"/>
+  </sbe:message>
+
+  <sbe:message name="RendezvousNotice" id="6">
+    <field id="1" name="sourceIncarnation" type="int64"/>
+    <field id="2" name="leaseId" type="int64"/>
+    <field id="3" name="viewerId" type="int64"/>
+    <field id="4" name="issuedMs" type="int64"/>
+    <field id="5" name="viewerEndpoint" type="Endpoint"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -2,6 +2,7 @@ package com.sowatch.core;
 
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Role;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The authenticated origin of an exchange. A runtime adds what it needs to send the reply and to
@@ -15,4 +16,9 @@ public interface Sender {
 
   /** Returns the address that the token attests, or else the datagram's. The port is ignored. */
   Endpoint getAddress();
+
+  /** Returns the origin of the datagram, or null if the exchange did not arrive as one. */
+  default @Nullable Endpoint getOrigin() {
+    return getAddress();
+  }
 }

@@ -1,6 +1,7 @@
 package com.sowatch.core;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -16,7 +17,8 @@ public record ShardPolicy(
     @JsonFormat(shape = JsonFormat.Shape.STRING) Set<Long> excludedSourceIds,
     Set<Integer> withdrawnTitleIds,
     Set<String> serverOnlyIsps,
-    Set<String> drainedGroupNames) {
+    Set<String> drainedGroupNames,
+    Traversal traversal) {
   public static final ShardPolicy DEFAULT =
       new ShardPolicy(2, Set.of(), Set.of(), Set.of(), Set.of());
 
@@ -28,10 +30,37 @@ public record ShardPolicy(
     withdrawnTitleIds = Set.copyOf(withdrawnTitleIds);
     serverOnlyIsps = Set.copyOf(serverOnlyIsps);
     drainedGroupNames = Set.copyOf(drainedGroupNames);
+    // A stored policy may precede this setting.
+    traversal = Objects.requireNonNullElse(traversal, Traversal.ON);
+  }
+
+  public ShardPolicy(
+      double serverPrice,
+      Set<Long> excludedSourceIds,
+      Set<Integer> withdrawnTitleIds,
+      Set<String> serverOnlyIsps,
+      Set<String> drainedGroupNames) {
+    this(
+        serverPrice,
+        excludedSourceIds,
+        withdrawnTitleIds,
+        serverOnlyIsps,
+        drainedGroupNames,
+        Traversal.ON);
+  }
+
+  public ShardPolicy withTraversal(Traversal newTraversal) {
+    return new ShardPolicy(
+        serverPrice,
+        excludedSourceIds,
+        withdrawnTitleIds,
+        serverOnlyIsps,
+        drainedGroupNames,
+        newTraversal);
   }
 
   public ShardPolicy withWithdrawnTitleIds(Set<Integer> titleIds) {
     return new ShardPolicy(
-        serverPrice, excludedSourceIds, titleIds, serverOnlyIsps, drainedGroupNames);
+        serverPrice, excludedSourceIds, titleIds, serverOnlyIsps, drainedGroupNames, traversal);
   }
 }

@@ -1,6 +1,9 @@
 package com.sowatch.protocol;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * States that the exchange was applied and that everything up to it is committed.
@@ -13,6 +16,7 @@ import java.util.List;
  * @param storedHoldings for {@link Purpose#AUDIT}, as many scopes as fit, in ascending order
  * @param isSourceContended whether another viewer is waiting for a source of the sender, which
  *     should then fill a buffer and give up its leases
+ * @param mapping the datagram's origin, unless the exchange had that origin's cookie
  */
 public record Acknowledgement(
     Stamp stamp,
@@ -23,12 +27,36 @@ public record Acknowledgement(
     int demandWeight,
     List<RangeExtension> extensions,
     List<Holding> storedHoldings,
-    boolean isSourceContended) {
+    boolean isSourceContended,
+    @JsonSetter(nulls = Nulls.SET) @Nullable Mapping mapping) {
 
   public Acknowledgement {
     Arguments.checkRange("intervalMs", intervalMs, 100, Timing.STAMP_VALIDITY_MS);
     Arguments.checkRange("leaseCount", leaseCount, 0, Limits.MAX_SLOT_COUNT);
     Arguments.checkRange("demandWeight", demandWeight, 0, 65_535);
     Arguments.checkRange("extension count", extensions.size(), 0, Limits.MAX_LIST_SIZE);
+  }
+
+  public Acknowledgement(
+      Stamp stamp,
+      boolean isEchoFresh,
+      int intervalMs,
+      long holdingsSequence,
+      int leaseCount,
+      int demandWeight,
+      List<RangeExtension> extensions,
+      List<Holding> storedHoldings,
+      boolean isSourceContended) {
+    this(
+        stamp,
+        isEchoFresh,
+        intervalMs,
+        holdingsSequence,
+        leaseCount,
+        demandWeight,
+        extensions,
+        storedHoldings,
+        isSourceContended,
+        null);
   }
 }

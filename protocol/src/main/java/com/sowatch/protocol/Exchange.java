@@ -6,8 +6,8 @@ import com.fasterxml.jackson.annotation.Nulls;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The only message from a viewer or a server to a shard. It states the sender's current condition,
- * so a lost one is made good by the next. A retransmission differs at most in {@code isRetry}.
+ * The message from a viewer or a server to a shard. It states the sender's current condition, so a
+ * lost one is made good by the next. A retransmission differs at most in {@code isRetry}.
  *
  * @param incarnation random for each start of the sender's process
  * @param sequence increases with each distinct exchange of an incarnation, across all shards
@@ -28,7 +28,8 @@ public record Exchange(
     Usage usage,
     int auditFirstScope,
     @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-        boolean isRetry) {
+        boolean isRetry,
+    @JsonSetter(nulls = Nulls.SET) @Nullable Connectivity connectivity) {
   public Exchange {
     Arguments.checkRange("shardId", shardId, 0, Limits.MAX_SHARD_COUNT - 1);
     Arguments.checkRange("sequence", sequence, 1, Long.MAX_VALUE);
@@ -60,23 +61,31 @@ public record Exchange(
         demand,
         usage,
         auditFirstScope,
-        false);
+        false,
+        null);
   }
 
   public Exchange withRetry(boolean newIsRetry) {
-    return newIsRetry == isRetry
-        ? this
-        : new Exchange(
-            shardId,
-            incarnation,
-            sequence,
-            purpose,
-            echo,
-            routingVersion,
-            offer,
-            demand,
-            usage,
-            auditFirstScope,
-            newIsRetry);
+    return newIsRetry == isRetry ? this : copy(newIsRetry, connectivity);
+  }
+
+  public Exchange withConnectivity(@Nullable Connectivity newConnectivity) {
+    return copy(isRetry, newConnectivity);
+  }
+
+  private Exchange copy(boolean newIsRetry, @Nullable Connectivity newConnectivity) {
+    return new Exchange(
+        shardId,
+        incarnation,
+        sequence,
+        purpose,
+        echo,
+        routingVersion,
+        offer,
+        demand,
+        usage,
+        auditFirstScope,
+        newIsRetry,
+        newConnectivity);
   }
 }

@@ -11,5 +11,7 @@ public enum FailureKind {
   /** The bytes did not match the manifest. */
   CORRUPT,
   /** The transfer was too slow or stopped, but the viewer's own link may be the cause. */
-  SUSPECTED
+  SUSPECTED,
+  /** No path to the peer opened. That says little about either end. */
+  NO_PATH
 }

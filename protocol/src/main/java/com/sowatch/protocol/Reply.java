@@ -6,8 +6,8 @@ import com.fasterxml.jackson.annotation.Nulls;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The only message from a tracker. It has an acknowledgement, a refusal, or both: then the reports
- * were stored and only the list was refused.
+ * The answer to an exchange. It has an acknowledgement, a refusal, or both: then the reports were
+ * stored and only the list was refused.
  *
  * @param route for this shard, a newer route or a leader hint; for another shard, a redirect of the
  *     viewer's swarm
@@ -22,12 +22,16 @@ public record Reply(
     @Nullable SourceList list,
     @Nullable Refusal refusal,
     @Nullable Route route,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT) int paceMs) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT) int paceMs)
+    implements TrackerMessage {
   public Reply {
     Arguments.checkRange("paceMs", paceMs, 0, 65_535);
     if (acknowledgement == null && (refusal == null || list != null)) {
       throw new IllegalArgumentException(
           "a reply without acknowledgement must have a refusal and no list");
+    }
+    if (list != null && acknowledgement != null && !acknowledgement.extensions().isEmpty()) {
+      throw new IllegalArgumentException("a reply with a list must have no extensions");
     }
   }
 

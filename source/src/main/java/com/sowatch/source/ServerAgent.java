@@ -1,11 +1,14 @@
 package com.sowatch.source;
 
 import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Connectivity;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Route;
 import com.sowatch.protocol.TrackerDirectory;
@@ -29,6 +32,7 @@ public final class ServerAgent implements TrackerClient.Delegate {
   private final BitSet confirmedShardIds = new BitSet();
   private BitSet registeredTitleIds = new BitSet();
   private boolean isStopping;
+  private @Nullable Connectivity connectivity;
 
   /**
    * Creates the agent of a server that holds no title yet.
@@ -47,9 +51,11 @@ public final class ServerAgent implements TrackerClient.Delegate {
     Arguments.checkRange("slotCount", slotCount, 1, Limits.MAX_SLOT_COUNT);
     this.random = random;
     // A server keeps no record of its starts: it learns from the shards what is still leased.
+    TrackerTransport reporter =
+        (tracker, exchange) -> transport.send(tracker, exchange.withConnectivity(connectivity));
     client =
         new TrackerClient(
-            incarnation, port, slotCount, true, directory, transport, this, random, nowMs);
+            incarnation, port, slotCount, true, directory, reporter, this, random, nowMs);
     client.actAsServer();
     for (int shardId = 0; shardId < directory.getShardCount(); shardId++) {
       client.openLink(directory.getRoute(shardId), nowMs);
@@ -84,6 +90,11 @@ public final class ServerAgent implements TrackerClient.Delegate {
   /** Sets where viewers of the other address family connect. */
   public void setAlternateEndpoint(@Nullable Endpoint endpoint) {
     client.setAlternateEndpoint(endpoint);
+  }
+
+  /** Sets the key with which the server serves pieces. Call before the first poll. */
+  public void setKeyFingerprint(KeyFingerprint fingerprint) {
+    connectivity = new Connectivity(Reachability.OPEN, 0, false, null, fingerprint);
   }
 
   public void setLoadPercent(int loadPercent) {

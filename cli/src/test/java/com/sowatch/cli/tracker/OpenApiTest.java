@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.sowatch.configuration.ConfigLoader;
 import com.sowatch.launcher.PortBlock;
+import com.sowatch.protocol.Connectivity;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
@@ -14,9 +15,11 @@ import com.sowatch.protocol.HeldLease;
 import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.HoldingsUpdate;
 import com.sowatch.protocol.Json;
+import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
@@ -50,6 +53,13 @@ import tools.jackson.databind.JsonNode;
 /** Calls every documented operation of a tracker that has a server, titles and maps. */
 @Timeout(180)
 class OpenApiTest {
+  private static final Connectivity CONNECTIVITY =
+      new Connectivity(
+          Reachability.OPEN,
+          0,
+          false,
+          Endpoint.parse("10.0.0.1:1"),
+          new KeyFingerprint(1, 2, 3, 4));
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final long VIEWER_ID = (1L << 62) + 1;
   private static final String NETWORK =
@@ -226,7 +236,8 @@ class OpenApiTest {
             null,
             Usage.NONE,
             0,
-            true));
+            true,
+            CONNECTIVITY));
     assertThat(
             sendExchange(
                     new Exchange(

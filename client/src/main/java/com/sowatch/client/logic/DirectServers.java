@@ -2,6 +2,7 @@ package com.sowatch.client.logic;
 
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.ServerAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,11 @@ final class DirectServers {
     @Override
     public boolean isServer() {
       return true;
+    }
+
+    @Override
+    public @Nullable KeyFingerprint getKeyFingerprint() {
+      return address.keyFingerprint();
     }
   }
 

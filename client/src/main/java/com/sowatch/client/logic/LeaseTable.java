@@ -6,6 +6,7 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.HeldLease;
+import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.RangeExtension;
@@ -49,6 +50,12 @@ final class LeaseTable implements SourceSelector {
 
     /** It gets no new transfer, and is given up when its current one ends. */
     boolean isDropped;
+
+    /** The latest list left it out. It is used until the paths to that list's peers are open. */
+    boolean isReplaced;
+
+    /** Null for a server. */
+    @Nullable PeerConnector connector;
 
     LeasedSource(int shardId, Assignment assignment) {
       this.shardId = shardId;
@@ -99,7 +106,22 @@ final class LeaseTable implements SourceSelector {
 
     @Override
     public Endpoint getEndpoint() {
-      return assignment.endpoint();
+      Path path = getPath();
+      return path == null ? assignment.endpoint() : path.getEndpoint();
+    }
+
+    @Override
+    public @Nullable KeyFingerprint getKeyFingerprint() {
+      return assignment.keyFingerprint();
+    }
+
+    @Override
+    public @Nullable Path getPath() {
+      return connector == null ? null : connector.getOpenPath();
+    }
+
+    boolean isReady() {
+      return connector == null || connector.getOpenPath() != null;
     }
 
     @Override
@@ -120,6 +142,7 @@ final class LeaseTable implements SourceSelector {
 
   private record PendingFailure(int shardId, SourceFailure failure, long timeMs) {}
 
+  final PathTable paths;
   private final List<LeasedSource> leases = new ArrayList<>(2);
 
   /** Leases that were given up with bytes that are yet to be reported. */
@@ -140,6 +163,10 @@ final class LeaseTable implements SourceSelector {
   /** A source was discarded, and no list has replaced it yet. */
   private boolean isReplacementNeeded;
 
+  LeaseTable(PathTable paths) {
+    this.paths = paths;
+  }
+
   @Override
   public @Nullable Source acquireSource(int titleId, int piece, Urgency urgency, long nowMs) {
     LeasedSource best = null;
@@ -148,7 +175,13 @@ final class LeaseTable implements SourceSelector {
       if (lease.canServe(titleId, piece, nowMs)
           && !(urgency == Urgency.SPECULATIVE && lease.isServer() && !isLeading)) {
         isCovered = true;
-        if (!lease.isBusy && (best == null || lease.isServer() == (urgency == Urgency.CRITICAL))) {
+        // A piece that is not due can wait for the peer that replaces a server.
+        boolean isUsable =
+            lease.isReady()
+                && !(lease.isReplaced && lease.isServer() && urgency.compareTo(Urgency.DUE) < 0);
+        if (isUsable
+            && !lease.isBusy
+            && (best == null || lease.isServer() == (urgency == Urgency.CRITICAL))) {
           best = lease;
         }
       }
@@ -222,7 +255,7 @@ final class LeaseTable implements SourceSelector {
   }
 
   /** Adopts a list. Its leases count from {@code firstSentMs}, which precedes their grant. */
-  void applyList(int shardId, SourceList list, long firstSentMs) {
+  void applyList(int shardId, SourceList list, long firstSentMs, long nowMs) {
     boolean hasPeer = false;
     isReplacementNeeded = false;
     List<LeasedSource> listed = new ArrayList<>(list.assignments().size());
@@ -240,21 +273,82 @@ final class LeaseTable implements SourceSelector {
       lease.setRange(list.firstPiece(), assignment.endPiece(), firstSentMs);
       lease.expiryMs = firstSentMs + Timing.LEASE_MS;
       lease.isDropped = false;
+      lease.isReplaced = false;
+      connectLease(lease, nowMs);
       listed.add(lease);
       hasPeer |= !assignment.isServer();
     }
     // After a move, the former shard's peers remain better than the new shard's servers.
     boolean keepsFormerPeers = !hasPeer;
-    dropLeases(lease ->
-        !listed.contains(lease)
-            && (lease.shardId == shardId || lease.isServer() || !keepsFormerPeers));
+    for (LeasedSource lease : leases) {
+      lease.isReplaced |=
+          !listed.contains(lease)
+              && (lease.shardId == shardId || lease.isServer() || !keepsFormerPeers);
+    }
+    boolean isListReady = listed.stream().allMatch(LeasedSource::isReady);
+    dropLeases(lease -> lease.isReplaced && (isListReady || !lease.isReady()));
     // Transfers under replaced leases can leave no room in an exchange for all the new ones.
     if (leases.size() > Limits.MAX_HELD_LEASE_COUNT) {
       long excessCount =
           leases.stream().filter(lease -> lease.shardId == shardId).count()
               - Limits.MAX_HELD_LEASE_COUNT;
-      leases.removeAll(
-          listed.stream().filter(lease -> !lease.isBusy).limit(Math.max(0, excessCount)).toList());
+      List<LeasedSource> excess =
+          leases.stream()
+              .filter(lease -> lease.shardId == shardId && !lease.isBusy)
+              .limit(Math.max(0, excessCount))
+              .toList();
+      dropLeases(excess::contains);
+    }
+  }
+
+  /** A renewed lease keeps its path, unless the source has moved or restarted. */
+  private void connectLease(LeasedSource lease, long nowMs) {
+    if (!lease.isServer() && (lease.connector == null || !lease.isBusy)) {
+      PeerConnector connector = paths.retainConnector(lease.assignment, nowMs);
+      disconnectLease(lease);
+      lease.connector = connector;
+    }
+  }
+
+  private void disconnectLease(LeasedSource lease) {
+    if (lease.connector != null) {
+      paths.releaseConnector(lease.connector);
+      lease.connector = null;
+    }
+  }
+
+  /** Gives up the leases whose paths have failed, and those whose replacements have opened. */
+  void updatePaths(long nowMs) {
+    boolean hasReplaced = false;
+    boolean isListReady = !isReplacementNeeded;
+    LeasedSource failed = null;
+    for (LeasedSource lease : leases) {
+      if (!lease.isDropped) {
+        hasReplaced |= lease.isReplaced;
+        isListReady &= lease.isReplaced || lease.isReady();
+        // A running transfer reports its own failure.
+        failed =
+            lease.connector != null && lease.connector.hasFailed() && !lease.isBusy
+                ? lease
+                : failed;
+      }
+    }
+    if (failed != null && failed.connector != null) {
+      discardSource(failed, failed.connector.getFailure(), nowMs);
+      updatePaths(nowMs);
+    } else if (hasReplaced && isListReady) {
+      dropLeases(lease -> lease.isReplaced);
+    }
+  }
+
+  /** The viewer's mapping has changed, so its peers' routers no longer admit it. */
+  void reopenIdlePaths(long nowMs) {
+    for (LeasedSource lease : leases) {
+      PeerConnector connector = lease.connector;
+      if (connector != null
+          && leases.stream().noneMatch(other -> other.isBusy && other.connector == connector)) {
+        paths.reconnect(connector, nowMs);
+      }
     }
   }
 
@@ -308,7 +402,7 @@ final class LeaseTable implements SourceSelector {
   long getEarliestExpiryMs(int shardId) {
     long expiryMs = Long.MAX_VALUE;
     for (LeasedSource lease : leases) {
-      if (lease.shardId == shardId && !lease.isDropped) {
+      if (lease.shardId == shardId && !lease.isDropped && !lease.isReplaced) {
         expiryMs = Math.min(expiryMs, lease.expiryMs);
       }
     }
@@ -317,7 +411,11 @@ final class LeaseTable implements SourceSelector {
 
   /** Adds the shard's leases and failures to {@code counts}, and zeroes the delivered bytes. */
   Usage takeUsage(int shardId, Usage counts, long nowMs) {
-    leases.removeIf(lease -> nowMs >= lease.expiryMs);
+    for (int i = leases.size() - 1; i >= 0; i--) {
+      if (nowMs >= leases.get(i).expiryMs) {
+        disconnectLease(leases.remove(i));
+      }
+    }
     List<HeldLease> held = takeDeliveries(leases, shardId, Limits.MAX_HELD_LEASE_COUNT);
     List<HeldLease> released = List.of();
     if (!releasedLeases.isEmpty()) {
@@ -352,7 +450,9 @@ final class LeaseTable implements SourceSelector {
   private static PendingFailure withdrawOldAccusation(PendingFailure pending, long nowMs) {
     FailureKind kind = pending.failure().kind();
     if (nowMs - pending.timeMs() < MAX_ACCUSATION_AGE_MS
-        || (kind != FailureKind.UNREACHABLE && kind != FailureKind.SLOW)) {
+        || (kind != FailureKind.UNREACHABLE
+            && kind != FailureKind.SLOW
+            && kind != FailureKind.NO_PATH)) {
       return pending;
     }
     var suspicion = new SourceFailure(pending.failure().sourceId(), FailureKind.SUSPECTED);
@@ -379,7 +479,7 @@ final class LeaseTable implements SourceSelector {
       LeasedSource lease = leases.get(i);
       lease.isDropped |= isDropped.test(lease);
       if (lease.isDropped && !lease.isBusy) {
-        leases.remove(i);
+        disconnectLease(leases.remove(i));
         if (lease.deliveredBytes > 0) {
           releasedLeases.add(lease);
         }

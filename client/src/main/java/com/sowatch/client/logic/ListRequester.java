@@ -1,5 +1,6 @@
 package com.sowatch.client.logic;
 
+import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Purpose;
@@ -43,6 +44,7 @@ final class ListRequester implements TrackerClient.Delegate {
 
   private final PieceFetcher fetcher;
   private final LeaseTable leaseTable;
+  private final ConnectivityReporter connectivity;
   private final ViewerEnvironment environment;
   private final TrackerClient client;
   private final SwarmMembership membership;
@@ -84,12 +86,14 @@ final class ListRequester implements TrackerClient.Delegate {
       PieceInventory inventory,
       PieceFetcher fetcher,
       LeaseTable leaseTable,
+      ConnectivityReporter connectivity,
       ViewerEnvironment environment,
       RandomGenerator random,
       long nowMs) {
     this.fetcher = fetcher;
     this.random = random;
     this.leaseTable = leaseTable;
+    this.connectivity = connectivity;
     this.environment = environment;
     mapVersion = start.mapVersion();
     storedMapVersion = mapVersion;
@@ -100,7 +104,7 @@ final class ListRequester implements TrackerClient.Delegate {
             settings.slotCount(),
             start.isRestart(),
             directory,
-            environment,
+            connectivity,
             this,
             random,
             nowMs);
@@ -151,6 +155,9 @@ final class ListRequester implements TrackerClient.Delegate {
     }
     long nextMs = descriptorDueMs;
     TrackerLink primary = membership.getPrimary();
+    if (connectivity.takeDueReport() && primary != null) {
+      primary.requestExchange(nowMs);
+    }
     if (primary != null && leaseTable.getBlockedPiece() >= 0) {
       boolean isNewNeed =
           leaseTable.getBlockedPiece() != requestedPiece
@@ -277,12 +284,22 @@ final class ListRequester implements TrackerClient.Delegate {
             && demand != null
             && title != null
             && demand.titleId() == title.id();
-    if (reply.acknowledgement() != null) {
-      leaseTable.applyAcknowledgement(
-          link.getShardId(), exchange, reply.acknowledgement(), firstSentMs);
+    Acknowledgement acknowledgement = reply.acknowledgement();
+    leaseTable.paths.setTrackerRoundTrip(nowMs - firstSentMs);
+    if (acknowledgement != null) {
+      leaseTable.applyAcknowledgement(link.getShardId(), exchange, acknowledgement, firstSentMs);
+      if (connectivity.onAcknowledged(link.getShardId(), acknowledgement, reply.paceMs(), nowMs)) {
+        leaseTable.reopenIdlePaths(nowMs);
+      }
     }
     if (isCurrent) {
       applyAnswer(link, exchange, firstSentMs, reply, nowMs);
+    }
+    // The shard sends no notice until the viewer has echoed its stamp and its mapping.
+    if (acknowledgement != null
+        && (acknowledgement.mapping() != null || !acknowledgement.isEchoFresh())
+        && leaseTable.paths.needsRendezvous()) {
+      link.requestExchange(nowMs);
     }
     if (reply.acknowledgement() != null && link == membership.getPrimary()) {
       detectRecovery(exchange, reply, nowMs);
@@ -313,7 +330,7 @@ final class ListRequester implements TrackerClient.Delegate {
     isJoined |= reply.acknowledgement() != null;
     SourceList list = reply.list();
     if (list != null && list.mapVersion() >= mapVersion) {
-      leaseTable.applyList(link.getShardId(), list, firstSentMs);
+      leaseTable.applyList(link.getShardId(), list, firstSentMs, nowMs);
       isMoving = false;
       if (leaseTable.isSourceContended()
           && leaseTable.hasReleasedLease(link.getShardId(), exchange.usage().leases())) {

@@ -1,6 +1,7 @@
 package com.sowatch.client.logic;
 
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.Ticket;
 import org.jspecify.annotations.Nullable;
 
@@ -20,5 +21,15 @@ public interface Source {
   /** Returns when the viewer must stop using the source. */
   default long getExpiryMs() {
     return Long.MAX_VALUE;
+  }
+
+  /** Returns the key that the source must prove, or null if it has reported none. */
+  default @Nullable KeyFingerprint getKeyFingerprint() {
+    return null;
+  }
+
+  /** Returns the open path to a peer, or null for a server. */
+  default @Nullable Path getPath() {
+    return null;
   }
 }

@@ -1,10 +1,16 @@
 package com.sowatch.client.logic;
 
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.KeyFingerprint;
+import com.sowatch.protocol.Reachability;
+import com.sowatch.protocol.Reflection;
+import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.protocol.TrackerMessage;
 import com.sowatch.protocol.content.Track;
 import com.sowatch.source.TrackerClient;
 import com.sowatch.source.TrackerLink;
@@ -27,7 +33,10 @@ public final class ViewerAgent {
    */
   public record Start(long incarnation, boolean isRestart, long mapVersion) {}
 
-  private final LeaseTable leaseTable = new LeaseTable();
+  private final PathTable paths;
+  private final ConnectivityReporter connectivity;
+  private final PunchScheduler punches;
+  private final LeaseTable leaseTable;
   private final PieceFetcher fetcher;
   private final ListRequester requester;
   private final TrackerClient client;
@@ -45,10 +54,23 @@ public final class ViewerAgent {
       ViewerEnvironment environment,
       RandomGenerator random,
       long nowMs) {
+    paths = new PathTable(environment);
+    connectivity = new ConnectivityReporter(environment, paths, start.incarnation());
+    punches = new PunchScheduler(environment, start.incarnation());
+    leaseTable = new LeaseTable(paths);
     fetcher = new PieceFetcher(settings.slotBitsPerSecond(), inventory, leaseTable, environment);
     requester =
         new ListRequester(
-            settings, start, directory, inventory, fetcher, leaseTable, environment, random, nowMs);
+            settings,
+            start,
+            directory,
+            inventory,
+            fetcher,
+            leaseTable,
+            connectivity,
+            environment,
+            random,
+            nowMs);
     client = requester.getClient();
     SwarmMembership membership = requester.getMembership();
     inventory.setListener(
@@ -141,6 +163,48 @@ public final class ViewerAgent {
     client.setLoadPercent(loadPercent);
   }
 
+  /** Sets the key with which the viewer serves pieces. Call before it offers a slot. */
+  public void setKeyFingerprint(KeyFingerprint fingerprint) {
+    connectivity.setKeyFingerprint(fingerprint);
+  }
+
+  /** Makes the viewer fetch over TCP only, and upload nothing. */
+  public void disableUdpTransfers() {
+    connectivity.disableUdpTransfers();
+  }
+
+  /** Returns the class that the viewer reports. A tracker overrides it for an HTTPS exchange. */
+  public Reachability getReachability() {
+    return connectivity.getReachability();
+  }
+
+  /** Handles any authenticated message. */
+  public void onTrackerMessage(TrackerMessage message, long nowMs) {
+    if (message instanceof Reply reply) {
+      onReply(reply, nowMs);
+    } else if (message instanceof Reflection reflection) {
+      connectivity.onReflection(reflection, nowMs);
+    } else if (message instanceof RendezvousNotice notice) {
+      punches.onNotice(notice, client.getSlotCount(), nowMs);
+    }
+  }
+
+  /** Handles a punch, which is not authenticated. */
+  public void onPunch(long leaseId, Endpoint origin, long nowMs) {
+    paths.onPunch(leaseId, origin, nowMs);
+  }
+
+  /** The handshake of {@link PathEnvironment#openPath} has succeeded. */
+  public void onPathOpened(Path path, long nowMs) {
+    paths.onPathOpened(path);
+    leaseTable.updatePaths(nowMs);
+  }
+
+  /** The handshake has failed, or the open connection has ended. */
+  public void onPathFailed(Path path, long nowMs) {
+    paths.onPathFailed(path, nowMs);
+  }
+
   /** Handles an authenticated reply. */
   public void onReply(Reply reply, long nowMs) {
     requester.receiveReply(reply, nowMs);
@@ -165,8 +229,11 @@ public final class ViewerAgent {
   /** Does what is due, and returns when to poll next at the latest. */
   public long poll(long nowMs) {
     leaseTable.clearBlockedPiece();
-    long fetcherMs = fetcher.poll(nowMs);
-    return Math.min(fetcherMs, requester.poll(nowMs));
+    long nextMs = Math.min(paths.poll(nowMs), punches.poll(nowMs));
+    leaseTable.updatePaths(nowMs);
+    nextMs = Math.min(nextMs, fetcher.poll(nowMs));
+    nextMs = Math.min(nextMs, requester.poll(nowMs));
+    return Math.min(nextMs, connectivity.poll(client.getDirectory(), nowMs));
   }
 
   /** Returns the measured rate of a downlink that is slower than one slot, else infinity. */

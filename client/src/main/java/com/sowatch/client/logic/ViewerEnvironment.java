@@ -3,7 +3,7 @@ package com.sowatch.client.logic;
 import com.sowatch.source.TrackerTransport;
 
 /** All the I/O of a {@link ViewerAgent}. No method may call back into the agent. */
-public interface ViewerEnvironment extends TransferEnvironment, TrackerTransport {
+public interface ViewerEnvironment extends TransferEnvironment, PathEnvironment, TrackerTransport {
   /**
    * Stores the highest map version served so far. It must be durable when this returns.
    *

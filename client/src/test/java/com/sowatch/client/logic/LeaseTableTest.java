@@ -19,11 +19,11 @@ import org.junit.jupiter.api.Test;
 class LeaseTableTest {
   private static final int TITLE_ID = 1;
 
-  private final LeaseTable table = new LeaseTable();
+  private final LeaseTable table = new LeaseTable(new PathTable(new PathEnvironment() {}));
 
   @Test
   void leaseCountsFromFirstSendAndStartsNoTransferThatCouldOutliveIt() {
-    table.applyList(0, createList(1, 1), 1_000);
+    table.applyList(0, createList(1, 1), 1_000, 1_000);
     long expiryMs = 1_000 + Timing.LEASE_MS;
 
     assertThat(acquireSource(expiryMs - Timing.PIECE_DEADLINE_MS + 1)).isNull();
@@ -33,10 +33,10 @@ class LeaseTableTest {
 
   @Test
   void renewalIsOneLeaseWithOneTransferAtATime() {
-    table.applyList(0, createList(1, 1), 0);
+    table.applyList(0, createList(1, 1), 0, 0);
     assertThat(acquireSource(0)).isNotNull();
 
-    table.applyList(0, createList(1, 1), 0);
+    table.applyList(0, createList(1, 1), 0, 0);
 
     assertThat(acquireSource(0)).isNull();
     assertThat(table.takeUsage(0, Usage.NONE, 0).leases()).hasSize(1);
@@ -44,9 +44,9 @@ class LeaseTableTest {
 
   @Test
   void replacedLeaseIsHeldUntilItsTransferEnds() {
-    table.applyList(0, createList(1, 1), 0);
+    table.applyList(0, createList(1, 1), 0, 0);
     Source source = requireNonNull(acquireSource(0));
-    table.applyList(0, createList(2, 1), 0);
+    table.applyList(0, createList(2, 1), 0, 0);
     assertThat(table.takeUsage(0, Usage.NONE, 0).leases())
         .extracting(HeldLease::leaseId)
         .containsExactly(1L, 2L);
@@ -61,7 +61,7 @@ class LeaseTableTest {
   @Test
   void heldLeasesFitInOneExchange() {
     for (int round = 0; round < 3; round++) {
-      table.applyList(0, createList(10 * round, Limits.MAX_LIST_SIZE), 0);
+      table.applyList(0, createList(10 * round, Limits.MAX_LIST_SIZE), 0, 0);
       IntStream.range(0, Limits.MAX_LIST_SIZE - 1).forEach(_ -> acquireSource(0));
     }
 
@@ -70,14 +70,14 @@ class LeaseTableTest {
 
   @Test
   void unreportedFailureExcludesSourceOnlyFromListsOfItsShard() {
-    table.applyList(0, createList(1, 1), 0);
+    table.applyList(0, createList(1, 1), 0, 0);
     Source source = requireNonNull(acquireSource(0));
     table.discardSource(source, FailureKind.SLOW, 0);
     table.releaseSource(source, 0, 0);
 
-    table.applyList(0, createList(1, 1), 0);
+    table.applyList(0, createList(1, 1), 0, 0);
     assertThat(acquireSource(0)).isNull();
-    table.applyList(1, createList(1, 1), 0);
+    table.applyList(1, createList(1, 1), 0, 0);
     assertThat(acquireSource(0)).isNotNull();
 
     table.clearBlockedPiece();

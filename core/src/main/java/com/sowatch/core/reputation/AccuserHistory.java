@@ -28,6 +28,7 @@ public final class AccuserHistory {
   boolean recordFailure(Member source, FailureKind kind, long nowMs) {
     return switch (kind) {
       case CORRUPT -> true;
+      case NO_PATH -> false;
       case SUSPECTED -> {
         suspectedSourceId = source.peerId;
         yield false;

@@ -1,6 +1,7 @@
 package com.sowatch.core.runtime;
 
 import com.sowatch.core.Sender;
+import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Reply;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,12 @@ public interface ClientTransport<D extends ReceivedDatagram> {
    * @param sealed its datagram, if the shard has already sealed it
    */
   void sendReply(Sender recipient, Reply reply, byte @Nullable [] sealed);
+
+  /**
+   * Sends {@code notice} by the next {@link #flush}, to the recipient's origin and from the
+   * endpoint that it asked. A NAT admits no other.
+   */
+  default void sendNotice(Sender recipient, RendezvousNotice notice) {}
 
   default void flush() {}
 

@@ -1,7 +1,9 @@
 package com.sowatch.protocol.content;
 
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.RecordJson;
+import com.sowatch.protocol.ServerAddress;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
@@ -9,6 +11,7 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The JSON of the account service's answers. Unknown fields are ignored. */
@@ -17,6 +20,8 @@ final class DocumentCodec {
       RecordJson.createMapperBuilder(new EndpointDeserializer())
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .addModule(
+              new SimpleModule().addDeserializer(ServerAddress.class, new ServerDeserializer()))
           .build();
 
   private DocumentCodec() {}
@@ -53,6 +58,18 @@ final class DocumentCodec {
     @Override
     public Endpoint deserialize(JsonParser parser, DeserializationContext context) {
       return Endpoint.parse(parser.getValueAsString(""));
+    }
+  }
+
+  /** A server's key fingerprint is optional, unlike the fields that the mapper reads. */
+  private static final class ServerDeserializer extends ValueDeserializer<ServerAddress> {
+    @Override
+    public ServerAddress deserialize(JsonParser parser, DeserializationContext context) {
+      JsonNode server = context.readTree(parser);
+      return new ServerAddress(
+          context.readTreeAsValue(server.required("server_id"), long.class),
+          Endpoint.parse(server.required("endpoint").asString()),
+          context.readTreeAsValue(server.get("key_fingerprint"), KeyFingerprint.class));
     }
   }
 }

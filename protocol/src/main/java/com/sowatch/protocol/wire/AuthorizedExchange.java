@@ -9,7 +9,7 @@ import com.sowatch.protocol.auth.RejectionCause;
 import org.jspecify.annotations.Nullable;
 
 /** An exchange whose sender has proved its credential and has a role that may send it. */
-public final class AuthorizedExchange {
+public final class AuthorizedExchange implements AuthenticRequest {
   private final Credential credential;
   private final @Nullable AccessPass accessPass;
   private final Exchange exchange;

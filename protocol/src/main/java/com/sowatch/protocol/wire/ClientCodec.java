@@ -2,7 +2,9 @@ package com.sowatch.protocol.wire;
 
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Numbers;
+import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.TrackerMessage;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.RejectedException;
@@ -20,6 +22,7 @@ public final class ClientCodec {
   private final DatagramCipher cipher;
   private final ExchangeFormat exchangeFormat = new ExchangeFormat();
   private final ReplyFormat replyFormat = new ReplyFormat();
+  private final TraversalFormat traversalFormat = new TraversalFormat();
 
   public ClientCodec() {
     this(NonceSequence.startAtRandom());
@@ -47,25 +50,41 @@ public final class ClientCodec {
         credential.sessionKey(), length, Math.min(paddedLength, Datagrams.MAX_BYTES));
   }
 
-  /** Returns the peer id that selects the key for {@link #openReply}, which authenticates it. */
+  /** Returns the datagram, in a buffer that the next call overwrites. */
+  public ByteBuffer sealProbe(Credential credential, Probe probe) {
+    credential.token().encode(cipher.startHeader(Datagrams.TO_TRACKER));
+    int length = traversalFormat.encodeProbe(probe, cipher.startPlaintext());
+    return cipher.sealDatagram(credential.sessionKey(), length, 0);
+  }
+
+  /** Returns the peer id that selects the key for {@link #openMessage}, which authenticates it. */
   public static long readRecipientId(ByteBuffer datagram) throws RejectedException {
     Datagrams.checkHeader(datagram, Datagrams.TO_CLIENT);
     return datagram.getLong(datagram.position() + Datagrams.PEER_ID_OFFSET);
   }
 
   /**
-   * Authenticates and decodes a reply.
+   * Authenticates and decodes any message from a tracker.
    *
    * @throws RejectedException with {@link RejectionCause#EXPIRED} if the datagram is a tracker's
    *     authentic notice that the token has expired
    */
-  public Reply openReply(SessionKey key, ByteBuffer datagram) throws RejectedException {
+  public TrackerMessage openMessage(SessionKey key, ByteBuffer datagram) throws RejectedException {
     cipher.loadDatagram(datagram, Datagrams.TO_CLIENT).getLong();
     DirectBuffer plaintext = cipher.openDatagram(key);
     try {
-      return replyFormat.decodeReply(plaintext);
+      TrackerMessage message = traversalFormat.decodeMessage(plaintext);
+      return message == null ? replyFormat.decodeReply(plaintext) : message;
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       throw RejectedException.fromParseFailure(e);
     }
+  }
+
+  /** As {@link #openMessage}, for a client that sends no probe and gets no notice. */
+  public Reply openReply(SessionKey key, ByteBuffer datagram) throws RejectedException {
+    if (openMessage(key, datagram) instanceof Reply reply) {
+      return reply;
+    }
+    throw new RejectedException(RejectionCause.MALFORMED, "the message is not a reply");
   }
 }

@@ -19,10 +19,10 @@ public final class Datagrams {
   static final byte TO_CLIENT = 2;
   static final int PEER_ID_OFFSET = 2;
 
-  private static final byte VERSION = 2;
+  static final byte VERSION = 2;
   private static final int MIN_BYTES = PEER_ID_OFFSET + Long.BYTES + DatagramCipher.OVERHEAD_BYTES;
-  private static final int MIN_REQUEST_BYTES = 104;
-  private static final int REQUEST_BYTES_PER_SLOT = 32;
+  private static final int MIN_REQUEST_BYTES = 120;
+  private static final int REQUEST_BYTES_PER_SLOT = 48;
   private static final int MIN_AUDIT_BYTES = 320;
 
   private Datagrams() {}

@@ -1,6 +1,7 @@
 package com.sowatch.protocol.wire;
 
 import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Connectivity;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
@@ -10,6 +11,7 @@ import com.sowatch.protocol.HoldingsUpdate;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.Usage;
 import com.sowatch.protocol.auth.AccessPass;
@@ -19,6 +21,7 @@ import com.sowatch.protocol.sbe.FailureCode;
 import com.sowatch.protocol.sbe.MessageHeaderDecoder;
 import com.sowatch.protocol.sbe.MessageHeaderEncoder;
 import com.sowatch.protocol.sbe.PurposeCode;
+import com.sowatch.protocol.sbe.ReachabilityCode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +35,8 @@ final class ExchangeFormat {
       new EnumMapping<>(Purpose.class, PurposeCode.class);
   private static final EnumMapping<FailureKind, FailureCode> FAILURE_KINDS =
       new EnumMapping<>(FailureKind.class, FailureCode.class);
+  private static final EnumMapping<Reachability, ReachabilityCode> REACHABILITIES =
+      new EnumMapping<>(Reachability.class, ReachabilityCode.class);
 
   private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
   private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
@@ -74,6 +79,11 @@ final class ExchangeFormat {
     Endpoint alternate = exchange.offer() == null ? null : exchange.offer().alternateEndpoint();
     if (alternate != null) {
       Fields.encodeEndpoint(encoder.alternateEndpointCount(1).next().endpoint(), alternate);
+    } else if (exchange.connectivity() != null) {
+      encoder.alternateEndpointCount(0);
+    }
+    if (exchange.connectivity() != null) {
+      encodeConnectivity(exchange.connectivity());
     }
     return encoder.limit();
   }
@@ -88,6 +98,7 @@ final class ExchangeFormat {
     Demand demand = decodeDemand();
     Usage usage = decodeUsage();
     accessPass = decodeAccessPass();
+    Endpoint alternate = decodeAlternateEndpoint();
     return new Exchange(
         decoder.shardId(),
         decoder.incarnation(),
@@ -95,11 +106,12 @@ final class ExchangeFormat {
         PURPOSES.decodeValue(decoder.purpose()),
         Fields.decodeStamp(decoder.echo()),
         decoder.routingVersion(),
-        offer == null ? null : addAlternateEndpoint(offer),
+        offer == null || alternate == null ? offer : offer.withAlternateEndpoint(alternate),
         demand,
         usage,
         decoder.auditFirstScope(),
-        Fields.decodeBoolean(decoder.isRetry()));
+        Fields.decodeBoolean(decoder.isRetry()),
+        decodeConnectivity());
   }
 
   /** Returns the pass that follows the exchange that {@link #decodeExchange} has just read. */
@@ -107,15 +119,49 @@ final class ExchangeFormat {
     return accessPass;
   }
 
-  private Offer addAlternateEndpoint(Offer offer) {
-    if (decoder.buffer().capacity() - decoder.limit()
-        < ExchangeDecoder.AlternateEndpointDecoder.sbeHeaderSize()) {
-      return offer;
+  /** Padding reads as empty groups. */
+  private boolean hasAnotherGroup() {
+    return decoder.buffer().capacity() - decoder.limit()
+        >= ExchangeDecoder.ConnectivityDecoder.sbeHeaderSize();
+  }
+
+  private @Nullable Endpoint decodeAlternateEndpoint() {
+    if (!hasAnotherGroup()) {
+      return null;
     }
     var group = decoder.alternateEndpoint();
     return Fields.isPresent("alternate endpoint count", group.count())
-        ? offer.withAlternateEndpoint(Fields.decodeEndpoint(group.next().endpoint()))
-        : offer;
+        ? Fields.decodeEndpoint(group.next().endpoint())
+        : null;
+  }
+
+  private void encodeConnectivity(Connectivity connectivity) {
+    var group =
+        encoder
+            .connectivityCount(1)
+            .next()
+            .reachability(REACHABILITIES.encodeValue(connectivity.reachability()))
+            .mappingCookie(connectivity.mappingCookie())
+            .isRendezvousRequested(Fields.encodeBoolean(connectivity.isRendezvousRequested()));
+    Fields.encodeLocalEndpoint(group.localEndpoint(), connectivity.localEndpoint());
+    Fields.encodeFingerprint(group.keyFingerprint(), connectivity.keyFingerprint());
+  }
+
+  private @Nullable Connectivity decodeConnectivity() {
+    if (!hasAnotherGroup()) {
+      return null;
+    }
+    var group = decoder.connectivity();
+    if (!Fields.isPresent("connectivity count", group.count())) {
+      return null;
+    }
+    group.next();
+    return new Connectivity(
+        REACHABILITIES.decodeValue(group.reachability()),
+        group.mappingCookie(),
+        Fields.decodeBoolean(group.isRendezvousRequested()),
+        Fields.decodeLocalEndpoint(group.localEndpoint()),
+        Fields.decodeFingerprint(group.keyFingerprint()));
   }
 
   private @Nullable AccessPass decodeAccessPass() {

@@ -3,11 +3,16 @@ package com.sowatch.protocol.wire;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.sbe.BooleanCode;
 import com.sowatch.protocol.sbe.EndpointDecoder;
 import com.sowatch.protocol.sbe.EndpointEncoder;
+import com.sowatch.protocol.sbe.FingerprintDecoder;
+import com.sowatch.protocol.sbe.FingerprintEncoder;
+import com.sowatch.protocol.sbe.LocalEndpointDecoder;
+import com.sowatch.protocol.sbe.LocalEndpointEncoder;
 import com.sowatch.protocol.sbe.MessageHeaderDecoder;
 import com.sowatch.protocol.sbe.StampDecoder;
 import com.sowatch.protocol.sbe.StampEncoder;
@@ -15,9 +20,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Converts the field types that exchanges and replies share. */
 final class Fields {
+  private static final KeyFingerprint NO_FINGERPRINT = new KeyFingerprint(0, 0, 0, 0);
+
   private Fields() {}
 
   static BooleanCode encodeBoolean(boolean value) {
@@ -44,6 +52,26 @@ final class Fields {
 
   static Endpoint decodeEndpoint(EndpointDecoder decoder) {
     return new Endpoint(decoder.addressHigh(), decoder.addressLow(), decoder.port());
+  }
+
+  static void encodeLocalEndpoint(LocalEndpointEncoder encoder, @Nullable Endpoint endpoint) {
+    encoder.address(endpoint == null ? 0 : (int) endpoint.addressLow());
+    encoder.port(endpoint == null ? 0 : endpoint.port());
+  }
+
+  static @Nullable Endpoint decodeLocalEndpoint(LocalEndpointDecoder decoder) {
+    return decoder.port() == 0 ? null : Endpoint.fromIpv4(decoder.address(), decoder.port());
+  }
+
+  static void encodeFingerprint(FingerprintEncoder encoder, @Nullable KeyFingerprint fingerprint) {
+    KeyFingerprint value = fingerprint == null ? NO_FINGERPRINT : fingerprint;
+    encoder.word0(value.word0()).word1(value.word1()).word2(value.word2()).word3(value.word3());
+  }
+
+  static @Nullable KeyFingerprint decodeFingerprint(FingerprintDecoder decoder) {
+    var value =
+        new KeyFingerprint(decoder.word0(), decoder.word1(), decoder.word2(), decoder.word3());
+    return value.equals(NO_FINGERPRINT) ? null : value;
   }
 
   /** Returns whether the group of an optional part has its entry. */

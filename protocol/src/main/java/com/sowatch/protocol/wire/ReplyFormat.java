@@ -5,6 +5,8 @@ import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Mapping;
+import com.sowatch.protocol.PathKind;
 import com.sowatch.protocol.RangeExtension;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
@@ -17,6 +19,7 @@ import com.sowatch.protocol.auth.RejectionCause;
 import com.sowatch.protocol.sbe.ExpiryNoticeEncoder;
 import com.sowatch.protocol.sbe.MessageHeaderDecoder;
 import com.sowatch.protocol.sbe.MessageHeaderEncoder;
+import com.sowatch.protocol.sbe.PathCode;
 import com.sowatch.protocol.sbe.RefusalCode;
 import com.sowatch.protocol.sbe.ReplyDecoder;
 import com.sowatch.protocol.sbe.ReplyEncoder;
@@ -32,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 final class ReplyFormat {
   private static final EnumMapping<RefusalReason, RefusalCode> REASONS =
       new EnumMapping<>(RefusalReason.class, RefusalCode.class);
+  private static final EnumMapping<PathKind, PathCode> PATH_KINDS =
+      new EnumMapping<>(PathKind.class, PathCode.class);
 
   private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
   private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
@@ -97,6 +102,12 @@ final class ReplyFormat {
     for (RangeExtension extension : acknowledgement.extensions()) {
       extensions.next().leaseId(extension.leaseId()).endPiece(extension.endPiece());
     }
+    Mapping mapping = acknowledgement.mapping();
+    var mappingGroup = group.mappingCount(mapping == null ? 0 : 1);
+    if (mapping != null) {
+      Fields.encodeEndpoint(
+          mappingGroup.next().cookie(mapping.cookie()).endpoint(), mapping.endpoint());
+    }
     int length = Fields.encodeHoldings(acknowledgement.storedHoldings(), scratch);
     group.putStoredHoldings(scratch.array(), 0, length);
   }
@@ -111,6 +122,12 @@ final class ReplyFormat {
     for (var extension : extensionGroup) {
       extensions.add(new RangeExtension(extension.leaseId(), extension.endPiece()));
     }
+    var mappingGroup = group.mapping();
+    Mapping mapping =
+        Fields.isPresent("mapping count", mappingGroup.count())
+            ? new Mapping(
+                Fields.decodeEndpoint(mappingGroup.next().endpoint()), mappingGroup.cookie())
+            : null;
     int length = Fields.checkHoldingsLength(group.storedHoldingsLength());
     group.getStoredHoldings(scratch.array(), 0, length);
     return new Acknowledgement(
@@ -122,7 +139,8 @@ final class ReplyFormat {
         group.demandWeight(),
         extensions,
         Fields.decodeHoldings(scratch, length),
-        Fields.decodeBoolean(group.isSourceContended()));
+        Fields.decodeBoolean(group.isSourceContended()),
+        mapping);
   }
 
   private void encodeList(@Nullable SourceList list) {
@@ -141,7 +159,10 @@ final class ReplyFormat {
           .next()
           .sourceId(assignment.sourceId())
           .isServer(Fields.encodeBoolean(assignment.isServer()))
-          .endPiece(assignment.endPiece());
+          .endPiece(assignment.endPiece())
+          .pathKind(PATH_KINDS.encodeValue(assignment.pathKind()));
+      Fields.encodeLocalEndpoint(assignments.localEndpoint(), assignment.localEndpoint());
+      Fields.encodeFingerprint(assignments.keyFingerprint(), assignment.keyFingerprint());
       Fields.encodeEndpoint(assignments.endpoint(), assignment.endpoint());
       Ticket ticket = assignment.ticket();
       assignments
@@ -178,7 +199,10 @@ final class ReplyFormat {
                   ticket.sourceIncarnation(),
                   ticket.expiryMs(),
                   ticket.macHigh(),
-                  ticket.macLow())));
+                  ticket.macLow()),
+              PATH_KINDS.decodeValue(assignment.pathKind()),
+              Fields.decodeLocalEndpoint(assignment.localEndpoint()),
+              Fields.decodeFingerprint(assignment.keyFingerprint())));
     }
     return new SourceList(group.mapVersion(), group.titleId(), group.firstPiece(), assignments);
   }

@@ -2,6 +2,9 @@ package com.sowatch.protocol.wire;
 
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Probe;
+import com.sowatch.protocol.Reflection;
+import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.Credential;
@@ -19,6 +22,7 @@ public final class TrackerCodec {
   private final DatagramCipher cipher;
   private final ExchangeFormat exchangeFormat = new ExchangeFormat();
   private final ReplyFormat replyFormat = new ReplyFormat();
+  private final TraversalFormat traversalFormat = new TraversalFormat();
   private final SessionKeyDeriver deriver;
 
   public TrackerCodec(KeyRing keyRing) {
@@ -38,12 +42,12 @@ public final class TrackerCodec {
   }
 
   /**
-   * Authenticates and decodes an exchange, and checks its token's expiry and role.
+   * Authenticates and decodes a request, and checks its token's expiry and role.
    *
    * @throws RejectedException with {@link RejectionCause#EXPIRED} only for an authentic datagram,
    *     which the caller answers with {@link #sealExpiryNotice}
    */
-  public AuthorizedExchange openExchange(ByteBuffer datagram, long nowEpochSecond)
+  public AuthenticRequest openRequest(ByteBuffer datagram, long nowEpochSecond)
       throws RejectedException {
     Credential credential = loadCredential(datagram);
     DirectBuffer plaintext = cipher.openDatagram(credential.sessionKey());
@@ -51,6 +55,10 @@ public final class TrackerCodec {
     AccessPass pass;
     Exchange exchange;
     try {
+      Probe probe = traversalFormat.decodeProbe(plaintext);
+      if (probe != null) {
+        return new AuthenticProbe(credential, probe);
+      }
       exchange = exchangeFormat.decodeExchange(plaintext);
       pass = exchangeFormat.getAccessPass();
       Arguments.checkRange(
@@ -64,13 +72,36 @@ public final class TrackerCodec {
     return AuthorizedExchange.authorize(credential, pass, exchange);
   }
 
+  /** As {@link #openRequest}, but it rejects a probe. */
+  public AuthorizedExchange openExchange(ByteBuffer datagram, long nowEpochSecond)
+      throws RejectedException {
+    if (openRequest(datagram, nowEpochSecond) instanceof AuthorizedExchange exchange) {
+      return exchange;
+    }
+    throw new RejectedException(RejectionCause.MALFORMED, "the request is not an exchange");
+  }
+
+  /** Returns the datagram, in a buffer that the next sealing overwrites. */
+  public ByteBuffer sealReflection(long peerId, SessionKey key, Reflection reflection) {
+    cipher.startHeader(Datagrams.TO_CLIENT).putLong(peerId);
+    int length = traversalFormat.encodeReflection(reflection, cipher.startPlaintext());
+    return cipher.sealDatagram(key, length, 0);
+  }
+
+  /** Returns the datagram, in a buffer that the next sealing overwrites. */
+  public ByteBuffer sealNotice(long peerId, SessionKey key, RendezvousNotice notice) {
+    cipher.startHeader(Datagrams.TO_CLIENT).putLong(peerId);
+    int length = traversalFormat.encodeNotice(notice, cipher.startPlaintext());
+    return cipher.sealDatagram(key, length, 0);
+  }
+
   /** Returns the datagram, in a buffer that the next sealing overwrites. */
   public ByteBuffer sealReply(long peerId, SessionKey key, Reply reply) {
     cipher.startHeader(Datagrams.TO_CLIENT).putLong(peerId);
     return cipher.sealDatagram(key, replyFormat.encodeReply(reply, cipher.startPlaintext()), 0);
   }
 
-  /** Returns the answer to a request that {@link #openExchange} rejected as expired. */
+  /** Returns the answer to a request that {@link #openRequest} rejected as expired. */
   public ByteBuffer sealExpiryNotice(ByteBuffer request) {
     Credential credential;
     try {

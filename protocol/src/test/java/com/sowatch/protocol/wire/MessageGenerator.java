@@ -2,6 +2,7 @@ package com.sowatch.protocol.wire;
 
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.Connectivity;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
@@ -9,11 +10,15 @@ import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.HeldLease;
 import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.HoldingsUpdate;
+import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Mapping;
 import com.sowatch.protocol.Offer;
+import com.sowatch.protocol.PathKind;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RangeExtension;
 import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
@@ -31,6 +36,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Generates legal messages from a seed, favouring the ends of every range. */
 final class MessageGenerator {
@@ -77,25 +83,49 @@ final class MessageGenerator {
         purpose.isListRequest() || isPresent() ? generateDemand() : null,
         usage,
         pickInt(0, Limits.MAX_TITLE_ID),
-        random.nextBoolean());
+        random.nextBoolean(),
+        isPresent() ? generateConnectivity() : null);
   }
 
-  /** Returns a reply with no more assignments and extensions than {@code slotCount}. */
+  /** Returns a reply with no more assignments or extensions than {@code slotCount}. */
   Reply generateReply(boolean isAudit, int slotCount) {
     boolean isAcknowledged = isPresent();
+    boolean hasList = isAcknowledged && !isAudit && slotCount > 0 && isPresent();
     return new Reply(
         pickInt(0, Limits.MAX_SHARD_COUNT - 1),
         random.nextLong(),
         random.nextLong(),
-        isAcknowledged ? generateAcknowledgement(isAudit, isAudit ? 0 : slotCount) : null,
-        isAcknowledged && !isAudit && slotCount > 0 && isPresent()
-            ? generateSources(slotCount)
+        isAcknowledged
+            ? generateAcknowledgement(isAudit, isAudit || hasList ? 0 : slotCount)
             : null,
+        hasList ? generateSources(slotCount) : null,
         !isAcknowledged || isPresent()
             ? new Refusal(pickValue(RefusalReason.values()), pickInt(0, 65_535), generateStamp())
             : null,
         isPresent() ? generateRoute() : null,
         pickInt(0, 65_535));
+  }
+
+  private Connectivity generateConnectivity() {
+    return new Connectivity(
+        pickValue(Reachability.values()),
+        random.nextLong(),
+        random.nextBoolean(),
+        generateLocalEndpoint(),
+        generateFingerprint());
+  }
+
+  private @Nullable Endpoint generateLocalEndpoint() {
+    return isPresent()
+        ? Endpoint.fromIpv4(0xc0a80000 | pickInt(0, 65_535), pickInt(1, 65_535))
+        : null;
+  }
+
+  private @Nullable KeyFingerprint generateFingerprint() {
+    return isPresent()
+        ? new KeyFingerprint(
+            random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong())
+        : null;
   }
 
   private Offer generateOffer() {
@@ -134,7 +164,8 @@ final class MessageGenerator {
         generateList(
             0, maxExtensionCount, () -> new RangeExtension(random.nextLong(), random.nextInt())),
         isAudit ? generateHoldings() : List.of(),
-        random.nextBoolean());
+        random.nextBoolean(),
+        isPresent() ? new Mapping(generateEndpoint(), random.nextLong()) : null);
   }
 
   private SourceList generateSources(int slotCount) {
@@ -153,7 +184,10 @@ final class MessageGenerator {
         generateEndpoint(),
         random.nextInt(),
         new Ticket(
-            values[0], values[1], random.nextInt(), values[2], values[3], values[4], values[5]));
+            values[0], values[1], random.nextInt(), values[2], values[3], values[4], values[5]),
+        pickValue(PathKind.values()),
+        generateLocalEndpoint(),
+        generateFingerprint());
   }
 
   private Route generateRoute() {

@@ -1,0 +1,199 @@
+package com.sowatch.client.logic;
+
+import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.PathKind;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens the path to one peer, and holds it. Across NAT it dials only after the source's punch has
+ * arrived, which shows that both routers are open and, for a reversal, the source's port.
+ */
+public final class PeerConnector {
+  private enum State {
+    DIALING_LOCALLY,
+    AWAITING_PUNCH,
+    DIALING,
+    OPEN,
+    FAILED
+  }
+
+  private static final int LOCAL_TIMEOUT_MS = 500;
+
+  /** Covers a lost handshake packet. */
+  private static final int DIAL_TIMEOUT_MS = 2_000;
+
+  private final PathEnvironment environment;
+  private Assignment assignment;
+  private State state = State.FAILED;
+  private @Nullable Path path;
+  private @Nullable Endpoint punchOrigin;
+  private boolean wasOpen;
+
+  /** The time for an exchange, a notice and the source's first two punches. */
+  private int rendezvousMs;
+
+  private long timeoutMs = Long.MAX_VALUE;
+  private long reminderMs = Long.MAX_VALUE;
+
+  /** The leases that use this connector; maintained by {@link PathTable}. */
+  int referenceCount;
+
+  PeerConnector(PathEnvironment environment, Assignment assignment) {
+    this.environment = environment;
+    this.assignment = assignment;
+  }
+
+  /** Returns the path if it is open. */
+  public @Nullable Path getOpenPath() {
+    return state == State.OPEN ? path : null;
+  }
+
+  public boolean isOpening() {
+    return state != State.OPEN && state != State.FAILED;
+  }
+
+  public boolean hasFailed() {
+    return state == State.FAILED;
+  }
+
+  /** Returns what to report once the connector has failed. */
+  public FailureKind getFailure() {
+    return wasOpen ? FailureKind.UNREACHABLE : FailureKind.NO_PATH;
+  }
+
+  /** Returns whether a notice to the source could help. */
+  boolean needsRendezvous() {
+    return isOpening() && state != State.DIALING_LOCALLY && assignment.pathKind() != PathKind.TCP;
+  }
+
+  /** Returns whether {@code other} names the same process at the same endpoint. */
+  boolean canCarry(Assignment other) {
+    return state != State.FAILED
+        && other.sourceId() == assignment.sourceId()
+        && other.ticket().sourceIncarnation() == assignment.ticket().sourceIncarnation()
+        && Objects.equals(other.keyFingerprint(), assignment.keyFingerprint())
+        // Each tracker sees a dependent mapping at another port, so an open path has its own.
+        && (state == State.OPEN
+            ? other.endpoint().hasSameAddress(assignment.endpoint())
+            : other.endpoint().equals(assignment.endpoint())
+                && other.pathKind() == assignment.pathKind());
+  }
+
+  void setAssignment(Assignment newAssignment) {
+    assignment = newAssignment;
+  }
+
+  /** Starts, or starts again. */
+  void connect(int trackerRoundTripMs, long nowMs) {
+    closePath();
+    punchOrigin = null;
+    wasOpen = false;
+    rendezvousMs = 2 * trackerRoundTripMs + 350;
+    if (assignment.pathKind() == PathKind.RENDEZVOUS) {
+      environment.sendPunch(assignment.endpoint(), assignment.ticket().leaseId(), true);
+    }
+    if (assignment.localEndpoint() == null) {
+      connectPublicly(nowMs);
+    } else {
+      dial(assignment.localEndpoint(), State.DIALING_LOCALLY, nowMs + LOCAL_TIMEOUT_MS);
+    }
+  }
+
+  /** Anyone can send a punch, so it can change only the port that is dialled, and only once. */
+  void onPunch(long leaseId, Endpoint origin, long nowMs) {
+    if (!isOpening()
+        || punchOrigin != null
+        || assignment.pathKind() != PathKind.RENDEZVOUS
+        || leaseId != assignment.ticket().leaseId()
+        || !origin.hasSameAddress(assignment.endpoint())) {
+      return;
+    }
+    punchOrigin = origin;
+    if (state == State.AWAITING_PUNCH
+        || (state == State.DIALING && !origin.equals(assignment.endpoint()))) {
+      connectPublicly(nowMs);
+    }
+  }
+
+  void onPathOpened(Path opened) {
+    if (opened == path) {
+      setState(State.OPEN, Long.MAX_VALUE);
+    }
+  }
+
+  void onPathFailed(Path failed, long nowMs) {
+    if (failed == path) {
+      advanceState(nowMs);
+    }
+  }
+
+  /** Returns whether the viewer should now ask the tracker to repeat its notice. */
+  boolean poll(long nowMs) {
+    if (nowMs >= timeoutMs) {
+      advanceState(nowMs);
+    }
+    if (nowMs < reminderMs) {
+      return false;
+    }
+    reminderMs = Long.MAX_VALUE;
+    return needsRendezvous();
+  }
+
+  long getNextPollMs() {
+    return Math.min(timeoutMs, reminderMs);
+  }
+
+  void closePath() {
+    if (path != null) {
+      environment.closePath(path);
+      path = null;
+    }
+  }
+
+  private void advanceState(long nowMs) {
+    switch (state) {
+      case DIALING_LOCALLY -> connectPublicly(nowMs);
+      // The hop-limited punch does not pass a second NAT, but a handshake does.
+      case AWAITING_PUNCH -> dial(assignment.endpoint(), State.DIALING, nowMs + rendezvousMs);
+      default -> {
+        closePath();
+        setState(State.FAILED, Long.MAX_VALUE);
+      }
+    }
+  }
+
+  private void connectPublicly(long nowMs) {
+    if (punchOrigin != null) {
+      dial(punchOrigin, State.DIALING, nowMs + rendezvousMs + DIAL_TIMEOUT_MS);
+      return;
+    }
+    if (assignment.pathKind() == PathKind.RENDEZVOUS) {
+      closePath();
+      setState(State.AWAITING_PUNCH, nowMs + 2L * rendezvousMs);
+    } else {
+      dial(assignment.endpoint(), State.DIALING, nowMs + rendezvousMs + DIAL_TIMEOUT_MS);
+    }
+    reminderMs = needsRendezvous() ? nowMs + rendezvousMs : Long.MAX_VALUE;
+  }
+
+  private void dial(Endpoint endpoint, State dialingState, long dialTimeoutMs) {
+    closePath();
+    boolean isTcp = assignment.pathKind() == PathKind.TCP;
+    path = new Path(assignment.sourceId(), endpoint, assignment.keyFingerprint(), isTcp);
+    if (environment.openPath(path)) {
+      setState(State.OPEN, Long.MAX_VALUE);
+    } else {
+      setState(dialingState, dialTimeoutMs);
+    }
+  }
+
+  private void setState(State newState, long newTimeoutMs) {
+    state = newState;
+    wasOpen |= newState == State.OPEN;
+    timeoutMs = newTimeoutMs;
+    reminderMs = Long.MAX_VALUE;
+  }
+}

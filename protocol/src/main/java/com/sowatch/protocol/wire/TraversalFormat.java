@@ -1,0 +1,93 @@
+package com.sowatch.protocol.wire;
+
+import com.sowatch.protocol.Probe;
+import com.sowatch.protocol.Reflection;
+import com.sowatch.protocol.RendezvousNotice;
+import com.sowatch.protocol.TrackerMessage;
+import com.sowatch.protocol.sbe.MessageHeaderDecoder;
+import com.sowatch.protocol.sbe.MessageHeaderEncoder;
+import com.sowatch.protocol.sbe.ProbeDecoder;
+import com.sowatch.protocol.sbe.ProbeEncoder;
+import com.sowatch.protocol.sbe.ReflectionDecoder;
+import com.sowatch.protocol.sbe.ReflectionEncoder;
+import com.sowatch.protocol.sbe.RendezvousNoticeDecoder;
+import com.sowatch.protocol.sbe.RendezvousNoticeEncoder;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts between the messages of NAT traversal and their SBE form. Encoders return the number of
+ * bytes written, and decoders null for another template. Not thread-safe.
+ */
+final class TraversalFormat {
+  private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
+  private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
+
+  int encodeProbe(Probe probe, MutableDirectBuffer buffer) {
+    return new ProbeEncoder()
+        .wrapAndApplyHeader(buffer, 0, headerEncoder)
+        .probeId(probe.id())
+        .isFilterTest(Fields.encodeBoolean(probe.isFilterTest()))
+        .limit();
+  }
+
+  @Nullable Probe decodeProbe(DirectBuffer buffer) {
+    if (Fields.readTemplateId(headerDecoder, buffer) != ProbeDecoder.TEMPLATE_ID) {
+      return null;
+    }
+    var decoder = new ProbeDecoder().wrapAndApplyHeader(buffer, 0, headerDecoder);
+    return new Probe(decoder.probeId(), Fields.decodeBoolean(decoder.isFilterTest()));
+  }
+
+  int encodeReflection(Reflection reflection, MutableDirectBuffer buffer) {
+    var encoder =
+        new ReflectionEncoder()
+            .wrapAndApplyHeader(buffer, 0, headerEncoder)
+            .probeId(reflection.probeId())
+            .isUnsolicited(Fields.encodeBoolean(reflection.isUnsolicited()))
+            .alternatePort(reflection.alternatePort());
+    Fields.encodeEndpoint(encoder.observed(), reflection.observed());
+    return encoder.limit();
+  }
+
+  int encodeNotice(RendezvousNotice notice, MutableDirectBuffer buffer) {
+    var encoder =
+        new RendezvousNoticeEncoder()
+            .wrapAndApplyHeader(buffer, 0, headerEncoder)
+            .sourceIncarnation(notice.sourceIncarnation())
+            .leaseId(notice.leaseId())
+            .viewerId(notice.viewerId())
+            .issuedMs(notice.issuedMs());
+    Fields.encodeEndpoint(encoder.viewerEndpoint(), notice.viewerEndpoint());
+    return encoder.limit();
+  }
+
+  /** Decodes a reflection or a rendezvous notice. */
+  @Nullable TrackerMessage decodeMessage(DirectBuffer buffer) {
+    return switch (Fields.readTemplateId(headerDecoder, buffer)) {
+      case ReflectionDecoder.TEMPLATE_ID -> decodeReflection(buffer);
+      case RendezvousNoticeDecoder.TEMPLATE_ID -> decodeNotice(buffer);
+      default -> null;
+    };
+  }
+
+  private Reflection decodeReflection(DirectBuffer buffer) {
+    var decoder = new ReflectionDecoder().wrapAndApplyHeader(buffer, 0, headerDecoder);
+    return new Reflection(
+        decoder.probeId(),
+        Fields.decodeEndpoint(decoder.observed()),
+        Fields.decodeBoolean(decoder.isUnsolicited()),
+        decoder.alternatePort());
+  }
+
+  private RendezvousNotice decodeNotice(DirectBuffer buffer) {
+    var decoder = new RendezvousNoticeDecoder().wrapAndApplyHeader(buffer, 0, headerDecoder);
+    return new RendezvousNotice(
+        decoder.sourceIncarnation(),
+        decoder.leaseId(),
+        decoder.viewerId(),
+        decoder.issuedMs(),
+        Fields.decodeEndpoint(decoder.viewerEndpoint()));
+  }
+}
