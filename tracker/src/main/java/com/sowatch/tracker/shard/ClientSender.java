@@ -94,7 +94,8 @@ abstract sealed class ClientSender implements Sender {
       return new Endpoint(originHigh, originLow, 0).getFamily();
     }
 
-    Endpoint getOrigin() {
+    @Override
+    public Endpoint getOrigin() {
       return new Endpoint(originHigh, originLow, originPort);
     }
   }
