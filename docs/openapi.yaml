@@ -1066,6 +1066,7 @@ components:
         extensions: {type: array, maxItems: 8, items: {$ref: '#/components/schemas/RangeExtension'}}
         stored_holdings: {type: array, items: {$ref: '#/components/schemas/Holding'}}
         is_source_contended: {type: boolean}
+        return_delay_ms: {type: integer}
     RangeExtension:
       type: object
       required: [lease_id, end_piece]

@@ -172,6 +172,7 @@
       <field id="15" name="leaseCount" type="uint16"/>
       <field id="16" name="demandWeight" type="uint16"/>
       <field id="17" name="isSourceContended" type="BooleanCode"/>
+      <field id="18" name="returnDelayMs" type="uint16"/>
       <group id="20" name="extensions">
         <field id="21" name="leaseId" type="int64"/>
         <field id="22" name="endPiece" type="int32"/>

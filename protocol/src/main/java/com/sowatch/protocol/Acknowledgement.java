@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param isSourceContended whether another viewer is waiting for a source of the sender, which
  *     should then fill a buffer and give up its leases
  * @param mapping the datagram's origin, unless the exchange had that origin's cookie
+ * @param returnDelayMs if the next exchange gets no answer, the sender returns this long after it
+ *     was due, and again after the same time; 0 leaves that to the sender
  */
 public record Acknowledgement(
     Stamp stamp,
@@ -28,10 +30,12 @@ public record Acknowledgement(
     List<RangeExtension> extensions,
     List<Holding> storedHoldings,
     boolean isSourceContended,
-    @JsonSetter(nulls = Nulls.SET) @Nullable Mapping mapping) {
+    @JsonSetter(nulls = Nulls.SET) @Nullable Mapping mapping,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) int returnDelayMs) {
 
   public Acknowledgement {
     Arguments.checkRange("intervalMs", intervalMs, 100, Timing.STAMP_VALIDITY_MS);
+    Arguments.checkRange("returnDelayMs", returnDelayMs, 0, 65_535);
     Arguments.checkRange("leaseCount", leaseCount, 0, Limits.MAX_SLOT_COUNT);
     Arguments.checkRange("demandWeight", demandWeight, 0, 65_535);
     Arguments.checkRange("extension count", extensions.size(), 0, Limits.MAX_LIST_SIZE);
@@ -57,6 +61,32 @@ public record Acknowledgement(
         extensions,
         storedHoldings,
         isSourceContended,
-        null);
+        null,
+        0);
+  }
+
+  public Acknowledgement(
+      Stamp stamp,
+      boolean isEchoFresh,
+      int intervalMs,
+      long holdingsSequence,
+      int leaseCount,
+      int demandWeight,
+      List<RangeExtension> extensions,
+      List<Holding> storedHoldings,
+      boolean isSourceContended,
+      @Nullable Mapping mapping) {
+    this(
+        stamp,
+        isEchoFresh,
+        intervalMs,
+        holdingsSequence,
+        leaseCount,
+        demandWeight,
+        extensions,
+        storedHoldings,
+        isSourceContended,
+        mapping,
+        0);
   }
 }

@@ -96,7 +96,8 @@ final class ReplyFormat {
         .holdingsSequence(acknowledgement.holdingsSequence())
         .leaseCount(acknowledgement.leaseCount())
         .demandWeight(acknowledgement.demandWeight())
-        .isSourceContended(Fields.encodeBoolean(acknowledgement.isSourceContended()));
+        .isSourceContended(Fields.encodeBoolean(acknowledgement.isSourceContended()))
+        .returnDelayMs(acknowledgement.returnDelayMs());
     Fields.encodeStamp(group.stamp(), acknowledgement.stamp());
     var extensions = group.extensionsCount(acknowledgement.extensions().size());
     for (RangeExtension extension : acknowledgement.extensions()) {
@@ -140,7 +141,8 @@ final class ReplyFormat {
         extensions,
         Fields.decodeHoldings(scratch, length),
         Fields.decodeBoolean(group.isSourceContended()),
-        mapping);
+        mapping,
+        group.returnDelayMs());
   }
 
   private void encodeList(@Nullable SourceList list) {

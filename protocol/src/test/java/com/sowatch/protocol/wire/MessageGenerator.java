@@ -165,7 +165,8 @@ final class MessageGenerator {
             0, maxExtensionCount, () -> new RangeExtension(random.nextLong(), random.nextInt())),
         isAudit ? generateHoldings() : List.of(),
         random.nextBoolean(),
-        isPresent() ? new Mapping(generateEndpoint(), random.nextLong()) : null);
+        isPresent() ? new Mapping(generateEndpoint(), random.nextLong()) : null,
+        pickInt(0, 65_535));
   }
 
   private SourceList generateSources(int slotCount) {
