@@ -39,7 +39,7 @@ public final class StagedTitle implements AutoCloseable {
     stagingPath.toFile().deleteOnExit();
     try (FileChannel output = FileChannel.open(stagingPath, CREATE_NEW, WRITE)) {
       Manifest manifest = PieceCopier.copyPieces(source, output);
-      TitleFile.sealFile(stagingPath, manifest);
+      TitleFile.sealFile(stagingPath, output, manifest);
       return new StagedTitle(contentDirectory, stagingPath, manifest);
     } catch (IOException | RuntimeException e) {
       Files.deleteIfExists(stagingPath);

@@ -48,6 +48,11 @@ public final class TitleCopier {
       if (file.tryLock() == null) {
         return;
       }
+      if (hasFile(titleId)) {
+        // Another server has finished since the caller checked, so this may be its renamed file.
+        Files.deleteIfExists(partialPath);
+        return;
+      }
       long storedBytes = file.size();
       long neededBytes = offset + manifest.getByteCount() - storedBytes + MIN_FREE_BYTES;
       if (directory.toFile().getUsableSpace() < neededBytes) {
@@ -63,7 +68,7 @@ public final class TitleCopier {
         offset += length;
       }
       file.truncate(offset);
-      TitleFile.sealFile(partialPath, manifest);
+      TitleFile.sealFile(partialPath, file, manifest);
       FileMoves.moveDurably(partialPath, TitleFile.resolvePath(directory, titleId));
     }
   }

@@ -1,7 +1,6 @@
 package com.sowatch.server.content;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.content.Manifest;
@@ -75,16 +74,14 @@ record TitleFile(Path path, Manifest.Layout layout, boolean isSealed)
   }
 
   /** Completes a file whose content is written, and makes it durable. */
-  static void sealFile(Path path, Manifest manifest) throws IOException {
+  static void sealFile(Path path, FileChannel file, Manifest manifest) throws IOException {
     // In the past, so that a write within the current second also breaks the seal.
     long sealSeconds = Instant.now().getEpochSecond() - 2;
-    try (FileChannel file = FileChannel.open(path, WRITE)) {
-      ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-      FileIo.writeFully(file, 0, header.put(MAGIC).putInt(VERSION).putLong(sealSeconds).flip());
-      FileIo.writeFully(file, HEADER_BYTES, manifest.getEncoding());
-      Files.setLastModifiedTime(path, FileTime.from(Instant.ofEpochSecond(sealSeconds)));
-      file.force(true);
-    }
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    FileIo.writeFully(file, 0, header.put(MAGIC).putInt(VERSION).putLong(sealSeconds).flip());
+    FileIo.writeFully(file, HEADER_BYTES, manifest.getEncoding());
+    Files.setLastModifiedTime(path, FileTime.from(Instant.ofEpochSecond(sealSeconds)));
+    file.force(true);
   }
 
   Manifest readManifest() throws IOException {
