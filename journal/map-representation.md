@@ -56,6 +56,15 @@ An update of 1,000 costs makes several passes over all 36 million. Each was time
 
 Skipping the clustering for a small patch would save the most, but many small patches could then leave stale codes that nothing checks.
 
+## One added prefix
+
+Each tracker sorted all prefixes again, and the publisher did so twice and clustered the unchanged costs. A map now keeps its prefixes sorted and merges a changed PID's into them, and the clustering is skipped
+while PIDs and costs are equal. With 1.2M prefixes on three trackers of a busy machine, `MapBenchmark 1200000` took 1.53 to 1.88 s before and 0.77 to 0.98 s after (three updates each, one run). The live heap grew from 235 to 242 MB.
+
+- **Wrong guess:** that keeping the sorted entries as objects was affordable. The 34 MB made a full push exhaust the 512 MB of a `cluster up` tracker; parallel arrays take 7 MB.
+- Guava's `mergeSorted` was over half of the remaining profile under C1, so the merge is a plain loop.
+- The work is still linear in the map: one pass over the prefixes, and one over the costs for their defaults. A persistent trie would avoid the first, and slow every address lookup.
+
 ## Defaults
 
 A missing cost is twice the highest cost, not infinity, so that a viewer in an uncosted group still gets sources. A missing diagonal is half the lowest cost to that group; zero would make

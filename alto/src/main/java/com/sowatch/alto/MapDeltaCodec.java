@@ -152,7 +152,7 @@ public final class MapDeltaCodec {
     if (!pidsByName.keySet().containsAll(names)) {
       throw new IOException("the map delta lists a PID that neither it nor its base defines");
     }
-    return new NetworkMap(names.stream().map(pidsByName::get).toList());
+    return base.withPids(names.stream().map(pidsByName::get).toList());
   }
 
   private static void writePrefixes(List<Prefix> prefixes, DataOutputStream output)

@@ -2,6 +2,7 @@ package com.sowatch.alto;
 
 import com.google.common.primitives.ImmutableIntArray;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The {@link Topology} of a {@link MapPair}. Groups are the indexes of the PIDs, and the last group
@@ -71,10 +72,15 @@ public final class MapTopology implements Topology {
    * because new codes move viewers between the partitions of every split title.
    */
   public MapTopology deriveVersion(long nextVersion, MapPair nextMaps) {
+    int[] oldGroups = nextMaps.network().findGroupsIn(maps.network());
+    // Prefixes have no part in the clustering.
+    if (Arrays.equals(oldGroups, IntStream.range(0, unmappedGroup).toArray())
+        && nextMaps.costType().equals(maps.costType())
+        && nextMaps.costs().equals(costs)) {
+      return new MapTopology(nextVersion, nextMaps, getLocalityCodes());
+    }
     MapTopology next = new MapTopology(nextVersion, nextMaps);
-    int[] codes =
-        LocalityCodes.inheritCodes(
-            localityCodes, nextMaps.network().findGroupsIn(maps.network()), nextMaps);
+    int[] codes = LocalityCodes.inheritCodes(localityCodes, oldGroups, nextMaps);
     return codes != null
             && !Arrays.equals(codes, next.localityCodes)
             && LocalityCodes.areCodesAdequate(codes, next)

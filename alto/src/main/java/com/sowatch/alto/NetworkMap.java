@@ -21,10 +21,15 @@ public final class NetworkMap {
   private final List<Pid> pids;
   private final Map<String, Integer> groupsByName = new HashMap<>();
   private final int prefixCount;
+  private final SortedPrefixes sortedPrefixes;
   private final PrefixTable prefixTable;
   private final Supplier<String> digest = Suppliers.memoize(this::computeDigest);
 
   public NetworkMap(List<Pid> pids) {
+    this(pids, List.of(), SortedPrefixes.EMPTY);
+  }
+
+  private NetworkMap(List<Pid> pids, List<Pid> basePids, SortedPrefixes basePrefixes) {
     this.pids = List.copyOf(pids);
     this.prefixCount = pids.stream().mapToInt(Pid::getPrefixCount).sum();
     checkSize(pids.size(), prefixCount);
@@ -33,7 +38,19 @@ public final class NetworkMap {
         throw AltoException.forFieldValue("network-map", pid.name(), "is defined twice");
       }
     }
-    this.prefixTable = new PrefixTable(pids);
+    sortedPrefixes =
+        basePrefixes.withPids(pids, basePids.stream().mapToInt(this::findEqualPid).toArray());
+    prefixTable = new PrefixTable(pids, sortedPrefixes);
+  }
+
+  /** Returns the map of {@code newPids}, without sorting the prefixes of unchanged PIDs again. */
+  public NetworkMap withPids(List<Pid> newPids) {
+    return newPids.equals(pids) ? this : new NetworkMap(newPids, pids, sortedPrefixes);
+  }
+
+  private int findEqualPid(Pid pid) {
+    int group = findPid(pid.name());
+    return group >= 0 && pids.get(group).equals(pid) ? group : -1;
   }
 
   /** Refuses counts above the limits. Parsers call it as they read, to refuse early. */
@@ -82,8 +99,12 @@ public final class NetworkMap {
   /** Returns how many of this map's prefixes no PID of {@code other} has. */
   public long countPrefixesAbsentFrom(NetworkMap other) {
     Set<Prefix> retained =
-        other.pids.stream().flatMap(Pid::streamPrefixes).collect(Collectors.toSet());
+        other.pids.stream()
+            .filter(pid -> findEqualPid(pid) < 0)
+            .flatMap(Pid::streamPrefixes)
+            .collect(Collectors.toSet());
     return pids.stream()
+        .filter(pid -> other.findEqualPid(pid) < 0)
         .flatMap(Pid::streamPrefixes)
         .filter(prefix -> !retained.contains(prefix))
         .count();

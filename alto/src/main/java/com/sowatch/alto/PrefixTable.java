@@ -1,35 +1,31 @@
 package com.sowatch.alto;
 
+import com.sowatch.alto.SortedPrefixes.Entry;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 
 /** Longest-prefix match by binary search: nested prefixes are flattened into disjoint ranges. */
 final class PrefixTable {
-  private record Entry(Prefix prefix, boolean isIpv6, int group) {}
-
   private long[] startHighs = {};
   private long[] startLows = {};
   private char[] groups = {};
   private int rangeCount;
 
   /** Addresses outside every prefix get the group {@code pids.size()}. */
-  PrefixTable(List<Pid> pids) {
-    List<Entry> entries = sortEntries(pids);
-    resizeArrays(2 * entries.size());
+  PrefixTable(List<Pid> pids, SortedPrefixes entries) {
+    resizeArrays(2 * entries.getCount());
     Deque<Entry> enclosingEntries = new ArrayDeque<>();
-    for (int index = 0; index < entries.size(); index++) {
-      Entry entry = entries.get(index);
+    for (int index = 0; index < entries.getCount(); index++) {
+      Entry entry = entries.getEntry(index);
       while (!enclosingEntries.isEmpty()
           && !enclosingEntries.getFirst().prefix().containsPrefix(entry.prefix())) {
         closeInnermostEntry(enclosingEntries);
       }
       Entry parent = enclosingEntries.peekFirst();
       if (parent != null && parent.prefix().equals(entry.prefix())) {
-        checkDuplicate(pids, entries.get(index - 1), entry);
+        checkDuplicate(pids, entries.getEntry(index - 1), entry);
         continue;
       }
       appendRange(entry.prefix().high(), entry.prefix().low(), entry.group());
@@ -39,23 +35,6 @@ final class PrefixTable {
       closeInnermostEntry(enclosingEntries);
     }
     resizeArrays(rangeCount);
-  }
-
-  private static List<Entry> sortEntries(List<Pid> pids) {
-    List<Entry> entries = new ArrayList<>();
-    for (int index = 0; index < pids.size(); index++) {
-      int group = index;
-      pids.get(group)
-          .ipv4Prefixes()
-          .forEach(prefix -> entries.add(new Entry(prefix, false, group)));
-      pids.get(group).ipv6Prefixes().forEach(prefix -> entries.add(new Entry(prefix, true, group)));
-    }
-    // The sort is stable, so a default prefix of the map precedes and overrides these two.
-    entries.add(new Entry(Prefix.ALL_IPV4, true, pids.size()));
-    entries.add(new Entry(Prefix.ALL_IPV6, true, pids.size()));
-    // An IPv4 prefix likewise overrides the same addresses given as IPv4-mapped IPv6.
-    entries.sort(Comparator.comparing(Entry::prefix).thenComparing(Entry::isIpv6));
-    return entries;
   }
 
   private static void checkDuplicate(List<Pid> pids, Entry first, Entry second) {

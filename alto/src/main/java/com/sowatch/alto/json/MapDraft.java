@@ -79,7 +79,7 @@ public final class MapDraft {
         pids.add(Pid.of(pid.name(), List.of()));
       }
     }
-    return pids.size() == network.getPidCount() ? network : new NetworkMap(pids);
+    return network.withPids(pids);
   }
 
   private static void checkPatchBase(boolean isPatch, NetworkMap base) {

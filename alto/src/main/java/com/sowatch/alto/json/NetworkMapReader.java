@@ -33,8 +33,7 @@ final class NetworkMapReader extends DocumentReader {
     if (pidsByName.isEmpty()) {
       throw AltoException.forFieldValue(DATA_MEMBER, "{}", "has no PID");
     }
-    List<Pid> pids = List.copyOf(pidsByName.values());
-    return pids.equals(base.getPids()) ? base : new NetworkMap(pids);
+    return base.withPids(List.copyOf(pidsByName.values()));
   }
 
   @Override

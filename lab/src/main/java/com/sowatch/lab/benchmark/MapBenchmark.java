@@ -31,7 +31,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Times full-size map updates on three tracker processes with 2 GB heaps; see docs/maps.md. */
+/**
+ * Times full-size map updates on three tracker processes with 2 GB heaps; see docs/maps.md. The
+ * optional argument is the prefix count.
+ */
 public final class MapBenchmark {
   private static final int GROUP_COUNT = 6_000;
   private static final int[] GROUPS_BY_ISP =
@@ -39,10 +42,12 @@ public final class MapBenchmark {
           SyntheticNetwork.computeIspShares(90, 0.25, 1.1), GROUP_COUNT);
 
   private final LocalCluster cluster;
+  private final int prefixCount;
   private final Random random = new Random(1);
   private MapPair maps = MapPair.EMPTY;
 
-  private MapBenchmark(LocalCluster cluster) {
+  private MapBenchmark(LocalCluster cluster, int prefixCount) {
+    this.prefixCount = prefixCount;
     this.cluster = cluster;
   }
 
@@ -50,12 +55,15 @@ public final class MapBenchmark {
     Path directory = Files.createTempDirectory("map-benchmark");
     var settings = new LocalCluster.Settings(directory, 3, 6, List.of("-Xmx2g"), null);
     try (LocalCluster cluster = LocalCluster.start(settings)) {
-      MapBenchmark benchmark = new MapBenchmark(cluster);
+      MapBenchmark benchmark =
+          new MapBenchmark(
+              cluster, arguments.length == 0 ? 500_000 : Integer.parseInt(arguments[0]));
       benchmark.printHeapUsage("without a map");
       for (int round = 0; round < 3; round++) {
         benchmark.pushFullMaps();
         benchmark.changeRandomCosts();
         benchmark.changeLargestIsp();
+        benchmark.addPrefix();
       }
       benchmark.printHeapUsage("with the map");
       benchmark.restartWithEmptyDisk();
@@ -70,7 +78,7 @@ public final class MapBenchmark {
   }
 
   private void pushFullMaps() throws IOException, InterruptedException {
-    maps = createNetwork().createMaps(500_000);
+    maps = createNetwork().createMaps(prefixCount);
     var networkMeta = MapWriter.createNetworkMeta(maps.network());
     var costMeta = MapWriter.createCostMeta(maps.network(), maps.costType());
     Path networkFile =
@@ -100,6 +108,19 @@ public final class MapBenchmark {
             ? network.getCost(source, destination)
             : maps.costs().getCost(source, destination));
     pushPatch("largest ISP", costs.build());
+  }
+
+  private void addPrefix() throws IOException, InterruptedException {
+    String patch =
+        "[{\"op\": \"add\", \"path\": \"/network-map/%s/ipv4/-\", \"value\": \"240.0.0.0/24\"}]"
+            .formatted(maps.network().getPidName(0));
+    var network = new Document(BodyPublishers.ofString(patch), true);
+    long startNs = System.nanoTime();
+    long version =
+        new MapClient(cluster.getAdminClient())
+            .pushMaps(network, null, null, ChangeOptions.NONE)
+            .version();
+    System.out.printf("one prefix: %.2f s%n", (waitForVersion(version) - startNs) / 1e9);
   }
 
   private void pushPatch(String label, CostMatrix costs) throws IOException, InterruptedException {
