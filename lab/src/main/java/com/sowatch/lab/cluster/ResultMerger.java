@@ -20,6 +20,7 @@ import org.HdrHistogram.Histogram;
 /** Combines the results of a run's hosts, one at a time, and scores the whole. */
 public final class ResultMerger {
   private static final int MAX_LAG_P99_MS = 100;
+  private static final int MAX_LAGGING_VIEWER_PERCENT = 1;
   private static final int MAX_VOID_REASON_COUNT = 20;
 
   private final String runId;
@@ -29,7 +30,9 @@ public final class ResultMerger {
   private final List<String> appliedEvents = new ArrayList<>();
   private final Set<String> voidReasons = new TreeSet<>();
   private final Map<Integer, Map<String, Object>> extrasByHost = new TreeMap<>();
+  private final Set<String> lagDescriptions = new TreeSet<>();
   private long worstLagP99Ms;
+  private double laggingViewerCount;
 
   public ResultMerger(HostResult first) {
     runId = first.runId();
@@ -62,7 +65,8 @@ public final class ResultMerger {
     long lagP99Ms = result.measurements().getHistogram(Generator.LAG).getValueAtPercentile(99);
     worstLagP99Ms = Math.max(worstLagP99Ms, lagP99Ms);
     if (lagP99Ms > MAX_LAG_P99_MS) {
-      voidReasons.add(
+      laggingViewerCount += result.measurements().getMeanViewerCount();
+      lagDescriptions.add(
           "the generator of host %d lagged %d ms at p99; the limit is %d ms"
               .formatted(result.hostIndex(), lagP99Ms, MAX_LAG_P99_MS));
     }
@@ -79,6 +83,10 @@ public final class ResultMerger {
     total.completeChecks();
     if (total.getTotal(Metric.LISTS) == 0) {
       voidReasons.add("no list was received while scoring");
+    }
+    // A few slow hosts stay in every figure, where their lag counts as the system's latency.
+    if (100 * laggingViewerCount > MAX_LAGGING_VIEWER_PERCENT * total.getMeanViewerCount()) {
+      voidReasons.addAll(lagDescriptions);
     }
     long maxLagMs =
         Math.max(
@@ -104,6 +112,7 @@ public final class ResultMerger {
     Map<String, Object> generator = new TreeMap<>();
     generator.put("lag_p99_ms", worstLagP99Ms);
     generator.put("lag_max_ms", maxLagMs);
+    generator.put("lagging_hosts", lagDescriptions.size());
     generator.put(
         "discarded_datagrams", Arrays.stream(total.getSeries(Generator.DISCARDED_DATAGRAMS)).sum());
     generator.put(
