@@ -39,7 +39,9 @@ final class ViewerDriver {
     Path stateDirectory = context.directory().resolve("viewer-" + plan.peerId());
     probe =
         new ViewerProbe(
-            context, plan, context.content().fillStateDirectory(stateDirectory, plan.cache()));
+            context,
+            plan,
+            context.content().fillStateDirectory(stateDirectory, plan.cache().runs()));
     InetAddress address = context.network().getLocalAddress(plan.peerId());
     // The account service ranks a descriptor's servers by the address that asks.
     httpClient = HttpClient.newBuilder().localAddress(address).executor(Runnable::run).build();
@@ -68,7 +70,7 @@ final class ViewerDriver {
     clock.sleepUntil(startMs);
     probe.startRecording(network ->
         context.recording().addViewer(plan.peerId(), plan.profile().slotCount(), network));
-    for (Session.Run run : plan.cache()) {
+    for (Session.Run run : plan.cache().runs()) {
       probe.recordEvent(
           (recorder, _) -> recorder.addCachedPieces(run.titleId(), run.start(), run.end()));
     }

@@ -1,5 +1,7 @@
 package com.sowatch.lab.network;
 
+import com.sowatch.lab.history.StoredCache;
+import com.sowatch.lab.history.TitleValueHistory;
 import com.sowatch.lab.scenario.ArrivalEvent;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.Selector;
@@ -7,7 +9,6 @@ import com.sowatch.lab.scenario.TimelineEvent;
 import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.lab.workload.Population;
 import com.sowatch.lab.workload.Session;
-import com.sowatch.lab.workload.TitleValueHistory;
 import com.sowatch.lab.workload.ViewerProfile;
 import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Timing;
@@ -221,7 +222,8 @@ public final class Arrivals {
       ViewerPlan.Kind kind, ViewerProfile profile, Session session, long nowMs) {
     long peerId = PeerIds.createId(nextSerial, false, profile.location());
     nextSerial = Math.addExact(nextSerial, groupCount);
-    List<Session.Run> cache = session.findPlayedRuns(nowMs, profile.cachePieceCount());
+    var cache =
+        new StoredCache(session.findPlayedRuns(nowMs, profile.cachePieceCount()), List.of());
     starter.accept(new ViewerPlan(peerId, kind, profile, session, cache, 0, false), nowMs);
   }
 }

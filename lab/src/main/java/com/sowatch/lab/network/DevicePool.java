@@ -1,7 +1,8 @@
 package com.sowatch.lab.network;
 
+import com.sowatch.lab.history.CacheHistory;
+import com.sowatch.lab.history.StoredCache;
 import com.sowatch.lab.scenario.Selector;
-import com.sowatch.lab.workload.CacheHistory;
 import com.sowatch.lab.workload.Devices;
 import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.lab.workload.Session;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class DevicePool {
   private static final int MAX_DRAW_COUNT = 10_000;
 
-  private record StoredState(List<Session.Run> cache, long mapVersion) {}
+  private record StoredState(StoredCache cache, long mapVersion) {}
 
   private final World world;
   private final Devices devices;
@@ -89,7 +90,7 @@ final class DevicePool {
     if (index >= 0) {
       // A viewer that has crashed may restart until its session ends.
       sessionEndTimesMs[index] = Math.max(nowMs, viewer.session.endMs());
-      states[index] = new StoredState(viewer.listCachedRuns(false), viewer.mapVersion);
+      states[index] = new StoredState(viewer.storeCache(), viewer.mapVersion);
     }
   }
 

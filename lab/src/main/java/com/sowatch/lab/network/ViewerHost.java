@@ -9,6 +9,7 @@ import com.sowatch.lab.check.ViewerRecorder;
 import com.sowatch.lab.diagnostics.DemandLog;
 import com.sowatch.lab.diagnostics.Outcome;
 import com.sowatch.lab.diagnostics.ViewerProbe;
+import com.sowatch.lab.history.StoredCache;
 import com.sowatch.lab.scenario.ViewerEvent.Counterpart;
 import com.sowatch.lab.scenario.Viewers;
 import com.sowatch.lab.workload.Geography;
@@ -67,10 +68,11 @@ final class ViewerHost extends Host implements ViewerEnvironment {
         group.recorder.addViewer(
             peerId, profile.slotCount(), !leavesIfShed, this::transmitExchange, nowMs);
     inventory = new PieceInventory(profile.cachePieceCount());
-    for (Session.Run run : plan.cache()) {
+    for (Session.Run run : plan.cache().runs()) {
       inventory.addPieces(run.titleId(), run.start(), run.end());
       recorder.addCachedPieces(run.titleId(), run.start(), run.end());
     }
+    plan.cache().values().forEach(inventory::putRetentionValue);
     Viewers viewers = group.world.scenario().viewers();
     var settings =
         new ViewerSettings(
@@ -128,7 +130,11 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   /** Returns what a later process of this viewer starts from. */
   ViewerPlan createRestartPlan() {
     return new ViewerPlan(
-        peerId, ViewerPlan.Kind.RESTART, profile, session, listCachedRuns(false), mapVersion, true);
+        peerId, ViewerPlan.Kind.RESTART, profile, session, storeCache(), mapVersion, true);
+  }
+
+  StoredCache storeCache() {
+    return new StoredCache(listCachedRuns(false), inventory.listRetentionValues());
   }
 
   DemandLog.Presence createPresence(long nowMs) {
@@ -142,7 +148,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   }
 
   /** Returns the reported runs, optionally with the pieces before them that await eviction. */
-  List<Session.Run> listCachedRuns(boolean includesUnreported) {
+  private List<Session.Run> listCachedRuns(boolean includesUnreported) {
     List<Session.Run> cache = new ArrayList<>();
     for (int cachedTitleId : inventory.getTitleIds().reversed()) {
       RangeSet pieces = inventory.getReportedPieces(cachedTitleId);

@@ -1,13 +1,12 @@
 package com.sowatch.lab.network;
 
+import com.sowatch.lab.history.StoredCache;
 import com.sowatch.lab.workload.Session;
 import com.sowatch.lab.workload.ViewerProfile;
-import java.util.List;
 
 /**
  * What a viewer's process starts from.
  *
- * @param cache oldest first
  * @param mapVersion what an earlier process stored
  * @param isRestart whether an earlier process had the same id
  */
@@ -16,7 +15,7 @@ public record ViewerPlan(
     Kind kind,
     ViewerProfile profile,
     Session session,
-    List<Session.Run> cache,
+    StoredCache cache,
     long mapVersion,
     boolean isRestart) {
   /** Why the process starts. */

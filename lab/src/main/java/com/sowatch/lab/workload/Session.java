@@ -41,6 +41,20 @@ public record Session(List<Step> steps, long endMs, boolean leavesWithNotice) {
     return endMs;
   }
 
+  /** Returns the pieces played from {@code startMs} until {@code untilMs}, oldest first. */
+  public List<Run> findRunsBetween(long startMs, long untilMs) {
+    List<Run> runs = new ArrayList<>(2);
+    for (int i = 0; i < steps.size(); i++) {
+      Step step = steps.get(i);
+      long fromMs = Math.max(startMs, step.timeMs());
+      long toMs = Math.min(untilMs, i + 1 < steps.size() ? steps.get(i + 1).timeMs() : endMs);
+      if (fromMs < toMs && step.getPieceAt(fromMs) < step.getPieceAt(toMs)) {
+        runs.add(new Run(step.title().id(), step.getPieceAt(fromMs), step.getPieceAt(toMs)));
+      }
+    }
+    return runs;
+  }
+
   /** Returns the last {@code maxPieceCount} pieces played before {@code nowMs}, oldest first. */
   public List<Run> findPlayedRuns(long nowMs, int maxPieceCount) {
     List<Run> runs = new ArrayList<>();

@@ -72,7 +72,7 @@ final class DevicePoolTest implements HostRuntime {
 
   private static Set<List<Integer>> listPieces(ViewerLogic.Context context) {
     Set<List<Integer>> pieces = new HashSet<>();
-    for (Session.Run run : ((ViewerHost) context.environment()).listCachedRuns(false)) {
+    for (Session.Run run : ((ViewerHost) context.environment()).storeCache().runs()) {
       for (int piece = run.start(); piece < run.end(); piece++) {
         pieces.add(List.of(run.titleId(), piece));
       }

@@ -1,20 +1,25 @@
-package com.sowatch.lab.workload;
+package com.sowatch.lab.history;
 
+import com.sowatch.client.logic.PieceInventory;
+import com.sowatch.lab.workload.Session;
+import com.sowatch.lab.workload.ViewerProfile;
+import com.sowatch.lab.workload.World;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntToDoubleFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
 
 /**
  * Earlier sessions of devices that evict the title with the least value, and its oldest pieces
- * first. A title's value is constant, so devices are independent.
+ * first, but never their most recent pieces. A title's value is constant, so devices are
+ * independent.
  */
 public final class TitleValueHistory implements CacheHistory {
   private final World world;
-  private final IntToDoubleFunction titleValues;
+  private final IntUnaryOperator titleValues;
 
   /** {@code titleValues} takes a title id. */
-  public TitleValueHistory(World world, IntToDoubleFunction titleValues) {
+  public TitleValueHistory(World world, IntUnaryOperator titleValues) {
     this.world = world;
     this.titleValues = titleValues;
   }
@@ -24,7 +29,7 @@ public final class TitleValueHistory implements CacheHistory {
   }
 
   @Override
-  public List<Session.Run> createCache(
+  public StoredCache createCache(
       int deviceIndex, ViewerProfile profile, List<Session.Run> playedRuns) {
     RandomGenerator random = world.seeds().createRandom("earlier sessions", deviceIndex);
     List<Session.Run> cache = new ArrayList<>();
@@ -35,20 +40,25 @@ public final class TitleValueHistory implements CacheHistory {
       }
     }
     playedRuns.forEach(run -> addRun(cache, run, profile.cachePieceCount()));
-    return cache;
+    return new StoredCache(cache, List.of());
   }
 
   private void addRun(List<Session.Run> cache, Session.Run run, int capacity) {
-    appendAbsentPieces(cache, run.titleId(), run.start(), run.end(), 0);
+    int recentStart =
+        Math.max(run.start(), run.end() - capacity / PieceInventory.RECENT_SHARE_DIVISOR);
+    appendAbsentPieces(cache, run.titleId(), run.start(), recentStart, 0);
+    int recentIndex = cache.size();
+    appendAbsentPieces(cache, run.titleId(), recentStart, run.end(), 0);
     int excessCount = -capacity;
     for (Session.Run held : cache) {
       excessCount += held.end() - held.start();
     }
     while (excessCount > 0) {
-      int index = findLeastValuedIndex(cache);
+      int index = findLeastValuedIndex(cache.subList(0, recentIndex));
       Session.Run held = cache.get(index);
       if (held.end() - held.start() <= excessCount) {
         cache.remove(index);
+        recentIndex--;
       } else {
         cache.set(index, new Session.Run(held.titleId(), held.start() + excessCount, held.end()));
       }
@@ -73,9 +83,9 @@ public final class TitleValueHistory implements CacheHistory {
 
   private int findLeastValuedIndex(List<Session.Run> cache) {
     int leastIndex = 0;
-    double leastValue = Double.POSITIVE_INFINITY;
+    int leastValue = Integer.MAX_VALUE;
     for (int i = 0; i < cache.size(); i++) {
-      double value = titleValues.applyAsDouble(cache.get(i).titleId());
+      int value = titleValues.applyAsInt(cache.get(i).titleId());
       if (value < leastValue) {
         leastValue = value;
         leastIndex = i;
