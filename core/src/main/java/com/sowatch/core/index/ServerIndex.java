@@ -1,14 +1,14 @@
 package com.sowatch.core.index;
 
 import com.sowatch.core.member.Member;
-import com.sowatch.core.member.TitleSet;
 import com.sowatch.core.reputation.Reputation;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The shard's servers, by site. A site is the servers of one group. */
 public final class ServerIndex {
@@ -18,16 +18,21 @@ public final class ServerIndex {
     public final List<Member> servers = new ArrayList<>();
     public final Reputation reputation = new Reputation();
 
-    /** A superset of the servers' titles. */
-    private final TitleSet titles = new TitleSet();
+    private final int index;
 
-    private Site(int group) {
+    private Site(int group, int index) {
       this.group = group;
+      this.index = index;
     }
   }
 
   private final Locator locator;
   private final Map<Integer, Site> sitesByGroup = new TreeMap<>();
+
+  /** By {@link Site#index}. A removed site leaves null. */
+  private final List<@Nullable Site> sites = new ArrayList<>();
+
+  private final SiteTitleMatrix titles = new SiteTitleMatrix();
   private int version = 1;
 
   public ServerIndex(Locator locator) {
@@ -35,7 +40,7 @@ public final class ServerIndex {
   }
 
   public void addServer(Member server) {
-    server.index.site = sitesByGroup.computeIfAbsent(locator.locateMember(server), Site::new);
+    server.index.site = sitesByGroup.computeIfAbsent(locator.locateMember(server), this::addSite);
     server.index.site.servers.add(server);
     addTitles(server);
   }
@@ -46,8 +51,7 @@ public final class ServerIndex {
       site.servers.remove(server);
       server.index.site = null;
       if (site.servers.isEmpty()) {
-        sitesByGroup.remove(site.group);
-        version++;
+        removeSite(site);
       }
     }
   }
@@ -56,15 +60,14 @@ public final class ServerIndex {
   public void addTitles(Member server) {
     if (server.index.site != null
         && server.record.titles != null
-        && server.index.site.titles.addTitles(server.record.titles)) {
+        && titles.addTitles(server.index.site.index, server.record.titles.toBitmap())) {
       version++;
     }
   }
 
   public void relocateServers() {
     List<Member> servers = streamServers().toList();
-    sitesByGroup.clear();
-    version++;
+    List.copyOf(sitesByGroup.values()).forEach(this::removeSite);
     servers.forEach(this::addServer);
   }
 
@@ -77,12 +80,30 @@ public final class ServerIndex {
   public Site[] findSites(Swarm swarm) {
     if (swarm.sitesVersion != version) {
       swarm.sitesVersion = version;
-      swarm.sites =
-          sitesByGroup.values().stream()
-              .filter(site -> site.titles.containsTitle(swarm.titleId))
-              .toArray(Site[]::new);
-      swarm.siteGroups = Arrays.stream(swarm.sites).mapToInt(site -> site.group).toArray();
+      int[] indexes = titles.findSiteIndexes(swarm.titleId);
+      swarm.sites = new Site[indexes.length];
+      swarm.siteGroups = new int[indexes.length];
+      for (int i = 0; i < indexes.length; i++) {
+        swarm.sites[i] = Objects.requireNonNull(sites.get(indexes[i]));
+        swarm.siteGroups[i] = swarm.sites[i].group;
+      }
     }
     return swarm.sites;
+  }
+
+  private Site addSite(int group) {
+    if (!sites.contains(null)) {
+      sites.add(null);
+    }
+    var site = new Site(group, sites.indexOf(null));
+    sites.set(site.index, site);
+    return site;
+  }
+
+  private void removeSite(Site site) {
+    sitesByGroup.remove(site.group);
+    sites.set(site.index, null);
+    titles.clearSite(site.index);
+    version++;
   }
 }

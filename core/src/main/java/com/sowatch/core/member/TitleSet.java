@@ -10,8 +10,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The titles of a server or a site. Each scope has a block of its number and its bitmap. A block
- * never moves, so a change to one scope is a change to one part of the stored record.
+ * The titles of a server. Each scope has a block of its number and its bitmap. A block never moves,
+ * so a change to one scope is a change to one part of the stored record.
  */
 public final class TitleSet {
   private static final int BITMAP_WORD_COUNT = Limits.TITLES_PER_SCOPE / Long.SIZE;
@@ -51,18 +51,13 @@ public final class TitleSet {
         Arrays.copyOf(bitmap.toLongArray(), BITMAP_WORD_COUNT), 0, words, index, BITMAP_WORD_COUNT);
   }
 
-  /** Returns whether this set lacked a title of {@code other}. */
-  public boolean addTitles(TitleSet other) {
-    long addedBits = 0;
+  public void addTitles(TitleSet other) {
     for (int blockIndex = 0; blockIndex < other.words.length; blockIndex += BLOCK_WORD_COUNT) {
       int index = findOrAddBitmap((int) other.words[blockIndex]);
       for (int i = 0; i < BITMAP_WORD_COUNT; i++) {
-        long word = other.words[blockIndex + 1 + i];
-        addedBits |= word & ~words[index + i];
-        words[index + i] |= word;
+        words[index + i] |= other.words[blockIndex + 1 + i];
       }
     }
-    return addedBits != 0;
   }
 
   /** Returns the holdings from {@code firstScope} on that are not empty, in ascending order. */
