@@ -33,6 +33,14 @@ public enum Metric {
   /** Transfers that failed for another reason, or were cancelled. */
   INCOMPLETE_TRANSFERS,
   CORRUPT_TRANSFERS,
+  /** Datagrams by which viewers classify their routers. */
+  PROBES,
+  /** Rendezvous notices that passed their sources' routers. */
+  NOTICES,
+  PUNCHES,
+  /** Viewers' exchanges that state a class other than that of their router, or none. */
+  MISCLASSIFIED_EXCHANGES,
+  UNCLASSIFIED_EXCHANGES,
   /** Attempts to connect to a peer. */
   PATHS,
   /** The part of {@link #PATHS} that was given up before it connected. */

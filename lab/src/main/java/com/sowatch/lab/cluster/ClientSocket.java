@@ -1,5 +1,7 @@
 package com.sowatch.lab.cluster;
 
+import com.sowatch.protocol.Probe;
+import com.sowatch.protocol.TrackerMessage;
 import com.sowatch.lab.network.HostIdentity;
 import com.sowatch.lab.workload.Geography;
 import com.sowatch.lab.workload.PeerIds;
@@ -35,9 +37,9 @@ import org.agrona.collections.Long2ObjectHashMap;
  * keys are derived for each exchange, so the socket keeps no state for most hosts.
  */
 final class ClientSocket implements AutoCloseable {
-  /** Receives authenticated replies. */
-  interface ReplyHandler {
-    void onReply(long peerId, InetSocketAddress tracker, Reply reply);
+  /** Receives authenticated messages. */
+  interface MessageHandler {
+    void onMessage(long peerId, InetSocketAddress tracker, TrackerMessage message);
   }
 
   /** Longer than the wait for the latest start time plus the longest scenario. */
@@ -57,11 +59,11 @@ final class ClientSocket implements AutoCloseable {
   /** By peer id, the addresses that a host has used apart from its first. */
   private final Long2ObjectHashMap<Set<Endpoint>> otherAddresses = new Long2ObjectHashMap<>();
 
-  private final ReplyHandler handler;
+  private final MessageHandler handler;
   private long discardedCount;
 
   /** Binds a socket that only the calling thread may use. */
-  ClientSocket(InetAddress localAddress, KeyRing keyRing, Geography geography, ReplyHandler handler)
+  ClientSocket(InetAddress localAddress, KeyRing keyRing, Geography geography, MessageHandler handler)
       throws IOException {
     this.geography = geography;
     this.handler = handler;
@@ -75,23 +77,22 @@ final class ClientSocket implements AutoCloseable {
 
   /** Returns the datagram, in a buffer that the next call overwrites. */
   ByteBuffer sealExchange(HostIdentity sender, Exchange exchange) {
-    if (!sender.address().hasSameAddress(geography.getEndpoint(sender.peerId()))) {
-      otherAddresses.computeIfAbsent(sender.peerId(), _ -> new HashSet<>()).add(sender.address());
-    }
-    try {
-      Token token = createToken(sender.peerId(), sender.address());
-      SessionKey key = deriver.deriveKey(token);
-      recentKeys.putKey(sender.peerId(), key);
-      Demand demand = exchange.demand();
-      AccessPass pass =
-          demand == null
-              ? null
-              : passSigner.signPass(sender.peerId(), demand.titleId(), expiryEpochSecond);
-      return codec.sealExchange(
-          new Credential(token, key), pass, exchange, DepartureQueue.LENGTH_MULTIPLE);
-    } catch (RejectedException e) {
-      throw new IllegalStateException("the key ring lacks its active key " + keyId, e);
-    }
+    Demand demand = exchange.demand();
+    AccessPass pass =
+        demand == null
+            ? null
+            : passSigner.signPass(sender.peerId(), demand.titleId(), expiryEpochSecond);
+    return codec.sealExchange(
+        createCredential(sender), pass, exchange, DepartureQueue.LENGTH_MULTIPLE);
+  }
+
+  /** Like {@link #sealExchange}. */
+  ByteBuffer sealProbe(HostIdentity sender, Probe probe) {
+    return codec.sealProbe(createCredential(sender), probe);
+  }
+
+  int getPort() {
+    return socket.getLocalAddress().getPort();
   }
 
   /** Queues concatenated datagrams until {@link #poll}, and returns their number. */
@@ -126,31 +127,45 @@ final class ClientSocket implements AutoCloseable {
   private void receiveDatagram(ByteBuffer datagram, InetSocketAddress sender) {
     try {
       long peerId = ClientCodec.readRecipientId(datagram);
-      handler.onReply(peerId, sender, openReply(peerId, datagram));
+      handler.onMessage(peerId, sender, openMessage(peerId, datagram));
     } catch (RejectedException _) {
       discardedCount++;
     }
   }
 
   /** The key depends on the address that the exchange was sent from, which a reply omits. */
-  private Reply openReply(long peerId, ByteBuffer datagram) throws RejectedException {
+  private TrackerMessage openMessage(long peerId, ByteBuffer datagram) throws RejectedException {
     Set<Endpoint> addresses = otherAddresses.get(peerId);
     if (addresses == null) {
       SessionKey key = recentKeys.findKey(peerId);
       if (key != null) {
-        return codec.openReply(key, datagram);
+        return codec.openMessage(key, datagram);
       }
     } else {
       for (Endpoint address : addresses) {
         try {
-          return codec.openReply(deriver.deriveKey(createToken(peerId, address)), datagram);
+          return codec.openMessage(deriver.deriveKey(createToken(peerId, address)), datagram);
         } catch (RejectedException _) {
           // It is for another of the host's addresses.
         }
       }
     }
-    return codec.openReply(
+    return codec.openMessage(
         deriver.deriveKey(createToken(peerId, geography.getEndpoint(peerId))), datagram);
+  }
+
+  private Credential createCredential(HostIdentity sender) {
+    if (!sender.address().hasSameAddress(geography.getEndpoint(sender.peerId()))) {
+      otherAddresses.computeIfAbsent(sender.peerId(), _ -> new HashSet<>()).add(sender.address());
+    }
+    try {
+      Token token = createToken(sender.peerId(), sender.address());
+      SessionKey key = deriver.deriveKey(token);
+      recentKeys.putKey(sender.peerId(), key);
+      return new Credential(token, key);
+    } catch (RejectedException e) {
+      throw new IllegalStateException("the key ring lacks its active key " + keyId, e);
+    }
   }
 
   private Token createToken(long peerId, Endpoint address) {

@@ -1,5 +1,9 @@
 package com.sowatch.lab.cluster;
 
+import com.sowatch.protocol.Probe;
+import com.sowatch.protocol.TrackerMessage;
+import com.sowatch.protocol.Connectivity;
+import com.sowatch.protocol.Reachability;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.sowatch.admin.JoinShares;
@@ -55,6 +59,8 @@ final class Generator implements HostRuntime, AutoCloseable {
 
   private record Arrival(long peerId, Reply reply) {}
 
+  private record OtherArrival(long peerId, TrackerMessage message, Endpoint origin) {}
+
   private final long endMs;
   private final RunState state;
   private final TrackerPolicer policer;
@@ -65,6 +71,7 @@ final class Generator implements HostRuntime, AutoCloseable {
   private final ClientSocket socket;
   private final HostGroup group;
   private final List<Arrival> arrivals = new ArrayList<>();
+  private final List<OtherArrival> otherArrivals = new ArrayList<>();
   private final Interner<Route> routes = Interners.newStrongInterner();
   private int trackerFaultCount;
   private long discardedCount;
@@ -102,7 +109,7 @@ final class Generator implements HostRuntime, AutoCloseable {
             tracker.isLoopbackAddress() ? tracker : new InetSocketAddress(0).getAddress(),
             keyRing,
             world.geography(),
-            this::receiveReply);
+            this::receiveMessage);
   }
 
   /** Runs until the end of scoring. */
@@ -155,9 +162,27 @@ final class Generator implements HostRuntime, AutoCloseable {
   @Override
   public void sendExchange(HostIdentity sender, Endpoint tracker, Exchange exchange, long nowMs) {
     if (!state.unreachableTrackers.contains(tracker)) {
-      sendCopy(sender, tracker, exchange, nowMs, datagrams.sampleDelayMs(nowMs));
-      sendCopy(sender, tracker, exchange, nowMs, datagrams.sampleDuplicateDelayMs(nowMs));
+      Exchange sent =
+          sender.originPort() == HostIdentity.OVER_HTTPS ? markUdpBlocked(exchange) : exchange;
+      sendCopy(sender, tracker, sent, nowMs, datagrams.sampleDelayMs(nowMs));
+      sendCopy(sender, tracker, sent, nowMs, datagrams.sampleDuplicateDelayMs(nowMs));
     }
+  }
+
+  @Override
+  public void sendProbe(HostIdentity sender, Endpoint tracker, Probe probe, long nowMs) {
+    int delayMs = datagrams.sampleDelayMs(nowMs);
+    if (delayMs != DatagramModel.LOST
+        && !state.unreachableTrackers.contains(tracker)
+        && policer.tryPassPacket(tracker, nowMs)) {
+      departures.addDatagram(socket.sealProbe(sender, probe), tracker, nowMs, delayMs);
+    }
+  }
+
+  /** Trackers see every host at the shared socket's port, and publish that. */
+  @Override
+  public int chooseExternalPort(int modelledPort) {
+    return socket.getPort();
   }
 
   @Override
@@ -168,6 +193,12 @@ final class Generator implements HostRuntime, AutoCloseable {
   @Override
   public void close() {
     socket.close();
+  }
+
+  /** The exchange leaves as a datagram, so it states what a tracker would conclude from HTTPS. */
+  private static Exchange markUdpBlocked(Exchange exchange) {
+    return exchange.withConnectivity(
+        new Connectivity(Reachability.UDP_BLOCKED, 0, false, null, null));
   }
 
   private void sendCopy(
@@ -201,10 +232,15 @@ final class Generator implements HostRuntime, AutoCloseable {
     }
   }
 
-  private void receiveReply(long peerId, InetSocketAddress tracker, Reply reply) {
-    if (state.mutedTrackers.isEmpty()
-        || !state.mutedTrackers.contains(Endpoint.fromSocketAddress(tracker))) {
+  private void receiveMessage(long peerId, InetSocketAddress tracker, TrackerMessage message) {
+    if (!state.mutedTrackers.isEmpty()
+        && state.mutedTrackers.contains(Endpoint.fromSocketAddress(tracker))) {
+      return;
+    }
+    if (message instanceof Reply reply) {
       arrivals.add(new Arrival(peerId, internRoute(reply)));
+    } else {
+      otherArrivals.add(new OtherArrival(peerId, message, Endpoint.fromSocketAddress(tracker)));
     }
   }
 
@@ -231,6 +267,14 @@ final class Generator implements HostRuntime, AutoCloseable {
       deliverCopy(arrival, nowMs, datagrams.sampleDuplicateDelayMs(nowMs));
     }
     arrivals.clear();
+    for (OtherArrival arrival : otherArrivals) {
+      int delayMs = datagrams.sampleDelayMs(nowMs);
+      if (delayMs != DatagramModel.LOST) {
+        group.deliverMessage(
+            arrival.peerId(), arrival.message(), arrival.origin(), null, nowMs + delayMs);
+      }
+    }
+    otherArrivals.clear();
   }
 
   private void deliverCopy(Arrival arrival, long nowMs, int delayMs) {

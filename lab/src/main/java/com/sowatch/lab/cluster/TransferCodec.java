@@ -1,5 +1,7 @@
 package com.sowatch.lab.cluster;
 
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.lab.network.TransferMessage.Packet;
 import com.sowatch.lab.diagnostics.Outcome;
 import com.sowatch.lab.network.TransferMessage;
 import com.sowatch.lab.network.TransferMessage.Limit;
@@ -14,6 +16,8 @@ final class TransferCodec {
   private static final int REQUEST = 0;
   private static final int LIMIT = 1;
   private static final int PROGRESS = 2;
+  private static final int PACKET = 3;
+  private static final List<Packet.Kind> PACKET_KINDS = List.of(Packet.Kind.values());
   private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
 
   private TransferCodec() {}
@@ -44,6 +48,12 @@ final class TransferCodec {
       case Progress progress -> {
         output.writeByte(PROGRESS).writeByte(OUTCOMES.indexOf(progress.outcome()));
         output.writeDouble(progress.byteCount()).writeDouble(progress.bytesPerMs());
+      }
+      case Packet packet -> {
+        output.writeByte(PACKET).writeByte(PACKET_KINDS.indexOf(packet.kind()));
+        writeEndpoint(packet.origin(), output);
+        writeEndpoint(packet.target(), output);
+        output.writeLong(packet.value());
       }
     }
     output.setByte(lengthIndex, output.writerIndex() - lengthIndex - 1);
@@ -78,8 +88,26 @@ final class TransferCodec {
               OUTCOMES.get(input.readByte()),
               input.readDouble(),
               input.readDouble());
+      case PACKET ->
+          new Packet(
+              recipientId,
+              arrivalMs,
+              transferId,
+              PACKET_KINDS.get(input.readByte()),
+              readEndpoint(input),
+              readEndpoint(input),
+              input.readLong());
       default -> throw new IllegalArgumentException("transfer message kind is " + kind);
     };
+  }
+
+  private static void writeEndpoint(Endpoint endpoint, ByteBuf output) {
+    output.writeLong(endpoint.addressHigh()).writeLong(endpoint.addressLow());
+    output.writeShort(endpoint.port());
+  }
+
+  private static Endpoint readEndpoint(ByteBuf input) {
+    return new Endpoint(input.readLong(), input.readLong(), input.readUnsignedShort());
   }
 
   private static Ticket readTicket(ByteBuf input) {

@@ -1,5 +1,8 @@
 package com.sowatch.lab.network;
 
+import com.sowatch.protocol.TrackerMessage;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.client.logic.Path;
 import com.sowatch.client.logic.Transfer;
 import com.sowatch.client.logic.ViewerAgent;
 import com.sowatch.protocol.FailureKind;
@@ -52,8 +55,18 @@ final class AgentLogic implements ViewerLogic {
   }
 
   @Override
-  public void onReply(Reply reply, long nowMs) {
-    agent.onReply(reply, nowMs);
+  public void onTrackerMessage(TrackerMessage message, long nowMs) {
+    agent.onTrackerMessage(message, nowMs);
+  }
+
+  @Override
+  public void onPunch(long leaseId, Endpoint origin, long nowMs) {
+    agent.onPunch(leaseId, origin, nowMs);
+  }
+
+  @Override
+  public void onPathOpened(Path path, long nowMs) {
+    agent.onPathOpened(path, nowMs);
   }
 
   @Override

@@ -36,8 +36,8 @@ final class DatagramReplayer {
 
   void captureExchange(long peerId, Endpoint tracker, Exchange exchange, long nowMs) {
     if (event != null && nowMs < endMs && random.nextDouble() < event.share()) {
-      var sender =
-          new HostIdentity(peerId, group.world.geography().getEndpoint(peerId, ADDRESS_INDEX));
+      Endpoint address = group.world.geography().getEndpoint(peerId, ADDRESS_INDEX);
+      var sender = new HostIdentity(peerId, address, address.port());
       // Log-uniform, so that some copies precede a retransmission and others outlast the session.
       long delayMs =
           (long) StrictMath.pow((double) event.maxDelay().toMillis(), random.nextDouble());

@@ -1,5 +1,6 @@
 package com.sowatch.lab.network;
 
+import com.sowatch.client.logic.Source;
 import com.sowatch.client.logic.Transfer;
 import com.sowatch.lab.diagnostics.Outcome;
 import com.sowatch.lab.workload.Geography;
@@ -14,9 +15,16 @@ import org.jspecify.annotations.Nullable;
  * trips.
  */
 final class Downlink {
+  /** How long the SDK keeps an idle connection to a server. */
+  private static final int IDLE_TIMEOUT_MS = 10_000;
+
   private final ViewerHost viewer;
   private final List<Download> downloads = new ArrayList<>(2);
   private double capacity;
+
+  // The latest server that has sent a whole piece, and when its connection closes.
+  private long connectedSourceId;
+  private long connectionEndMs;
 
   Downlink(ViewerHost viewer, double mbitPerSecond) {
     this.viewer = viewer;
@@ -28,7 +36,10 @@ final class Downlink {
     allocateRates(nowMs);
   }
 
-  /** The request arrives after a handshake and one way; the first byte after two round trips. */
+  /**
+   * The first byte arrives after two round trips. A source without a path or an idle connection
+   * takes one more, for TLS.
+   */
   void startDownload(Transfer transfer, boolean isReachable, long nowMs) {
     HostGroup group = viewer.group;
     Geography geography = group.world.geography();
@@ -37,18 +48,22 @@ final class Downlink {
             PeerIds.getLocation(transfer.getSource().getSourceId()),
             PeerIds.getLocation(viewer.peerId));
     int roundTripMs = geography.getRoundTripMs(proximity);
-    long arrivalMs = nowMs + 2L * roundTripMs - roundTripMs / 2;
+    Source source = transfer.getSource();
+    boolean needsHandshake =
+        source.getPath() == null
+            && (source.getSourceId() != connectedSourceId || nowMs >= connectionEndMs);
+    long arrivalMs = nowMs + (needsHandshake ? 3L : 2L) * roundTripMs - roundTripMs / 2;
     var download = new Download(viewer, transfer, group.takeTransferId(), proximity, arrivalMs);
     downloads.add(download);
     download.maxBytesPerMs = computeLevel();
-    if (isReachable) {
+    if (isReachable && group.peerNetwork.isConnected(viewer, source)) {
       group.sendTransferMessage(
           new TransferMessage.Request(
               download.sourceId,
               arrivalMs,
               download.transferId,
               viewer.peerId,
-              transfer.getSource().getEndpoint().hashCode(),
+              PeerNetwork.getEndpointHash(source),
               transfer.getTitle().id(),
               transfer.getPiece(),
               transfer.getLength(),
@@ -79,6 +94,11 @@ final class Downlink {
       return false;
     }
     download.stop(nowMs);
+    if (download.getReceivedBytes(nowMs) == download.transfer.getLength()
+        && PeerIds.isServer(download.sourceId)) {
+      connectedSourceId = download.sourceId;
+      connectionEndMs = nowMs + IDLE_TIMEOUT_MS;
+    }
     if (download.getReceivedBytes(nowMs) < download.transfer.getLength()
         && download.outcome.isRunningAtSource()) {
       sendLimit(download, 0, nowMs);

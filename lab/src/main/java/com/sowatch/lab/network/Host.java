@@ -1,5 +1,8 @@
 package com.sowatch.lab.network;
 
+import com.sowatch.launcher.RouterKind;
+import com.sowatch.protocol.Probe;
+import org.jspecify.annotations.Nullable;
 import com.sowatch.lab.check.ClientRecorder;
 import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.diagnostics.Outcome;
@@ -30,14 +33,23 @@ abstract sealed class Host extends Alarm implements TrackerTransport
   /** Whether its exchanges count in {@link Metric#RESIDENT_EXCHANGES}. */
   boolean isResident = true;
 
+  final RouterKind routerKind;
+
+  /** As the tracker of the latest datagram has seen it. */
   private HostIdentity identity;
+
+  private @Nullable Router router;
+  private final @Nullable HttpsFallback httpsFallback;
   private int addressIndex;
   private final HostClock clock;
 
   Host(HostGroup group, long peerId, int port, int slotCount) {
     this.group = group;
     this.peerId = peerId;
-    identity = new HostIdentity(peerId, group.world.geography().getEndpoint(peerId).withPort(port));
+    routerKind = group.world.geography().getRouters().getKind(peerId);
+    identity = connectAddress(group.world.geography().getEndpoint(peerId).withPort(port));
+    httpsFallback =
+        routerKind == RouterKind.UDP_BLOCKED ? new HttpsFallback(group, this::sendToTracker) : null;
     clock = HostClock.createRandom(group.world.scenario().network().clockDrift(), group.random);
     incarnation = group.random.nextLong();
     uplink = new Uplink(this, incarnation, slotCount);
@@ -81,8 +93,7 @@ abstract sealed class Host extends Alarm implements TrackerTransport
 
   final void onRequest(TransferMessage.Request request, long nowMs) {
     // A baseline's lists do not follow changes of address.
-    boolean isStale =
-        request.endpointHash() != identity.address().hashCode() && group.logicFactory.usesShards();
+    boolean isStale = request.endpointHash() != getEndpointHash() && group.logicFactory.usesShards();
     Outcome outcome = isStale ? Outcome.UNREACHABLE : decideOutcome(request, nowMs);
     if (outcome.isRunningAtSource()) {
       uplink.admitRequest(request, outcome, nowMs);
@@ -119,15 +130,50 @@ abstract sealed class Host extends Alarm implements TrackerTransport
     return addressIndex;
   }
 
+  final Endpoint getAddress() {
+    return identity.address();
+  }
+
+  final int getEndpointHash() {
+    return getAddress().hashCode();
+  }
+
   final int getPort() {
-    return identity.address().port();
+    return getAddress().port();
+  }
+
+  /** Takes a datagram through the host's router. Returns its public origin, or null if blocked. */
+  final @Nullable Endpoint translateOutbound(Endpoint destination) {
+    return router == null
+        ? identity.getOrigin()
+        : getAddress().withPort(router.translateOutbound(destination, group.random, group.getNowMs()));
+  }
+
+  /** Returns whether a datagram from {@code origin} to {@code target} reaches the host. */
+  final boolean admitInbound(Endpoint origin, Endpoint target, long nowMs) {
+    return router == null
+        ? admitConnection(target)
+        : target.hasSameAddress(getAddress()) && router.admitInbound(origin, target.port(), nowMs);
+  }
+
+  /** Returns whether a TCP connection to {@code target} reaches the host. */
+  final boolean admitConnection(Endpoint target) {
+    return routerKind == RouterKind.OPEN
+        && (target.hasSameAddress(getAddress()) || !group.logicFactory.usesShards())
+        && (target.port() == getPort() || target.port() == identity.originPort());
+  }
+
+  /** Returns the public endpoint at which {@code remote} has last seen the host. */
+  final Endpoint findMapping(Endpoint remote, long nowMs) {
+    int port = router == null ? identity.originPort() : router.findPort(remote, nowMs);
+    return getAddress().withPort(Math.max(0, port));
   }
 
   /** Uploads from the former address stall, and requests to it get no answer. */
   void changeAddress(int newAddressIndex, long nowMs) {
     addressIndex = newAddressIndex;
     Endpoint address = group.world.geography().getEndpoint(peerId, addressIndex);
-    identity = new HostIdentity(peerId, address.withPort(getPort()));
+    identity = connectAddress(address.withPort(getPort()));
     uplink.interruptUploads(Outcome.DEPARTED, nowMs);
   }
 
@@ -142,9 +188,48 @@ abstract sealed class Host extends Alarm implements TrackerTransport
 
   /** Takes an exchange from the recorder. */
   final void transmitExchange(Endpoint tracker, Exchange exchange) {
-    if (group.getNowMs() >= trackerPartitionEndMs) {
-      group.sendExchange(identity, tracker, exchange);
+    if (httpsFallback == null) {
+      sendToTracker(tracker, exchange);
+    } else {
+      httpsFallback.send(tracker, exchange);
     }
+  }
+
+  final void transmitProbe(Endpoint tracker, Probe probe) {
+    long nowMs = group.getNowMs();
+    if (httpsFallback == null && nowMs >= trackerPartitionEndMs) {
+      group.recorder.getMeasurements().add(Metric.PROBES, nowMs, 1);
+      group.runtime.sendProbe(translateIdentity(tracker), tracker, probe, nowMs);
+    }
+  }
+
+  private void sendToTracker(Endpoint tracker, Exchange exchange) {
+    // The fallback's handshake may end after the process.
+    if (group.getNowMs() >= trackerPartitionEndMs
+        && (httpsFallback == null || group.hosts.findHost(peerId) == this)) {
+      group.sendExchange(translateIdentity(tracker), tracker, exchange);
+    }
+  }
+
+  private HostIdentity translateIdentity(Endpoint tracker) {
+    if (router != null) {
+      int port = router.translateOutbound(tracker, group.random, group.getNowMs());
+      if (port != identity.originPort()) {
+        identity = new HostIdentity(peerId, getAddress(), port);
+      }
+    }
+    return identity;
+  }
+
+  /** Gives the host a router without mappings, if its kind has one. */
+  private HostIdentity connectAddress(Endpoint address) {
+    if (routerKind == RouterKind.UDP_BLOCKED) {
+      return new HostIdentity(peerId, address, HostIdentity.OVER_HTTPS);
+    }
+    boolean isOpen = routerKind == RouterKind.OPEN;
+    int port = group.runtime.chooseExternalPort(isOpen ? address.port() : Router.drawPort(group.random));
+    router = isOpen ? null : new Router(routerKind, port);
+    return new HostIdentity(peerId, address, port);
   }
 
   /** Ends the process. Without notice, its uploads stall, and their viewers must time out. */

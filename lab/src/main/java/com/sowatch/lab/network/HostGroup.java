@@ -1,5 +1,6 @@
 package com.sowatch.lab.network;
 
+import com.sowatch.protocol.TrackerMessage;
 import com.sowatch.admin.JoinShares;
 import com.sowatch.lab.check.PartitionRecorder;
 import com.sowatch.lab.diagnostics.DemandLog;
@@ -59,6 +60,7 @@ public final class HostGroup {
   final Diagnostics diagnostics;
   final TimerWheel wheel = new TimerWheel(HostPrefetcher::prefetchTasks);
   final HostTable hosts;
+  final PeerNetwork peerNetwork;
   final DevicePool devices;
   final List<ViewerHost> viewers = new ArrayList<>();
 
@@ -87,6 +89,7 @@ public final class HostGroup {
     this.recorder = recorder;
     this.logicFactory = logicFactory;
     hosts = new HostTable(groupCount);
+    peerNetwork = new PeerNetwork(this);
     devices = new DevicePool(world, logicFactory.getCacheHistory(world), index, groupCount);
     diagnostics = new Diagnostics(world);
     random = world.seeds().createRandom("hosts", index);
@@ -105,6 +108,29 @@ public final class HostGroup {
   /** Schedules the arrival of a tracker's reply. It is dropped if the host has gone by then. */
   public void deliverReply(long peerId, Reply reply, long arrivalMs) {
     wheel.schedule(arrivalMs, new ReplyDelivery(this, peerId, reply));
+  }
+
+  /**
+   * Schedules the arrival at a viewer's router of a notice or a reflection. Unlike a reply, it may
+   * come from an endpoint that the router does not admit.
+   *
+   * @param target null if the tracker has seen only a shared socket; the viewer's mapping for
+   *     {@code origin} then replaces it, also in a reflection
+   */
+  public void deliverMessage(
+      long peerId,
+      TrackerMessage message,
+      Endpoint origin,
+      @Nullable Endpoint target,
+      long arrivalMs) {
+    scheduleForHost(
+        peerId,
+        arrivalMs,
+        (host, nowMs) -> {
+          if (host instanceof ViewerHost viewer) {
+            viewer.onTrackerMessage(message, origin, target, nowMs);
+          }
+        });
   }
 
   /**
@@ -326,6 +352,9 @@ public final class HostGroup {
     } else if (message instanceof TransferMessage.Progress progress
         && host instanceof ViewerHost viewer) {
       viewer.onProgress(progress, nowMs);
+    } else if (message instanceof TransferMessage.Packet packet
+        && host instanceof ViewerHost viewer) {
+      peerNetwork.receivePacket(viewer, packet, nowMs);
     }
   }
 }

@@ -4,9 +4,17 @@ import com.sowatch.core.Sender;
 import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Role;
+import org.jspecify.annotations.Nullable;
 
-/** A simulated host as trackers see it: what its token would state. */
-public record HostIdentity(long peerId, Endpoint address) implements Sender {
+/**
+ * A simulated host as one tracker sees it.
+ *
+ * @param address the public address, with the port that the host listens on
+ * @param originPort the external port of its datagrams, or {@link #OVER_HTTPS}
+ */
+public record HostIdentity(long peerId, Endpoint address, int originPort) implements Sender {
+  public static final int OVER_HTTPS = 0;
+
   @Override
   public long getPeerId() {
     return peerId;
@@ -20,5 +28,13 @@ public record HostIdentity(long peerId, Endpoint address) implements Sender {
   @Override
   public Endpoint getAddress() {
     return address;
+  }
+
+  @Override
+  public @Nullable Endpoint getOrigin() {
+    if (originPort == OVER_HTTPS) {
+      return null;
+    }
+    return originPort == address.port() ? address : address.withPort(originPort);
   }
 }

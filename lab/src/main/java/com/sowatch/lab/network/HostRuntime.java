@@ -1,5 +1,6 @@
 package com.sowatch.lab.network;
 
+import com.sowatch.protocol.Probe;
 import com.sowatch.admin.JoinShares;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
@@ -17,6 +18,14 @@ public interface HostRuntime {
 
   /** Sends an exchange. The runtime applies the delay and the faults of datagrams. */
   void sendExchange(HostIdentity sender, Endpoint tracker, Exchange exchange, long nowMs);
+
+  /** Sends a probe, whose answers go to {@link HostGroup#deliverMessage}. By default it is lost. */
+  default void sendProbe(HostIdentity sender, Endpoint tracker, Probe probe, long nowMs) {}
+
+  /** Returns the port that a host's mapping is to have in place of {@code modelledPort}. */
+  default int chooseExternalPort(int modelledPort) {
+    return modelledPort;
+  }
 
   /**
    * Passes {@code message} to {@link HostGroup#deliverTransferMessage} of the given group, which

@@ -1,5 +1,6 @@
 package com.sowatch.lab.network;
 
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.lab.diagnostics.Outcome;
 import com.sowatch.protocol.Ticket;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ public sealed interface TransferMessage {
   /**
    * The viewer asks for {@code byteCount} bytes of a piece.
    *
-   * @param endpointHash of the address and port that the viewer connects to
+   * @param endpointHash of the source's address and listening port when the viewer connected
    * @param maxBytesPerMs the transfer's share of the viewer's downlink
    */
   record Request(
@@ -50,4 +51,29 @@ public sealed interface TransferMessage {
       double byteCount,
       double bytesPerMs)
       implements TransferMessage {}
+
+  /**
+   * A packet between peers that have no path yet, which their routers may drop.
+   *
+   * @param transferId the viewer's number for the connection
+   * @param value a punch's lease id, or an acceptance's {@link Request#endpointHash}
+   */
+  record Packet(
+      long recipientId,
+      long arrivalMs,
+      int transferId,
+      Kind kind,
+      Endpoint origin,
+      Endpoint target,
+      long value)
+      implements TransferMessage {
+    /** A handshake is one hello and one acceptance. */
+    public enum Kind {
+      PUNCH,
+      QUIC_HELLO,
+      QUIC_ACCEPT,
+      TCP_HELLO,
+      TCP_ACCEPT
+    }
+  }
 }

@@ -1,5 +1,8 @@
 package com.sowatch.lab.sim;
 
+import com.sowatch.protocol.Probe;
+import com.sowatch.protocol.TrackerMessage;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.lab.network.HostIdentity;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Reply;
@@ -11,4 +14,13 @@ sealed interface Datagram {
 
   /** A reply on its way to a host. */
   record Outbound(long peerId, Reply reply, long sentMs, long arrivalMs) implements Datagram {}
+
+  /** A probe on its way to {@code tracker}, which may be an alternate port. */
+  record InboundProbe(HostIdentity sender, Endpoint tracker, Probe probe, long arrivalMs)
+      implements Datagram {}
+
+  /** A notice or a reflection on its way to a host's router. */
+  record OutboundMessage(
+      long peerId, TrackerMessage message, Endpoint origin, Endpoint target, long arrivalMs)
+      implements Datagram {}
 }

@@ -1,5 +1,6 @@
 package com.sowatch.lab.sim;
 
+import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.core.Sender;
 import com.sowatch.core.runtime.ClientTransport;
 import com.sowatch.core.runtime.NodeContext;
@@ -25,6 +26,9 @@ final class SimulatedThread implements Scheduler, ClientTransport<SimulatedThrea
 
   /** The cost of a refusal relative to an acknowledged exchange. See journal/simulator.md. */
   private static final double REFUSAL_COST = 0.7;
+
+  /** Sealing and sending a datagram, taken as half of a refusal. */
+  private static final double MESSAGE_COST = REFUSAL_COST / 2;
 
   /** A datagram that has been read. */
   record Request(Datagram.Inbound datagram, long receivedMs) implements ReceivedDatagram {
@@ -108,6 +112,17 @@ final class SimulatedThread implements Scheduler, ClientTransport<SimulatedThrea
       chargeCpu(1 - REFUSAL_COST);
     }
     node.sendReply(recipient.getPeerId(), reply, getRunTimeMs());
+  }
+
+  @Override
+  public void sendNotice(Sender recipient, RendezvousNotice notice) {
+    chargeCpu(MESSAGE_COST);
+    node.sendMessage(recipient, notice, TrackerNode.getEndpoint(node.index), getRunTimeMs());
+  }
+
+  /** Accounts for a probe that {@code answerCount} reflections answer. */
+  void chargeProbe(int answerCount) {
+    chargeCpu(REFUSAL_COST + (answerCount - 1) * MESSAGE_COST);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package com.sowatch.lab.sim;
 
+import com.sowatch.protocol.Probe;
 import com.sowatch.admin.JoinShares;
 import com.sowatch.lab.baseline.Policy;
 import com.sowatch.lab.check.Measurements;
@@ -71,6 +72,11 @@ public final class Simulation {
     @Override
     public void sendExchange(HostIdentity sender, Endpoint tracker, Exchange exchange, long nowMs) {
       trackers.sendExchange(groupIndex, sender, tracker, exchange, nowMs);
+    }
+
+    @Override
+    public void sendProbe(HostIdentity sender, Endpoint tracker, Probe probe, long nowMs) {
+      trackers.sendProbe(groupIndex, sender, tracker, probe, nowMs);
     }
 
     @Override

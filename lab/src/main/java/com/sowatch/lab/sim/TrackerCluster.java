@@ -1,5 +1,6 @@
 package com.sowatch.lab.sim;
 
+import com.sowatch.protocol.Probe;
 import com.sowatch.admin.JoinShares;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.lab.network.DatagramModel;
@@ -38,6 +39,8 @@ final class TrackerCluster implements TrackerService {
   private final List<DatagramModel> groupDatagrams;
   private final Mailbox<Datagram.Inbound> exchanges;
   private final Mailbox<Datagram.Outbound> replies;
+  private final Mailbox<Datagram.InboundProbe> probes;
+  private final Mailbox<Datagram.OutboundMessage> messages;
   private final TimerWheel wheel = new TimerWheel();
   private final ControlPlane control;
   private final LoadHistory history;
@@ -58,6 +61,8 @@ final class TrackerCluster implements TrackerService {
     int nodeCount = scenario.trackers().count();
     exchanges = new Mailbox<>(groupCount, nodeCount);
     replies = new Mailbox<>(nodeCount, groupCount);
+    probes = new Mailbox<>(groupCount, nodeCount);
+    messages = new Mailbox<>(nodeCount, groupCount);
     for (int i = 0; i < nodeCount; i++) {
       int index = i;
       nodes.add(
@@ -67,7 +72,8 @@ final class TrackerCluster implements TrackerService {
               routing,
               shardId -> shards.get(shardId).findHint(nodes.get(index)),
               reply ->
-                  replies.send(index, PeerIds.findHostGroup(reply.peerId(), groupCount), reply)));
+                  replies.send(index, PeerIds.findHostGroup(reply.peerId(), groupCount), reply),
+ message -> messages.send(index, PeerIds.findHostGroup(message.peerId(), groupCount), message)));
     }
     for (List<Integer> members : placement) {
       shards.add(
@@ -111,6 +117,8 @@ final class TrackerCluster implements TrackerService {
   public void beginWindow(long nowMs) {
     exchanges.swapQueues();
     replies.swapQueues();
+    probes.swapQueues();
+    messages.swapQueues();
     if (nowMs % 1_000 == 0) {
       control.runRound(nowMs);
       history.recordSecond(control.getRouting(), nowMs);
@@ -128,6 +136,7 @@ final class TrackerCluster implements TrackerService {
   public void runTask(int nodeIndex, long startMs, long endMs) {
     TrackerNode node = nodes.get(nodeIndex);
     exchanges.receive(nodeIndex, node::receiveExchange);
+    probes.receive(nodeIndex, node::receiveProbe);
     node.wheel.runUntil(endMs);
   }
 
@@ -143,6 +152,15 @@ final class TrackerCluster implements TrackerService {
             group.deliverReply(datagram.peerId(), datagram.reply(), datagram.arrivalMs());
           }
         });
+    messages.receive(
+        groupIndex,
+        datagram ->
+            group.deliverMessage(
+                datagram.peerId(),
+                datagram.message(),
+                datagram.origin(),
+                datagram.target(),
+                datagram.arrivalMs()));
   }
 
   @Override
@@ -168,6 +186,18 @@ final class TrackerCluster implements TrackerService {
             TrackerNode.findIndex(tracker),
             new Datagram.Inbound(sender, exchange, nowMs + delayMs));
       }
+    }
+  }
+
+  @Override
+  public void sendProbe(
+      int groupIndex, HostIdentity sender, Endpoint tracker, Probe probe, long nowMs) {
+    int delayMs = groupDatagrams.get(groupIndex).sampleDelayMs(nowMs);
+    if (delayMs != DatagramModel.LOST) {
+      probes.send(
+          groupIndex,
+          TrackerNode.findIndex(tracker),
+          new Datagram.InboundProbe(sender, tracker, probe, nowMs + delayMs));
     }
   }
 

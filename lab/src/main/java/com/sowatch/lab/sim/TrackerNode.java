@@ -1,5 +1,11 @@
 package com.sowatch.lab.sim;
 
+import com.sowatch.protocol.Probe;
+import com.sowatch.protocol.TrackerMessage;
+import com.sowatch.protocol.Reflection;
+import com.sowatch.core.Sender;
+import com.sowatch.lab.network.HostIdentity;
+import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.alto.MapTopology;
 import com.sowatch.alto.Topology;
 import com.sowatch.core.ShardPolicy;
@@ -34,6 +40,9 @@ final class TrackerNode {
 
   private static final int FIRST_PORT = 7_000;
 
+  /** From a tracker's port to its alternate one, and from that to the one that only sends. */
+  private static final int PORT_STRIDE = 10_000;
+
   final int index;
   final TimerWheel wheel = new TimerWheel();
   final CapacityLimits limits;
@@ -63,6 +72,7 @@ final class TrackerNode {
   private final DatagramModel datagrams;
   private final NodeContext.LeaderHints hints;
   private final Consumer<Datagram.Outbound> network;
+  private final Consumer<Datagram.OutboundMessage> messageNetwork;
   private final List<SimulatedThread> threads = new ArrayList<>();
   private @Nullable Double admissionLimit;
   private long pauseEndMs;
@@ -77,11 +87,13 @@ final class TrackerNode {
       int index,
       RoutingTable routing,
       NodeContext.LeaderHints hints,
-      Consumer<Datagram.Outbound> network) {
+      Consumer<Datagram.Outbound> network,
+ Consumer<Datagram.OutboundMessage> messageNetwork) {
     this.world = world;
     this.index = index;
     this.hints = hints;
     this.network = network;
+    this.messageNetwork = messageNetwork;
     random = world.seeds().createRandom("tracker", index);
     datagrams = new DatagramModel(world.scenario(), random);
     limits = new CapacityLimits(world.scenario());
@@ -94,7 +106,7 @@ final class TrackerNode {
   }
 
   static int findIndex(Endpoint endpoint) {
-    return endpoint.port() - FIRST_PORT;
+    return (endpoint.port() - FIRST_PORT) % PORT_STRIDE;
   }
 
   SimulatedThread getThread(int shardId) {
@@ -139,6 +151,22 @@ final class TrackerNode {
     if (nowMs >= replyPartitionEndMs) {
       sendCopy(peerId, reply, datagrams.sampleDelayMs(nowMs), nowMs);
       sendCopy(peerId, reply, datagrams.sampleDuplicateDelayMs(nowMs), nowMs);
+    }
+  }
+
+  /** Schedules the arrival of {@code datagram}. */
+  void receiveProbe(Datagram.InboundProbe datagram) {
+    wheel.schedule(datagram.arrivalMs(), nowMs -> answerProbe(datagram, nowMs));
+  }
+
+  /** Sends a datagram from {@code origin} to where the recipient's latest one came from. */
+  void sendMessage(Sender recipient, TrackerMessage message, Endpoint origin, long nowMs) {
+    Endpoint target = recipient.getOrigin();
+    int delayMs = datagrams.sampleDelayMs(nowMs);
+    if (target != null && delayMs != DatagramModel.LOST && nowMs >= replyPartitionEndMs) {
+      messageNetwork.accept(
+          new Datagram.OutboundMessage(
+              recipient.getPeerId(), message, origin, target, nowMs + delayMs));
     }
   }
 
@@ -205,6 +233,29 @@ final class TrackerNode {
       } else {
         dropCount++;
       }
+    }
+  }
+
+  private void answerProbe(Datagram.InboundProbe datagram, long nowMs) {
+    if (!isActive(nowMs) || nowMs < exchangePartitionEndMs || !limits.tryPassPacket(nowMs)) {
+      return;
+    }
+    HostIdentity sender = datagram.sender();
+    Endpoint observed = Objects.requireNonNull(sender.getOrigin());
+    Probe probe = datagram.probe();
+    int alternatePort = FIRST_PORT + index + PORT_STRIDE;
+    getThread(PeerIds.getSerial(sender.peerId())).chargeProbe(probe.isFilterTest() ? 2 : 1);
+    sendMessage(
+        sender,
+        new Reflection(probe.id(), observed, false, alternatePort),
+        datagram.tracker(),
+        nowMs);
+    if (probe.isFilterTest()) {
+      sendMessage(
+          sender,
+          new Reflection(probe.id(), observed, true, alternatePort),
+          datagram.tracker().withPort(alternatePort + PORT_STRIDE),
+          nowMs);
     }
   }
 

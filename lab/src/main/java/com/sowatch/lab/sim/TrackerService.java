@@ -1,5 +1,6 @@
 package com.sowatch.lab.sim;
 
+import com.sowatch.protocol.Probe;
 import com.sowatch.admin.JoinShares;
 import com.sowatch.lab.network.HostGroup;
 import com.sowatch.lab.network.HostIdentity;
@@ -36,6 +37,9 @@ interface TrackerService {
       int groupIndex, HostIdentity sender, Endpoint tracker, Exchange exchange, long nowMs) {
     throw new UnsupportedOperationException("the policy has no shards");
   }
+
+  /** Takes a probe on its host group's thread. */
+  default void sendProbe(int groupIndex, HostIdentity sender, Endpoint tracker, Probe probe, long nowMs) {}
 
   /** Returns this side's part of the diagnostics. */
   default Map<String, Object> describeLoad() {

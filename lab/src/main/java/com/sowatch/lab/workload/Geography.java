@@ -112,6 +112,14 @@ public final class Geography {
         SOURCE_PORT);
   }
 
+  /** Returns the id of the viewer whose address {@code endpoint} can be, or -1. */
+  public long findViewerId(Endpoint endpoint) {
+    long location = (endpoint.addressHigh() - network.getIpv6Prefix(0).high()) >> Character.SIZE;
+    return location >= 0 && location < viewerWeights.length
+        ? PeerIds.createId((int) endpoint.addressLow(), false, (int) location)
+        : -1;
+  }
+
   public List<Integer> listLocations(int isp) {
     return IntStream.range(0, viewerWeights.length)
         .filter(index -> getIsp(index) == isp)

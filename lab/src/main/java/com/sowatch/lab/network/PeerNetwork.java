@@ -1,0 +1,185 @@
+package com.sowatch.lab.network;
+
+import com.sowatch.client.logic.Path;
+import com.sowatch.client.logic.Source;
+import com.sowatch.lab.check.Metric;
+import com.sowatch.lab.network.TransferMessage.Packet;
+import com.sowatch.lab.workload.Geography;
+import com.sowatch.lab.workload.PeerIds;
+import com.sowatch.lab.workload.Routers;
+import com.sowatch.lab.workload.ViewerProfile.Behaviour;
+import com.sowatch.launcher.RouterKind;
+import com.sowatch.protocol.Endpoint;
+import java.util.Objects;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Carries a host group's punches and handshakes through the routers at both ends. An open path
+ * sends no packets here: its keep-alives are taken to hold both routers open.
+ */
+final class PeerNetwork {
+  /** The first retransmission timeout of QUIC and of TCP. */
+  private static final int HANDSHAKE_TIMEOUT_MS = 1_000;
+
+  /** The viewer's end of a path. */
+  private static final class Connection {
+    final ViewerHost viewer;
+    final Path path;
+    final int id;
+    final int addressIndex;
+
+    /** See {@link TransferMessage.Request#endpointHash}. */
+    int sourceEndpointHash;
+
+    Connection(ViewerHost viewer, Path path, int id) {
+      this.viewer = viewer;
+      this.path = path;
+      this.id = id;
+      addressIndex = viewer.getAddressIndex();
+    }
+  }
+
+  private final HostGroup group;
+  private final Geography geography;
+  private final Routers routers;
+  private final Int2ObjectHashMap<Connection> handshakesById = new Int2ObjectHashMap<>();
+
+  PeerNetwork(HostGroup group) {
+    this.group = group;
+    geography = group.world.geography();
+    routers = geography.getRouters();
+  }
+
+  void sendPunch(ViewerHost sender, Endpoint target, long leaseId, boolean isHopLimited) {
+    countEvent(Metric.PUNCHES);
+    if (isHopLimited) {
+      sender.translateOutbound(target);
+    } else {
+      sendPacket(sender, target, Packet.Kind.PUNCH, 0, leaseId);
+    }
+  }
+
+  void openPath(ViewerHost viewer, Path path) {
+    countEvent(Metric.PATHS);
+    var connection = new Connection(viewer, path, group.takeTransferId());
+    path.setAttachment(connection);
+    handshakesById.put(connection.id, connection);
+    sendHandshake(connection, HANDSHAKE_TIMEOUT_MS);
+  }
+
+  void closePath(Path path) {
+    if (handshakesById.remove(getConnection(path).id) != null) {
+      countEvent(Metric.FAILED_PATHS);
+    }
+  }
+
+  /** Returns whether a request from {@code viewer} passes the routers on its way to the source. */
+  boolean isConnected(ViewerHost viewer, Source source) {
+    Path path = source.getPath();
+    long sourceId = source.getSourceId();
+    if (path == null) {
+      return routers.getKind(sourceId) == RouterKind.OPEN
+          && !routers.isFailedPair(sourceId, viewer.peerId);
+    }
+    // QUIC follows a viewer to another address, unless the source's router filters that.
+    return getConnection(path).addressIndex == viewer.getAddressIndex()
+        || (!path.isTcp() && routers.getKind(sourceId) == RouterKind.OPEN);
+  }
+
+  static int getEndpointHash(Source source) {
+    Path path = source.getPath();
+    return path == null ? source.getEndpoint().hashCode() : getConnection(path).sourceEndpointHash;
+  }
+
+  void receivePacket(ViewerHost host, Packet packet, long nowMs) {
+    if (host.isPartitionedFromPeers(nowMs) || !isAdmitted(host, packet, nowMs)) {
+      return;
+    }
+    switch (packet.kind()) {
+      case PUNCH -> {
+        host.logic.onPunch(packet.value(), packet.origin(), host.getLocalTime(nowMs));
+        host.poll(nowMs);
+      }
+      case QUIC_HELLO -> acceptHandshake(host, packet, Packet.Kind.QUIC_ACCEPT);
+      case TCP_HELLO -> acceptHandshake(host, packet, Packet.Kind.TCP_ACCEPT);
+      case QUIC_ACCEPT, TCP_ACCEPT -> {
+        Connection connection = handshakesById.get(packet.transferId());
+        if (connection != null && connection.viewer == host) {
+          handshakesById.remove(connection.id);
+          connection.sourceEndpointHash = (int) packet.value();
+          host.logic.onPathOpened(connection.path, host.getLocalTime(nowMs));
+          host.poll(nowMs);
+        }
+      }
+    }
+  }
+
+  private static boolean isAdmitted(ViewerHost host, Packet packet, long nowMs) {
+    return switch (packet.kind()) {
+      case PUNCH, QUIC_HELLO, QUIC_ACCEPT ->
+          host.admitInbound(packet.origin(), packet.target(), nowMs);
+      case TCP_HELLO -> host.admitConnection(packet.target());
+      case TCP_ACCEPT -> true;
+    };
+  }
+
+  private void acceptHandshake(ViewerHost source, Packet hello, Packet.Kind kind) {
+    if (source.profile.behaviour() != Behaviour.UNREACHABLE) {
+      sendPacket(source, hello.origin(), kind, hello.transferId(), source.getEndpointHash());
+    }
+  }
+
+  private void sendHandshake(Connection connection, int timeoutMs) {
+    Path path = connection.path;
+    Packet.Kind kind = path.isTcp() ? Packet.Kind.TCP_HELLO : Packet.Kind.QUIC_HELLO;
+    sendPacket(connection.viewer, path.getEndpoint(), kind, connection.id, 0);
+    group.wheel.schedule(
+        group.getNowMs() + timeoutMs,
+        _ -> {
+          if (connection.viewer.listIndex < 0) {
+            handshakesById.remove(connection.id);
+          } else if (handshakesById.containsKey(connection.id)) {
+            sendHandshake(connection, 2 * timeoutMs);
+          }
+        });
+  }
+
+  private void sendPacket(
+      ViewerHost sender, Endpoint target, Packet.Kind kind, int connectionId, long value) {
+    long nowMs = group.getNowMs();
+    boolean isTcp = kind == Packet.Kind.TCP_HELLO || kind == Packet.Kind.TCP_ACCEPT;
+    Endpoint origin = isTcp ? sender.getAddress() : sender.translateOutbound(target);
+    long recipientId = geography.findViewerId(target);
+    if (origin == null
+        || recipientId < 0
+        || nowMs < sender.pauseEndMs
+        || sender.isPartitionedFromPeers(nowMs)
+        || routers.isFailedPair(sender.peerId, recipientId)
+        || isLost(sender.peerId, recipientId)) {
+      return;
+    }
+    int roundTripMs =
+        geography.getRoundTripMs(
+            geography.getProximity(
+                PeerIds.getLocation(sender.peerId), PeerIds.getLocation(recipientId)));
+    // TLS starts after the round trip of TCP's own handshake.
+    int delayMs = Math.ceilDiv(roundTripMs, 2) + (kind == Packet.Kind.TCP_HELLO ? roundTripMs : 0);
+    group.sendTransferMessage(
+        new Packet(recipientId, nowMs + delayMs, connectionId, kind, origin, target, value));
+  }
+
+  /** Traffic between open hosts is part of their transfers, which have no loss. */
+  private boolean isLost(long senderId, long recipientId) {
+    return (routers.getKind(senderId) != RouterKind.OPEN
+            || routers.getKind(recipientId) != RouterKind.OPEN)
+        && group.random.nextDouble() < group.world.scenario().network().datagrams().loss();
+  }
+
+  private void countEvent(Metric metric) {
+    group.recorder.getMeasurements().add(metric, group.getNowMs(), 1);
+  }
+
+  private static Connection getConnection(Path path) {
+    return (Connection) Objects.requireNonNull(path.getAttachment());
+  }
+}
