@@ -69,6 +69,7 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
       }
       onExchangeBegun(exchange, nowMs);
     }
+    onExchangeSent(link, exchange, nowMs);
     if (exchange.offer() != null) {
       partition.recordObservation(new Observation.MessageSent(nowMs, id, link.shardId, changes));
     }
@@ -106,7 +107,7 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
     if (nowMs - link.firstSentMs < REPLY_TIMEOUT_MS) {
       link.pendingExchange = null;
       partition.answers.onAnswered(link, exchange, reply, this instanceof ServerRecorder, nowMs);
-      onAnswered(exchange, link.firstSentMs, reply, nowMs);
+      onAnswered(link, exchange, reply, nowMs);
     } else {
       onStaleReply(reply, nowMs);
     }
@@ -179,8 +180,11 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
   /** The client sends {@code exchange} for the first time. */
   void onExchangeBegun(Exchange exchange, long nowMs) {}
 
+  /** The client sends {@code exchange}, perhaps again. */
+  void onExchangeSent(ShardLink link, Exchange exchange, long nowMs) {}
+
   /** A leader's first reply to the link's latest exchange arrived in time. */
-  void onAnswered(Exchange exchange, long firstSentMs, Reply reply, long nowMs) {}
+  void onAnswered(ShardLink link, Exchange exchange, Reply reply, long nowMs) {}
 
   /** A reply arrived that the client must ignore. */
   void onStaleReply(Reply reply, long nowMs) {}

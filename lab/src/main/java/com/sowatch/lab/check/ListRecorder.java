@@ -1,5 +1,6 @@
 package com.sowatch.lab.check;
 
+import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Demand;
@@ -98,14 +99,14 @@ final class ListRecorder {
     }
   }
 
-  void onAnswered(Exchange exchange, long firstSentMs, Reply reply, long nowMs) {
+  void onAnswered(Exchange exchange, Reachability reachability, long firstSentMs, Reply reply, long nowMs) {
     Acknowledgement acknowledgement = reply.acknowledgement();
     if (acknowledgement != null) {
       recordAcknowledgement(exchange, firstSentMs, acknowledgement, nowMs);
     }
     if (reply.list() != null) {
       checkCoverage(exchange.demand(), reply.list(), reply.shardId(), nowMs);
-      recordList(exchange, firstSentMs, reply.list(), nowMs);
+      recordList(exchange, reachability, firstSentMs, reply.list(), nowMs);
       partition.countList(reply.list().mapVersion(), nowMs);
       measurements.add(Metric.LIST_REQUESTS, nowMs, exchange.purpose().isListRequest() ? 1 : 0);
       endRequest(nowMs);
@@ -224,7 +225,7 @@ final class ListRecorder {
     }
   }
 
-  private void recordList(Exchange exchange, long firstSentMs, SourceList list, long nowMs) {
+  private void recordList(Exchange exchange, Reachability reachability, long firstSentMs, SourceList list, long nowMs) {
     boolean isOutdated = list.mapVersion() < mapVersion;
     if (list.mapVersion() > mapVersion) {
       mapVersion = list.mapVersion();
@@ -247,7 +248,7 @@ final class ListRecorder {
               viewer.id,
               leaseId,
               firstSentMs,
-              partition.getClockLagMs());
+              partition.getClockLagMs(), reachability);
       Lease previous = findLease(leaseId);
       // Dropping an outdated renewal leaves the viewer with the lease of its earlier list.
       if (previous == null || !isOutdated) {

@@ -1,5 +1,6 @@
 package com.sowatch.lab.check;
 
+import com.sowatch.protocol.Reachability;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.sowatch.protocol.Holding;
 import java.util.List;
@@ -26,6 +27,11 @@ sealed interface Observation {
   /** The shard acknowledged the source's first exchange after a change of its slots. */
   record SlotsAcknowledged(long timeMs, long sourceId, int shardId) implements Observation {}
 
+  /** The source sent a class that it had not sent to the shard, or the shard acknowledged it. */
+  record ReachabilityReported(
+      long timeMs, long sourceId, int shardId, Reachability reachability, boolean isAcknowledged)
+      implements Observation {}
+
   /** A reply named the source. It is the answer to an exchange sent at {@code firstSentMs}. */
   record SourceListed(
       long timeMs,
@@ -46,7 +52,8 @@ sealed interface Observation {
       long viewerId,
       long leaseId,
       long firstSentMs,
-      int clockLagMs)
+      int clockLagMs,
+      Reachability viewerReachability)
       implements Observation {}
 
   /** A viewer sent an exchange that omits the lease. */

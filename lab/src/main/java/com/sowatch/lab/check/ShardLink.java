@@ -1,5 +1,6 @@
 package com.sowatch.lab.check;
 
+import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.HoldingsUpdate;
@@ -33,6 +34,11 @@ final class ShardLink {
   int returnDelayMs;
   long unacknowledgedMs;
   boolean isOffering;
+
+  /** The class in the latest datagram, or null before the first. */
+  @Nullable Reachability reachability;
+
+  boolean isReachabilityAcknowledged;
 
   int auditedFaultCount;
   @Nullable Audit audit;

@@ -1,5 +1,6 @@
 package com.sowatch.lab.check;
 
+import org.jspecify.annotations.Nullable;
 import com.sowatch.lab.memory.Prefetcher;
 import com.sowatch.protocol.Limits;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ final class SourceChecker {
     final LeaseCounter leases = new LeaseCounter();
     final HoldingsHistory holdings = new HoldingsHistory();
     List<Observation.CorruptionReported> accusations = List.of();
+    @Nullable KnownReachability reachability;
     boolean isServer;
     long lastMessageMs = -1;
   }
@@ -112,7 +114,13 @@ final class SourceChecker {
               acknowledged.shardId(), acknowledged.holdings(), nowMs + toleranceMs);
       case Observation.SlotsAcknowledged acknowledged ->
           source.leases.onSlotsAcknowledged(acknowledged.shardId(), nowMs + toleranceMs);
+      case Observation.ReachabilityReported report -> recordReachability(source, report);
       case Observation.LeaseGranted grant -> {
+        String conflict =
+            source.reachability == null ? null : source.reachability.findConflict(grant);
+        if (conflict != null) {
+          measurements.recordViolation(Promise.LIVE_SOURCE, nowMs, conflict);
+        }
         String excess = source.leases.addLease(grant, nowMs + toleranceMs);
         if (excess != null) {
           measurements.recordViolation(
@@ -130,6 +138,18 @@ final class SourceChecker {
         }
       }
       case Observation.SourceListed listing -> checkListing(source, listing);
+    }
+  }
+
+  private void recordReachability(SourceRecord source, Observation.ReachabilityReported report) {
+    if (source.reachability == null) {
+      source.reachability = new KnownReachability();
+    }
+    if (report.isAcknowledged()) {
+      source.reachability.onAcknowledged(
+          report.shardId(), report.reachability(), report.timeMs() + toleranceMs);
+    } else {
+      source.reachability.onSent(report.reachability());
     }
   }
 

@@ -1,5 +1,7 @@
 package com.sowatch.lab.check;
 
+import com.sowatch.protocol.Reachability;
+import com.sowatch.launcher.RouterKind;
 import com.sowatch.client.logic.Source;
 import com.sowatch.client.logic.Transfer;
 import com.sowatch.protocol.Exchange;
@@ -23,10 +25,16 @@ public final class ViewerRecorder extends ClientRecorder {
 
   private @Nullable PlaybackScorer playback;
   private long connectedSinceMs;
+  private Reachability trueReachability = Reachability.OPEN;
 
   ViewerRecorder(PartitionRecorder partition, long id, boolean isGated, TrackerTransport network) {
     super(partition, id, network);
     this.isGated = isGated;
+  }
+
+  /** Sets the router that the viewer is really behind. Call before its first exchange. */
+  public void setRouterKind(RouterKind kind) {
+    trueReachability = KnownReachability.getExpectedClass(kind);
   }
 
   /** Adds verified pieces from {@code start} to {@code end}, exclusive, such as a warm cache. */
@@ -203,8 +211,36 @@ public final class ViewerRecorder extends ClientRecorder {
   }
 
   @Override
-  void onAnswered(Exchange exchange, long firstSentMs, Reply reply, long nowMs) {
-    lists.onAnswered(exchange, firstSentMs, reply, nowMs);
+  void onExchangeSent(ShardLink link, Exchange exchange, long nowMs) {
+    Reachability stated = getReachability(exchange);
+    if (stated != link.reachability) {
+      link.reachability = stated;
+      link.isReachabilityAcknowledged = false;
+      partition.recordObservation(
+          new Observation.ReachabilityReported(nowMs, id, link.shardId, stated, false));
+    }
+    if (stated == Reachability.UNKNOWN) {
+      measurements.add(Metric.UNCLASSIFIED_EXCHANGES, nowMs, 1);
+    } else if (stated != trueReachability) {
+      measurements.add(Metric.MISCLASSIFIED_EXCHANGES, nowMs, 1);
+    }
+  }
+
+  @Override
+  void onAnswered(ShardLink link, Exchange exchange, Reply reply, long nowMs) {
+    // A retransmission may have stated another class, and either copy may have been answered.
+    Reachability known =
+        getReachability(exchange) == link.reachability ? link.reachability : Reachability.UNKNOWN;
+    if (!link.isReachabilityAcknowledged
+        && known != Reachability.UNKNOWN
+        && exchange.offer() != null
+        && reply.acknowledgement() != null
+        && reply.acknowledgement().isEchoFresh()) {
+      link.isReachabilityAcknowledged = true;
+      partition.recordObservation(
+          new Observation.ReachabilityReported(nowMs, id, link.shardId, known, true));
+    }
+    lists.onAnswered(exchange, known, link.firstSentMs, reply, nowMs);
   }
 
   @Override
@@ -212,6 +248,16 @@ public final class ViewerRecorder extends ClientRecorder {
     if (reply.list() != null) {
       lists.onStaleList(reply.shardId(), reply.list(), nowMs);
     }
+  }
+
+  /** Returns what a tracker learns from the exchange. It sees by itself that UDP is blocked. */
+  private Reachability getReachability(Exchange exchange) {
+    if (trueReachability == Reachability.UDP_BLOCKED) {
+      return trueReachability;
+    }
+    return exchange.connectivity() == null
+        ? Reachability.UNKNOWN
+        : exchange.connectivity().reachability();
   }
 
   private static List<Transfer> appendTransfer(List<Transfer> transfers, Transfer transfer) {

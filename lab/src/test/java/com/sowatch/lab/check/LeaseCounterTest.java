@@ -1,5 +1,6 @@
 package com.sowatch.lab.check;
 
+import com.sowatch.protocol.Reachability;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -72,7 +73,7 @@ class LeaseCounterTest {
 
   private String grantLease(long leaseId, int shardId, long nowMs) {
     return counter.addLease(
-        new Observation.LeaseGranted(nowMs, 9, shardId, leaseId, leaseId, nowMs, clockLagMs),
+        new Observation.LeaseGranted(nowMs, 9, shardId, leaseId, leaseId, nowMs, clockLagMs, Reachability.UNKNOWN),
         nowMs);
   }
 }
