@@ -1,5 +1,8 @@
 package com.sowatch.lab.cluster;
 
+import com.sowatch.core.Traversal;
+import java.util.Map;
+import java.util.Locale;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.alto.MapDiff;
 import com.sowatch.alto.MapPair;
@@ -68,6 +71,14 @@ public final class MapPusher {
           "PUT",
           "/v1/policy/server-price",
           new PolicyRoutes.PriceRequest(serverPrice),
+          Object.class);
+    }
+    Traversal traversal = scenario.trackers().traversal();
+    if (traversal != Traversal.ON) {
+      admin.sendJson(
+          "PUT",
+          "/v1/policy/traversal",
+          Map.of("traversal", traversal.name().toLowerCase(Locale.ROOT)),
           Object.class);
     }
     Instant deadline = Instant.now().plus(MAP_TIMEOUT);

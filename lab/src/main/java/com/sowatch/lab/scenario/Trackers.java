@@ -1,5 +1,6 @@
 package com.sowatch.lab.scenario;
 
+import com.sowatch.core.Traversal;
 import com.sowatch.configuration.Default;
 import com.sowatch.configuration.Range;
 import java.time.Duration;
@@ -29,6 +30,7 @@ public record Trackers(
     @Range(min = 0.01) @Nullable Double cpuLimit,
     @Default("0s") Duration limitRamp,
     @Range(max = 1_000) @Nullable Double serverPrice,
+    @Default("on") Traversal traversal,
     @Default("true") boolean splitHotTitles,
     @Default("{}") Timing timing) {
   private static final double RAMP_START_LIMIT = 1.25;
@@ -81,6 +83,7 @@ public record Trackers(
         cpuLimit,
         limitRamp,
         serverPrice,
+        traversal,
         splitHotTitles,
         timing);
   }

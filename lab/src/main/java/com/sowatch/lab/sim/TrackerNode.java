@@ -205,7 +205,7 @@ final class TrackerNode {
             clock.toLocalTime(wheel.getNowMs()));
     newContext.routing = routing;
     newContext.topology = topology;
-    newContext.policy = createPolicy(world.scenario().trackers().serverPrice());
+    newContext.policy = createPolicy(world.scenario().trackers().serverPrice()).withTraversal(world.scenario().trackers().traversal());
     threads.clear();
     while (threads.size() < THREAD_COUNT) {
       threads.add(new SimulatedThread(this, newContext, clock, random));
