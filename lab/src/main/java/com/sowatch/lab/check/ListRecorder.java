@@ -1,6 +1,5 @@
 package com.sowatch.lab.check;
 
-import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Demand;
@@ -8,6 +7,7 @@ import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.HeldLease;
 import com.sowatch.protocol.RangeExtension;
+import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.SourceFailure;
@@ -99,7 +99,8 @@ final class ListRecorder {
     }
   }
 
-  void onAnswered(Exchange exchange, Reachability reachability, long firstSentMs, Reply reply, long nowMs) {
+  void onAnswered(
+      Exchange exchange, Reachability reachability, long firstSentMs, Reply reply, long nowMs) {
     Acknowledgement acknowledgement = reply.acknowledgement();
     if (acknowledgement != null) {
       recordAcknowledgement(exchange, firstSentMs, acknowledgement, nowMs);
@@ -225,7 +226,8 @@ final class ListRecorder {
     }
   }
 
-  private void recordList(Exchange exchange, Reachability reachability, long firstSentMs, SourceList list, long nowMs) {
+  private void recordList(
+      Exchange exchange, Reachability reachability, long firstSentMs, SourceList list, long nowMs) {
     boolean isOutdated = list.mapVersion() < mapVersion;
     if (list.mapVersion() > mapVersion) {
       mapVersion = list.mapVersion();
@@ -248,7 +250,8 @@ final class ListRecorder {
               viewer.id,
               leaseId,
               firstSentMs,
-              partition.getClockLagMs(), reachability);
+              partition.getClockLagMs(),
+              reachability);
       Lease previous = findLease(leaseId);
       // Dropping an outdated renewal leaves the viewer with the lease of its earlier list.
       if (previous == null || !isOutdated) {

@@ -1,8 +1,8 @@
 package com.sowatch.lab.check;
 
-import com.sowatch.protocol.Reachability;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.Reachability;
 import java.util.List;
 
 /** Something that a source or a viewer sent or received, and that concerns one source. */

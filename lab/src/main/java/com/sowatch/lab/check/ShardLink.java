@@ -1,10 +1,10 @@
 package com.sowatch.lab.check;
 
-import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.HoldingsUpdate;
 import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Timing;
 import java.util.ArrayList;

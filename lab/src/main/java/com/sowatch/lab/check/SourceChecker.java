@@ -1,6 +1,5 @@
 package com.sowatch.lab.check;
 
-import org.jspecify.annotations.Nullable;
 import com.sowatch.lab.memory.Prefetcher;
 import com.sowatch.protocol.Limits;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Checks every list against the record of the sources that it names. */
 final class SourceChecker {

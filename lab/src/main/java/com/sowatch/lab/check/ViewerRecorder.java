@@ -1,13 +1,13 @@
 package com.sowatch.lab.check;
 
-import com.sowatch.protocol.Reachability;
-import com.sowatch.launcher.RouterKind;
 import com.sowatch.client.logic.Source;
 import com.sowatch.client.logic.Transfer;
+import com.sowatch.launcher.RouterKind;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Title;
 import com.sowatch.source.TrackerTransport;

@@ -1,15 +1,14 @@
 package com.sowatch.lab.cluster;
 
-import com.sowatch.protocol.Probe;
-import com.sowatch.protocol.TrackerMessage;
 import com.sowatch.lab.network.HostIdentity;
 import com.sowatch.lab.workload.Geography;
 import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
-import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.Role;
+import com.sowatch.protocol.TrackerMessage;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
@@ -63,7 +62,8 @@ final class ClientSocket implements AutoCloseable {
   private long discardedCount;
 
   /** Binds a socket that only the calling thread may use. */
-  ClientSocket(InetAddress localAddress, KeyRing keyRing, Geography geography, MessageHandler handler)
+  ClientSocket(
+      InetAddress localAddress, KeyRing keyRing, Geography geography, MessageHandler handler)
       throws IOException {
     this.geography = geography;
     this.handler = handler;

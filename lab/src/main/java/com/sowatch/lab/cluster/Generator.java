@@ -1,9 +1,5 @@
 package com.sowatch.lab.cluster;
 
-import com.sowatch.protocol.Probe;
-import com.sowatch.protocol.TrackerMessage;
-import com.sowatch.protocol.Connectivity;
-import com.sowatch.protocol.Reachability;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.sowatch.admin.JoinShares;
@@ -17,11 +13,15 @@ import com.sowatch.lab.network.HostRuntime;
 import com.sowatch.lab.network.TransferMessage;
 import com.sowatch.lab.network.ViewerLogic;
 import com.sowatch.lab.workload.World;
+import com.sowatch.protocol.Connectivity;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Probe;
+import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Route;
 import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.protocol.TrackerMessage;
 import com.sowatch.protocol.auth.KeyRing;
 import java.io.IOException;
 import java.net.InetAddress;

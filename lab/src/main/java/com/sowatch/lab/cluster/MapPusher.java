@@ -1,13 +1,11 @@
 package com.sowatch.lab.cluster;
 
-import com.sowatch.core.Traversal;
-import java.util.Map;
-import java.util.Locale;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.alto.MapDiff;
 import com.sowatch.alto.MapPair;
 import com.sowatch.alto.json.MapWriter;
 import com.sowatch.alto.service.ResponseBody;
+import com.sowatch.core.Traversal;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.workload.MapUpdate;
 import com.sowatch.lab.workload.World;
@@ -28,6 +26,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 

@@ -1,12 +1,12 @@
 package com.sowatch.lab.cluster;
 
-import com.sowatch.protocol.Endpoint;
-import com.sowatch.lab.network.TransferMessage.Packet;
 import com.sowatch.lab.diagnostics.Outcome;
 import com.sowatch.lab.network.TransferMessage;
 import com.sowatch.lab.network.TransferMessage.Limit;
+import com.sowatch.lab.network.TransferMessage.Packet;
 import com.sowatch.lab.network.TransferMessage.Progress;
 import com.sowatch.lab.network.TransferMessage.Request;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Ticket;
 import io.netty.buffer.ByteBuf;
 import java.util.List;

@@ -1,14 +1,13 @@
 package com.sowatch.lab.network;
 
-import com.sowatch.protocol.TrackerMessage;
-import com.sowatch.protocol.Endpoint;
 import com.sowatch.client.logic.Path;
 import com.sowatch.client.logic.Transfer;
 import com.sowatch.client.logic.ViewerAgent;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
-import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
+import com.sowatch.protocol.TrackerMessage;
 import java.util.List;
 
 /** Runs the production {@link ViewerAgent}. */

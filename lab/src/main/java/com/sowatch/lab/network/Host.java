@@ -1,15 +1,15 @@
 package com.sowatch.lab.network;
 
-import com.sowatch.launcher.RouterKind;
-import com.sowatch.protocol.Probe;
-import org.jspecify.annotations.Nullable;
 import com.sowatch.lab.check.ClientRecorder;
 import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.diagnostics.Outcome;
+import com.sowatch.launcher.RouterKind;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.Reply;
 import com.sowatch.source.TrackerTransport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One start of a viewer's or a server's process. Its methods take run time, not its own clock's.
@@ -93,7 +93,8 @@ abstract sealed class Host extends Alarm implements TrackerTransport
 
   final void onRequest(TransferMessage.Request request, long nowMs) {
     // A baseline's lists do not follow changes of address.
-    boolean isStale = request.endpointHash() != getEndpointHash() && group.logicFactory.usesShards();
+    boolean isStale =
+        request.endpointHash() != getEndpointHash() && group.logicFactory.usesShards();
     Outcome outcome = isStale ? Outcome.UNREACHABLE : decideOutcome(request, nowMs);
     if (outcome.isRunningAtSource()) {
       uplink.admitRequest(request, outcome, nowMs);
@@ -146,7 +147,8 @@ abstract sealed class Host extends Alarm implements TrackerTransport
   final @Nullable Endpoint translateOutbound(Endpoint destination) {
     return router == null
         ? identity.getOrigin()
-        : getAddress().withPort(router.translateOutbound(destination, group.random, group.getNowMs()));
+        : getAddress()
+            .withPort(router.translateOutbound(destination, group.random, group.getNowMs()));
   }
 
   /** Returns whether a datagram from {@code origin} to {@code target} reaches the host. */
@@ -227,7 +229,8 @@ abstract sealed class Host extends Alarm implements TrackerTransport
       return new HostIdentity(peerId, address, HostIdentity.OVER_HTTPS);
     }
     boolean isOpen = routerKind == RouterKind.OPEN;
-    int port = group.runtime.chooseExternalPort(isOpen ? address.port() : Router.drawPort(group.random));
+    int port =
+        group.runtime.chooseExternalPort(isOpen ? address.port() : Router.drawPort(group.random));
     router = isOpen ? null : new Router(routerKind, port);
     return new HostIdentity(peerId, address, port);
   }

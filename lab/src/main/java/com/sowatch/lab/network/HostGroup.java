@@ -1,6 +1,5 @@
 package com.sowatch.lab.network;
 
-import com.sowatch.protocol.TrackerMessage;
 import com.sowatch.admin.JoinShares;
 import com.sowatch.lab.check.PartitionRecorder;
 import com.sowatch.lab.diagnostics.DemandLog;
@@ -15,6 +14,7 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.TrackerMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,9 +1,9 @@
 package com.sowatch.lab.network;
 
-import com.sowatch.protocol.Probe;
 import com.sowatch.admin.JoinShares;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.TrackerDirectory;
 
 /** Connects one {@link HostGroup} to trackers and to other groups. Called on the group's thread. */

@@ -1,7 +1,7 @@
 package com.sowatch.lab.network;
 
-import com.sowatch.protocol.Endpoint;
 import com.sowatch.lab.diagnostics.Outcome;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Ticket;
 import org.jspecify.annotations.Nullable;
 

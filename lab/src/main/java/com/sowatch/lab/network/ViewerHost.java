@@ -1,10 +1,12 @@
 package com.sowatch.lab.network;
 
+import com.sowatch.client.logic.Path;
 import com.sowatch.client.logic.PieceInventory;
 import com.sowatch.client.logic.Transfer;
 import com.sowatch.client.logic.ViewerAgent;
 import com.sowatch.client.logic.ViewerEnvironment;
 import com.sowatch.client.logic.ViewerSettings;
+import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.check.ViewerRecorder;
 import com.sowatch.lab.diagnostics.DemandLog;
 import com.sowatch.lab.diagnostics.Outcome;
@@ -17,13 +19,17 @@ import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.lab.workload.Session;
 import com.sowatch.lab.workload.ViewerProfile;
 import com.sowatch.lab.workload.ViewerProfile.Behaviour;
+import com.sowatch.launcher.RouterKind;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Reflection;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.TrackerMessage;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 final class ViewerHost extends Host implements ViewerEnvironment {
   /** A new HTTPS connection to the account service, and a request. */
   private static final int DESCRIPTOR_DELAY_MS = 250;
+
+  /** 192.168.0.2. No two viewers share a router, so none can use it. */
+  private static final int PRIVATE_ADDRESS = 0xc0a8_0002;
 
   /** See {@link HostPrefetcher}. */
   final @Nullable Object[] footprint = new Object[HostPrefetcher.FOOTPRINT_LENGTH];
@@ -67,6 +76,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     recorder =
         group.recorder.addViewer(
             peerId, profile.slotCount(), !leavesIfShed, this::transmitExchange, nowMs);
+    recorder.setRouterKind(routerKind);
     inventory = new PieceInventory(profile.cachePieceCount());
     for (Session.Run run : plan.cache().runs()) {
       inventory.addPieces(run.titleId(), run.start(), run.end());
@@ -213,6 +223,31 @@ final class ViewerHost extends Host implements ViewerEnvironment {
         && nowMs >= peerPartitionEndMs;
   }
 
+  boolean isPartitionedFromPeers(long nowMs) {
+    return nowMs < peerPartitionEndMs;
+  }
+
+  /** See {@link HostGroup#deliverMessage}. */
+  void onTrackerMessage(
+      TrackerMessage message, Endpoint origin, @Nullable Endpoint target, long nowMs) {
+    Endpoint mapping = target == null ? findMapping(origin, nowMs) : target;
+    if (nowMs < trackerPartitionEndMs || !admitInbound(origin, mapping, nowMs)) {
+      return;
+    }
+    if (message instanceof Reflection reflection) {
+      message =
+          new Reflection(
+              reflection.probeId(),
+              mapping,
+              reflection.isUnsolicited(),
+              reflection.alternatePort());
+    } else {
+      group.recorder.getMeasurements().add(Metric.NOTICES, nowMs, 1);
+    }
+    logic.onTrackerMessage(message, getLocalTime(nowMs));
+    poll(nowMs);
+  }
+
   void onProgress(TransferMessage.Progress progress, long nowMs) {
     Download download = downlink.findDownload(progress.transferId());
     if (download != null) {
@@ -296,7 +331,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
         && reply.refusal().reason() == RefusalReason.OVERLOADED) {
       leave(false, nowMs);
     } else {
-      logic.onReply(reply, getLocalTime(nowMs));
+      logic.onTrackerMessage(reply, getLocalTime(nowMs));
       poll(nowMs);
       if (reply.list() != null) {
         HostPrefetcher.updateFootprint(this);
@@ -318,6 +353,34 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   public void send(Endpoint tracker, Exchange exchange) {
     probe.onExchange(exchange, group.getNowMs());
     super.send(tracker, exchange);
+  }
+
+  @Override
+  public void sendProbe(Endpoint tracker, Probe probe) {
+    transmitProbe(tracker, probe);
+  }
+
+  @Override
+  public void sendPunch(Endpoint target, long leaseId, boolean isHopLimited) {
+    group.peerNetwork.sendPunch(this, target, leaseId, isHopLimited);
+  }
+
+  @Override
+  public boolean openPath(Path path) {
+    group.peerNetwork.openPath(this, path);
+    return false;
+  }
+
+  @Override
+  public void closePath(Path path) {
+    group.peerNetwork.closePath(path);
+  }
+
+  @Override
+  public Endpoint getLocalEndpoint() {
+    return routerKind == RouterKind.OPEN
+        ? getAddress()
+        : Endpoint.fromIpv4(PRIVATE_ADDRESS, getPort());
   }
 
   @Override

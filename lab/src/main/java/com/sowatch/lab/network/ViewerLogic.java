@@ -1,5 +1,6 @@
 package com.sowatch.lab.network;
 
+import com.sowatch.client.logic.Path;
 import com.sowatch.client.logic.PieceInventory;
 import com.sowatch.client.logic.Transfer;
 import com.sowatch.client.logic.ViewerAgent;
@@ -9,10 +10,11 @@ import com.sowatch.lab.check.ViewerRecorder;
 import com.sowatch.lab.history.CacheHistory;
 import com.sowatch.lab.history.TitleValueHistory;
 import com.sowatch.lab.workload.World;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
-import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
+import com.sowatch.protocol.TrackerMessage;
 import java.util.List;
 
 /**
@@ -59,7 +61,11 @@ public interface ViewerLogic {
 
   void setSlotCount(int slotCount, long nowMs);
 
-  default void onReply(Reply reply, long nowMs) {}
+  default void onTrackerMessage(TrackerMessage message, long nowMs) {}
+
+  default void onPunch(long leaseId, Endpoint origin, long nowMs) {}
+
+  default void onPathOpened(Path path, long nowMs) {}
 
   void onTransferFailed(Transfer transfer, FailureKind failure, long nowMs);
 

@@ -1,8 +1,8 @@
 package com.sowatch.lab.scenario;
 
-import com.sowatch.core.Traversal;
 import com.sowatch.configuration.Default;
 import com.sowatch.configuration.Range;
+import com.sowatch.core.Traversal;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,11 @@
 package com.sowatch.lab.sim;
 
-import com.sowatch.protocol.Probe;
-import com.sowatch.protocol.TrackerMessage;
-import com.sowatch.protocol.Endpoint;
 import com.sowatch.lab.network.HostIdentity;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.TrackerMessage;
 
 /** The messages between hosts and simulated trackers, as objects. */
 sealed interface Datagram {

@@ -1,6 +1,5 @@
 package com.sowatch.lab.sim;
 
-import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.core.Sender;
 import com.sowatch.core.runtime.ClientTransport;
 import com.sowatch.core.runtime.NodeContext;
@@ -9,6 +8,7 @@ import com.sowatch.core.runtime.RuntimeObserver;
 import com.sowatch.core.runtime.Scheduler;
 import com.sowatch.core.runtime.ShardRuntime;
 import com.sowatch.lab.network.HostClock;
+import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Reply;
 import com.sowatch.source.net.UdpSocket;
 import java.util.ArrayDeque;

@@ -1,6 +1,5 @@
 package com.sowatch.lab.sim;
 
-import com.sowatch.protocol.Probe;
 import com.sowatch.admin.JoinShares;
 import com.sowatch.lab.baseline.Policy;
 import com.sowatch.lab.check.Measurements;
@@ -21,6 +20,7 @@ import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.TrackerDirectory;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,6 +1,5 @@
 package com.sowatch.lab.sim;
 
-import com.sowatch.protocol.Probe;
 import com.sowatch.admin.JoinShares;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.lab.network.DatagramModel;
@@ -15,6 +14,7 @@ import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.TrackerDirectory;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -73,7 +73,9 @@ final class TrackerCluster implements TrackerService {
               shardId -> shards.get(shardId).findHint(nodes.get(index)),
               reply ->
                   replies.send(index, PeerIds.findHostGroup(reply.peerId(), groupCount), reply),
- message -> messages.send(index, PeerIds.findHostGroup(message.peerId(), groupCount), message)));
+              message ->
+                  messages.send(
+                      index, PeerIds.findHostGroup(message.peerId(), groupCount), message)));
     }
     for (List<Integer> members : placement) {
       shards.add(

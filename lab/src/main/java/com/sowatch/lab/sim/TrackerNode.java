@@ -1,24 +1,24 @@
 package com.sowatch.lab.sim;
 
-import com.sowatch.protocol.Probe;
-import com.sowatch.protocol.TrackerMessage;
-import com.sowatch.protocol.Reflection;
-import com.sowatch.core.Sender;
-import com.sowatch.lab.network.HostIdentity;
-import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.alto.MapTopology;
 import com.sowatch.alto.Topology;
+import com.sowatch.core.Sender;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.runtime.NodeContext;
 import com.sowatch.lab.network.DatagramModel;
 import com.sowatch.lab.network.HostClock;
+import com.sowatch.lab.network.HostIdentity;
 import com.sowatch.lab.network.TimerWheel;
 import com.sowatch.lab.scenario.TrackerEvent;
 import com.sowatch.lab.scenario.TrackerEvent.Traffic;
+import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Probe;
+import com.sowatch.protocol.Reflection;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.TrackerMessage;
 import com.sowatch.tracker.control.IsolationDetector;
 import com.sowatch.tracker.shard.DataPlaneSettings;
 import java.util.ArrayList;
@@ -88,7 +88,7 @@ final class TrackerNode {
       RoutingTable routing,
       NodeContext.LeaderHints hints,
       Consumer<Datagram.Outbound> network,
- Consumer<Datagram.OutboundMessage> messageNetwork) {
+      Consumer<Datagram.OutboundMessage> messageNetwork) {
     this.world = world;
     this.index = index;
     this.hints = hints;
@@ -205,7 +205,9 @@ final class TrackerNode {
             clock.toLocalTime(wheel.getNowMs()));
     newContext.routing = routing;
     newContext.topology = topology;
-    newContext.policy = createPolicy(world.scenario().trackers().serverPrice()).withTraversal(world.scenario().trackers().traversal());
+    newContext.policy =
+        createPolicy(world.scenario().trackers().serverPrice())
+            .withTraversal(world.scenario().trackers().traversal());
     threads.clear();
     while (threads.size() < THREAD_COUNT) {
       threads.add(new SimulatedThread(this, newContext, clock, random));

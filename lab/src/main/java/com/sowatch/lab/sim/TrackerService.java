@@ -1,12 +1,12 @@
 package com.sowatch.lab.sim;
 
-import com.sowatch.protocol.Probe;
 import com.sowatch.admin.JoinShares;
 import com.sowatch.lab.network.HostGroup;
 import com.sowatch.lab.network.HostIdentity;
 import com.sowatch.lab.network.ViewerLogic;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.TrackerDirectory;
 import java.util.Map;
 
@@ -39,7 +39,8 @@ interface TrackerService {
   }
 
   /** Takes a probe on its host group's thread. */
-  default void sendProbe(int groupIndex, HostIdentity sender, Endpoint tracker, Probe probe, long nowMs) {}
+  default void sendProbe(
+      int groupIndex, HostIdentity sender, Endpoint tracker, Probe probe, long nowMs) {}
 
   /** Returns this side's part of the diagnostics. */
   default Map<String, Object> describeLoad() {

@@ -1,8 +1,8 @@
 package com.sowatch.lab.check;
 
-import com.sowatch.protocol.Reachability;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.protocol.Reachability;
 import org.junit.jupiter.api.Test;
 
 class LeaseCounterTest {
@@ -73,7 +73,8 @@ class LeaseCounterTest {
 
   private String grantLease(long leaseId, int shardId, long nowMs) {
     return counter.addLease(
-        new Observation.LeaseGranted(nowMs, 9, shardId, leaseId, leaseId, nowMs, clockLagMs, Reachability.UNKNOWN),
+        new Observation.LeaseGranted(
+            nowMs, 9, shardId, leaseId, leaseId, nowMs, clockLagMs, Reachability.UNKNOWN),
         nowMs);
   }
 }
