@@ -3,6 +3,7 @@ package com.sowatch.lab.baseline;
 import com.sowatch.alto.Topology;
 import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.lab.workload.World;
+import com.sowatch.protocol.Reachability;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An ideal conventional tracker for some titles: it never fails or refuses, lists only peers that
- * can upload, and notices a silent one as soon as the product does.
+ * can upload to the viewer's class of router, and notices a silent one as soon as the product does.
  */
 public final class BaselineTracker {
   private static final int LIST_SIZE = 50;
@@ -25,6 +26,7 @@ public final class BaselineTracker {
   private static final class Member {
     final long id;
     Listing listing;
+    Reachability reachability = Reachability.UNKNOWN;
     long heardMs;
     int endPiece;
     int index;
@@ -57,6 +59,7 @@ public final class BaselineTracker {
         getNeighbours(member).add(member);
       }
       member.listing = listing;
+      member.reachability = listing.reachability();
       member.heardMs = nowMs;
       member.endPiece = listing.pieces().getEnd(listing.pieces().getRangeCount() - 1);
     }
@@ -197,6 +200,8 @@ public final class BaselineTracker {
   }
 
   private static boolean isListable(Member member, Announcement request, long nowMs) {
-    return nowMs - member.heardMs <= SILENCE_MS && member.id != request.listing().sourceId();
+    return nowMs - member.heardMs <= SILENCE_MS
+        && member.id != request.listing().sourceId()
+        && request.listing().reachability().canFetchFrom(member.reachability);
   }
 }

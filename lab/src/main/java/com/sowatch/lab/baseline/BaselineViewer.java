@@ -1,6 +1,7 @@
 package com.sowatch.lab.baseline;
 
 import com.sowatch.alto.Topology;
+import com.sowatch.client.logic.Path;
 import com.sowatch.client.logic.PieceFetcher;
 import com.sowatch.client.logic.PieceInventory;
 import com.sowatch.client.logic.Transfer;
@@ -10,10 +11,14 @@ import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Reachability;
+import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Title;
+import com.sowatch.protocol.TrackerMessage;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +42,7 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
   private final Policy policy;
   private final Context context;
   private final Consumer<Announcement> tracker;
-  private final Endpoint endpoint;
+  private final PeerPaths paths;
   private final ListSelector selector;
   private final PieceFetcher fetcher;
   private final @Nullable StickyPeers stickyPeers;
@@ -53,14 +58,20 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
   private long playedRunTimeMs;
 
   public BaselineViewer(
-      World world, Policy policy, Context context, Consumer<Announcement> tracker) {
+      World world,
+      Policy policy,
+      Context context,
+      Consumer<Announcement> tracker,
+      BiConsumer<Listing, RendezvousNotice> rendezvous) {
     this.world = world;
     this.policy = policy;
     this.context = context;
     this.tracker = tracker;
-    endpoint = world.geography().getEndpoint(context.peerId());
+    paths =
+        new PeerPaths(
+            context, (int) world.scenario().trackers().roundTrip().toMillis(), rendezvous);
     slotCount = context.settings().slotCount();
-    selector = new ListSelector(policy);
+    selector = new ListSelector(policy, paths);
     stickyPeers =
         policy == Policy.VIEWER_RANKED_STICKY
             ? new StickyPeers(world.geography(), getLocation())
@@ -140,6 +151,27 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
   }
 
   @Override
+  public void onTrackerMessage(TrackerMessage message, long nowMs) {
+    Reachability previous = paths.getReachability();
+    paths.onTrackerMessage(message, nowMs);
+    if (paths.getReachability() != previous) {
+      heartbeatMs = nowMs;
+      // The first list was drawn without regard to the viewer's class.
+      refreshMs = paths.getReachability().needsOpenSource() ? nowMs : refreshMs;
+    }
+  }
+
+  @Override
+  public void onPunch(long leaseId, Endpoint origin, long nowMs) {
+    paths.onPunch(leaseId, origin, nowMs);
+  }
+
+  @Override
+  public void onPathOpened(Path path, long nowMs) {
+    paths.onPathOpened(path);
+  }
+
+  @Override
   public void onTransferFailed(Transfer transfer, FailureKind failure, long nowMs) {
     fetcher.onTransferFailed(transfer, failure, nowMs);
   }
@@ -154,11 +186,13 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
 
   @Override
   public long poll(long nowMs) {
+    paths.expirePaths(nowMs);
     long nextMs = fetcher.poll(nowMs);
     if (nowMs >= heartbeatMs) {
       heartbeatMs = nowMs + HEARTBEAT_MS;
       sendHeartbeat(nowMs);
     }
+    nextMs = Math.min(nextMs, paths.poll(nowMs));
     return Math.min(Math.min(nextMs, heartbeatMs), selector.getRetryMs(nowMs));
   }
 
@@ -189,6 +223,7 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
                   context.group().getNowMs()));
     }
     if (policy != Policy.SERVERS_ONLY) {
+      paths.refreshMapping(nowMs);
       announceTitle(
           title.id(), firstPiece, stickyPeers == null ? NO_IDS : stickyPeers.listKeptIds());
       for (int titleId : sharedTitleIds) {
@@ -202,7 +237,7 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
   private void announceTitle(int titleId, int firstPiece, LongArrayList keptIds) {
     RangeSet pieces =
         slotCount == 0 ? RangeSet.EMPTY : context.inventory().getReportedPieces(titleId);
-    var listing = new Listing(context.peerId(), endpoint, pieces);
+    var listing = paths.createListing(pieces);
     tracker.accept(
         new Announcement(titleId, listing, firstPiece, keptIds, context.group().getNowMs()));
   }

@@ -1,9 +1,12 @@
 package com.sowatch.lab.baseline;
 
+import com.sowatch.client.logic.Path;
 import com.sowatch.client.logic.Source;
 import com.sowatch.client.logic.SourceSelector;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.ServerAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +31,31 @@ final class ListSelector implements SourceSelector {
   /** With more local peers, one is likely to stay, so a deep buffer would only waste bytes. */
   private static final int MAX_BUFFERING_LOCAL_COUNT = 2;
 
+  /** Paths to this many further holders are opened beside the one that a piece waits for. */
+  private static final int SPARE_PATH_COUNT = 2;
+
+  private record ConnectedPeer(long sourceId, Path path) implements Source {
+    @Override
+    public long getSourceId() {
+      return sourceId;
+    }
+
+    @Override
+    public Endpoint getEndpoint() {
+      return path.getEndpoint();
+    }
+
+    @Override
+    public boolean isServer() {
+      return false;
+    }
+
+    @Override
+    public Path getPath() {
+      return path;
+    }
+  }
+
   /** The progress through the list for one piece. */
   private static final class Search {
     final int piece;
@@ -44,6 +72,7 @@ final class ListSelector implements SourceSelector {
 
   private final List<Search> searches = new ArrayList<>(1);
   private final LongArrayList avoidedIds = new LongArrayList();
+  private final PeerPaths paths;
   private final boolean usesPeers;
   private final boolean isSticky;
   private @Nullable List<Listing> peers;
@@ -58,7 +87,8 @@ final class ListSelector implements SourceSelector {
   /** Whether the latest piece that needed a source had a local holder. */
   private boolean isFetchingLocally;
 
-  ListSelector(Policy policy) {
+  ListSelector(Policy policy, PeerPaths paths) {
+    this.paths = paths;
     usesPeers = policy != Policy.SERVERS_ONLY;
     isSticky = policy == Policy.VIEWER_RANKED_STICKY;
   }
@@ -86,8 +116,8 @@ final class ListSelector implements SourceSelector {
     needsList &= !isNewList;
   }
 
-  boolean isAvoided(long peerId) {
-    return avoidedIds.containsLong(peerId);
+  boolean isAvoided(Listing peer) {
+    return avoidedIds.containsLong(peer.sourceId()) || paths.isRuledOut(peer);
   }
 
   int countLocalHolders(int piece) {
@@ -114,7 +144,7 @@ final class ListSelector implements SourceSelector {
   }
 
   private boolean canServe(Listing peer, int piece) {
-    return peer.pieces().contains(piece) && !isAvoided(peer.sourceId());
+    return peer.pieces().contains(piece) && !isAvoided(peer);
   }
 
   void setServers(List<ServerAddress> newServers) {
@@ -149,10 +179,24 @@ final class ListSelector implements SourceSelector {
         search.retryMs = nowMs + LOCAL_RETRY_MS;
         return null;
       }
-      Listing peer = peers.get(search.position++ % peers.size());
-      if (canServe(peer, piece)) {
+      int index = search.position++ % peers.size();
+      Listing peer = peers.get(index);
+      if (!canServe(peer, piece)) {
+        continue;
+      }
+      Path path = paths.acquirePath(peer, nowMs);
+      if (path != null) {
         search.startMs = Math.min(search.startMs, nowMs);
-        return peer;
+        return new ConnectedPeer(peer.sourceId(), path);
+      }
+      peers.stream()
+          .skip(index + 1L)
+          .filter(spare -> canServe(spare, piece))
+          .limit(SPARE_PATH_COUNT)
+          .forEach(spare -> paths.acquirePath(spare, nowMs));
+      if (!isDue || paths.isAboutToOpen(peer.sourceId(), nowMs)) {
+        search.position--;
+        return null;
       }
     }
     needsList = true;
@@ -162,7 +206,7 @@ final class ListSelector implements SourceSelector {
     }
     search.startMs = Math.min(search.startMs, nowMs);
     ServerAddress server = servers.get(serverIndex % servers.size());
-    return new Listing(server.serverId(), server.endpoint(), RangeSet.EMPTY);
+    return new Listing(server.serverId(), server.endpoint(), Reachability.OPEN, RangeSet.EMPTY);
   }
 
   @Override
@@ -177,6 +221,7 @@ final class ListSelector implements SourceSelector {
         avoidedIds.removeAt(0);
       }
       avoidedIds.addLong(source.getSourceId());
+      paths.closePath(source.getSourceId());
     }
   }
 

@@ -4,13 +4,15 @@ import com.sowatch.client.logic.Source;
 import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Reachability;
 
 /**
  * A source as a baseline's list names it.
  *
  * @param pieces what a peer last announced of one title; unused for a server
  */
-public record Listing(long sourceId, Endpoint endpoint, RangeSet pieces) implements Source {
+public record Listing(long sourceId, Endpoint endpoint, Reachability reachability, RangeSet pieces)
+    implements Source {
   @Override
   public long getSourceId() {
     return sourceId;

@@ -3,10 +3,11 @@ package com.sowatch.lab.baseline;
 import com.sowatch.alto.Topology;
 import com.sowatch.lab.workload.Geography;
 import com.sowatch.lab.workload.PeerIds;
+import com.sowatch.protocol.Reachability;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.agrona.collections.LongArrayList;
 
 /** The peers that a viewer keeps across lists. journal/sticky-baseline.md has the tuning. */
@@ -20,6 +21,9 @@ final class StickyPeers {
 
   /** Ranks a local peer that holds only later pieces behind those that hold due ones. */
   private static final float NOT_DUE_SCORE = 0.45f;
+
+  /** Leaves open peers to the viewers that can use no others. */
+  private static final float OPEN_SCORE = 1;
 
   private final Geography geography;
   private final int location;
@@ -55,7 +59,7 @@ final class StickyPeers {
       int firstPiece,
       int endPiece,
       Topology map,
-      LongPredicate isAvoided) {
+      Predicate<Listing> isAvoided) {
     List<Listing> candidates = new ArrayList<>(answer);
     // Without a new list, the rest of the previous one stays. A kept peer that is missing has left.
     for (int i = 0; request.firstPiece() < 0 && i < peers.size(); i++) {
@@ -70,12 +74,13 @@ final class StickyPeers {
       boolean isLocal = isInIsp(peer);
       boolean isDue = peer.holdsAnyPiece(firstPiece, endPiece);
       if ((isDue || (isLocal && peer.holdsAnyPiece(firstPiece, Integer.MAX_VALUE)))
-          && !isAvoided.test(peer.sourceId())) {
+          && !isAvoided.test(peer)) {
         float cost = map.getCost(PeerIds.getLocation(peer.sourceId()), location);
         int lead = peer.pieces().findNextAbsent(firstPiece) - firstPiece;
         float score =
             map.getCostScale().scaleCost(cost)
-                + (isDue ? LEAD_WEIGHT * lead / (lead + HALF_WEIGHT_LEAD) : NOT_DUE_SCORE);
+                + (isDue ? LEAD_WEIGHT * lead / (lead + HALF_WEIGHT_LEAD) : NOT_DUE_SCORE)
+                + (peer.reachability() == Reachability.OPEN ? OPEN_SCORE : 0);
         // The sign bit sorts local peers first.
         keys[count++] = LocationOrders.createSortKey(score, i) | (isLocal ? Long.MIN_VALUE : 0);
       }

@@ -177,6 +177,11 @@ public final class HostGroup {
         });
   }
 
+  /** Opens a host's router for a baseline's tracker. Returns the mapping, or null without UDP. */
+  public @Nullable Endpoint translateOutbound(long peerId, Endpoint tracker) {
+    return Objects.requireNonNull(hosts.findHost(peerId)).translateOutbound(tracker);
+  }
+
   /** Schedules an action that waits while the host is paused, and is dropped if it has gone. */
   private void scheduleForHost(long peerId, long timeMs, ObjLongConsumer<Host> action) {
     wheel.schedule(

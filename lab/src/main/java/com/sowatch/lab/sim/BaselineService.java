@@ -5,11 +5,16 @@ import com.sowatch.lab.baseline.BaselineTracker;
 import com.sowatch.lab.baseline.BaselineViewer;
 import com.sowatch.lab.baseline.Listing;
 import com.sowatch.lab.baseline.LocationOrders;
+import com.sowatch.lab.baseline.PeerPaths;
 import com.sowatch.lab.baseline.Policy;
 import com.sowatch.lab.network.HostGroup;
+import com.sowatch.lab.network.HostIdentity;
 import com.sowatch.lab.network.ViewerLogic;
 import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.lab.workload.World;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Probe;
+import com.sowatch.protocol.TrackerMessage;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -24,6 +29,9 @@ final class BaselineService implements TrackerService {
   private final Mailbox<Announcement> announcements;
   private final Mailbox<Answer> answers;
 
+  /** Reflections and notices, which need no tracker state. */
+  private final Mailbox<Datagram.OutboundMessage> messages;
+
   BaselineService(World world, Policy policy, int groupCount) {
     this.world = world;
     this.policy = policy;
@@ -37,6 +45,7 @@ final class BaselineService implements TrackerService {
             .toList();
     announcements = new Mailbox<>(groupCount, trackers.size());
     answers = new Mailbox<>(trackers.size(), groupCount);
+    messages = new Mailbox<>(groupCount, groupCount);
   }
 
   @Override
@@ -50,7 +59,15 @@ final class BaselineService implements TrackerService {
             context,
             announcement ->
                 announcements.send(
-                    groupIndex, announcement.titleId() % trackers.size(), announcement));
+                    groupIndex, announcement.titleId() % trackers.size(), announcement),
+            (source, notice) ->
+                sendMessage(
+                    groupIndex,
+                    source.sourceId(),
+                    notice,
+                    PeerPaths.TRACKER,
+                    source.endpoint(),
+                    notice.issuedMs()));
       }
 
       @Override
@@ -69,6 +86,7 @@ final class BaselineService implements TrackerService {
   public void beginWindow(long nowMs) {
     announcements.swapQueues();
     answers.swapQueues();
+    messages.swapQueues();
   }
 
   @Override
@@ -94,5 +112,31 @@ final class BaselineService implements TrackerService {
                 answer.request().listing().sourceId(),
                 answer.request().sentMs() + roundTripMs,
                 logic -> ((BaselineViewer) logic).onList(answer.request(), answer.list())));
+    messages.receive(groupIndex, message -> message.deliverTo(group));
+  }
+
+  @Override
+  public void sendProbe(
+      int groupIndex, HostIdentity sender, Endpoint tracker, Probe probe, long nowMs) {
+    Reflector.answerProbe(
+        new Datagram.InboundProbe(sender, tracker, probe, nowMs),
+        (reflection, origin) ->
+            sendMessage(
+                groupIndex, sender.peerId(), reflection, origin, reflection.observed(), nowMs));
+  }
+
+  /** The message arrives one round trip after the request that caused it. */
+  private void sendMessage(
+      int groupIndex,
+      long peerId,
+      TrackerMessage message,
+      Endpoint origin,
+      Endpoint target,
+      long requestedMs) {
+    long arrivalMs = requestedMs + world.scenario().trackers().roundTrip().toMillis();
+    messages.send(
+        groupIndex,
+        PeerIds.findHostGroup(peerId, groupCount),
+        new Datagram.OutboundMessage(peerId, message, origin, target, arrivalMs));
   }
 }

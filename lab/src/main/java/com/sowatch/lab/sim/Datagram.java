@@ -1,5 +1,6 @@
 package com.sowatch.lab.sim;
 
+import com.sowatch.lab.network.HostGroup;
 import com.sowatch.lab.network.HostIdentity;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
@@ -22,5 +23,9 @@ sealed interface Datagram {
   /** A notice or a reflection on its way to a host's router. */
   record OutboundMessage(
       long peerId, TrackerMessage message, Endpoint origin, Endpoint target, long arrivalMs)
-      implements Datagram {}
+      implements Datagram {
+    void deliverTo(HostGroup group) {
+      group.deliverMessage(peerId, message, origin, target, arrivalMs);
+    }
+  }
 }

@@ -154,15 +154,7 @@ final class TrackerCluster implements TrackerService {
             group.deliverReply(datagram.peerId(), datagram.reply(), datagram.arrivalMs());
           }
         });
-    messages.receive(
-        groupIndex,
-        datagram ->
-            group.deliverMessage(
-                datagram.peerId(),
-                datagram.message(),
-                datagram.origin(),
-                datagram.target(),
-                datagram.arrivalMs()));
+    messages.receive(groupIndex, message -> message.deliverTo(group));
   }
 
   @Override

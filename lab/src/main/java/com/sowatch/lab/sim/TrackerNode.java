@@ -15,8 +15,6 @@ import com.sowatch.lab.scenario.TrackerEvent.Traffic;
 import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Endpoint;
-import com.sowatch.protocol.Probe;
-import com.sowatch.protocol.Reflection;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.TrackerMessage;
 import com.sowatch.tracker.control.IsolationDetector;
@@ -39,9 +37,6 @@ final class TrackerNode {
   private static final int ADDRESS = 0xc612_0001;
 
   private static final int FIRST_PORT = 7_000;
-
-  /** From a tracker's port to its alternate one, and from that to the one that only sends. */
-  private static final int PORT_STRIDE = 10_000;
 
   final int index;
   final TimerWheel wheel = new TimerWheel();
@@ -106,7 +101,7 @@ final class TrackerNode {
   }
 
   static int findIndex(Endpoint endpoint) {
-    return (endpoint.port() - FIRST_PORT) % PORT_STRIDE;
+    return (endpoint.port() - FIRST_PORT) % Reflector.PORT_STRIDE;
   }
 
   SimulatedThread getThread(int shardId) {
@@ -243,22 +238,10 @@ final class TrackerNode {
       return;
     }
     HostIdentity sender = datagram.sender();
-    Endpoint observed = Objects.requireNonNull(sender.getOrigin());
-    Probe probe = datagram.probe();
-    int alternatePort = FIRST_PORT + index + PORT_STRIDE;
-    getThread(PeerIds.getSerial(sender.peerId())).chargeProbe(probe.isFilterTest() ? 2 : 1);
-    sendMessage(
-        sender,
-        new Reflection(probe.id(), observed, false, alternatePort),
-        datagram.tracker(),
-        nowMs);
-    if (probe.isFilterTest()) {
-      sendMessage(
-          sender,
-          new Reflection(probe.id(), observed, true, alternatePort),
-          datagram.tracker().withPort(alternatePort + PORT_STRIDE),
-          nowMs);
-    }
+    getThread(PeerIds.getSerial(sender.peerId()))
+        .chargeProbe(datagram.probe().isFilterTest() ? 2 : 1);
+    Reflector.answerProbe(
+        datagram, (reflection, origin) -> sendMessage(sender, reflection, origin, nowMs));
   }
 
   private void sendCopy(long peerId, Reply reply, int delayMs, long nowMs) {

@@ -154,6 +154,15 @@ class SimulationTest {
   }
 
   @Test
+  void firstPieceFromAServerTakesOneMoreRoundTripForTls() throws IOException {
+    Scenario scenario = loadScenario("steady", ONE_SERVER.formatted(10_000, 400));
+
+    JsonNode report = createReport(scenario, Policy.SERVERS_ONLY, 1, 1);
+
+    assertThat(report.get("first_piece_p50_ms").asLong()).isCloseTo(3 * 60 + 160, within(4L));
+  }
+
+  @Test
   void extraBytesAreThoseReceivedAndNotPlayed() throws IOException {
     String overrides =
         ONE_SERVER

@@ -1,0 +1,95 @@
+package com.sowatch.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.lab.baseline.Policy;
+import com.sowatch.lab.check.Measurements;
+import com.sowatch.lab.check.Metric;
+import com.sowatch.lab.scenario.Scenario;
+import com.sowatch.lab.scenario.ScenarioLoader;
+import com.sowatch.lab.workload.World;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Runs one title of a few hundred viewers behind modelled routers. */
+class NatSimulationTest {
+  private static final String SCENARIO =
+      """
+      extends: %s
+      warm_up: 30s
+      duration: 40s
+      network: {isps: 2, groups: 4, reachability: {%s}}
+      catalogue: {titles: 1}
+      servers: {classes: {standard: {clusters: 2, machines: 1}}}
+      viewers: {count: 400, sessions: {seeks_per_hour: 30}, faults: {unreachable_share: 0}}
+      %s
+      """;
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({
+    "VIEWER_RANKED_STICKY, independent_mapping",
+    "VIEWER_RANKED_STICKY, accepting_input",
+    "VIEWER_RANKED, independent_mapping"
+  })
+  void peersBehindNatConnectByRendezvous(Policy policy, String kind) throws IOException {
+    Measurements measurements = runScenario(policy, kind + ": 1", "");
+
+    assertThat(computePeerShare(measurements)).isGreaterThan(0.7);
+    assertThat(measurements.getTotal(Metric.NOTICES)).isPositive();
+    assertThat(measurements.getTotal(Metric.FAILED_PATHS))
+        .isLessThan(measurements.getTotal(Metric.PATHS) / 10);
+    assertPlaysWithoutFault(measurements);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "VIEWER_RANKED_STICKY, 'dependent_mapping: 0.7, udp_blocked: 0.3'",
+    "VIEWER_RANKED_STICKY, 'open: 0.5, independent_mapping: 0.5, failed_pair_share: 1'"
+  })
+  void serversCarryViewersThatCanReachNoPeer(Policy policy, String mix) throws IOException {
+    Measurements measurements = runScenario(policy, mix, "");
+
+    assertThat(computePeerShare(measurements)).isZero();
+    assertPlaysWithoutFault(measurements);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"VIEWER_RANKED_STICKY"})
+  void viewersWithoutHolePunchingUseOpenPeers(Policy policy) throws IOException {
+    Measurements measurements =
+        runScenario(policy, "open: 0.4, dependent_mapping: 0.4, udp_blocked: 0.2", "");
+
+    // Open viewers alone could account for 0.4.
+    assertThat(computePeerShare(measurements)).isGreaterThan(0.6);
+    assertPlaysWithoutFault(measurements);
+  }
+
+  private static void assertPlaysWithoutFault(Measurements measurements) {
+    assertThat(measurements.getViolationExamples()).isEmpty();
+    assertThat(measurements.getTotal(Metric.PIECES)).isGreaterThan(3_000);
+    assertThat(measurements.getTotal(Metric.LATE_PIECES)).isZero();
+    assertThat(measurements.getTotal(Metric.MISCLASSIFIED_EXCHANGES)).isZero();
+  }
+
+  private static double computePeerShare(Measurements measurements) {
+    return (double)
+            (measurements.getTotal(Metric.LOCAL_PEER_BYTES)
+                + measurements.getTotal(Metric.CROSS_ISP_PEER_BYTES))
+        / measurements.getTotal(Metric.PLAYED_BYTES);
+  }
+
+  private Measurements runScenario(Policy policy, String mix, String overrides) throws IOException {
+    String text =
+        SCENARIO.formatted(Path.of("../scenarios/steady.yaml").toAbsolutePath(), mix, overrides);
+    Scenario scenario =
+        ScenarioLoader.loadScenario(Files.writeString(directory.resolve("test.yaml"), text));
+    return Simulation.run(World.createWorld(scenario, 1), policy, 0.1, 1, _ -> {}).measurements();
+  }
+}
