@@ -967,6 +967,7 @@ components:
         audit_first_scope: {type: integer}
         is_retry: {type: boolean}
         connectivity: {$ref: '#/components/schemas/Connectivity'}
+        wake_shard_id: {type: integer}
     Connectivity:
       type: object
       required: [reachability, mapping_cookie, is_rendezvous_requested]
@@ -1053,6 +1054,21 @@ components:
         refusal: {$ref: '#/components/schemas/Refusal'}
         route: {$ref: '#/components/schemas/ShardRoute'}
         pace_ms: {type: integer}
+        cache_advice: {$ref: '#/components/schemas/CacheAdvice'}
+    CacheAdvice:
+      type: object
+      required: [retention_values]
+      properties:
+        wake_shard_id: {type: integer}
+        retention_values: {type: array, items: {$ref: '#/components/schemas/RetentionValue'}}
+    RetentionValue:
+      type: object
+      required: [title_id, start_piece, end_piece, value]
+      properties:
+        title_id: {type: integer}
+        start_piece: {type: integer}
+        end_piece: {type: integer}
+        value: {type: integer}
     Acknowledgement:
       type: object
       required: [stamp, is_echo_fresh, interval_ms, holdings_sequence, lease_count, demand_weight, extensions, stored_holdings, is_source_contended]

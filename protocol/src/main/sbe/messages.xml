@@ -157,6 +157,9 @@
       <field id="104" name="localEndpoint" type="LocalEndpoint"/>
       <field id="105" name="keyFingerprint" type="Fingerprint"/>
     </group>
+    <group id="110" name="dormancy">
+      <field id="111" name="wakeShardId" type="uint16"/>
+    </group>
   </sbe:message>
 
   <sbe:message name="Reply" id="2">
@@ -209,6 +212,16 @@
       <field id="63" name="shardCount" type="uint16"/>
       <group id="70" name="replicas">
         <field id="71" name="endpoint" type="Endpoint"/>
+      </group>
+    </group>
+    <!-- Omitted, with its header, if absent. -->
+    <group id="80" name="cacheAdvice">
+      <field id="81" name="wakeShardId" type="uint16"/>
+      <group id="90" name="retentionValues">
+        <field id="91" name="titleId" type="int32"/>
+        <field id="92" name="startPiece" type="int32"/>
+        <field id="93" name="endPiece" type="int32"/>
+        <field id="94" name="value" type="uint8"/>
       </group>
     </group>
   </sbe:message>

@@ -4,6 +4,7 @@ import com.sowatch.client.logic.PieceInventory;
 import com.sowatch.client.storage.PieceCache;
 import com.sowatch.client.storage.PieceCache.PieceId;
 import com.sowatch.protocol.Numbers;
+import com.sowatch.protocol.RetentionValue;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.source.net.LogThrottle;
 import java.io.IOException;
@@ -102,6 +103,15 @@ final class CacheWriter {
             return id;
           });
     }
+  }
+
+  void storeRetentionValues() {
+    List<RetentionValue> values = inventory.listRetentionValues();
+    var unused =
+        submitTask(() -> {
+          cache.storeRetentionValues(values);
+          return values;
+        });
   }
 
   /** Forgets the pieces of other content that was cached under {@code titleId}. */

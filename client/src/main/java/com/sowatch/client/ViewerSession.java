@@ -10,6 +10,7 @@ import com.sowatch.client.storage.PieceCache.PieceId;
 import com.sowatch.client.storage.StateDirectory;
 import com.sowatch.client.transfer.Downloader;
 import com.sowatch.client.transfer.ManifestFetcher;
+import com.sowatch.protocol.CacheAdvice;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.FailureKind;
@@ -97,6 +98,7 @@ final class ViewerSession
     for (PieceId id : cache.loadPieces()) {
       inventory.addPieces(id.titleId(), id.piece(), id.piece() + 1);
     }
+    cache.loadRetentionValues().forEach(inventory::putRetentionValue);
     eventLoop = threads.getEventLoops().next();
     driver = new AgentDriver(eventLoop, this::pollAgent);
     cacheWriter =
@@ -285,7 +287,7 @@ final class ViewerSession
       playing.title().getGrant().recordReply(reply);
     }
     options.interceptor.interceptReply(
-        reply, passed -> driver.postEvent(nowMs -> getAgent().onReply(passed, nowMs)));
+        reply, passed -> driver.postEvent(nowMs -> applyReply(passed, nowMs)));
   }
 
   @Override
@@ -407,6 +409,14 @@ final class ViewerSession
       inventory.removePiece(titleId, piece);
       cacheWriter.deleteIfUnused(new PieceId(titleId, piece));
     });
+  }
+
+  private void applyReply(Reply reply, long nowMs) {
+    getAgent().onReply(reply, nowMs);
+    CacheAdvice advice = reply.cacheAdvice();
+    if (advice != null && !advice.retentionValues().isEmpty()) {
+      cacheWriter.storeRetentionValues();
+    }
   }
 
   private void useGrant(TitleGrant grant, long nowMs) {

@@ -7,15 +7,19 @@ import com.google.common.jimfs.Jimfs;
 import com.sowatch.client.logic.PieceInventory;
 import com.sowatch.client.storage.PieceCache;
 import com.sowatch.client.storage.PieceCache.PieceId;
+import com.sowatch.protocol.RetentionValue;
 import com.sowatch.protocol.content.Manifest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystem;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cache of 1 GB on a disk for ten pieces. */
 class CacheWriterTest implements PieceInventory.Listener {
@@ -62,6 +66,41 @@ class CacheWriterTest implements PieceInventory.Listener {
 
     assertThat(IntStream.range(7, 20)).allMatch(this::storePiece);
     assertThat(countHeldPieces()).isEqualTo(4);
+  }
+
+  @Test
+  void retentionValuesOutlastTheProcess() {
+    storePiece(0);
+    inventory.putRetentionValue(new RetentionValue(1, 0, 32, 77));
+
+    writer.storeRetentionValues();
+
+    assertThat(loadRetentionValues()).extracting(RetentionValue::value).containsExactly(77);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "null",
+        "{}",
+        "{\"values\": [null]}",
+        "{\"values\": [{\"title_id\": 1}]}",
+        "{\"values\": [{"
+      })
+  void damagedRetentionFileCostsOnlyTheValues(String text) throws IOException {
+    storePiece(0);
+    assertThat(loadRetentionValues()).as("without a file, as in state version 1").isEmpty();
+
+    Files.writeString(disk.getPath("/cache/retention"), text);
+
+    assertThat(loadRetentionValues()).isEmpty();
+  }
+
+  private List<RetentionValue> loadRetentionValues() {
+    var cache = new PieceCache(disk.getPath("/cache"));
+    assertThat(cache.loadPieces()).hasSize(1);
+    return cache.loadRetentionValues();
   }
 
   @Test

@@ -3,6 +3,7 @@ package com.sowatch.protocol;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param auditFirstScope for {@link Purpose#AUDIT}, the lowest scope to return
  * @param isRetry whether a datagram to this tracker was lost since the shard last answered. The
  *     share of such exchanges shows a tracker the loss in front of its socket
+ * @param wakeShardId if the sender offers only cached titles here, the shard that gets its
+ *     heartbeats. It is then dormant whenever its demand weight is 0
  */
 public record Exchange(
     int shardId,
@@ -29,8 +32,12 @@ public record Exchange(
     int auditFirstScope,
     @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         boolean isRetry,
-    @JsonSetter(nulls = Nulls.SET) @Nullable Connectivity connectivity) {
+    @JsonSetter(nulls = Nulls.SET) @Nullable Connectivity connectivity,
+    @JsonSetter(nulls = Nulls.SET) @Nullable Integer wakeShardId) {
   public Exchange {
+    if (wakeShardId != null) {
+      Arguments.checkRange("wakeShardId", wakeShardId, 0, Limits.MAX_SHARD_COUNT - 1);
+    }
     Arguments.checkRange("shardId", shardId, 0, Limits.MAX_SHARD_COUNT - 1);
     Arguments.checkRange("sequence", sequence, 1, Long.MAX_VALUE);
     Arguments.checkRange("auditFirstScope", auditFirstScope, 0, Limits.MAX_TITLE_ID);
@@ -62,18 +69,55 @@ public record Exchange(
         usage,
         auditFirstScope,
         false,
+        null,
+        null);
+  }
+
+  public Exchange(
+      int shardId,
+      long incarnation,
+      long sequence,
+      Purpose purpose,
+      Stamp echo,
+      long routingVersion,
+      @Nullable Offer offer,
+      @Nullable Demand demand,
+      Usage usage,
+      int auditFirstScope,
+      boolean isRetry,
+      @Nullable Connectivity connectivity) {
+    this(
+        shardId,
+        incarnation,
+        sequence,
+        purpose,
+        echo,
+        routingVersion,
+        offer,
+        demand,
+        usage,
+        auditFirstScope,
+        isRetry,
+        connectivity,
         null);
   }
 
   public Exchange withRetry(boolean newIsRetry) {
-    return newIsRetry == isRetry ? this : copy(newIsRetry, connectivity);
+    return newIsRetry == isRetry ? this : copy(newIsRetry, connectivity, wakeShardId);
   }
 
   public Exchange withConnectivity(@Nullable Connectivity newConnectivity) {
-    return copy(isRetry, newConnectivity);
+    return copy(isRetry, newConnectivity, wakeShardId);
   }
 
-  private Exchange copy(boolean newIsRetry, @Nullable Connectivity newConnectivity) {
+  public Exchange withWakeShardId(@Nullable Integer shardId) {
+    return Objects.equals(shardId, wakeShardId) ? this : copy(isRetry, connectivity, shardId);
+  }
+
+  private Exchange copy(
+      boolean newIsRetry,
+      @Nullable Connectivity newConnectivity,
+      @Nullable Integer newWakeShardId) {
     return new Exchange(
         shardId,
         incarnation,
@@ -86,6 +130,7 @@ public record Exchange(
         usage,
         auditFirstScope,
         newIsRetry,
-        newConnectivity);
+        newConnectivity,
+        newWakeShardId);
   }
 }

@@ -22,7 +22,8 @@ public record Reply(
     @Nullable SourceList list,
     @Nullable Refusal refusal,
     @Nullable Route route,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT) int paceMs)
+    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT) int paceMs,
+    @JsonSetter(nulls = Nulls.SET) @Nullable CacheAdvice cacheAdvice)
     implements TrackerMessage {
   public Reply {
     Arguments.checkRange("paceMs", paceMs, 0, 65_535);
@@ -46,6 +47,18 @@ public record Reply(
     this(shardId, incarnation, sequence, acknowledgement, list, refusal, route, 0);
   }
 
+  public Reply(
+      int shardId,
+      long incarnation,
+      long sequence,
+      @Nullable Acknowledgement acknowledgement,
+      @Nullable SourceList list,
+      @Nullable Refusal refusal,
+      @Nullable Route route,
+      int paceMs) {
+    this(shardId, incarnation, sequence, acknowledgement, list, refusal, route, paceMs, null);
+  }
+
   /** Returns a reply that says that nothing in {@code exchange} was applied. */
   public static Reply refuse(Exchange exchange, Refusal refusal, @Nullable Route route) {
     return new Reply(
@@ -60,11 +73,27 @@ public record Reply(
 
   public Reply withPace(int newPaceMs) {
     return new Reply(
-        shardId, incarnation, sequence, acknowledgement, list, refusal, route, newPaceMs);
+        shardId,
+        incarnation,
+        sequence,
+        acknowledgement,
+        list,
+        refusal,
+        route,
+        newPaceMs,
+        cacheAdvice);
   }
 
   Reply withRoute(Route newRoute) {
     return new Reply(
-        shardId, incarnation, sequence, acknowledgement, list, refusal, newRoute, paceMs);
+        shardId,
+        incarnation,
+        sequence,
+        acknowledgement,
+        list,
+        refusal,
+        newRoute,
+        paceMs,
+        cacheAdvice);
   }
 }

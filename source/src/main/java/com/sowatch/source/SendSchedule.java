@@ -109,6 +109,12 @@ final class SendSchedule {
     }
   }
 
+  /** Moves the next datagram to {@code timeMs}, earlier or later. */
+  void reschedule(long timeMs) {
+    scheduledMs = timeMs;
+    requestedMs = NEVER;
+  }
+
   /** Until a leader answers, sends at half the rate of a backoff. */
   void startProbing() {
     isProbing = true;

@@ -59,6 +59,11 @@ final class SlotAllocator {
       reclaimMs = nowMs + Timing.BUDGET_RECLAIM_MS;
     }
 
+    /** The weight only steers idle slots, so it needs no confirmation. */
+    void setDemandWeight(int weight) {
+      demandWeight = weight;
+    }
+
     /** Call only for a reply to the latest exchange, whose echo was fresh. */
     void onConfirmed(Acknowledgement acknowledgement) {
       leaseCount = acknowledgement.leaseCount();
@@ -104,6 +109,10 @@ final class SlotAllocator {
 
   void startHold(long endMs) {
     holdUntilMs = endMs;
+  }
+
+  long getHoldEndMs() {
+    return holdUntilMs;
   }
 
   void endHold() {

@@ -130,11 +130,17 @@ public final class TrackerClient {
   public void closeLink(TrackerLink link, long nowMs) {
     if (!link.isClosing) {
       link.isClosing = true;
+      link.dormancy.disable(nowMs);
       link.setPriority(0);
       link.getScopes().forEach(scope -> link.putHolding(scope, RangeSet.EMPTY));
       link.requestExchange(nowMs);
       link.schedule.scheduleLeaveNotice(nowMs);
     }
+  }
+
+  /** Returns the time before which no slot is offered. */
+  public long getHoldEndMs() {
+    return allocator.getHoldEndMs();
   }
 
   public int getSlotCount() {
@@ -148,7 +154,15 @@ public final class TrackerClient {
     }
     allocator.setSlotCount(slotCount);
     isSource |= slotCount > 0;
-    links.forEach(link -> link.requestExchange(nowMs));
+    requestExchanges(nowMs);
+  }
+
+  private void requestExchanges(long nowMs) {
+    for (TrackerLink link : links) {
+      if (!link.dormancy.isDormant()) {
+        link.requestExchange(nowMs);
+      }
+    }
   }
 
   void setAlternateEndpoint(@Nullable Endpoint endpoint) {
@@ -290,11 +304,19 @@ public final class TrackerClient {
       link.share.onConfirmed(acknowledgement);
     }
     link.holdings.onAcknowledged(acknowledgement.holdingsSequence());
-    // The source is not listed until the shard has a fresh echo and all of its holdings.
-    boolean isRegistered =
-        acknowledgement.isEchoFresh()
-            && offer.update().isComplete()
+    boolean isStored =
+        offer.update().isComplete()
             && acknowledgement.holdingsSequence() == offer.update().sequence();
+    if (exchange.wakeShardId() != null
+        && link.dormancy.applyDemandWeight(acknowledgement.demandWeight(), isStored, nowMs)) {
+      return;
+    }
+    if (link.dormancy.takeSlotRequest() && !allocator.canGainFreeSlot(link.share, nowMs)) {
+      // The idle slots are reserved for other shards until those confirm lower budgets.
+      requestExchanges(nowMs);
+    }
+    // The source is not listed until the shard has a fresh echo and all of its holdings.
+    boolean isRegistered = acknowledgement.isEchoFresh() && isStored;
     if (!isRegistered && (!link.holdings.isEmpty() || link.hasReservedSlots())) {
       link.requestExchange(nowMs);
     }
@@ -308,6 +330,9 @@ public final class TrackerClient {
     // After a refused list request, the reports can still get through in a scheduled heartbeat.
     if (!exchange.purpose().isListRequest()) {
       link.schedule.pause(refusal.retryAfterMs(), nowMs);
+    }
+    if (refusal.reason() != RefusalReason.ECHO_REQUIRED) {
+      link.dormancy.onFailure(nowMs);
     }
   }
 
@@ -336,16 +361,17 @@ public final class TrackerClient {
     return request == null
         ? null
         : new Exchange(
-            link.getShardId(),
-            incarnation,
-            ++lastSequence,
-            request.purpose(),
-            link.buildEcho(nowMs),
-            link.search.getRoute().routingVersion(),
-            isSource ? buildOffer(link, nowMs) : null,
-            request.demand(),
-            request.usage(),
-            0);
+                link.getShardId(),
+                incarnation,
+                ++lastSequence,
+                request.purpose(),
+                link.buildEcho(nowMs),
+                link.search.getRoute().routingVersion(),
+                isSource ? buildOffer(link, nowMs) : null,
+                request.demand(),
+                request.usage(),
+                0)
+            .withWakeShardId(link.dormancy.getWakeShardId());
   }
 
   private Offer buildOffer(TrackerLink link, long nowMs) {

@@ -33,6 +33,7 @@ public final class TrackerLink {
   final SlotAllocator.Share share;
   final LeaderSearch search;
   final SendSchedule schedule;
+  final Dormancy dormancy;
   boolean isEchoFresh;
   boolean isClosing;
   @Nullable Exchange pendingExchange;
@@ -68,6 +69,7 @@ public final class TrackerLink {
     this.share = share;
     search = new LeaderSearch(route);
     schedule = new SendSchedule(budget, nowMs);
+    dormancy = new Dormancy(schedule, share, random);
     outageThreshold = random.nextInt(MIN_OUTAGE_EVIDENCE, 2 * MIN_OUTAGE_EVIDENCE + 1);
   }
 
@@ -97,6 +99,10 @@ public final class TrackerLink {
 
   public boolean hasReservedSlots() {
     return share.hasReservedSlots();
+  }
+
+  public Dormancy getDormancy() {
+    return dormancy;
   }
 
   /** Returns whether the shard has ever given this link a stamp. */
@@ -144,6 +150,9 @@ public final class TrackerLink {
    * this locks heartbeats to piece completions, so that new pieces are reported without delay.
    */
   public void advanceHeartbeat(long nowMs) {
+    if (dormancy.isDormant()) {
+      return;
+    }
     schedule.advanceHeartbeat(nowMs);
     if (pendingExchange == null && !isEchoFresh && hasStamp()) {
       requestExchange(nowMs);
@@ -177,6 +186,7 @@ public final class TrackerLink {
     outageEvidence += lastReplyMs > schedule.getUnansweredSinceMs() ? 1 : 0;
     search.onTimeout();
     schedule.onTimeout(nowMs);
+    dormancy.onFailure(nowMs);
   }
 
   void onRefusedByNonLeader(Refusal refusal, boolean canWait, long nowMs) {
@@ -185,6 +195,7 @@ public final class TrackerLink {
       search.onLeaderUnknown();
       schedule.onRedirected(false, canWait, refusal.retryAfterMs(), nowMs);
       schedule.pause(refusal.retryAfterMs(), nowMs);
+      dormancy.onFailure(nowMs);
     } else {
       schedule.onRedirected(search.followHint(), canWait, refusal.retryAfterMs(), nowMs);
     }

@@ -259,7 +259,8 @@ final class ListRequester implements TrackerClient.Delegate {
         null,
         new Refusal(RefusalReason.DEFERRED, STORAGE_RETRY_MS),
         reply.route(),
-        reply.paceMs());
+        reply.paceMs(),
+        reply.cacheAdvice());
   }
 
   private boolean tryStoreMapVersion() {
@@ -291,6 +292,9 @@ final class ListRequester implements TrackerClient.Delegate {
       if (connectivity.onAcknowledged(link.getShardId(), acknowledgement, reply.paceMs(), nowMs)) {
         leaseTable.reopenIdlePaths(nowMs);
       }
+    }
+    if (reply.cacheAdvice() != null) {
+      membership.applyAdvice(reply.cacheAdvice(), nowMs);
     }
     if (isCurrent) {
       applyAnswer(link, exchange, firstSentMs, reply, nowMs);

@@ -226,6 +226,13 @@ public final class PieceInventory {
                 RetentionValue.blendValues(storedValue, value.value())));
   }
 
+  /** Returns whether the title has values, and all are below {@code value}. */
+  boolean isValuedBelow(int titleId, int value) {
+    int highestValue =
+        retention == null ? RetentionTable.UNKNOWN_VALUE : retention.findHighestValue(titleId);
+    return highestValue != RetentionTable.UNKNOWN_VALUE && highestValue < value;
+  }
+
   /** Returns what {@link #putRetentionValue} needs to restore the values. */
   public List<RetentionValue> listRetentionValues() {
     return retention == null ? List.of() : retention.listValues();

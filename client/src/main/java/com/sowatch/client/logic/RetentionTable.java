@@ -49,6 +49,13 @@ final class RetentionTable {
     return index < 0 ? Limits.MAX_PIECE_COUNT : getEndPiece(index);
   }
 
+  int findHighestValue(int titleId) {
+    return IntStream.range(countEntriesBelow(titleId, 0), countEntriesBelow(titleId + 1, 0))
+        .map(this::getValue)
+        .max()
+        .orElse(UNKNOWN_VALUE);
+  }
+
   List<RetentionValue> listValues() {
     return IntStream.range(0, entries.length)
         .mapToObj(

@@ -1,5 +1,6 @@
 package com.sowatch.client.logic;
 
+import com.sowatch.protocol.CacheAdvice;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Route;
@@ -7,6 +8,7 @@ import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.source.TrackerClient;
 import com.sowatch.source.TrackerLink;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -14,11 +16,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which shards a viewer talks to. The primary link serves the title being watched. Other links
- * offer cached titles, drain after a move to another shard, or probe a shard that was unreachable.
+ * offer cached titles and are dormant until a shard wakes them, drain after a move to another
+ * shard, or probe a shard that was unreachable.
  */
 final class SwarmMembership {
-  /** Each link costs the trackers a heartbeat stream. */
-  private static final int MAX_CACHE_LINK_COUNT = 3;
+  /** Together, this many dormant links send a datagram about every 30 s. */
+  private static final int MAX_CACHE_LINK_COUNT = 8;
+
+  /** Each awake link costs the trackers a heartbeat stream. */
+  private static final int MAX_AWAKE_CACHE_LINK_COUNT = 2;
+
+  /** A title below this retention value has so many copies that no shard would wake this one. */
+  private static final int MIN_SHARED_VALUE = 96;
+
+  /** Spreads the dormant links' datagrams after a join, and those after a move to a fallback. */
+  private static final int ANNOUNCE_SPREAD_MS = 5_000;
+
+  private static final int FALLBACK_ANNOUNCE_SPREAD_MS = 240_000;
 
   /** Keeps even the most fragmented holdings within what a shard accepts from one peer. */
   private static final int MAX_SHARED_TITLE_COUNT = 128;
@@ -42,6 +56,12 @@ final class SwarmMembership {
   private int fallbackRank;
   private @Nullable TrackerLink draining;
   private long drainEndMs;
+
+  /** While no title is watched, the link whose heartbeats let other shards wake the peer. */
+  private @Nullable TrackerLink standby;
+
+  /** Whether some link does not yet name the shard that gets the heartbeats. */
+  private boolean isAnnouncementDue;
 
   SwarmMembership(
       TrackerClient client,
@@ -69,6 +89,7 @@ final class SwarmMembership {
       withdrawTitle(primary, nowMs);
     } else if (primary != null) {
       primary.setPriority(1);
+      standby = primary;
       primary.requestExchange(nowMs);
     }
     titleId = newTitleId;
@@ -88,6 +109,7 @@ final class SwarmMembership {
     titleId = -1;
     primary = null;
     unreachableHome = null;
+    standby = null;
     draining = null;
     client.getLinks().forEach(link -> closeLink(link, nowMs));
   }
@@ -98,6 +120,9 @@ final class SwarmMembership {
 
   /** Returns whether the primary link changed. */
   boolean onAcknowledged(TrackerLink link, long nowMs) {
+    if (isAnnouncementDue && link == (primary != null ? primary : standby)) {
+      announceWakeShard(link, nowMs);
+    }
     if (link == draining
         && !link.hasReservedSlots()
         && leaseTable.getEarliestExpiryMs(link.getShardId()) == Long.MAX_VALUE) {
@@ -114,8 +139,21 @@ final class SwarmMembership {
       fallbackRank = 0;
     } else if (link != primary && link != draining && link.getScopes().isEmpty()) {
       closeLink(link, nowMs);
+      if (link == standby) {
+        updateCacheLinks(nowMs);
+      }
     }
     return false;
+  }
+
+  void applyAdvice(CacheAdvice advice, long nowMs) {
+    advice.retentionValues().forEach(inventory::blendRetentionValue);
+    TrackerLink link = advice.wakeShardId() == null ? null : client.findLink(advice.wakeShardId());
+    if (link != null
+        && client.getLinks().stream().filter(other -> other.getDormancy().isAwake()).count()
+            < MAX_AWAKE_CACHE_LINK_COUNT) {
+      link.getDormancy().wake(nowMs);
+    }
   }
 
   /** Ends a drain or falls back to another shard when due. Returns whether the primary changed. */
@@ -174,6 +212,9 @@ final class SwarmMembership {
     }
     primary = link;
     link.setPriority(PRIMARY_PRIORITY);
+    link.getDormancy().disable(nowMs);
+    standby = null;
+    isAnnouncementDue = true;
     link.setHalfRate(false);
     registerTitle(link, titleId);
     link.requestExchange(nowMs);
@@ -192,16 +233,20 @@ final class SwarmMembership {
       closeLink(link, nowMs);
     } else {
       link.setPriority(1);
+      isAnnouncementDue = true;
     }
   }
 
   /** Offers the most recent cached titles, and closes the links that have nothing to offer. */
   private void updateCacheLinks(long nowMs) {
     Set<Integer> sharedTitleIds = new HashSet<>(List.of(titleId));
-    Set<TrackerLink> cacheLinks = new HashSet<>();
+    Set<TrackerLink> cacheLinks = new LinkedHashSet<>();
     for (int cachedTitleId :
         sharesCachedTitles && client.getSlotCount() > 0
-            ? inventory.getTitleIds().stream().limit(MAX_SHARED_TITLE_COUNT).toList()
+            ? inventory.getTitleIds().stream()
+                .filter(id -> !inventory.isValuedBelow(id, MIN_SHARED_VALUE))
+                .limit(MAX_SHARED_TITLE_COUNT)
+                .toList()
             : List.<Integer>of()) {
       TrackerLink link = findLinkWithTitle(cachedTitleId);
       link =
@@ -209,10 +254,13 @@ final class SwarmMembership {
       boolean isPrimary = link != null && link == primary;
       if (isPrimary || cacheLinks.contains(link) || cacheLinks.size() < MAX_CACHE_LINK_COUNT) {
         if (!isPrimary) {
-          link =
-              link != null && link.containsScope(cachedTitleId)
-                  ? link
-                  : openLink(cachedTitleId, 0, nowMs);
+          boolean isNew = link == null;
+          if (link == null || !link.containsScope(cachedTitleId)) {
+            link = openLink(cachedTitleId, 0, nowMs);
+          }
+          if (isNew) {
+            link.getDormancy().awaitWakeShard();
+          }
           cacheLinks.add(link);
         }
         registerTitle(Objects.requireNonNull(link), cachedTitleId);
@@ -225,6 +273,30 @@ final class SwarmMembership {
           .forEach(scope -> link.putHolding(scope, RangeSet.EMPTY));
       if (link != primary && !cacheLinks.contains(link)) {
         closeLink(link, nowMs);
+      }
+    }
+    if (primary == null && !cacheLinks.contains(standby)) {
+      standby = cacheLinks.stream().findFirst().orElse(null);
+    }
+    if (standby != null) {
+      standby.getDormancy().disable(nowMs);
+    }
+    isAnnouncementDue = true;
+  }
+
+  /** Waits for an acknowledgement on {@code awake}, so a viewer that was shed adds no load. */
+  private void announceWakeShard(TrackerLink awake, long nowMs) {
+    isAnnouncementDue = false;
+    for (TrackerLink link : client.getLinks()) {
+      if (link != awake
+          && link != draining
+          && link != unreachableHome
+          && !link.getScopes().isEmpty()) {
+        link.getDormancy()
+            .setWakeShard(
+                awake.getShardId(),
+                Math.max(nowMs, client.getHoldEndMs()),
+                isInFallback() ? FALLBACK_ANNOUNCE_SPREAD_MS : ANNOUNCE_SPREAD_MS);
       }
     }
   }

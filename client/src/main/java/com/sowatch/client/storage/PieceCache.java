@@ -1,10 +1,13 @@
 package com.sowatch.client.storage;
 
+import com.sowatch.protocol.Json;
+import com.sowatch.protocol.RetentionValue;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.source.storage.FileIo;
 import com.sowatch.source.storage.StoredPiece;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -28,10 +31,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The files of a viewer's cache: {@code TITLE_ID/manifest} and {@code TITLE_ID/PIECE}. Nothing is
- * synced, because every piece is hashed again at startup and when it is read. The find methods are
- * thread-safe and do not block; calls of the others must not overlap. Whatever cannot be read or
- * deleted counts as absent.
+ * The files of a viewer's cache: {@code TITLE_ID/manifest}, {@code TITLE_ID/PIECE} and {@code
+ * retention}. Nothing is synced, because every piece is hashed again at startup and when it is
+ * read. The find methods are thread-safe and do not block; calls of the others must not overlap.
+ * Whatever cannot be read or deleted counts as absent.
  */
 public final class PieceCache {
   private static final Pattern INDEX_PATTERN = Pattern.compile("0|[1-9][0-9]{0,6}");
@@ -46,6 +49,9 @@ public final class PieceCache {
 
   /** One piece of one title. */
   public record PieceId(int titleId, int piece) {}
+
+  /** An unreadable file costs only the values, which trackers send again. */
+  private record RetentionFile(List<RetentionValue> values) {}
 
   private final Path directory;
   private final Map<Integer, Manifest> manifests = new ConcurrentHashMap<>();
@@ -76,6 +82,28 @@ public final class PieceCache {
                 .thenComparingInt(entry -> entry.getKey().piece()))
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** Returns the stored values of the titles that {@link #loadPieces} found. */
+  public List<RetentionValue> loadRetentionValues() {
+    try (InputStream input = Files.newInputStream(resolveRetention())) {
+      return Json.MAPPER.readValue(input, RetentionFile.class).values().stream()
+          .filter(value -> manifests.containsKey(value.titleId()))
+          .toList();
+    } catch (IOException | RuntimeException e) {
+      LOGGER.debug("Starting without retention values", e);
+      return List.of();
+    }
+  }
+
+  public void storeRetentionValues(List<RetentionValue> values) {
+    try {
+      writeFile(
+          StatePaths.prepareFile(resolveRetention()),
+          ByteBuffer.wrap(Json.toBytes(new RetentionFile(values))));
+    } catch (IOException e) {
+      LOGGER.debug("Cannot store the retention values", e);
+    }
   }
 
   public @Nullable Manifest findManifest(int titleId) {
@@ -213,7 +241,7 @@ public final class PieceCache {
         pieces.parallelStream().filter(id -> isIntact(manifest, id)).collect(Collectors.toSet());
     for (PieceId id : pieces) {
       if (intactPieces.contains(id)) {
-        modifiedTimes.put(id, resolvePiece(id).toFile().lastModified());
+        modifiedTimes.put(id, readModifiedMs(id));
         storedPieces.add(id);
       } else {
         deletePiece(id);
@@ -224,6 +252,14 @@ public final class PieceCache {
     } else {
       manifests.put(titleId, manifest);
       writtenTitleIds.add(titleId);
+    }
+  }
+
+  private long readModifiedMs(PieceId id) {
+    try {
+      return Files.getLastModifiedTime(resolvePiece(id)).toMillis();
+    } catch (IOException e) {
+      return 0;
     }
   }
 
@@ -249,6 +285,10 @@ public final class PieceCache {
     } catch (IOException e) {
       LOGGER.debug("Cannot delete {}", path, e);
     }
+  }
+
+  private Path resolveRetention() {
+    return directory.resolve("retention");
   }
 
   private Path resolveIncoming(PieceId id) {

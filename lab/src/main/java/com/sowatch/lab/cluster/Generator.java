@@ -256,7 +256,8 @@ final class Generator implements HostRuntime, AutoCloseable {
             reply.list(),
             reply.refusal(),
             routes.intern(reply.route()),
-            reply.paceMs());
+            reply.paceMs(),
+            reply.cacheAdvice());
   }
 
   /** The time is read after the datagrams, so that no reply seems to precede its cause. */

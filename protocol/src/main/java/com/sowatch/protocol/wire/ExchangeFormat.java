@@ -79,11 +79,16 @@ final class ExchangeFormat {
     Endpoint alternate = exchange.offer() == null ? null : exchange.offer().alternateEndpoint();
     if (alternate != null) {
       Fields.encodeEndpoint(encoder.alternateEndpointCount(1).next().endpoint(), alternate);
-    } else if (exchange.connectivity() != null) {
+    } else if (exchange.connectivity() != null || exchange.wakeShardId() != null) {
       encoder.alternateEndpointCount(0);
     }
     if (exchange.connectivity() != null) {
       encodeConnectivity(exchange.connectivity());
+    } else if (exchange.wakeShardId() != null) {
+      encoder.connectivityCount(0);
+    }
+    if (exchange.wakeShardId() != null) {
+      encoder.dormancyCount(1).next().wakeShardId(exchange.wakeShardId());
     }
     return encoder.limit();
   }
@@ -111,7 +116,8 @@ final class ExchangeFormat {
         usage,
         decoder.auditFirstScope(),
         Fields.decodeBoolean(decoder.isRetry()),
-        decodeConnectivity());
+        decodeConnectivity(),
+        decodeWakeShardId());
   }
 
   /** Returns the pass that follows the exchange that {@link #decodeExchange} has just read. */
@@ -123,6 +129,14 @@ final class ExchangeFormat {
   private boolean hasAnotherGroup() {
     return decoder.buffer().capacity() - decoder.limit()
         >= ExchangeDecoder.ConnectivityDecoder.sbeHeaderSize();
+  }
+
+  private @Nullable Integer decodeWakeShardId() {
+    if (!hasAnotherGroup()) {
+      return null;
+    }
+    var group = decoder.dormancy();
+    return Fields.isPresent("dormancy count", group.count()) ? group.next().wakeShardId() : null;
   }
 
   private @Nullable Endpoint decodeAlternateEndpoint() {

@@ -3,6 +3,7 @@ package com.sowatch.protocol.wire;
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.CacheAdvice;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Mapping;
@@ -11,6 +12,7 @@ import com.sowatch.protocol.RangeExtension;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.RetentionValue;
 import com.sowatch.protocol.Route;
 import com.sowatch.protocol.SourceList;
 import com.sowatch.protocol.Ticket;
@@ -27,6 +29,7 @@ import com.sowatch.protocol.sbe.TicketDecoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,8 @@ final class ReplyFormat {
       new EnumMapping<>(RefusalReason.class, RefusalCode.class);
   private static final EnumMapping<PathKind, PathCode> PATH_KINDS =
       new EnumMapping<>(PathKind.class, PathCode.class);
+
+  private static final int NO_SHARD_ID = 65_535;
 
   private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
   private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
@@ -56,6 +61,9 @@ final class ReplyFormat {
     encodeList(reply.list());
     encodeRefusal(reply.refusal());
     encodeRoute(reply.route());
+    if (reply.cacheAdvice() != null) {
+      encodeCacheAdvice(reply.cacheAdvice());
+    }
     return encoder.limit();
   }
 
@@ -81,7 +89,8 @@ final class ReplyFormat {
         decodeList(),
         decodeRefusal(),
         decodeRoute(),
-        decoder.paceMs());
+        decoder.paceMs(),
+        decodeCacheAdvice());
   }
 
   private void encodeAcknowledgement(@Nullable Acknowledgement acknowledgement) {
@@ -230,6 +239,37 @@ final class ReplyFormat {
         REASONS.decodeValue(group.reason()),
         group.retryAfterMs(),
         Fields.decodeStamp(group.stamp()));
+  }
+
+  private void encodeCacheAdvice(CacheAdvice advice) {
+    var group = encoder.cacheAdviceCount(1).next();
+    group.wakeShardId(Objects.requireNonNullElse(advice.wakeShardId(), NO_SHARD_ID));
+    var values = group.retentionValuesCount(advice.retentionValues().size());
+    for (RetentionValue value : advice.retentionValues()) {
+      values
+          .next()
+          .titleId(value.titleId())
+          .startPiece(value.startPiece())
+          .endPiece(value.endPiece())
+          .value((short) value.value());
+    }
+  }
+
+  private @Nullable CacheAdvice decodeCacheAdvice() {
+    if (decoder.limit() == decoder.buffer().capacity()) {
+      return null;
+    }
+    var group = decoder.cacheAdvice();
+    if (!Fields.isPresent("cache advice count", group.count())) {
+      return null;
+    }
+    int wakeShardId = group.next().wakeShardId();
+    List<RetentionValue> values = new ArrayList<>();
+    for (var value : group.retentionValues()) {
+      values.add(
+          new RetentionValue(value.titleId(), value.startPiece(), value.endPiece(), value.value()));
+    }
+    return new CacheAdvice(wakeShardId == NO_SHARD_ID ? null : wakeShardId, values);
   }
 
   private void encodeRoute(@Nullable Route route) {

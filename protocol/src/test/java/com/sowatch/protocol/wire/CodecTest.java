@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.HoldingsUpdate;
 import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
@@ -30,6 +32,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
 class CodecTest {
@@ -77,7 +80,8 @@ class CodecTest {
 
   @Property(seed = "2")
   void replySurvivesRoundTrip(@ForAll long seed, @ForAll boolean isAudit) throws Exception {
-    Reply original = new MessageGenerator(seed, false).generateReply(isAudit, Limits.MAX_LIST_SIZE);
+    Reply original =
+        new MessageGenerator(seed, false).generateReply(isAudit, Limits.MAX_LIST_SIZE, true);
 
     ByteBuffer datagram = sealReply(original);
 
@@ -91,7 +95,7 @@ class CodecTest {
     List<Integer> lengths =
         List.of(
             client.sealExchange(ATTESTED_VIEWER, PASS, generator.generateExchange()).remaining(),
-            sealReply(generator.generateReply(false, Limits.MAX_LIST_SIZE)).remaining(),
+            sealReply(generator.generateReply(false, Limits.MAX_LIST_SIZE, true)).remaining(),
             sealReply(generator.generateReply(true, 0)).remaining());
 
     assertThat(lengths)
@@ -110,6 +114,24 @@ class CodecTest {
             .isLessThanOrEqualTo(3 * client.sealExchange(VIEWER, null, smallest).remaining());
       }
     }
+  }
+
+  @Property(seed = "5")
+  void adviceIsAtMostThreeTimesTheSmallestOffer(
+      @ForAll @IntRange(max = 8) int slotCount, @ForAll boolean hasList) {
+    Exchange plain = createExchange(Purpose.HEARTBEAT, slotCount);
+    var offer = new Offer(1, 0, 0, 0, 0, new HoldingsUpdate(0, 0, true, List.of()));
+    var smallest =
+        new Exchange(
+            0, 1, 1, plain.purpose(), plain.echo(), 0, offer, plain.demand(), plain.usage(), 0);
+    var generator = new MessageGenerator(4, true);
+    Reply largest =
+        hasList
+            ? generator.generateReply(false, slotCount, true)
+            : generator.generateReplyWithoutList(slotCount);
+
+    assertThat(sealReply(largest).remaining())
+        .isLessThanOrEqualTo(3 * client.sealExchange(VIEWER, null, smallest).remaining());
   }
 
   @Test
@@ -211,7 +233,7 @@ class CodecTest {
           encodePlaintext(
               isRequest
                   ? generator.generateExchange()
-                  : generator.generateReply(round % 3 == 0, 4));
+                  : generator.generateReply(round % 3 == 0, 4, true));
       for (int i = random.nextInt(1, 4); i > 0; i--) {
         plaintext[random.nextInt(plaintext.length)] =
             (byte) (random.nextInt() >> random.nextInt(32));

@@ -35,7 +35,7 @@ class ExchangeJsonTest {
   void messagesSurviveRoundTrip(@ForAll long seed, @ForAll boolean isMaximal) {
     var generator = new MessageGenerator(seed, isMaximal);
     Exchange exchange = generator.generateExchange();
-    Reply reply = generator.generateReply(seed % 2 == 0, Limits.MAX_LIST_SIZE);
+    Reply reply = generator.generateReply(seed % 2 == 0, Limits.MAX_LIST_SIZE, true);
 
     assertThat(ExchangeJson.decodeExchange(ExchangeJson.encodeExchange(exchange)))
         .isEqualTo(exchange);

@@ -2,6 +2,7 @@ package com.sowatch.protocol.wire;
 
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.CacheAdvice;
 import com.sowatch.protocol.Connectivity;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
@@ -22,6 +23,7 @@ import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.RetentionValue;
 import com.sowatch.protocol.Route;
 import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.SourceList;
@@ -84,13 +86,28 @@ final class MessageGenerator {
         usage,
         pickInt(0, Limits.MAX_TITLE_ID),
         random.nextBoolean(),
-        isPresent() ? generateConnectivity() : null);
+        isPresent() ? generateConnectivity() : null,
+        generateShardId());
   }
 
   /** Returns a reply with no more assignments or extensions than {@code slotCount}. */
   Reply generateReply(boolean isAudit, int slotCount) {
+    return generateReply(isAudit, slotCount, false);
+  }
+
+  /** Only the answer to an offer has cache advice. */
+  Reply generateReply(boolean isAudit, int slotCount, boolean hasOffer) {
     boolean isAcknowledged = isPresent();
     boolean hasList = isAcknowledged && !isAudit && slotCount > 0 && isPresent();
+    return generateReply(isAudit, slotCount, hasOffer, isAcknowledged, hasList);
+  }
+
+  Reply generateReplyWithoutList(int slotCount) {
+    return generateReply(false, slotCount, true, true, false);
+  }
+
+  private Reply generateReply(
+      boolean isAudit, int slotCount, boolean hasOffer, boolean isAcknowledged, boolean hasList) {
     return new Reply(
         pickInt(0, Limits.MAX_SHARD_COUNT - 1),
         random.nextLong(),
@@ -103,7 +120,30 @@ final class MessageGenerator {
             ? new Refusal(pickValue(RefusalReason.values()), pickInt(0, 65_535), generateStamp())
             : null,
         isPresent() ? generateRoute() : null,
-        pickInt(0, 65_535));
+        pickInt(0, 65_535),
+        isAcknowledged && hasOffer && !isAudit && isPresent()
+            ? generateCacheAdvice(hasList)
+            : null);
+  }
+
+  private CacheAdvice generateCacheAdvice(boolean hasList) {
+    return new CacheAdvice(
+        generateShardId(),
+        generateList(
+            0,
+            hasList ? 0 : CacheAdvice.MAX_VALUE_COUNT,
+            () -> {
+              int startPiece = pickInt(0, Limits.MAX_PIECE_COUNT - 1);
+              return new RetentionValue(
+                  pickInt(0, Limits.MAX_TITLE_ID),
+                  startPiece,
+                  pickInt(startPiece + 1, Limits.MAX_PIECE_COUNT),
+                  pickInt(RetentionValue.MIN_VALUE, RetentionValue.MAX_VALUE));
+            }));
+  }
+
+  private @Nullable Integer generateShardId() {
+    return isPresent() ? pickInt(0, Limits.MAX_SHARD_COUNT - 1) : null;
   }
 
   private Connectivity generateConnectivity() {

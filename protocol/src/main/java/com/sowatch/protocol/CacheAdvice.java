@@ -1,0 +1,25 @@
+package com.sowatch.protocol;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a shard suggests for a peer's cache. No guarantee depends on it.
+ *
+ * @param wakeShardId a shard in which the peer is dormant, and which now has a use for it
+ */
+public record CacheAdvice(
+    @JsonSetter(nulls = Nulls.SET) @Nullable Integer wakeShardId,
+    List<RetentionValue> retentionValues) {
+  /** Keeps the reply within the amplification limit of the shortest exchange with an offer. */
+  public static final int MAX_VALUE_COUNT = 12;
+
+  public CacheAdvice {
+    if (wakeShardId != null) {
+      Arguments.checkRange("wakeShardId", wakeShardId, 0, Limits.MAX_SHARD_COUNT - 1);
+    }
+    Arguments.checkRange("retention value count", retentionValues.size(), 0, MAX_VALUE_COUNT);
+  }
+}
