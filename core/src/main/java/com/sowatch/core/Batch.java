@@ -1,6 +1,7 @@
 package com.sowatch.core;
 
 import com.sowatch.core.table.ShardTable;
+import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Timing;
 import java.util.List;
@@ -15,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  * @param openedMs when the first reply was decided
  */
 @SuppressWarnings("ArrayRecordComponent") // The bytes are handed to the log without a copy.
-public record Batch(byte[] records, List<AddressedReply> replies, long openedMs) {
+public record Batch(
+    byte[] records, List<AddressedReply> replies, List<AddressedNotice> notices, long openedMs) {
+  /** A notice, and the sender of its source's latest exchange. */
+  public record AddressedNotice(Sender recipient, RendezvousNotice notice) {}
+
   /** A reply, its destination, and the result of {@link Authenticator#sealReply}. */
   public record AddressedReply(Sender recipient, Reply reply, byte @Nullable [] datagram) {}
 

@@ -19,6 +19,9 @@ import com.sowatch.core.ranking.ListService;
 import com.sowatch.core.ranking.Ranker;
 import com.sowatch.core.ranking.RankingInspector;
 import com.sowatch.core.ranking.ServerInspector;
+import com.sowatch.core.reachability.NoticeIssuer;
+import com.sowatch.core.reachability.PairRules;
+import com.sowatch.core.reachability.PathRegistry;
 import com.sowatch.core.reputation.UsageProcessor;
 import com.sowatch.core.routing.LocalityKey;
 import com.sowatch.core.routing.RoutingTable;
@@ -32,8 +35,10 @@ import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.Mapping;
 import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
@@ -75,6 +80,8 @@ public final class Shard {
   private final MemberRegistry members;
   private final MemberPrefetcher prefetcher;
   private final LeaseLedger ledger;
+  private final PathRegistry paths;
+  private final NoticeIssuer notices;
   private final SessionGuard guard;
   private final UsageProcessor usageProcessor;
   private final RankingInspector inspector;
@@ -111,14 +118,24 @@ public final class Shard {
     locator = new Locator(topology);
     swarms = new SwarmRegistry(locator, nowMs);
     servers = new ServerIndex(locator);
+    paths = new PathRegistry(authenticator);
+    PairRules pairRules = new PairRules(paths);
+    notices = new NoticeIssuer(pairRules);
     members =
         new MemberRegistry(
-            table, ShardStandby.takeMembers(table), writer, swarms, servers, endpoints, nowMs);
+            table,
+            ShardStandby.takeMembers(table),
+            writer,
+            swarms,
+            servers,
+            endpoints,
+            paths,
+            nowMs);
     prefetcher = new MemberPrefetcher(members, swarms, locator);
     ledger = new LeaseLedger(shardId, table, writer, members, swarms, term, nowMs);
     guard = new SessionGuard(term, authenticator, nowMs);
     usageProcessor = new UsageProcessor(members, swarms, locator, observer, nowMs);
-    Ranker ranker = new Ranker(locator, servers, swarms);
+    Ranker ranker = new Ranker(locator, servers, swarms, pairRules);
     scheduler = new HeartbeatScheduler(ranker, random);
     inspector = new RankingInspector(locator, servers, swarms, ranker);
     serverInspector = new ServerInspector(locator, servers, ranker);
@@ -220,7 +237,7 @@ public final class Shard {
     if (replies.isEmpty() && writer.isEmpty()) {
       return null;
     }
-    Batch batch = new Batch(writer.takeRecords(), replies, batchOpenedMs);
+    Batch batch = new Batch(writer.takeRecords(), replies, notices.takeNotices(), batchOpenedMs);
     replies = new ArrayList<>(replies.size());
     return batch;
   }
@@ -259,7 +276,8 @@ public final class Shard {
         ledger.getLeaseCount(),
         swarms.getSwarmCount(),
         listService.getCommittedMapVersion(),
-        shardCount.getCommittedCount());
+        shardCount.getCommittedCount(),
+        paths.getViewerCounts());
   }
 
   /** Returns whether this leader knows a viewer, peer or server with that id. */
@@ -273,7 +291,13 @@ public final class Shard {
 
   /** Ranks the sources of a piece for a viewer at {@code address}, without reserving any. */
   public Explanation explain(Endpoint address, int titleId, int piece, long nowMs) {
-    return inspector.explain(address, titleId, piece, nowMs);
+    return explain(address, Reachability.UNKNOWN, titleId, piece, nowMs);
+  }
+
+  /** The same for a viewer of the class {@code reachability}. */
+  public Explanation explain(
+      Endpoint address, Reachability reachability, int titleId, int piece, long nowMs) {
+    return inspector.explain(address, reachability, titleId, piece, nowMs);
   }
 
   /**
@@ -334,6 +358,7 @@ public final class Shard {
             && member.session.lastSequence == exchange.sequence();
     long elapsedMs = nowMs - member.session.lastExchangeMs;
     updateSession(member, sender, exchange, stamp);
+    Mapping mapping = paths.updateMember(member, sender, exchange.connectivity(), isEchoFresh);
     int intervalMs = scheduler.chooseIntervalMs(member, routing.directory().getShardCount());
     member.supply.listableUntilMs = Member.NEVER;
     member.session.lastEchoedStampMs = Math.max(member.session.lastEchoedStampMs, echoMs);
@@ -366,6 +391,10 @@ public final class Shard {
           member.location.localityKey, exchange.purpose() == Purpose.JOIN, elapsedMs, nowMs);
       answer = listService.answerDemand(member, exchange.purpose(), demand, swarm, nowMs);
     }
+    notices.issueNotices(
+        member,
+        exchange.connectivity() != null && exchange.connectivity().isRendezvousRequested(),
+        nowMs);
     if (exchange.offer() == null && answer.refusal() == null) {
       intervalMs = Math.max(intervalMs, scheduler.findIdleMs(member, demand, nowMs));
     }
@@ -379,7 +408,8 @@ public final class Shard {
             takeDemandWeight(member, nowMs),
             answer.extensions(),
             List.of(),
-            ClaimBroker.isSourceContended(member, nowMs));
+            ClaimBroker.isSourceContended(member, nowMs),
+            mapping);
     Route route =
         redirect == null && exchange.routingVersion() < routing.directory().routingVersion()
             ? routing.directory().getRoute(shardId)

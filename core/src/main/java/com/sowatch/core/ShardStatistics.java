@@ -1,10 +1,24 @@
 package com.sowatch.core;
 
+import com.sowatch.protocol.Reachability;
+import java.util.Map;
+import java.util.Objects;
+
 /**
  * The sizes of a leader's state.
  *
  * @param mapVersion the highest version that the shard has served; its leader needs at least that
  * @param loggedShardCount the committed count of the latest addition of shards, or 0
+ * @param viewerCounts the viewers and peers that have been heard from in this term, by class
  */
 public record ShardStatistics(
-    int memberCount, int leaseCount, int swarmCount, long mapVersion, int loggedShardCount) {}
+    int memberCount,
+    int leaseCount,
+    int swarmCount,
+    long mapVersion,
+    int loggedShardCount,
+    Map<Reachability, Integer> viewerCounts) {
+  public ShardStatistics {
+    viewerCounts = Objects.requireNonNullElse(viewerCounts, Map.of()); // Release 0.1 sends none.
+  }
+}

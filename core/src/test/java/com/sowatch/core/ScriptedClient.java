@@ -1,6 +1,7 @@
 package com.sowatch.core;
 
 import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.Connectivity;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
@@ -8,8 +9,10 @@ import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.HeldLease;
 import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.HoldingsUpdate;
+import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
@@ -24,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 final class ScriptedClient {
   record FixedSender(long getPeerId, Role getRole, Endpoint getAddress) implements Sender {}
 
+  private record RoutedSender(
+      long getPeerId, Role getRole, Endpoint getAddress, @Nullable Endpoint getOrigin)
+      implements Sender {}
+
   final long peerId;
   long incarnation = 1;
   int slotCount = -1;
@@ -37,6 +44,13 @@ final class ScriptedClient {
   Stamp stamp = Stamp.NONE;
   List<HeldLease> leases = List.of();
   Sender sender;
+  @Nullable Endpoint localEndpoint;
+  @Nullable KeyFingerprint keyFingerprint;
+  long mappingCookie;
+  boolean isRendezvousRequested;
+
+  /** Null for a client that reports no connectivity. */
+  private @Nullable Reachability reachability;
 
   private final ShardFixture fixture;
   private long sequence;
@@ -57,6 +71,30 @@ final class ScriptedClient {
             peerId,
             role,
             Endpoint.fromIpv4((10 << 24) | (group << 16) | (int) (peerId & 0xffff), 0));
+  }
+
+  void setReachability(Reachability newReachability) {
+    reachability = newReachability;
+    setOriginPort(40_000);
+  }
+
+  void setOriginPort(int originPort) {
+    sender =
+        new RoutedSender(
+            peerId,
+            sender.getRole(),
+            sender.getAddress(),
+            sender.getAddress().withPort(originPort));
+  }
+
+  void shareAddress(ScriptedClient neighbour) {
+    sender = new FixedSender(peerId, sender.getRole(), neighbour.sender.getAddress());
+    port++;
+    setOriginPort(40_001);
+  }
+
+  void turnToHttps() {
+    sender = new RoutedSender(peerId, sender.getRole(), sender.getAddress(), null);
   }
 
   void moveToIpv6() {
@@ -136,13 +174,21 @@ final class ScriptedClient {
         offer,
         demand,
         new Usage(leases, failures, acceptedPieceCount, latePieceCount, 0),
-        0);
+        0,
+        false,
+        reachability == null
+            ? null
+            : new Connectivity(
+                reachability, mappingCookie, isRendezvousRequested, localEndpoint, keyFingerprint));
   }
 
   Reply send(Exchange exchange) {
     Reply reply = Objects.requireNonNull(fixture.deliverExchange(sender, exchange));
     if (reply.acknowledgement() != null) {
       stamp = reply.acknowledgement().stamp();
+      if (reply.acknowledgement().mapping() != null) {
+        mappingCookie = reply.acknowledgement().mapping().cookie();
+      }
     } else if (reply.refusal().reason() == RefusalReason.ECHO_REQUIRED) {
       stamp = reply.refusal().stamp();
     }

@@ -32,7 +32,8 @@ final class ShardFixture {
       new Authenticator() {
         @Override
         public long computeCookie(Sender sender) {
-          return Hashing.mixBits(sender.getPeerId() ^ sender.getAddress().addressLow());
+          return Hashing.mixBits(sender.getPeerId() ^ sender.getAddress().addressLow())
+              + sender.getAddress().port();
         }
 
         @Override
@@ -42,6 +43,7 @@ final class ShardFixture {
       };
 
   final List<ScriptedClient> sources = new ArrayList<>();
+  final List<Batch.AddressedNotice> notices = new ArrayList<>();
   Topology topology = createTopology(1);
   ShardTable table = new ShardTable();
   Shard shard;
@@ -134,6 +136,7 @@ final class ShardFixture {
     }
     table.apply(batch.records());
     loggedBytes += batch.records().length - 1; // Without the format version.
+    notices.addAll(batch.notices());
     return batch.replies();
   }
 

@@ -11,6 +11,7 @@ import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Timing;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -130,7 +131,8 @@ class ShardLeaseTest {
 
     fixture.advanceTime(Timing.HOLDINGS_RETENTION_MS + 10_000);
     fixture.shard.takeLoad(fixture.nowMs);
-    assertThat(fixture.shard.getStatistics()).isEqualTo(new ShardStatistics(0, 0, 0, 1, 0));
+    assertThat(fixture.shard.getStatistics())
+        .isEqualTo(new ShardStatistics(0, 0, 0, 1, 0, Map.of()));
     assertThat(fixture.table.getRecordCount()).as("the map version and the epoch").isEqualTo(2);
   }
 

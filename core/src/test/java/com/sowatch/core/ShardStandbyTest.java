@@ -10,6 +10,7 @@ import com.sowatch.core.lease.EndpointLedger;
 import com.sowatch.core.lease.LeaseLedger;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.member.MemberRegistry;
+import com.sowatch.core.reachability.PathRegistry;
 import com.sowatch.core.table.RecordWriter;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Holding;
@@ -84,6 +85,7 @@ class ShardStandbyTest {
             swarms,
             new ServerIndex(locator),
             new EndpointLedger(writer),
+            new PathRegistry(ShardFixture.AUTHENTICATOR),
             0);
     var ledger = new LeaseLedger(0, table, writer, registry, swarms, 9, 0);
     Map<Long, Member> members = new TreeMap<>();

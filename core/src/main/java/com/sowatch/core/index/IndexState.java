@@ -10,6 +10,8 @@ public final class IndexState {
   /** Whether those entries are in the index of claimable peers, instead of that of free ones. */
   public boolean isIndexedAsClaimable;
 
-  boolean isIndexKeyOutdated;
+  /** Whether its location or its reachability class has changed since it was indexed. */
+  public boolean isIndexKeyOutdated;
+
   public ServerIndex.@Nullable Site site;
 }

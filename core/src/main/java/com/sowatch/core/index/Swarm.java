@@ -3,6 +3,7 @@ package com.sowatch.core.index;
 import com.sowatch.core.member.HeartbeatScheduler;
 import com.sowatch.core.member.Member;
 import com.sowatch.protocol.AddressFamily;
+import com.sowatch.protocol.Reachability;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +36,8 @@ public final class Swarm {
   public int joinCount;
   long lastDemandMs = Member.NEVER;
 
-  /** Free and claimable holders of each address family; null until first used. */
-  private final @Nullable HolderIndex[] holders = new HolderIndex[4];
+  /** Free and claimable holders of each address family and class; null until first used. */
+  private final @Nullable HolderIndex[] holders = new HolderIndex[12];
 
   private long @Nullable [] sampleKeys;
   @Nullable Shortages shortages;
@@ -47,8 +48,28 @@ public final class Swarm {
     this.titleId = titleId;
   }
 
-  public HolderIndex getHolders(AddressFamily family, boolean isClaimable) {
-    int index = (family == AddressFamily.IPV4 ? 0 : 2) + (isClaimable ? 1 : 0);
+  /** Returns null if there has been no such holder. Unclassified ones count as open. */
+  public @Nullable HolderIndex findHolders(
+      AddressFamily family, Reachability reachability, boolean isClaimable) {
+    return holders[computeIndex(family, reachability, isClaimable)];
+  }
+
+  private static int computeIndex(
+      AddressFamily family, Reachability reachability, boolean isClaimable) {
+    int classIndex =
+        switch (reachability) {
+          case UNKNOWN, OPEN -> 0;
+          case INDEPENDENT_MAPPING -> 1;
+          case DEPENDENT_MAPPING -> 2;
+          case UDP_BLOCKED ->
+              throw new IllegalArgumentException(
+                  "reachability is UDP_BLOCKED; expected the class of a source");
+        };
+    return (family == AddressFamily.IPV4 ? 0 : 6) + (isClaimable ? 3 : 0) + classIndex;
+  }
+
+  HolderIndex getHolders(AddressFamily family, Reachability reachability, boolean isClaimable) {
+    int index = computeIndex(family, reachability, isClaimable);
     HolderIndex found = holders[index];
     if (found == null) {
       found = new HolderIndex();

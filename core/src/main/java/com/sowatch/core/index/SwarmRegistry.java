@@ -5,6 +5,7 @@ import com.sowatch.core.member.PieceRanges;
 import com.sowatch.core.routing.ShardLoad;
 import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Reachability;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -47,7 +48,10 @@ public final class SwarmRegistry {
   public void updateIndexes(Member source, long nowMs) {
     boolean isBusy = !source.hasFreeSlot();
     boolean isIndexed =
-        !source.isServer && source.isListable(nowMs) && (!isBusy || source.isClaimable(nowMs));
+        !source.isServer
+            && source.path.reachability != Reachability.UDP_BLOCKED
+            && source.isListable(nowMs)
+            && (!isBusy || source.isClaimable(nowMs));
     if (isIndexed) {
       locator.locateMember(source);
     }
@@ -64,7 +68,7 @@ public final class SwarmRegistry {
         long range = source.record.ranges[i];
         entries[i] =
             getSwarm(PieceRanges.getTitleId(range))
-                .getHolders(source.family, isBusy)
+                .getHolders(source.family, source.path.reachability, isBusy)
                 .addRange(source, PieceRanges.getStart(range), PieceRanges.getEnd(range));
       }
       source.index.indexEntries = entries;

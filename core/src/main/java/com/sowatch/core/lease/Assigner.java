@@ -5,6 +5,7 @@ import com.sowatch.core.Sender;
 import com.sowatch.core.index.Swarm;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.ranking.Ranker;
+import com.sowatch.core.reachability.PairRules;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Limits;
@@ -15,7 +16,6 @@ import com.sowatch.protocol.Timing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which leases a viewer keeps, replaces and gains, and writes them as a list. */
@@ -157,10 +157,9 @@ public final class Assigner {
               0);
       Sender sender = source.getSender();
       assignments.add(
-          new Assignment(
-              source.peerId,
-              source.isServer,
-              Objects.requireNonNull(source.findEndpoint(viewer.family)),
+          PairRules.createAssignment(
+              viewer,
+              source,
               ranker.findEndPiece(source),
               authenticator.signTicket(sender, ticket)));
     }
@@ -216,7 +215,7 @@ public final class Assigner {
   }
 
   private boolean isUsable(Lease lease) {
-    return ranker.isEligible(lease.source) && LeaseLedger.isRenewable(lease);
+    return ranker.isRenewable(lease.source) && LeaseLedger.isRenewable(lease);
   }
 
   /** A viewer with a buffer waits for a source that is just ahead, as in a flash crowd. */

@@ -37,4 +37,9 @@ public final class Lease {
   public boolean isOfCurrentIncarnation() {
     return viewerIncarnation == viewer.session.incarnation;
   }
+
+  /** Returns whether the viewer's latest exchange was granted it. */
+  public boolean isFromLatestExchange() {
+    return grantedSequence == viewer.session.lastSequence;
+  }
 }

@@ -5,6 +5,7 @@ import com.sowatch.core.index.IndexState;
 import com.sowatch.core.index.Location;
 import com.sowatch.core.lease.ClaimState;
 import com.sowatch.core.lease.LeaseAccount;
+import com.sowatch.core.reachability.PathState;
 import com.sowatch.core.reputation.AccuserHistory;
 import com.sowatch.core.reputation.AvoidedSources;
 import com.sowatch.core.reputation.Reputation;
@@ -23,6 +24,7 @@ public final class Member {
 
   public final long peerId;
   public final Session session = new Session();
+  public final PathState path = new PathState();
   public final Location location = new Location();
   public final SourceRecord record = new SourceRecord();
   public final Supply supply = new Supply();

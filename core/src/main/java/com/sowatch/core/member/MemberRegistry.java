@@ -5,6 +5,7 @@ import com.sowatch.core.index.SwarmRegistry;
 import com.sowatch.core.lease.ClaimBroker;
 import com.sowatch.core.lease.EndpointLedger;
 import com.sowatch.core.lease.Lease;
+import com.sowatch.core.reachability.PathRegistry;
 import com.sowatch.core.table.RecordWriter;
 import com.sowatch.core.table.RetentionEpoch;
 import com.sowatch.core.table.ShardTable;
@@ -55,6 +56,7 @@ public final class MemberRegistry {
   private final ExpiryWheel<Member> expiries;
   private final RetentionEpoch epoch;
   private final EndpointLedger endpoints;
+  private final PathRegistry paths;
   private final LongHashSet silentOffenderIds = new LongHashSet();
   private final long termStartMs;
 
@@ -70,8 +72,10 @@ public final class MemberRegistry {
       SwarmRegistry swarms,
       ServerIndex servers,
       EndpointLedger endpoints,
+      PathRegistry paths,
       long nowMs) {
     this.endpoints = endpoints;
+    this.paths = paths;
     this.writer = writer;
     this.swarms = swarms;
     this.servers = servers;
@@ -238,6 +242,7 @@ public final class MemberRegistry {
     members.remove(member.peerId);
     silentOffenderIds.remove(member.peerId);
     endpoints.removeSource(member);
+    paths.removeMember(member);
     servers.removeServer(member);
     ClaimBroker.withdrawClaim(member);
     if (member.record.hasRecord) {

@@ -77,7 +77,10 @@ final class DescriptorServers {
     return accepting.stream()
         .limit(Limits.MAX_DESCRIPTOR_SERVER_COUNT)
         .map(server ->
-            new ServerAddress(server.peerId, Objects.requireNonNull(server.findEndpoint(family))))
+            new ServerAddress(
+                server.peerId,
+                Objects.requireNonNull(server.findEndpoint(family)),
+                server.path.getKeyFingerprint()))
         .toList();
   }
 }

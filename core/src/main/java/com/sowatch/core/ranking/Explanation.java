@@ -1,7 +1,9 @@
 package com.sowatch.core.ranking;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.sowatch.protocol.Reachability;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sources that ranking would consider for a viewer, best first. Nothing is reserved.
@@ -10,7 +12,9 @@ import java.util.List;
  */
 public record Explanation(
     long mapVersion, String viewerGroup, int freeRangeCount, List<Candidate> candidates) {
-  /** A source with its map cost and its score, in which lower is better. */
+  /**
+   * A source with its map cost and its score, in which lower is better. Release 0.1 sends no class.
+   */
   public record Candidate(
       @JsonFormat(shape = JsonFormat.Shape.STRING) long sourceId,
       boolean isServer,
@@ -19,5 +23,6 @@ public record Explanation(
       float score,
       int endPiece,
       int freeSlotCount,
-      int loadPercent) {}
+      int loadPercent,
+      @Nullable Reachability reachability) {}
 }

@@ -10,7 +10,9 @@ import com.sowatch.core.index.Swarm;
 import com.sowatch.core.index.SwarmRegistry;
 import com.sowatch.core.lease.ClaimBroker;
 import com.sowatch.core.member.Member;
+import com.sowatch.core.reachability.PairRules;
 import com.sowatch.protocol.Demand;
+import com.sowatch.protocol.Reachability;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -46,6 +48,15 @@ public final class Ranker implements HolderIndex.Visitor {
   /** What an exhausted budget adds to a server's demand weight; a grant adds 1. */
   private static final int UNMET_DEMAND = 4;
 
+  /** The classes by which holders are indexed, from the one that the fewest viewers can use. */
+  private static final Reachability[] SOURCE_CLASSES = {
+    Reachability.DEPENDENT_MAPPING, Reachability.INDEPENDENT_MAPPING, Reachability.OPEN
+  };
+
+  /** Bounds the search behind one public address, which a carrier's NAT shares among many homes. */
+  private static final int MAX_NEIGHBOUR_COUNT = 16;
+
+  private final PairRules pairRules;
   private final Locator locator;
   private final ServerIndex servers;
   private final SwarmRegistry swarms;
@@ -61,8 +72,13 @@ public final class Ranker implements HolderIndex.Visitor {
   private long nowMs;
   private @Nullable Member bestPeer;
   private float bestScore;
+  private Reachability viewerClass = Reachability.UNKNOWN;
 
-  public Ranker(Locator locator, ServerIndex servers, SwarmRegistry swarms) {
+  /** That of the index being searched. */
+  private float classPrice;
+
+  public Ranker(Locator locator, ServerIndex servers, SwarmRegistry swarms, PairRules pairRules) {
+    this.pairRules = pairRules;
     this.locator = locator;
     this.servers = servers;
     this.swarms = swarms;
@@ -72,6 +88,7 @@ public final class Ranker implements HolderIndex.Visitor {
 
   void setPolicy(ShardPolicy newPolicy) {
     policy = newPolicy;
+    pairRules.setTraversal(newPolicy.traversal());
   }
 
   /** Sets the request that the other methods answer. */
@@ -80,13 +97,22 @@ public final class Ranker implements HolderIndex.Visitor {
     demand = newDemand;
     swarm = newSwarm;
     nowMs = newNowMs;
+    viewerClass = viewer.path.getViewerClass(nowMs);
     topology = locator.getTopology();
     costScale = topology.getCostScale();
     locator.locateMember(viewer);
   }
 
-  /** Returns whether the viewer may be given {@code source}, whatever it holds. */
-  public boolean isEligible(Member source) {
+  /** Returns whether the viewer may keep a lease on {@code source}, whatever it holds. */
+  public boolean isRenewable(Member source) {
+    return isAllowed(source) && (source.isServer || pairRules.canStayConnected(viewer, source));
+  }
+
+  private boolean isEligible(Member source) {
+    return isAllowed(source) && (source.isServer || pairRules.canConnect(viewer, source, nowMs));
+  }
+
+  private boolean isAllowed(Member source) {
     if (!source.isListable(nowMs)
         || source == viewer
         || !source.isReachableFrom(viewer.family)
@@ -122,7 +148,12 @@ public final class Ranker implements HolderIndex.Visitor {
     if (source.index.site != null) {
       return scoreSite(source.index.site) + scoreServerInSite(source);
     }
-    return scoreRange(locator.locateMember(source), findEndPiece(source)) + scoreLoad(source);
+    // A transfer behind one router crosses no ISP's network, and needs no open peer.
+    float pathScore =
+        PairRules.isBehindSameRouter(viewer, source)
+            ? 0
+            : scoreGroup(locator.locateMember(source)) + getClassPrice(source.path.reachability);
+    return pathScore + scoreLead(findEndPiece(source)) + scoreLoad(source);
   }
 
   /** Returns the best source with a free slot whose score is below {@code scoreLimit}. */
@@ -148,9 +179,10 @@ public final class Ranker implements HolderIndex.Visitor {
     bestPeer = null;
     bestScore = scoreLimit;
     if (!isServerOnly(viewer)) {
-      swarm
-          .getHolders(viewer.family, isClaimable)
-          .search(viewer.location.localityKey, demand.firstPiece(), demand.getEndPiece(), this);
+      if (!isClaimable) {
+        searchNeighbours();
+      }
+      searchIndexes(isClaimable, this);
     }
     // Silence is noticed here, not by a timer for each peer.
     staleHolders.forEach(swarms::removeFromIndexes);
@@ -158,9 +190,56 @@ public final class Ranker implements HolderIndex.Visitor {
     return bestPeer;
   }
 
+  private void searchIndexes(boolean isClaimable, HolderIndex.Visitor visitor) {
+    for (Reachability sourceClass : SOURCE_CLASSES) {
+      HolderIndex holders = swarm.findHolders(viewer.family, sourceClass, isClaimable);
+      if (holders != null && pairRules.canPair(viewerClass, sourceClass)) {
+        classPrice = getClassPrice(sourceClass);
+        if (visitor != this || classPrice < bestScore) {
+          holders.search(
+              viewer.location.localityKey, demand.firstPiece(), demand.getEndPiece(), visitor);
+        }
+      }
+    }
+  }
+
+  /** Peers behind the viewer's router connect whatever their class, so no index leads to them. */
+  private void searchNeighbours() {
+    Member peer = viewer.path.getNextNeighbour();
+    for (int i = 0; i < MAX_NEIGHBOUR_COUNT && peer != null && peer != viewer; i++) {
+      if (findEndPiece(peer) >= demand.getEndPiece()
+          && peer.hasFreeSlot()
+          && isEligible(peer)
+          && !peer.isKeptFrom(viewer, nowMs)
+          && scoreSource(peer) < bestScore) {
+        bestPeer = peer;
+        bestScore = scoreSource(peer);
+      }
+      peer = peer.path.getNextNeighbour();
+    }
+  }
+
+  /** Returns the title's ranges at peers with a free slot that the viewer's class can use. */
+  int countFreeRanges() {
+    int count = 0;
+    for (Reachability sourceClass : SOURCE_CLASSES) {
+      HolderIndex holders = swarm.findHolders(viewer.family, sourceClass, false);
+      count +=
+          holders != null && pairRules.canPair(viewerClass, sourceClass)
+              ? holders.countRanges()
+              : 0;
+    }
+    return count;
+  }
+
+  private float getClassPrice(Reachability sourceClass) {
+    return pairRules.getClassPrice(
+        viewerClass, sourceClass == Reachability.UNKNOWN ? Reachability.OPEN : sourceClass);
+  }
+
   @Override
   public float scoreRange(HolderIndex.Entry entry, int location, int endPiece) {
-    return scoreRange(locator.getGroup(location, entry), endPiece);
+    return scoreGroup(locator.getGroup(location, entry)) + classPrice + scoreLead(endPiece);
   }
 
   @Override
@@ -223,14 +302,10 @@ public final class Ranker implements HolderIndex.Visitor {
   /** Returns the eligible sources that a search would meet, with one server for each site. */
   List<Member> listCandidates() {
     List<Member> candidates = new ArrayList<>();
-    swarm
-        .getHolders(viewer.family, false)
-        .search(
-            viewer.location.localityKey,
-            demand.firstPiece(),
-            demand.getEndPiece(),
-            (entry, _) ->
-                isEligible(entry.holder) ? candidates.add(entry.holder) : !candidates.isEmpty());
+    searchIndexes(
+        false,
+        (entry, _) ->
+            isEligible(entry.holder) ? candidates.add(entry.holder) : !candidates.isEmpty());
     for (ServerIndex.Site site : servers.findSites(swarm)) {
       site.servers.stream()
           .filter(server -> isEligible(server) && findEndPiece(server) > demand.firstPiece())
@@ -261,9 +336,9 @@ public final class Ranker implements HolderIndex.Visitor {
     return costScale.scaleCost(topology.getCost(group, viewer.location.group));
   }
 
-  private float scoreRange(int group, int endPiece) {
+  private float scoreLead(int endPiece) {
     float lead = (float) (endPiece - demand.firstPiece());
-    return scoreGroup(group) + LEAD_WEIGHT * lead / (lead + HALF_WEIGHT_LEAD);
+    return LEAD_WEIGHT * lead / (lead + HALF_WEIGHT_LEAD);
   }
 
   /** Returns the price of taking one of {@code holder}'s slots, at a range's {@code score}. */

@@ -5,9 +5,11 @@ import com.sowatch.core.index.Locator;
 import com.sowatch.core.index.ServerIndex;
 import com.sowatch.core.index.SwarmRegistry;
 import com.sowatch.core.member.Member;
+import com.sowatch.core.reachability.PathRegistry;
 import com.sowatch.core.routing.LocalityKey;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.ServerAddress;
 import java.util.List;
 
@@ -32,9 +34,10 @@ public final class RankingInspector {
     descriptorServers = new DescriptorServers(ranker);
   }
 
-  public Explanation explain(Endpoint address, int titleId, int piece, long nowMs) {
+  public Explanation explain(
+      Endpoint address, Reachability reachability, int titleId, int piece, long nowMs) {
     Topology topology = locator.getTopology();
-    beginRequest(address, titleId, piece, nowMs);
+    beginRequest(address, reachability, titleId, piece, nowMs);
     List<Explanation.Candidate> candidates =
         ranker.listCandidates().stream()
             .limit(EXPLAINED_CANDIDATE_COUNT)
@@ -47,26 +50,26 @@ public final class RankingInspector {
                     ranker.scoreSource(source),
                     ranker.findEndPiece(source),
                     Math.max(0, source.supply.budget - source.account.leaseCount),
-                    source.supply.loadPercent))
+                    source.supply.loadPercent,
+                    source.path.reachability))
             .toList();
     String viewerGroup =
         topology.getGroupName(topology.findGroup(address.addressHigh(), address.addressLow()));
     return new Explanation(
-        topology.getVersion(),
-        viewerGroup,
-        swarms.getSwarm(titleId).getHolders(address.getFamily(), false).countRanges(),
-        candidates);
+        topology.getVersion(), viewerGroup, ranker.countFreeRanges(), candidates);
   }
 
   public List<ServerAddress> findServers(Endpoint address, int titleId, long nowMs) {
-    beginRequest(address, titleId, 0, nowMs);
+    beginRequest(address, Reachability.UNKNOWN, titleId, 0, nowMs);
     return descriptorServers.listServers(
         servers.findSites(swarms.getSwarm(titleId)), address.getFamily(), nowMs);
   }
 
-  private void beginRequest(Endpoint address, int titleId, int piece, long nowMs) {
+  private void beginRequest(
+      Endpoint address, Reachability reachability, int titleId, int piece, long nowMs) {
     Member viewer = new Member(0, nowMs);
     viewer.family = address.getFamily();
+    PathRegistry.describeViewer(viewer, address, reachability);
     viewer.location.group =
         locator.getTopology().findGroup(address.addressHigh(), address.addressLow());
     viewer.location.localityKey =

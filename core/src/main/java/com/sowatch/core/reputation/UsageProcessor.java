@@ -7,6 +7,7 @@ import com.sowatch.core.lease.Lease;
 import com.sowatch.core.lease.LeaseLedger;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.member.MemberRegistry;
+import com.sowatch.core.reachability.FailedPairs;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.HeldLease;
 import com.sowatch.protocol.SourceFailure;
@@ -58,6 +59,9 @@ public final class UsageProcessor {
 
   private void recordDelivery(
       Member viewer, Member source, long byteCount, Usage usage, long nowMs) {
+    if (!source.isServer) {
+      FailedPairs.recordSuccess(viewer, source);
+    }
     if (usage.failures().isEmpty()) {
       if (source.reputation != null) {
         source.reputation.recordSuccess(nowMs);
@@ -98,6 +102,12 @@ public final class UsageProcessor {
       if (lease.source == source) {
         LeaseLedger.setRetired(lease, true);
       }
+    }
+    if (kind == FailureKind.NO_PATH) {
+      if (!source.isServer && FailedPairs.recordFailure(viewer, source, nowMs)) {
+        blameSource(viewer, source, kind, nowMs);
+      }
+      return;
     }
     if (viewer.accuserHistory == null) {
       viewer.accuserHistory = new AccuserHistory();

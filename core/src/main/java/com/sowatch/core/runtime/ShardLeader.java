@@ -217,7 +217,7 @@ public final class ShardLeader {
     committedMs = nowMs;
     commitDelayMs = nowMs - pending.proposedMs();
     if (batch.isDeliverable(nowMs)) {
-      runtime.sendReplies(batch.replies());
+      runtime.sendBatch(batch);
       runtime.observer.onRepliesSent(batch.replies().size(), nowMs - batch.openedMs());
     } else {
       runtime.observer.onRepliesDiscarded(batch.replies().size());

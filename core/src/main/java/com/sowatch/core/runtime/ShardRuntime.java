@@ -202,10 +202,14 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
         exchange, OverloadController.createRefusal(exchange.purpose(), random), null);
   }
 
-  void sendReplies(Iterable<Batch.AddressedReply> replies) {
+  /** Replies go first, so that a viewer opens its router before its source punches. */
+  void sendBatch(Batch batch) {
     meter.recordIdleTime(scheduler.readMs());
-    for (Batch.AddressedReply addressed : replies) {
+    for (Batch.AddressedReply addressed : batch.replies()) {
       transport.sendReply(addressed.recipient(), addressed.reply(), addressed.datagram());
+    }
+    for (Batch.AddressedNotice addressed : batch.notices()) {
+      transport.sendNotice(addressed.recipient(), addressed.notice());
     }
     transport.flush();
     meter.recordBusyTime(scheduler.readMs());

@@ -37,6 +37,8 @@ public final class DataPlaneMetrics {
   private final EnumCounters<RefusalReason> refusals = new EnumCounters<>(RefusalReason.class);
   private final RejectionLog rejections = new RejectionLog();
   private final List<LongAdder> busyCounters = new CopyOnWriteArrayList<>();
+  final LongAdder noticeCount = new LongAdder();
+  final LongAdder probeCount = new LongAdder();
   private final LongAdder listCount = new LongAdder();
   private final LongAdder pacedCount = new LongAdder();
   private final LongAdder latencySumMs = new LongAdder();
@@ -63,6 +65,14 @@ public final class DataPlaneMetrics {
   /** Counts the replies that told their client to wait. */
   public long getPacedCount() {
     return pacedCount.sum();
+  }
+
+  public long getNoticeCount() {
+    return noticeCount.sum();
+  }
+
+  public long getProbeCount() {
+    return probeCount.sum();
   }
 
   public long getListCount() {

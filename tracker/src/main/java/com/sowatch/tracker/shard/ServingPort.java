@@ -40,6 +40,12 @@ final class ServingPort {
   private final EventLoop loop;
   final UdpSocket mainSocket;
 
+  /** The second destination of the mapping test, for a cluster with one datagram endpoint. */
+  final UdpSocket alternateSocket;
+
+  /** Sends the filter test's reflection. No client sends to it, so no router expects it. */
+  final UdpSocket unsolicitedSocket;
+
   /** Used only by the caller of {@link #bindAddresses}. */
   private final Map<InetAddress, UdpSocket> socketsByAddress = new HashMap<>();
 
@@ -56,7 +62,13 @@ final class ServingPort {
       // Only after the bind, so that a second process on this port still fails to start.
       mainSocket.allowAddressReuse();
     }
-    loop.execute(() -> addSocket(mainSocket));
+    var anyPort = new InetSocketAddress(address.getAddress(), 0);
+    alternateSocket = UdpSocket.bind(loop, anyPort, UdpSocket.Capacity.SMALL);
+    unsolicitedSocket = UdpSocket.bind(loop, anyPort, UdpSocket.Capacity.SMALL);
+    loop.execute(() -> {
+      addSocket(mainSocket);
+      addSocket(alternateSocket);
+    });
   }
 
   InetSocketAddress getLocalAddress() {
@@ -115,6 +127,7 @@ final class ServingPort {
   // Called on the loop.
 
   void flush() {
+    unsolicitedSocket.flush();
     for (UdpSocket socket : sockets) {
       socket.flush();
     }

@@ -9,15 +9,22 @@ import com.sowatch.core.runtime.ShardLeader;
 import com.sowatch.core.runtime.ShardRuntime;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Reflection;
 import com.sowatch.protocol.Refusal;
+import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.auth.RejectionCause;
+import com.sowatch.protocol.auth.Token;
+import com.sowatch.protocol.wire.AuthenticProbe;
+import com.sowatch.protocol.wire.AuthenticRequest;
 import com.sowatch.protocol.wire.AuthorizedExchange;
 import com.sowatch.protocol.wire.Datagrams;
 import com.sowatch.protocol.wire.TrackerCodec;
 import com.sowatch.source.net.LogThrottle;
+import com.sowatch.source.net.UdpSocket;
 import com.sowatch.source.runtime.FatalErrors;
 import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.tracker.shard.ClientSender.DatagramSender;
@@ -178,10 +185,10 @@ final class ServingThread implements Scheduler, ClientTransport<Request> {
   public void openDatagram(Request received) {
     ByteBuffer datagram = received.datagram();
     Endpoint origin = received.origin();
-    AuthorizedExchange request;
+    AuthenticRequest opened;
     try {
       adoptKeyRing();
-      request = codec.openExchange(datagram, System.currentTimeMillis() / 1_000);
+      opened = codec.openRequest(datagram, System.currentTimeMillis() / 1_000);
     } catch (RejectedException e) {
       node.metrics.getRejections().recordRejection(e, origin.toSocketAddress());
       if (e.getRejectionCause() == RejectionCause.EXPIRED) {
@@ -191,9 +198,41 @@ final class ServingThread implements Scheduler, ClientTransport<Request> {
       }
       return;
     }
+    switch (opened) {
+      case AuthorizedExchange request -> handleExchange(request, received);
+      case AuthenticProbe request -> {
+        node.metrics.probeCount.increment();
+        if (request.probe().isFilterTest()) {
+          sendReflection(request, origin, port.unsolicitedSocket);
+        }
+        sendReflection(request, origin, received.socket());
+      }
+    }
+  }
+
+  /** Answers as a STUN server of RFC 5780 does, without a shard. */
+  private void sendReflection(AuthenticProbe request, Endpoint origin, UdpSocket socket) {
+    Credential credential = request.credential();
+    Token token = credential.token();
+    Endpoint observed =
+        token.attestedAddress() == null ? origin : token.attestedAddress().withPort(origin.port());
+    var reflection =
+        new Reflection(
+            request.probe().id(),
+            observed,
+            socket.equals(port.unsolicitedSocket),
+            port.alternateSocket.getLocalAddress().getPort());
+    ByteBuffer sealed = codec.sealReflection(token.peerId(), credential.sessionKey(), reflection);
+    responses.add(new Response(copyDatagram(sealed), origin, socket));
+  }
+
+  private void handleExchange(AuthorizedExchange request, Request received) {
     var sender =
         new DatagramSender(
-            request.getCredential(), origin, received.socket(), datagram.remaining());
+            request.getCredential(),
+            received.origin(),
+            received.socket(),
+            received.datagram().remaining());
     node.metrics.exchanges.incrementCount(request.getExchange().purpose());
     if (checkGrant(sender, request)) {
       runtime.handleExchange(sender, request.getExchange());
@@ -237,6 +276,15 @@ final class ServingThread implements Scheduler, ClientTransport<Request> {
           responses.add(new Response(datagram, sender.getOrigin(), sender.socket));
         }
       }
+    }
+  }
+
+  @Override
+  public void sendNotice(Sender recipient, RendezvousNotice notice) {
+    if (recipient instanceof DatagramSender sender) {
+      node.metrics.noticeCount.increment();
+      ByteBuffer sealed = codec.sealNotice(sender.getPeerId(), sender.getSessionKey(), notice);
+      responses.add(new Response(copyDatagram(sealed), sender.getOrigin(), sender.socket));
     }
   }
 

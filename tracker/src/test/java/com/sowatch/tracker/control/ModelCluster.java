@@ -147,7 +147,8 @@ abstract class ModelCluster {
         .mapToObj(shardId ->
             new NodeReport.LedShard(
                 new ShardLoad(shardId, 0, joinsPerSecond, List.of()),
-                new ShardStatistics(10_000, 0, 0, 1, loggedShardCounts.getOrDefault(shardId, 0))))
+                new ShardStatistics(
+                    10_000, 0, 0, 1, loggedShardCounts.getOrDefault(shardId, 0), Map.of())))
         .toList();
   }
 

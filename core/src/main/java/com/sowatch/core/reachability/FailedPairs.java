@@ -1,0 +1,69 @@
+package com.sowatch.core.reachability;
+
+import com.sowatch.core.member.Member;
+import java.util.Arrays;
+
+/**
+ * The public addresses from which no path to one source opened. A failure is a property of two
+ * routers, so it also holds for the viewer's next process and for its neighbours.
+ */
+public final class FailedPairs {
+  private static final int CAPACITY = 12;
+  private static final int DURATION_MS = 600_000;
+
+  /** One pair in ten fails by chance, so a source's first failure in a row says nothing of it. */
+  private static final int MIN_ACCUSING_COUNT = 2;
+
+  /** A viewer with more failures in a row is probably their cause. */
+  private static final int MAX_VIEWER_FAILURE_COUNT = 3;
+
+  private static final int OPEN_SOURCES_ONLY_MS = 120_000;
+
+  private final long[] addressKeys = new long[CAPACITY];
+  private final long[] expiriesMs = new long[CAPACITY];
+  private int nextIndex;
+  private int consecutiveCount;
+
+  private FailedPairs() {
+    Arrays.fill(expiriesMs, Member.NEVER);
+  }
+
+  /** Records that no path opened, and returns whether that counts against {@code source}. */
+  public static boolean recordFailure(Member viewer, Member source, long nowMs) {
+    if (hasFailed(viewer, source, nowMs)) {
+      return false;
+    }
+    FailedPairs pairs = source.path.failedPairs;
+    if (pairs == null) {
+      pairs = new FailedPairs();
+      source.path.failedPairs = pairs;
+    }
+    pairs.addressKeys[pairs.nextIndex] = viewer.path.addressKey;
+    pairs.expiriesMs[pairs.nextIndex] = nowMs + DURATION_MS;
+    pairs.nextIndex = (pairs.nextIndex + 1) % CAPACITY;
+    if (++viewer.path.viewerFailureCount > MAX_VIEWER_FAILURE_COUNT) {
+      // Its class may be wrong, as with a mapping that depends on the address only.
+      viewer.path.openSourcesOnlyUntilMs = nowMs + OPEN_SOURCES_ONLY_MS;
+      return false;
+    }
+    return ++pairs.consecutiveCount >= MIN_ACCUSING_COUNT;
+  }
+
+  /** Records that the peer {@code source} has delivered bytes to {@code viewer}. */
+  public static void recordSuccess(Member viewer, Member source) {
+    viewer.path.viewerFailureCount = 0;
+    if (source.path.failedPairs != null) {
+      source.path.failedPairs.consecutiveCount = 0;
+    }
+  }
+
+  static boolean hasFailed(Member viewer, Member source, long nowMs) {
+    FailedPairs pairs = source.path.failedPairs;
+    for (int i = 0; pairs != null && i < CAPACITY; i++) {
+      if (pairs.addressKeys[i] == viewer.path.addressKey && nowMs < pairs.expiriesMs[i]) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
