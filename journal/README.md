@@ -23,6 +23,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Scoring stability](stability-gate.md)
 - [Pacing in place of saturation detection](pacing.md)
 - [Admission by measured saturation](admission.md)
+- [Detecting saturation: the second controller and its corrections](saturation-detector.md)
+- [Why admitted viewers are not refused](shedding-members.md)
 - [Placement by zone and load](placement.md)
 - [Recovery without an operator](fencing.md)
 - [A stable failover](failover.md)
@@ -73,6 +75,11 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Real bytes on an emulated network](bytes-mode.md)
 - [Seeded fault schedules](fault-schedules.md)
 - [Faults on real processes](faults.md)
+- [The search for a server without trackers, and the last delays in it](sequential-search.md)
+- [Comparing the checker with each promise](checker-review.md)
+- [Eviction, manifests, full servers and reverse lookups under faults](remaining-limits.md)
+- [Checking that holdings outlast silence](retention-check.md)
+- [Tests that failed now and then](intermittent-tests.md)
 - [An independent check of the failover protocol](failover-check.md)
 - [Viewers per tracker core](tracker-speed.md)
 - [Running on many machines](scale.md)

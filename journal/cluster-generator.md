@@ -277,4 +277,4 @@ All but the first had the code of a36537d, and none had a violation. After the s
 The threads share one clock, so a vCPU that the host withholds for 100 ms stops them all, and a run can fall behind with 4 vCPUs idle.
 
 Both runs of `peak` refused lists for 25 to 40 s after the kill, and the longer one again after the pause. Failover doubles the load of a serving thread that is
-already half busy, and I suspect that the storm limit of [admission.md](admission.md) then applies to the crowd. The cause turned out to be [the shedding of members](admission.md#shedding-members).
+already half busy, and I suspect that the storm limit of [admission.md](admission.md) then applies to the crowd. The cause turned out to be [the shedding of members](shedding-members.md#shedding-members).

@@ -27,7 +27,7 @@ Power loss, partitions between trackers, slow disks and clock steps need separat
 | Five machines of 2 vCPUs, on a fixed schedule: power loss on one and on all, full and one-way partitions, slow, full, empty, old and corrupt disks, a clock step of 1 hour | 3c5773a | 2 | 18 | 1.6M | 116,000 | 0 |
 
 The runs on one machine had 9,500 to 13,400 viewers. None was void, and no replica logged a quarantine.
-[The journal](faults.md#the-fourth-independent-check) has the seeds, the method and the runs on earlier builds.
+[The journal](retention-check.md#the-fourth-independent-check) has the seeds, the method and the runs on earlier builds.
 
 In virtual time, 10,000 schedules from `--seed 400001` had no violation at cb0112d, with 70M listings checked and 1.9M audits. They are too short to end a
 [retention epoch](../docs/architecture.md), so 500 more ran with `duration: 1200s`, from `--seed 420001`, also without a violation.
@@ -77,7 +77,7 @@ gate was met. The busiest second afterwards had 1.78 times the mean. It holds th
 **By default** a tracker [sheds by measured saturation](../docs/architecture.md). `join-storm` triples the load for 40 s, on trackers that are pinned to few vCPUs.
 Goodput holds and no source expires while a tracker has the CPU to refuse the storm, but **one run missed the 99%**. **Three trackers that share one vCPU may miss every target.**
 The table lists every run of the current admission code: three at cb0112d, and then three at af8b5fc, on a shared machine;
-[the journal](admission.md#runs-after-the-corrections) has the method and the runs of earlier commits.
+[the journal](saturation-detector.md#runs-after-the-corrections) has the method and the runs of earlier commits.
 
 ```sh
 SOWATCH_JAVA_OPTIONS="-Xms6g -Xmx6g -XX:+AlwaysPreTouch -XX:-UseZGC -XX:+UseParallelGC -Dsowatch.nettle=true" taskset -c 0-7 \
@@ -102,7 +102,7 @@ SOWATCH_JAVA_OPTIONS="-Xms6g -Xmx6g -XX:+AlwaysPreTouch -XX:-UseZGC -XX:+UsePara
 
 For first attempts, the default limit is about two thirds of saturation. At 69aa430, with 2,500 joins a second to one shard whose leader had one vCPU, the first join was refused above
 32,500 exchanges/s, and 32,200 to 37,700 were acknowledged while the offered load doubled. With shedding removed from the code, the same ramp saturated at 49,200
-(one run each; [method](admission.md#saturation)).
+(one run each; [method](saturation-detector.md#saturation)).
 
 #### Overload by admitted viewers
 
@@ -111,7 +111,7 @@ For first attempts, the default limit is about two thirds of saturation. At 69aa
 must echo the new leader, which doubles the shard's load for 4.5 s.
 
 Refusing the excess was worse, and did not prevent drops. These are three valid runs of each design, in which the leader of a shard with about 175,000 viewers is killed
-during a crowd. 455,000 viewers and three trackers share 20 vCPUs, for 65 s ([method](admission.md#shedding-members)).
+during a crowd. 455,000 viewers and three trackers share 20 vCPUs, for 65 s ([method](shedding-members.md#shedding-members)).
 
 | | Refuse members on a backlog (dc1de23) | Serve or drop them (with the changes up to af8b5fc) |
 |---|---|---|
@@ -121,7 +121,7 @@ during a crowd. 455,000 viewers and three trackers share 20 vCPUs, for 65 s ([me
 | The new leader, in one run: exchanges admitted a second; dropped a second; time saturated | About 24,000; up to 56,000; 27 s | 61,000 to 79,000; up to 6,900; 6 s |
 
 A shard that needed 74% of its thread before the failover, with 187,000 viewers, dropped up to 63,000 datagrams a second, refused joins for about 15 s and **expired 409 sources** (one run,
-void by 2 ms of generator lag). Trackers that are starved of CPU [expire sources under either design](admission.md#members-alone-without-cpu).
+void by 2 ms of generator lag). Trackers that are starved of CPU [expire sources under either design](shedding-members.md#members-alone-without-cpu).
 
 ### Recovery
 

@@ -23,7 +23,7 @@ until they have echoed it: peers enter the index as their heartbeats arrive. A s
 
 ## Retention across leaders
 Holdings must outlast 5 minutes of silence, and a heartbeat that changes nothing is not logged. Each new leader therefore restarted the 330 s of every record, and a shard whose terms were all shorter
-never removed one. I saw it in [the heap after a change of leader](admission.md#the-heap-after-a-change-of-leader).
+never removed one. I saw it in [the heap after a change of leader](saturation-detector.md#the-heap-after-a-change-of-leader).
 
 My first plan was a replicated clock alone, with no write for any source. It cannot work: a server that was acknowledged just before the election and one that left an hour earlier have
 the same log. Something must tell them apart before the acknowledgement, so the options differ in how rarely it is written. Only the last was built.
@@ -53,7 +53,7 @@ The most source records of one shard in virtual time, with 100 sources a second 
 
 Seeds 1 to 300 of `fault-base` had no violation, but they last 170 s and never end an epoch. So I also ran `lab faults` on a variant of `long-silence`: 60 viewers, 1,200 s, a tracker killed for 5 s
 every 45 s, and half of the sources paused for 294 s at 480 and 800 s. Seeds 1 to 100 had no violation in 131,829 audits. Without the rewrite of an idle source's record, all of 5 seeds failed.
-`ShardRetentionTest` fails with that defect, without the inherited silence, without the bound on leases, and with a silence that is 5 s too long. [A later run on real trackers](faults.md#a-gap-in-the-faults) crossed the ends of two epochs.
+`ShardRetentionTest` fails with that defect, without the inherited silence, without the bound on leases, and with a silence that is 5 s too long. [A later run on real trackers](retention-check.md#a-gap-in-the-faults) crossed the ends of two epochs.
 
 ## The holder index
 Ranking needs "the nearest free holder of piece p" in a swarm of up to a million, while every holder's range advances every 4 s.

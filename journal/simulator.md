@@ -63,7 +63,7 @@ stepped down after one timeout instead of six. All three now run `ShardRuntime` 
 | 23,700 | 0 | 0.47 |
 | 43,000 to 45,600 | 17,700 to 18,200 | 0.75 to 0.91 |
 
-An exchange costs 16 µs at the margin and 20 on average. A refusal costs 13 to 20 µs with the storm's compilation; [a quieter machine](admission.md#cause) gave 13 and 9 to 10. The model takes 16 µs, and 70% for a refusal.
+An exchange costs 16 µs at the margin and 20 on average. A refusal costs 13 to 20 µs with the storm's compilation; [a quieter machine](shedding-members.md#cause) gave 13 and 9 to 10. The model takes 16 µs, and 70% for a refusal.
 It has no cost for replication, collection or a cold JVM.
 
 **The collapse.** `packet-limit.yaml` with the clients of 33d20ae and the old saturation detector, at 098f296, one seed:

@@ -20,3 +20,8 @@ It was 29% of the code in every deployment. `demo` and `cluster up` used only it
 |---|---|
 | The lab above `cli`, found by `ServiceLoader` | Needs a further module to package both, and the command tests' helpers in a test jar |
 | **An optional dependency of `cli`, in its own archive** | Chosen. The lab's option parsing stays in the main archive, and `sowatch lab` says what to install |
+
+## Binding YAML to records
+
+`RecordBinder` stays in place of Jackson's binding. This was decided by reading, without a trial. One document combines several files and environment variables, so Jackson would bind a merged tree, and each error's path
+would have to be mapped back to its node. Defaults, ranges, required keys and a constructor's own message would each need a deserializer modifier. Those are most of the binder's 230 lines.

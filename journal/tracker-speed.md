@@ -277,4 +277,4 @@ By the figures above; none was measured again.
 |---|---|---|---|
 | Nettle's AES-GCM | 240, an interface in `protocol` and a system library | 3 to 7% of a serving thread, only with a switch | Removed by "Remove the optional Nettle cipher"; 6736049 and a8fc598 have it |
 | `MemberPrefetcher` | 110 | 0.8 µs of 16, or 5%, by default | Kept. Nothing else depends on it, and it changes no state |
-| `CompilerThreads` | 85 | On a shared CPU, 84% to 99.9% of a storm answered ([admission.md](admission.md#steps)) | Kept. It matters exactly when a cold tracker is overloaded |
+| `CompilerThreads` | 85 | On a shared CPU, 84% to 99.9% of a storm answered ([admission.md](saturation-detector.md#steps)) | Kept. It matters exactly when a cold tracker is overloaded |

@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The threads of the JVM's optimizing compiler. An overload takes new code paths, so it starts many
- * seconds of compilation just when the serving threads need the CPU. See journal/admission.md.
+ * seconds of compilation just when the serving threads need the CPU. See
+ * journal/saturation-detector.md.
  */
 public final class CompilerThreads {
   /** A tenth of a normal thread's share of a busy CPU. Admission leaves idle time for the rest. */

@@ -1,0 +1,27 @@
+# Tests that failed now and then
+
+## Two tests
+| Test | Finding | Change |
+|---|---|---|
+| `DiskFaultTest`, log case, failed once | By reading, not reproduced: a late or installed snapshot can leave one segment, whose damaged byte then lies in its last batch. The log rightly takes that for a torn write, and sets nothing aside | The node restarts without frequent snapshots, and two batches are on disk before the damage |
+| `MultiHostTest`, `slot_factor` from 0.02 to 0.007 (9c7476a) | Not as strict, against the verdict above. Retried refusals count as transfers, and dilute the bound of a third on incomplete ones. With every message between hosts dropped, they were 28% at 0.02 and 21% at 0.007, so the test passed with both | The bound leaves refusals out. The share is then 16% normally and 59% with that defect, which now fails |
+
+## Intermittent test failures
+I looped every test class outside `replication` for 70 minutes, most of them with 2 to 6 test JVMs on two vCPUs, which is more contention than in CI.
+Classes with real time or sockets ran 9 to 390 times each, and the others 9 to 66 times.
+
+| Test | Failed before, after | Cause | Change |
+|---|---|---|---|
+| `HttpServiceTest`, stalled body | 7 of 11, 0 of 78 | The product. `IdleWatchdog` interrupts a thread before its deadline leaves the map. A thread that woke in between still saw the deadline, and threw the interrupt's exception instead of a timeout | The lookup takes the entry's lock (11941ab). `IdleWatchdogTest` holds the watchdog in that interval |
+| `PieceServerTest`, idle connections | 27 of 90, 0 of 640, repeated in a warm JVM | The test. With two event loops, the first connection can be registered after dozens of others | That test uses one event loop, with the same assertions (945744d) |
+| `ClusterCrashTest`, corrupt pieces after the kill of all | 1 of 5, 0 of 10 | The test. It requires one corrupt transfer as evidence, but bans have removed most corrupt peers by then. Twelve runs of its scenario had 0 to 7, two of them 0, and no violation | Four times the share of corrupt peers (d949eda): 8 to 34 in twelve runs. The seed, the timeline and the assertions are unchanged |
+| `StoredDataTest` | 7 of 7, 0 of 15 | Not intermittent: bbe0501 changed the shard record format | The stored shard logs are regenerated (cb0112d). No release wrote the old format |
+
+I first took the `StoredDataTest` failure for fixed, because I read an earlier regeneration's commit without its date.
+
+Two tests still depend on how fast JVMs start. I raised none of their limits.
+
+- `MultiHostBytesTest` sets its start time 40 s ahead. It failed 2 of 9 runs, in which the hosts needed 47 and 54 s beside other tests of real processes.
+- `ClusterCrashTest` has 29 s from the restart of all trackers to its end. The first list came after 8 to 10 s with the two vCPUs to itself, and after up to 25 s beside
+  a second run. The last phase then had fewer than its 150 audits in 1 of 12 runs with the old share (146), and 2 of 12 with the new (128, 144).
+  Its other minimums held in all twelve with the new share: at least 69 saturating leases against 20, 229 lists against 100, 273 checked listings against 100, and 300 pieces from local peers against 200.
