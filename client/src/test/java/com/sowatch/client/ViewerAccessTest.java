@@ -25,9 +25,7 @@ class ViewerAccessTest extends ViewerFixture {
     String firstCredential = Files.readString(stateDirectory.resolve("credential"));
     viewer.openTitle("title");
 
-    while (descriptorCount.get() < 3) {
-      Thread.sleep(10);
-    }
+    await().atMost(Duration.ofMinutes(2)).until(() -> descriptorCount.get() >= 3);
 
     assertThat(Files.readString(stateDirectory.resolve("credential")))
         .isNotEqualTo(firstCredential);

@@ -1,6 +1,7 @@
 package com.sowatch.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,17 +38,17 @@ class ChildProcessTest {
             List.of(),
             List.of(idFile.toString()),
             directory.resolve("parent.log"))) {
-      while (!Files.exists(idFile)) {
-        parent.checkAlive();
-        Thread.sleep(20);
-      }
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> {
+            parent.checkAlive();
+            return Files.exists(idFile);
+          });
       child = ProcessHandle.of(Long.parseLong(Files.readString(idFile))).orElseThrow();
       assertThat(child.info().command()).isPresent();
     }
 
     // An orphan that nothing reaps stays a zombie, which has no command.
-    while (child.info().command().isPresent()) {
-      Thread.sleep(20);
-    }
+    await().atMost(Duration.ofMinutes(2)).until(() -> !child.info().command().isPresent());
   }
 }

@@ -1,7 +1,9 @@
 package com.sowatch.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Futures;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.alto.Address;
 import com.sowatch.alto.json.JsonInput;
@@ -101,17 +103,12 @@ class MapCrashTest {
         && observations.values().stream().allMatch(last -> last.updateNumber() >= updateNumber);
   }
 
-  private void waitUntil(Callable<Boolean> condition) throws Exception {
-    long deadlineNs = System.nanoTime() + Duration.ofSeconds(120).toNanos();
-    while (!condition.call()) {
-      for (Future<?> task : tasks) {
-        if (task.isDone()) {
-          task.get();
-        }
-      }
-      assertThat(deadlineNs - System.nanoTime()).as("%s", observations.values()).isPositive();
-      Thread.sleep(20);
-    }
+  private void waitUntil(Callable<Boolean> condition) {
+    await()
+        .atMost(Duration.ofSeconds(120))
+        .pollInterval(Duration.ofMillis(20))
+        .failFast(() -> tasks.stream().filter(Future::isDone).forEach(Futures::getUnchecked))
+        .untilAsserted(() -> assertThat(condition.call()).as("%s", observations.values()).isTrue());
   }
 
   private Void pushUpdates(AdminClient client) throws Exception {

@@ -2,6 +2,7 @@ package com.sowatch.replication;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.File;
 import java.io.IOException;
@@ -16,12 +17,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import org.awaitility.core.ConditionTimeoutException;
 
 /** Hosts of one group in this JVM. The entries that it writes are 0, 1, 2 and so on. */
 final class TestCluster implements AutoCloseable {
@@ -221,14 +222,19 @@ final class TestCluster implements AutoCloseable {
   }
 
   void waitUntil(String condition, BooleanSupplier isMet) {
-    long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
-    while (!isMet.getAsBoolean()) {
-      if (System.nanoTime() - deadlineNanos > 0) {
-        throw new AssertionError(
-            "timed out waiting until %s: %s"
-                .formatted(condition, nodes.keySet().stream().map(this::getStatus).toList()));
-      }
-      LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+    try {
+      await()
+          .pollInSameThread()
+          .pollDelay(Duration.ZERO)
+          .pollInterval(Duration.ofMillis(10))
+          .dontCatchUncaughtExceptions()
+          .atMost(WAIT_TIMEOUT)
+          .until(isMet::getAsBoolean);
+    } catch (ConditionTimeoutException e) {
+      throw new AssertionError(
+          "timed out waiting until %s: %s"
+              .formatted(condition, nodes.keySet().stream().map(this::getStatus).toList()),
+          e);
     }
   }
 

@@ -3,6 +3,7 @@ package com.sowatch.cli.media;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sowatch.cli.CommandRunner;
@@ -126,10 +127,12 @@ class DeliveryTest {
                 "--account=" + delivery.getAccountUri(),
                 "--state-directory=" + stateDirectory));
     Matcher url = Pattern.compile("(?m)^(http://\\S+)\n").matcher("");
-    while (!url.reset(Files.readString(directory.resolve("watch.log"))).find()) {
-      watch.checkAlive();
-      Thread.sleep(50);
-    }
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> {
+          watch.checkAlive();
+          return url.reset(Files.readString(directory.resolve("watch.log"))).find();
+        });
 
     for (String startSeconds : List.of("11", "0")) {
       String expectedFrames =
@@ -213,9 +216,7 @@ class DeliveryTest {
       peerId = viewer.getPeerId();
       viewer.openTitle("random").openChannel().read(ByteBuffer.allocate(1));
       // Read-ahead is half the cache, so it ends at piece 3. By the clock, piece 4 follows in 4 s.
-      while (viewer.getStatistics().pieceCount() < 4) {
-        Thread.sleep(50);
-      }
+      await().atMost(Duration.ofMinutes(2)).until(() -> viewer.getStatistics().pieceCount() >= 4);
       Thread.sleep(5_000);
       assertThat(viewer.getStatistics().pieceCount()).isEqualTo(4);
     }
@@ -255,9 +256,7 @@ class DeliveryTest {
       channel.read(ByteBuffer.allocate(1));
       title.playByClock(0);
       CommandRunner.forCluster(cluster).runCommand("policy", "withdraw-title", "withdrawn");
-      while (title.isOpen()) {
-        Thread.sleep(20);
-      }
+      await().atMost(Duration.ofMinutes(2)).until(() -> !title.isOpen());
 
       assertThatThrownBy(() -> channel.read(ByteBuffer.allocate(1)))
           .isInstanceOf(TitleWithdrawnException.class)
@@ -308,9 +307,7 @@ class DeliveryTest {
 
     try (Viewer viewer = Viewer.createBuilder(account, stateDirectory).start()) {
       viewer.openTitle("random").playByClock(0);
-      while (!Files.exists(file)) {
-        Thread.sleep(20);
-      }
+      await().atMost(Duration.ofMinutes(2)).until(() -> Files.exists(file));
     }
 
     try (StateDirectory state = StateDirectory.open(stateDirectory)) {

@@ -12,6 +12,7 @@ import com.sowatch.protocol.Endpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -39,12 +40,18 @@ class MonitoringTest {
     single = new SingleTracker(directory, false);
     single.client.registerTitle(ControlFailureTest.createRegistration(MARKUP_NAME));
     single.runner.runCommand("title", "split", MARKUP_NAME, "--partitions", 2);
-    do {
-      Thread.sleep(100); // The shards' gauges appear with the first load sample.
-      metrics =
-          new String(single.client.sendRequest("/metrics", _ -> {}).body().readAllBytes(), UTF_8);
-    } while (!metrics.contains("sowatch_tracker_viewers{")
-        || !metrics.contains("sowatch_tracker_servers{"));
+    // The shards' gauges appear with the first load sample.
+    metrics =
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(
+                () ->
+                    new String(
+                        single.client.sendRequest("/metrics", _ -> {}).body().readAllBytes(),
+                        UTF_8),
+                text ->
+                    text.contains("sowatch_tracker_viewers{")
+                        && text.contains("sowatch_tracker_servers{"));
     allMetrics = metrics + fetchOtherRolesMetrics();
   }
 

@@ -2,6 +2,7 @@ package com.sowatch.cli.tracker;
 
 import static com.sowatch.cli.CommandRunner.runLocal;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.ClusterStatus;
 import com.sowatch.cli.CommandRunner;
@@ -17,6 +18,7 @@ import com.sowatch.server.publishing.Publisher;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
@@ -99,13 +101,14 @@ class OperationsTest {
             }
           }
         };
-    while (cluster
-        .getAdminClient()
-        .locateTitle("movie", InetAddress.getLoopbackAddress())
-        .servers()
-        .isEmpty()) {
-      Thread.sleep(100);
-    }
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() ->
+            !cluster
+                .getAdminClient()
+                .locateTitle("movie", InetAddress.getLoopbackAddress())
+                .servers()
+                .isEmpty());
     return Viewer.createBuilder(
             new HttpAccountClient(delivery.getAccountUri()), directory.resolve("viewer"))
         .setLocalAddress(InetAddress.getLoopbackAddress())

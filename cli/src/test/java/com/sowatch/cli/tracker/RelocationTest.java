@@ -1,6 +1,7 @@
 package com.sowatch.cli.tracker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.client.HttpAccountClient;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -43,9 +45,9 @@ class RelocationTest {
       Path file = Files.write(directory.resolve("movie"), new byte[3_000_000]);
       Publisher.publishFile(
           cluster.getAdminClient(), file, delivery.getContentDirectory(), "movie", 1_000, 16_000);
-      while (cluster.getAdminClient().locateTitle("movie", VIEWER).servers().size() < 2) {
-        Thread.sleep(100);
-      }
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> cluster.getAdminClient().locateTitle("movie", VIEWER).servers().size() >= 2);
       try (Viewer viewer = startViewer(delivery)) {
         viewer.openTitle("movie").playByClock(0);
         assertThat(takeAssignedSource()).isEqualTo(EAST_SERVER);

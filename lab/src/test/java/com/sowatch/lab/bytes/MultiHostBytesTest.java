@@ -1,6 +1,7 @@
 package com.sowatch.lab.bytes;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sowatch.lab.cluster.HostResult;
@@ -15,6 +16,7 @@ import com.sowatch.protocol.Endpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -103,9 +105,11 @@ class MultiHostBytesTest {
 
   private static void waitForFile(Path file, ChildProcess writer)
       throws IOException, InterruptedException {
-    while (!Files.exists(file)) {
-      writer.checkAlive();
-      Thread.sleep(20);
-    }
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> {
+          writer.checkAlive();
+          return Files.exists(file);
+        });
   }
 }

@@ -45,6 +45,7 @@ class ResultMergerTest {
     var measurements = new Measurements(new RecorderSettings(0, 10_000, 0, 0, null));
     measurements.getSeries(Metric.VIEWER_DELTA)[0] = viewerCount;
     measurements.getSeries(Metric.LISTS)[0] = viewerCount;
+    measurements.getSeries(Metric.PIECES)[0] = viewerCount;
     measurements.getHistogram(Generator.LAG).recordValue(lagMs);
     return new HostResult("run", RUN, hostIndex, measurements, Map.of(), List.of(), List.of());
   }

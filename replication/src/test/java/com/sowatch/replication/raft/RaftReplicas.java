@@ -1,5 +1,7 @@
 package com.sowatch.replication.raft;
 
+import static org.awaitility.Awaitility.await;
+
 import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.Replicator;
@@ -61,9 +63,7 @@ public final class RaftReplicas {
     long index = node.getLastLogIndex() + 1;
     ByteBuffer data = ByteBuffer.allocate(Long.BYTES + entry.length).putLong(1000).put(entry);
     node.apply(new Task(data.flip(), null));
-    while (node.getLastAppliedLogIndex() < index) {
-      Thread.sleep(Duration.ofMillis(10));
-    }
+    await().atMost(Duration.ofMinutes(2)).until(() -> node.getLastAppliedLogIndex() >= index);
   }
 
   private static ReplicatorGroup getReplicators(Replica leader) {

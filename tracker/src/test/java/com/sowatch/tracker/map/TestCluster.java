@@ -1,6 +1,7 @@
 package com.sowatch.tracker.map;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
@@ -59,12 +60,12 @@ final class TestCluster implements AutoCloseable {
     return new Document(BodyPublishers.ofString(json.replace('\'', '"')), isPatch);
   }
 
-  static void waitUntil(Callable<Boolean> condition) throws Exception {
-    long deadlineNs = System.nanoTime() + Duration.ofSeconds(60).toNanos();
-    while (!condition.call()) {
-      assertThat(deadlineNs - System.nanoTime()).as("remaining timeout").isPositive();
-      Thread.sleep(10);
-    }
+  static void waitUntil(Callable<Boolean> condition) {
+    await()
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(10))
+        .atMost(Duration.ofSeconds(60))
+        .until(condition);
   }
 
   /** Waits until every running node has {@code version}, and checks its first cost. */

@@ -1,5 +1,7 @@
 package com.sowatch.tracker.shard;
 
+import static org.awaitility.Awaitility.await;
+
 import com.sowatch.core.ShardObserver;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.http.HttpService;
@@ -25,10 +27,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -165,15 +167,12 @@ final class DataPlaneCluster implements ShardObserver, AutoCloseable {
   }
 
   static <T> T waitForValue(String description, Supplier<@Nullable T> supplier) {
-    long deadlineNs = System.nanoTime() + WAIT_TIMEOUT.toNanos();
-    while (System.nanoTime() - deadlineNs < 0) {
-      T value = supplier.get();
-      if (value != null) {
-        return value;
-      }
-      LockSupport.parkNanos(10_000_000);
-    }
-    throw new AssertionError("timed out waiting for " + description);
+    return await(description)
+        .pollInSameThread()
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(10))
+        .atMost(WAIT_TIMEOUT)
+        .until(supplier::get, Objects::nonNull);
   }
 
   static void waitUntil(String description, BooleanSupplier condition) {
