@@ -26,6 +26,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +52,9 @@ final class LocationCache implements AutoCloseable {
   private static final int SERVER_WAIT_MS = 8_000;
 
   private static final int WARMING_INTERVAL_SECONDS = 30;
+
+  /** A query mostly waits for the next cycle of a serving thread. */
+  private static final int WARMING_QUERY_COUNT = 16;
 
   /**
    * The mean interval between queries for one title. A query runs on the serving thread of the
@@ -263,9 +267,12 @@ final class LocationCache implements AutoCloseable {
   private void warmUntilInterrupted() {
     while (!Thread.currentThread().isInterrupted()) {
       try {
-        for (CatalogueEntry entry : admin.listTitles()) {
-          warmTitle(new TitleSelector(entry.name(), null));
-        }
+        boolean _ =
+            admin.listTitles().stream()
+                .map(entry -> new TitleSelector(entry.name(), null))
+                .filter(title -> !titles.containsKey(title))
+                .gather(Gatherers.mapConcurrent(WARMING_QUERY_COUNT, this::tryWarmTitle))
+                .allMatch(isAnswered -> isAnswered);
       } catch (IOException | RuntimeException e) {
         LOGGER.debug("Cannot warm the cache of title locations", e);
       }
@@ -273,15 +280,13 @@ final class LocationCache implements AutoCloseable {
     }
   }
 
-  private void warmTitle(TitleSelector title) throws HttpError {
+  /** Returns false during an outage, which ends the round. */
+  private boolean tryWarmTitle(TitleSelector title) {
     try {
-      if (!titles.containsKey(title)) {
-        fetchLocation(title, InetAddress.getLoopbackAddress());
-      }
+      fetchLocation(title, InetAddress.getLoopbackAddress());
+      return true;
     } catch (HttpError e) {
-      if (e.getStatus() == 503) {
-        throw e;
-      }
+      return e.getStatus() != 503;
     }
   }
 
