@@ -5,16 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sowatch.lab.baseline.Policy;
 import com.sowatch.lab.check.Measurements;
 import com.sowatch.lab.check.Metric;
+import com.sowatch.lab.check.Promise;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.ScenarioLoader;
 import com.sowatch.lab.workload.World;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs one title of a few hundred viewers behind modelled routers. */
 class NatSimulationTest {
@@ -30,10 +33,15 @@ class NatSimulationTest {
       %s
       """;
 
+  private static final String HOMES_MIX =
+      "open: 0.1, independent_mapping: 0.72, dependent_mapping: 0.15, udp_blocked: 0.03";
+
   @TempDir Path directory;
 
   @ParameterizedTest
   @CsvSource({
+    "SOWATCH, independent_mapping",
+    "SOWATCH, accepting_input",
     "VIEWER_RANKED_STICKY, independent_mapping",
     "VIEWER_RANKED_STICKY, accepting_input",
     "VIEWER_RANKED, independent_mapping"
@@ -50,6 +58,8 @@ class NatSimulationTest {
 
   @ParameterizedTest
   @CsvSource({
+    "SOWATCH, 'dependent_mapping: 0.7, udp_blocked: 0.3'",
+    "SOWATCH, 'open: 0.5, independent_mapping: 0.5, failed_pair_share: 1'",
     "VIEWER_RANKED_STICKY, 'dependent_mapping: 0.7, udp_blocked: 0.3'",
     "VIEWER_RANKED_STICKY, 'open: 0.5, independent_mapping: 0.5, failed_pair_share: 1'"
   })
@@ -61,7 +71,7 @@ class NatSimulationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"VIEWER_RANKED_STICKY"})
+  @EnumSource(names = {"SOWATCH", "VIEWER_RANKED_STICKY"})
   void viewersWithoutHolePunchingUseOpenPeers(Policy policy) throws IOException {
     Measurements measurements =
         runScenario(policy, "open: 0.4, dependent_mapping: 0.4, udp_blocked: 0.2", "");
@@ -69,6 +79,45 @@ class NatSimulationTest {
     // Open viewers alone could account for 0.4.
     assertThat(computePeerShare(measurements)).isGreaterThan(0.6);
     assertPlaysWithoutFault(measurements);
+  }
+
+  @Test
+  void withoutTraversalNoPeerBehindNatUploads() throws IOException {
+    Measurements measurements =
+        runScenario(Policy.SOWATCH, "independent_mapping: 1", "trackers: {traversal: off}");
+
+    assertThat(computePeerShare(measurements)).isZero();
+    assertThat(measurements.getTotal(Metric.NOTICES)).isZero();
+    assertPlaysWithoutFault(measurements);
+  }
+
+  @Test
+  void checkerFlagsRankingThatIsBlindToReachability() throws IOException {
+    Measurements measurements =
+        runScenario(Policy.SOWATCH, HOMES_MIX, "trackers: {traversal: blind}");
+
+    assertThat(measurements.getViolationExamples())
+        .isNotEmpty()
+        .allMatch(violation ->
+            violation.promise() == Promise.LIVE_SOURCE
+                && violation.description().contains("which is"));
+  }
+
+  /** A router admits a notice only from a tracker that its host has lately sent to. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "event: kill_tracker, tracker: busiest",
+        "event: change_viewer_addresses, over: 5s"
+      })
+  void rendezvousResumesAfterAnEvent(String event) throws IOException {
+    Measurements measurements =
+        runScenario(
+            Policy.SOWATCH, "independent_mapping: 1", "timeline: [{at: 0s, %s}]".formatted(event));
+
+    assertThat(computePeerShare(measurements)).isGreaterThan(0.6);
+    assertThat(measurements.getViolationExamples()).isEmpty();
+    assertThat(measurements.getTotal(Metric.LATE_PIECES)).isZero();
   }
 
   private static void assertPlaysWithoutFault(Measurements measurements) {
