@@ -155,7 +155,7 @@ abstract sealed class Host extends Alarm implements TrackerTransport
   final boolean admitInbound(Endpoint origin, Endpoint target, long nowMs) {
     return router == null
         ? admitConnection(target)
-        : target.hasSameAddress(getAddress()) && router.admitInbound(origin, target.port(), nowMs);
+        : router.admitInbound(origin, target.port(), nowMs);
   }
 
   /** Returns whether a TCP connection to {@code target} reaches the host. */

@@ -89,8 +89,13 @@ final class Router {
     return nowMs / 1_000 < (entry & (1 << TIME_BITS) - 1);
   }
 
+  /**
+   * Omits which of its addresses a host has, since a real tracker's notice cannot name that. In a
+   * simulation, a router with a new address has new ports too.
+   */
   private static long computeKey(Endpoint remote) {
-    long addressHash = Hashing.mixBits(Hashing.mixBits(remote.addressHigh()) + remote.addressLow());
+    long addressHash =
+        Hashing.mixBits(Hashing.mixBits(remote.addressHigh()) + (int) remote.addressLow());
     return Hashing.mixBits(addressHash + remote.port()) >>> KEY_SHIFT;
   }
 }

@@ -28,6 +28,7 @@ import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Reflection;
 import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.TrackerMessage;
 import java.util.ArrayList;
@@ -234,17 +235,11 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     if (nowMs < trackerPartitionEndMs || !admitInbound(origin, mapping, nowMs)) {
       return;
     }
-    if (message instanceof Reflection reflection) {
-      message =
-          new Reflection(
-              reflection.probeId(),
-              mapping,
-              reflection.isUnsolicited(),
-              reflection.alternatePort());
-    } else {
+    if (message instanceof RendezvousNotice) {
       group.recorder.getMeasurements().add(Metric.NOTICES, nowMs, 1);
     }
-    logic.onTrackerMessage(message, getLocalTime(nowMs));
+    logic.onTrackerMessage(
+        target == null ? replaceSharedSocket(message, mapping) : message, getLocalTime(nowMs));
     poll(nowMs);
   }
 
@@ -443,6 +438,30 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   @Override
   public void onPieceEvicted(int evictedTitleId, int piece) {
     recorder.onPieceEvicted(evictedTitleId, piece, group.getNowMs());
+  }
+
+  /** Puts modelled endpoints where a real tracker has named the socket that hosts share. */
+  private TrackerMessage replaceSharedSocket(TrackerMessage message, Endpoint mapping) {
+    return switch (message) {
+      case Reflection reflection ->
+          new Reflection(
+              reflection.probeId(),
+              mapping,
+              reflection.isUnsolicited(),
+              reflection.alternatePort());
+      case RendezvousNotice notice ->
+          new RendezvousNotice(
+              notice.sourceIncarnation(),
+              notice.leaseId(),
+              notice.viewerId(),
+              notice.issuedMs(),
+              group
+                  .world
+                  .geography()
+                  .getEndpoint(notice.viewerId())
+                  .withPort(notice.viewerEndpoint().port()));
+      case Reply _ -> message;
+    };
   }
 
   private void applyDescriptor(long nowMs) {
