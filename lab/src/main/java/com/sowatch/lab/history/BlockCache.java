@@ -138,6 +138,9 @@ final class BlockCache {
     int lowestIndex = 0;
     int lowestScore = Integer.MAX_VALUE;
     for (int i = 0; i < entryCount; i++) {
+      if ((entries[i] & VALUE_MASK) - RetentionValue.STEPS_PER_DOUBLING >= lowestScore) {
+        continue; // Its score cannot be lower, and takes longer to compute.
+      }
       int score = computeScore(i);
       if (score < lowestScore) {
         lowestScore = score;

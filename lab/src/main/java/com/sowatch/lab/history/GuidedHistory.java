@@ -7,7 +7,6 @@ import com.sowatch.lab.workload.ViewerProfile;
 import com.sowatch.lab.workload.World;
 import com.sowatch.launcher.RouterKind;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ForkJoinPool;
@@ -15,6 +14,7 @@ import java.util.concurrent.ForkJoinTask;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +26,7 @@ public final class GuidedHistory implements CacheHistory {
   static final int STEP_MS = 300_000;
 
   private static final int PARTITION_COUNT = 8;
+  private static final int MAX_GROUP_SIZE = 20_000;
 
   /** The time constant of the demand's moving average. */
   private static final double DEMAND_MEMORY_HOURS = 6;
@@ -42,20 +43,23 @@ public final class GuidedHistory implements CacheHistory {
 
   private final World world;
   private final CacheHistory unguidedHistory;
-  private final IspHistory.Totals totals;
-  private final List<IspHistory> isps = new ArrayList<>();
+  private final DeviceGroup.Totals totals;
+  private final List<DeviceGroup> groups = new ArrayList<>();
+
+  /** Any group of each ISP that has uploaders. */
+  private final Int2ObjectHashMap<DeviceGroup> groupsByIsp = new Int2ObjectHashMap<>();
 
   /** Null for a device that cannot upload, and so gets no values. */
-  private final IspHistory.@Nullable Device[] uploaders;
+  private final DeviceGroup.@Nullable Device[] uploaders;
 
   public GuidedHistory(World world) {
     this.world = world;
     unguidedHistory = TitleValueHistory.createOldestFirst(world);
     totals =
-        new IspHistory.Totals(
+        new DeviceGroup.Totals(
             new CopyCounts(world), new double[world.scenario().catalogue().titles()]);
-    uploaders = new IspHistory.Device[world.devices().getCount()];
-    createIsps();
+    uploaders = new DeviceGroup.Device[world.devices().getCount()];
+    createGroups();
     try (var pool = new ForkJoinPool()) {
       runSteps(pool);
     }
@@ -71,24 +75,26 @@ public final class GuidedHistory implements CacheHistory {
   @Override
   public StoredCache createCache(
       int deviceIndex, ViewerProfile profile, List<Session.Run> playedRuns) {
-    IspHistory.Device device = uploaders[deviceIndex];
+    DeviceGroup.Device device = uploaders[deviceIndex];
     return device == null
         ? unguidedHistory.createCache(deviceIndex, profile, playedRuns)
-        : isps.get(world.geography().getIsp(profile.location())).createCache(device, playedRuns);
+        : groupsByIsp
+            .get(world.geography().getIsp(profile.location()))
+            .createCache(device, playedRuns);
   }
 
   public MissShares getMissShares() {
-    double sampleCount = isps.stream().mapToLong(isp -> isp.sampleCount).sum();
+    double sampleCount = groups.stream().mapToLong(group -> group.sampleCount).sum();
     return new MissShares(
-        isps.stream().mapToLong(isp -> isp.localMissCount).sum() / sampleCount,
-        isps.stream().mapToLong(isp -> isp.globalMissCount).sum() / sampleCount);
+        groups.stream().mapToLong(group -> group.localMissCount).sum() / sampleCount,
+        groups.stream().mapToLong(group -> group.globalMissCount).sum() / sampleCount);
   }
 
-  private void createIsps() {
+  private void createGroups() {
     Devices devices = world.devices();
     int[] deviceCounts = new int[world.scenario().network().isps()];
-    List<List<IspHistory.Device>> uploadersByIsp =
-        Stream.<List<IspHistory.Device>>generate(ArrayList::new)
+    List<List<DeviceGroup.Device>> uploadersByIsp =
+        Stream.<List<DeviceGroup.Device>>generate(ArrayList::new)
             .limit(deviceCounts.length)
             .toList();
     for (int index = 0; index < uploaders.length; index++) {
@@ -98,43 +104,47 @@ public final class GuidedHistory implements CacheHistory {
           world.geography().getRouters().getKind(devices.createPeerId(index, profile));
       deviceCounts[isp]++;
       if (profile.slotCount() > 0 && router.canServe(RouterKind.OPEN)) {
-        var device = new IspHistory.Device(new BlockCache(profile.cachePieceCount()), router);
+        var device = new DeviceGroup.Device(new BlockCache(profile.cachePieceCount()), router);
         uploaders[index] = device;
         uploadersByIsp.get(isp).add(device);
       }
     }
     for (int isp = 0; isp < deviceCounts.length; isp++) {
-      isps.add(
-          new IspHistory(
-              world,
-              totals,
-              uploadersByIsp.get(isp),
-              (double) deviceCounts[isp] / uploaders.length,
-              PARTITION_COUNT,
-              world.seeds().createRandom("guided history", isp)));
+      var copies = new CopyCounts(world);
+      double viewerShare = (double) deviceCounts[isp] / uploaders.length;
+      List<DeviceGroup.Device> members = uploadersByIsp.get(isp);
+      int groupCount = Math.ceilDiv(members.size(), MAX_GROUP_SIZE);
+      for (int i = 0; i < groupCount; i++) {
+        groups.add(
+            new DeviceGroup(
+                world,
+                totals,
+                copies,
+                members.subList(
+                    (int) ((long) i * members.size() / groupCount),
+                    (int) ((i + 1L) * members.size() / groupCount)),
+                viewerShare,
+                PARTITION_COUNT,
+                world.seeds().createRandom("guided history", groups.size())));
+        groupsByIsp.put(isp, groups.getLast());
+      }
     }
   }
 
   private void runSteps(ForkJoinPool pool) {
-    List<IspHistory> largestFirst =
-        isps.stream()
-            .filter(isp -> isp.getDeviceCount() > 0)
-            .sorted(Comparator.comparingInt(IspHistory::getDeviceCount).reversed())
-            .toList();
     double uploaderShare =
-        (double) isps.stream().mapToInt(IspHistory::getDeviceCount).sum() / uploaders.length;
+        (double) groups.stream().mapToInt(DeviceGroup::getDeviceCount).sum() / uploaders.length;
     double stepHours = STEP_MS / 3_600_000.0;
     double decay = StrictMath.exp(-stepHours / DEMAND_MEMORY_HOURS);
     double[] playedCounts = new double[totals.fetchRates().length];
     double observedHours = 0;
-    for (long timeMs = 0; !isps.stream().allMatch(IspHistory::isComplete); timeMs += STEP_MS) {
+    for (long timeMs = 0; !groups.stream().allMatch(DeviceGroup::isComplete); timeMs += STEP_MS) {
       long startMs = timeMs;
-      runTasks(
-          pool, largestFirst.size(), i -> largestFirst.get(i).runStep(startMs, startMs + STEP_MS));
+      runTasks(pool, groups.size(), i -> groups.get(i).runStep(startMs, startMs + STEP_MS));
       runTasks(
           pool,
           PARTITION_COUNT,
-          partition -> isps.forEach(isp -> isp.publishChanges(partition, playedCounts)));
+          partition -> groups.forEach(group -> group.publishChanges(partition, playedCounts)));
       observedHours += stepHours;
       for (int titleId = 0; titleId < playedCounts.length; titleId++) {
         double viewCount =
@@ -147,7 +157,7 @@ public final class GuidedHistory implements CacheHistory {
       }
       observedHours *= decay;
     }
-    isps.forEach(IspHistory::finish);
+    groups.forEach(DeviceGroup::finish);
   }
 
   private static void runTasks(ForkJoinPool pool, int taskCount, IntConsumer task) {

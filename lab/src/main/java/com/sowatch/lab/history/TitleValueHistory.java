@@ -6,7 +6,6 @@ import com.sowatch.lab.workload.ViewerProfile;
 import com.sowatch.lab.workload.World;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
 
 /**
@@ -16,34 +15,34 @@ import java.util.random.RandomGenerator;
  */
 public final class TitleValueHistory implements CacheHistory {
   private final World world;
-  private final IntUnaryOperator titleValues;
+  private final TitleValues titleValues;
 
-  /** {@code titleValues} takes a title id. */
-  public TitleValueHistory(World world, IntUnaryOperator titleValues) {
+  public TitleValueHistory(World world, TitleValues titleValues) {
     this.world = world;
     this.titleValues = titleValues;
   }
 
   public static CacheHistory createOldestFirst(World world) {
-    return new TitleValueHistory(world, _ -> 0);
+    return new TitleValueHistory(world, (_, _) -> 0);
   }
 
   @Override
   public StoredCache createCache(
       int deviceIndex, ViewerProfile profile, List<Session.Run> playedRuns) {
     RandomGenerator random = world.seeds().createRandom("earlier sessions", deviceIndex);
+    long peerId = world.devices().createPeerId(deviceIndex, profile);
     List<Session.Run> cache = new ArrayList<>();
     for (int i = 0; i < world.devices().getEarlierSessionCount(); i++) {
       Session session = world.population().sampleSession(0, null, null, random);
       for (Session.Run run : session.findPlayedRuns(session.endMs(), Integer.MAX_VALUE)) {
-        addRun(cache, run, profile.cachePieceCount());
+        addRun(peerId, cache, run, profile.cachePieceCount());
       }
     }
-    playedRuns.forEach(run -> addRun(cache, run, profile.cachePieceCount()));
+    playedRuns.forEach(run -> addRun(peerId, cache, run, profile.cachePieceCount()));
     return new StoredCache(cache, List.of());
   }
 
-  private void addRun(List<Session.Run> cache, Session.Run run, int capacity) {
+  private void addRun(long peerId, List<Session.Run> cache, Session.Run run, int capacity) {
     int recentStart =
         Math.max(run.start(), run.end() - capacity / PieceInventory.RECENT_SHARE_DIVISOR);
     appendAbsentPieces(cache, run.titleId(), run.start(), recentStart, 0);
@@ -54,7 +53,7 @@ public final class TitleValueHistory implements CacheHistory {
       excessCount += held.end() - held.start();
     }
     while (excessCount > 0) {
-      int index = findLeastValuedIndex(cache.subList(0, recentIndex));
+      int index = findLeastValuedIndex(peerId, cache.subList(0, recentIndex));
       Session.Run held = cache.get(index);
       if (held.end() - held.start() <= excessCount) {
         cache.remove(index);
@@ -81,11 +80,11 @@ public final class TitleValueHistory implements CacheHistory {
     }
   }
 
-  private int findLeastValuedIndex(List<Session.Run> cache) {
+  private int findLeastValuedIndex(long peerId, List<Session.Run> cache) {
     int leastIndex = 0;
     int leastValue = Integer.MAX_VALUE;
     for (int i = 0; i < cache.size(); i++) {
-      int value = titleValues.applyAsInt(cache.get(i).titleId());
+      int value = titleValues.computeValue(peerId, cache.get(i).titleId());
       if (value < leastValue) {
         leastValue = value;
         leastIndex = i;

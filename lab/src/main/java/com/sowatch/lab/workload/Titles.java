@@ -64,6 +64,11 @@ public final class Titles {
     return getTitle(titleId != null ? titleId : Integer.parseInt(reference));
   }
 
+  /** Returns the share of views that a title of the catalogue has. */
+  public double getViewShare(int titleId) {
+    return popularity.getProbability(titleId);
+  }
+
   Title sampleTitle(RandomGenerator random) {
     return getTitle(popularity.sampleIndex(random));
   }

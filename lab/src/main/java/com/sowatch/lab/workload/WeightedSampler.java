@@ -15,6 +15,11 @@ final class WeightedSampler {
     }
   }
 
+  double getProbability(int index) {
+    return (cumulativeWeights[index] - (index == 0 ? 0 : cumulativeWeights[index - 1]))
+        / cumulativeWeights[cumulativeWeights.length - 1];
+  }
+
   int sampleIndex(RandomGenerator random) {
     double total = cumulativeWeights[cumulativeWeights.length - 1];
     int index = Arrays.binarySearch(cumulativeWeights, (1 - random.nextDouble()) * total);

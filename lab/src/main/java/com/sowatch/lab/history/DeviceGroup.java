@@ -15,8 +15,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 
-/** The earlier sessions of one ISP's uploaders, under the tracker's guidance. */
-final class IspHistory {
+/** The earlier sessions of some uploaders of one ISP, under the tracker's guidance. */
+final class DeviceGroup {
   /** An uploader. */
   static final class Device {
     private final BlockCache cache;
@@ -69,7 +69,6 @@ final class IspHistory {
       if (isFinished || packedCopy == 0) {
         return;
       }
-      copies.addPackedCounts(titleId, block, delta * packedCopy);
       IntArrayList changes = copyChanges.get(titleId % copyChanges.size());
       changes.addInt(titleId);
       changes.addInt(block);
@@ -88,7 +87,10 @@ final class IspHistory {
   private final List<Device> devices;
   private final double viewerShare;
   private final RandomGenerator random;
+
+  /** Those of the ISP, as of the previous step. */
   private final CopyCounts copies;
+
   private final Map<RouterKind, RouterGuide> guides = new EnumMap<>(RouterKind.class);
   private final List<OnlineDevice> onlineDevices = new ArrayList<>();
 
@@ -103,9 +105,10 @@ final class IspHistory {
   private long arrivalCount;
   private boolean isFinished;
 
-  IspHistory(
+  DeviceGroup(
       World world,
       Totals totals,
+      CopyCounts copies,
       List<Device> devices,
       double viewerShare,
       int partitionCount,
@@ -115,7 +118,7 @@ final class IspHistory {
     this.devices = devices;
     this.viewerShare = viewerShare;
     this.random = random;
-    copies = new CopyCounts(world);
+    this.copies = copies;
     for (RouterKind router : RouterKind.values()) {
       guides.put(router, new RouterGuide(router));
     }
@@ -189,6 +192,7 @@ final class IspHistory {
       totals
           .copies()
           .addPackedCounts(changes.getInt(i), changes.getInt(i + 1), changes.getInt(i + 2));
+      copies.addPackedCounts(changes.getInt(i), changes.getInt(i + 1), changes.getInt(i + 2));
     }
     changes.clear();
     IntArrayList counts = playedCounts.get(partition);
