@@ -1,93 +1,155 @@
 package com.sowatch.lab.diagnostics;
 
+import com.sowatch.lab.diagnostics.RangeLog.Range;
+import com.sowatch.launcher.RouterKind;
+import com.sowatch.protocol.Title;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.function.IntUnaryOperator;
-import org.agrona.collections.IntArrayList;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 
 /**
- * A lower bound on server bytes plus cross-ISP bytes for any policy that starts from the same
- * caches and plays every piece on time, even one that copies pieces and knows the future.
+ * Lower bounds on server bytes plus cross-ISP bytes for any policy that starts from the same caches
+ * and plays every piece on time, even one that knows the future and never evicts.
  *
  * <p>A byte costs at least 1 unless a peer in the receiver's ISP sends it. Each ISP therefore pays
- * at least for one copy of every needed piece that none of its uploaders brought, and at least for
- * the needed bytes beyond its uplinks' capacity. A piece that no uploader brought anywhere starts
- * at a server, which costs 1 more unless that server is in an ISP that needs the piece.
+ * at least for one copy of every needed piece that none of its uploaders brought in time, and at
+ * least for the needed bytes beyond its uplinks' capacity. A piece that no uploader brought
+ * anywhere starts at a server, which costs 1 more unless that server is in an ISP that needs it.
+ *
+ * @param withCopies in bytes; any uploader may fetch any piece
+ * @param withoutCopies in bytes; only a title's own viewers fetch it, so a viewer pays by itself
+ *     unless its router can reach one of them or a cache
  */
-public final class DeliveryCostBound {
-  private DeliveryCostBound() {}
+public record DeliveryCostBound(double withCopies, double withoutCopies) {
+  /** When each piece of one title first arrived in a set of caches, by their kind of router. */
+  private static final class Supply {
+    private final Map<RouterKind, int[]> arrivalTimesMs = new EnumMap<>(RouterKind.class);
 
-  /**
-   * Returns the bound, in bytes.
-   *
-   * @param pieceBytesOfTitle takes a title id
-   * @param hasServer whether a server with the title (first) is ever in the ISP (second)
-   */
-  public static double computeBytes(
-      List<DemandLog> logs,
-      IntUnaryOperator pieceBytesOfTitle,
-      BiPredicate<Integer, Integer> hasServer) {
-    Map<Integer, Map<Integer, BitSet>> supplied = unitePieces(logs, log -> log.suppliedRanges);
-    Map<Integer, Double> enteringBytesByIsp = new HashMap<>();
-    double byteCount = 0;
-    for (var title : unitePieces(logs, log -> log.neededRanges).entrySet()) {
-      double pieceBytes = pieceBytesOfTitle.applyAsInt(title.getKey());
-      Map<Integer, BitSet> suppliedByIsp = supplied.getOrDefault(title.getKey(), Map.of());
-      var fromRemoteServer = new BitSet();
-      title.getValue().values().forEach(fromRemoteServer::or);
-      suppliedByIsp.values().forEach(fromRemoteServer::andNot);
-      title
-          .getValue()
-          .forEach((isp, pieces) -> {
-            pieces.andNot(suppliedByIsp.getOrDefault(isp, new BitSet()));
-            enteringBytesByIsp.merge(isp, pieceBytes * pieces.cardinality(), Double::sum);
-            if (hasServer.test(title.getKey(), isp)) {
-              fromRemoteServer.andNot(pieces);
+    Supply(Title title, List<Range> ranges) {
+      for (Range range : ranges) {
+        int[] timesMs = arrivalTimesMs.computeIfAbsent(range.router(), _ -> createTimes(title));
+        for (int piece = range.start(); piece < range.end(); piece++) {
+          timesMs[piece] = Math.min(timesMs[piece], (int) range.timeMs());
+        }
+      }
+    }
+
+    /** Returns the pieces of {@code need} that no source of a {@code viewer} router had in time. */
+    BitSet findMissingPieces(Title title, Range need, RouterKind viewer) {
+      var missing = new BitSet();
+      missing.set(need.start(), need.end());
+      arrivalTimesMs.forEach((router, timesMs) -> {
+        long deadlineMs = need.timeMs();
+        for (int piece = need.start(); router.canServe(viewer) && piece < need.end(); piece++) {
+          if (timesMs[piece] <= deadlineMs) {
+            missing.clear(piece);
+          }
+          deadlineMs += title.pieceDurationMs();
+        }
+      });
+      return missing;
+    }
+
+    private static int[] createTimes(Title title) {
+      int[] timesMs = new int[title.getPieceCount()];
+      Arrays.fill(timesMs, Integer.MAX_VALUE);
+      return timesMs;
+    }
+  }
+
+  /** {@code hasServer} is whether a server with the title (first) is ever in the ISP (second). */
+  public static DeliveryCostBound computeBound(
+      List<DemandLog> logs, IntFunction<Title> titles, BiPredicate<Integer, Integer> hasServer) {
+    Map<Integer, DeliveryCostBound> enteringBytesByIsp = new HashMap<>();
+    Map<Integer, Double> deficitBytesByIsp = new HashMap<>();
+    logs.forEach(log ->
+        log.uplinkBytesByIsp.forEach(
+            (isp, bytes) -> deficitBytesByIsp.merge(isp, -bytes, Double::sum)));
+    double remoteServerBytes = 0;
+    for (int titleId :
+        logs.stream()
+            .flatMap(log -> log.needs.wordsByTitle.keySet().stream())
+            .distinct()
+            .sorted()
+            .toList()) {
+      Title title = titles.apply(titleId);
+      Map<Integer, List<Range>> supplies =
+          groupByIsp(logs, log -> log.supplies.listRanges(titleId));
+      Map<Integer, List<Range>> relays = groupByIsp(logs, log -> log.relays.listRanges(titleId));
+      var globalSupply =
+          new Supply(title, supplies.values().stream().flatMap(List::stream).toList());
+      var fromServer = new BitSet();
+      var nearServer = new BitSet();
+      groupByIsp(logs, log -> log.needs.listRanges(titleId))
+          .forEach((isp, needs) -> {
+            var supply = new Supply(title, supplies.getOrDefault(isp, List.of()));
+            enteringBytesByIsp.merge(
+                isp,
+                computeEnteringBytes(title, needs, supply, relays.getOrDefault(isp, List.of())),
+                DeliveryCostBound::addBound);
+            boolean isServerLocal = hasServer.test(titleId, isp);
+            for (Range need : needs) {
+              fromServer.or(globalSupply.findMissingPieces(title, need, RouterKind.OPEN));
+              nearServer.set(need.start(), isServerLocal ? need.end() : need.start());
+              deficitBytesByIsp.merge(
+                  isp, (double) (need.end() - need.start()) * title.pieceBytes(), Double::sum);
             }
           });
-      byteCount += pieceBytes * fromRemoteServer.cardinality();
+      fromServer.andNot(nearServer);
+      remoteServerBytes += (double) fromServer.cardinality() * title.pieceBytes();
     }
-    computeDeficits(logs, pieceBytesOfTitle)
-        .forEach((isp, deficitBytes) ->
-            enteringBytesByIsp.merge(isp, Math.max(0, deficitBytes), Math::max));
-    return byteCount + enteringBytesByIsp.values().stream().mapToDouble(bytes -> bytes).sum();
+    enteringBytesByIsp.replaceAll((isp, bytes) -> {
+      double deficitBytes = deficitBytesByIsp.getOrDefault(isp, 0.0);
+      return new DeliveryCostBound(
+          Math.max(bytes.withCopies, deficitBytes), Math.max(bytes.withoutCopies, deficitBytes));
+    });
+    return enteringBytesByIsp.values().stream()
+        .reduce(
+            new DeliveryCostBound(remoteServerBytes, remoteServerBytes),
+            DeliveryCostBound::addBound);
   }
 
-  /** Returns, by ISP, the needed bytes minus the capacity of the uplinks. */
-  private static Map<Integer, Double> computeDeficits(
-      List<DemandLog> logs, IntUnaryOperator pieceBytesOfTitle) {
-    Map<Integer, Double> deficits = new HashMap<>();
-    for (DemandLog log : logs) {
-      IntArrayList ranges = log.neededRanges;
-      for (int i = 0; i < ranges.size(); i += DemandLog.FIELD_COUNT) {
-        double pieceCount = ranges.getInt(i + DemandLog.END) - ranges.getInt(i + DemandLog.START);
-        deficits.merge(
-            ranges.getInt(i + DemandLog.ISP),
-            pieceCount * pieceBytesOfTitle.applyAsInt(ranges.getInt(i + DemandLog.TITLE_ID)),
-            Double::sum);
+  /** Returns what must enter one ISP. An open peer can fetch from every uploader, and serve all. */
+  private static DeliveryCostBound computeEnteringBytes(
+      Title title, List<Range> needs, Supply supply, List<Range> relays) {
+    List<RouterKind> relayRouters = relays.stream().map(Range::router).distinct().toList();
+    var absent = new BitSet();
+    var shared = new BitSet();
+    var unshared = new BitSet();
+    long unsharedCount = 0;
+    for (Range need : needs) {
+      absent.or(supply.findMissingPieces(title, need, RouterKind.OPEN));
+      RouterKind router = relayRouters.contains(RouterKind.OPEN) ? RouterKind.OPEN : need.router();
+      BitSet missing = supply.findMissingPieces(title, need, router);
+      if (relayRouters.stream().anyMatch(relay -> relay.canServe(router))) {
+        shared.or(missing);
+      } else {
+        unshared.or(missing);
+        unsharedCount += missing.cardinality();
       }
-      log.uplinkBytesByIsp.forEach((isp, bytes) -> deficits.merge(isp, -bytes, Double::sum));
     }
-    return deficits;
+    shared.andNot(unshared); // A viewer that paid by itself may be the relay.
+    return new DeliveryCostBound(
+        (double) absent.cardinality() * title.pieceBytes(),
+        (double) (shared.cardinality() + unsharedCount) * title.pieceBytes());
   }
 
-  /** Returns the union of the ranges, by title id and then by ISP. */
-  private static Map<Integer, Map<Integer, BitSet>> unitePieces(
-      List<DemandLog> logs, Function<DemandLog, IntArrayList> getRanges) {
-    Map<Integer, Map<Integer, BitSet>> pieces = new HashMap<>();
-    for (DemandLog log : logs) {
-      IntArrayList ranges = getRanges.apply(log);
-      for (int i = 0; i < ranges.size(); i += DemandLog.FIELD_COUNT) {
-        pieces
-            .computeIfAbsent(ranges.getInt(i + DemandLog.TITLE_ID), _ -> new HashMap<>())
-            .computeIfAbsent(ranges.getInt(i + DemandLog.ISP), _ -> new BitSet())
-            .set(ranges.getInt(i + DemandLog.START), ranges.getInt(i + DemandLog.END));
-      }
-    }
-    return pieces;
+  private static Map<Integer, List<Range>> groupByIsp(
+      List<DemandLog> logs, Function<DemandLog, List<Range>> getRanges) {
+    return logs.stream()
+        .flatMap(log -> getRanges.apply(log).stream())
+        .collect(Collectors.groupingBy(Range::isp));
+  }
+
+  private DeliveryCostBound addBound(DeliveryCostBound other) {
+    return new DeliveryCostBound(
+        withCopies + other.withCopies, withoutCopies + other.withoutCopies);
   }
 }

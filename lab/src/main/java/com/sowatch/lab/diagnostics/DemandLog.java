@@ -1,36 +1,40 @@
 package com.sowatch.lab.diagnostics;
 
 import com.sowatch.lab.workload.Session;
+import com.sowatch.launcher.RouterKind;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Timing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.agrona.collections.IntArrayList;
 
 /** What some viewers had to receive while scoring, and what they brought. Not thread-safe. */
 public final class DemandLog {
-  static final int ISP = 0;
-  static final int TITLE_ID = 1;
-  static final int START = 2;
-  static final int END = 3;
-  static final int FIELD_COUNT = 4;
-
   /**
    * A viewer from its arrival, or from the start of scoring.
    *
    * @param uplinkMbit 0 unless it can upload
    * @param cache what it held at {@code startMs}
    */
-  public record Presence(long startMs, int isp, double uplinkMbit, List<Session.Run> cache) {}
+  public record Presence(
+      long startMs, int isp, RouterKind router, double uplinkMbit, List<Session.Run> cache) {
+    private boolean canUpload() {
+      return uplinkMbit > 0 && router.canServe(RouterKind.OPEN);
+    }
 
-  /**
-   * The ranges that viewers played and had not held before, as {@link #FIELD_COUNT} values each.
-   */
-  final IntArrayList neededRanges = new IntArrayList();
+    private RangeLog.Range createRange(long timeMs, int start, int end) {
+      return new RangeLog.Range(isp, router, timeMs, start, end);
+    }
+  }
 
-  /** The ranges that uploaders brought, in the same form. */
-  final IntArrayList suppliedRanges = new IntArrayList();
+  /** What viewers played and had not held before, with the deadline of each first piece. */
+  final RangeLog needs = new RangeLog();
+
+  /** What uploaders brought, with the times of their arrival. */
+  final RangeLog supplies = new RangeLog();
+
+  /** An empty range for each title that an uploader plays, and so may fetch for others too. */
+  final RangeLog relays = new RangeLog();
 
   final Map<Integer, Double> uplinkBytesByIsp = new HashMap<>();
 
@@ -41,12 +45,19 @@ public final class DemandLog {
       heldByTitle.put(
           run.titleId(),
           heldByTitle.getOrDefault(run.titleId(), RangeSet.EMPTY).addRange(run.start(), run.end()));
-      if (presence.uplinkMbit() > 0) {
-        addRange(suppliedRanges, presence.isp(), run.titleId(), run.start(), run.end());
+      if (presence.canUpload()) {
+        supplies.addRange(
+            run.titleId(), presence.createRange(presence.startMs(), run.start(), run.end()));
       }
     }
-    uplinkBytesByIsp.merge(
-        presence.isp(), presence.uplinkMbit() * 125 * (endMs - presence.startMs()), Double::sum);
+    if (presence.canUpload()) {
+      uplinkBytesByIsp.merge(
+          presence.isp(), presence.uplinkMbit() * 125 * (endMs - presence.startMs()), Double::sum);
+      session.steps().stream()
+          .map(step -> step.title().id())
+          .distinct()
+          .forEach(titleId -> relays.addRange(titleId, presence.createRange(0, 0, 0)));
+    }
     for (Session.Step step : session.steps()) {
       long stepEndMs = Math.min(endMs, session.findNextChangeMs(step.timeMs()));
       int durationMs = step.title().pieceDurationMs();
@@ -65,18 +76,14 @@ public final class DemandLog {
           needed = needed.removeRange(held.getStart(range), held.getEnd(range));
         }
         for (int range = 0; range < needed.getRangeCount(); range++) {
-          addRange(
-              neededRanges, presence.isp(), titleId, needed.getStart(range), needed.getEnd(range));
+          long turnMs = step.timeMs() + (needed.getStart(range) - step.piece() + 1L) * durationMs;
+          needs.addRange(
+              titleId,
+              presence.createRange(
+                  turnMs + Timing.PIECE_DEADLINE_MS, needed.getStart(range), needed.getEnd(range)));
         }
         heldByTitle.put(titleId, held.addRange((int) start, (int) end));
       }
     }
-  }
-
-  private static void addRange(IntArrayList ranges, int isp, int titleId, int start, int end) {
-    ranges.addInt(isp);
-    ranges.addInt(titleId);
-    ranges.addInt(start);
-    ranges.addInt(end);
   }
 }

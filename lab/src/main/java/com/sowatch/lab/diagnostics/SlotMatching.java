@@ -7,9 +7,10 @@ import org.agrona.collections.IntArrayList;
 /**
  * An exact maximum matching of viewers' next pieces to the slots of peers that hold them.
  *
- * <p>With demands sorted by title and piece, each range of a source is an interval of demands, so
- * the graph's edges are never listed. Matching intervals in order of their end is optimal if every
- * source has one interval. Augmenting paths (Pothen and Fan's depth-first phases) do the rest.
+ * <p>With demands sorted by router, title and piece, each range of a source is a few intervals of
+ * demands, so the graph's edges are never listed. Matching intervals in order of their end is
+ * optimal if every source has one interval. Augmenting paths (Pothen and Fan's depth-first phases)
+ * do the rest.
  */
 public final class SlotMatching {
   private final int demandCount;
@@ -59,24 +60,37 @@ public final class SlotMatching {
     matchedSources = new int[demandCount];
     unmatchedDemands = new IndexSet(demandCount);
 
-    int sourceCount = snapshots.stream().mapToInt(snapshot -> snapshot.sources.size() / 2).sum();
-    int rangeCount = snapshots.stream().mapToInt(snapshot -> snapshot.rangeKeys.size() / 2).sum();
+    int sourceCount =
+        snapshots.stream()
+            .mapToInt(snapshot -> snapshot.sources.size() / SupplySnapshot.SOURCE_FIELD_COUNT)
+            .sum();
     freeSlotCounts = new int[sourceCount];
     firstIntervals = new int[sourceCount + 1];
-    intervalStarts = new int[rangeCount];
-    intervalEnds = new int[rangeCount];
+    long classCount =
+        demandCount == 0 ? 0 : 1 + (demandKeys[demandCount - 1] >> SupplySnapshot.CLASS_SHIFT);
+    var starts = new IntArrayList();
+    var ends = new IntArrayList();
     int source = 0;
-    int interval = 0;
     for (SupplySnapshot snapshot : snapshots) {
-      for (int i = 0; i < snapshot.sources.size(); i += 2, source++) {
-        freeSlotCounts[source] = snapshot.sources.getInt(i);
-        firstIntervals[source + 1] = firstIntervals[source] + snapshot.sources.getInt(i + 1);
-      }
-      for (int i = 0; i < snapshot.rangeKeys.size(); i += 2, interval++) {
-        intervalStarts[interval] = countKeysBelow(demandKeys, snapshot.rangeKeys.getLong(i));
-        intervalEnds[interval] = countKeysBelow(demandKeys, snapshot.rangeKeys.getLong(i + 1));
+      int keyIndex = 0;
+      for (int i = 0; i < snapshot.sources.size(); i += SupplySnapshot.SOURCE_FIELD_COUNT) {
+        for (int range = 0; range < snapshot.sources.getInt(i + 1); range++, keyIndex += 2) {
+          for (long kind = 0; kind < Math.min(classCount, snapshot.sources.getInt(i + 2)); kind++) {
+            long classKey = kind << SupplySnapshot.CLASS_SHIFT;
+            int start = countKeysBelow(demandKeys, classKey | snapshot.rangeKeys.getLong(keyIndex));
+            long endKey = classKey | snapshot.rangeKeys.getLong(keyIndex + 1);
+            if (start < demandCount && demandKeys[start] < endKey) {
+              starts.addInt(start);
+              ends.addInt(countKeysBelow(demandKeys, endKey));
+            }
+          }
+        }
+        freeSlotCounts[source++] = snapshot.sources.getInt(i);
+        firstIntervals[source] = starts.size();
       }
     }
+    intervalStarts = starts.toIntArray();
+    intervalEnds = ends.toIntArray();
   }
 
   /** Returns the share of all viewers that a maximum matching leaves; NaN if there are none. */

@@ -1,6 +1,7 @@
 package com.sowatch.lab.diagnostics;
 
 import com.sowatch.client.logic.PieceInventory;
+import com.sowatch.launcher.RouterKind;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Title;
@@ -16,10 +17,19 @@ public final class SupplySnapshot {
   private static final int TITLE_SHIFT =
       Integer.SIZE - Integer.numberOfLeadingZeros(Limits.MAX_PIECE_COUNT);
 
+  /** A demand's key has the index of its class from this bit on. */
+  static final int CLASS_SHIFT = 56;
+
+  static final int SOURCE_FIELD_COUNT = 3;
+
+  /** A source that can serve one of these can serve those before it. */
+  private static final List<RouterKind> DEMAND_CLASSES =
+      List.of(RouterKind.OPEN, RouterKind.INDEPENDENT_MAPPING, RouterKind.DEPENDENT_MAPPING);
+
   /** The key of each viewer's next piece. */
   final LongArrayList demandKeys = new LongArrayList();
 
-  /** For each source, its slots and then its number of ranges. */
+  /** For each source, its slots, its number of ranges, and how many demand classes it serves. */
   final IntArrayList sources = new IntArrayList();
 
   /** For each range of each source, the key of its start and then that of its end. */
@@ -39,13 +49,15 @@ public final class SupplySnapshot {
    *
    * @param slotCount 0 unless it is an honest, reachable source
    */
-  public boolean addViewer(Title title, int piece, PieceInventory inventory, int slotCount) {
+  public boolean addViewer(
+      Title title, int piece, PieceInventory inventory, RouterKind router, int slotCount) {
     viewerCount++;
     int nextPiece = inventory.getReportedPieces(title.id()).findNextAbsent(piece);
     boolean isFetching =
         nextPiece < title.getPieceCount() && nextPiece - piece <= MAX_PREFETCHED_PIECE_COUNT;
     if (isFetching) {
-      demandKeys.addLong(createKey(title.id(), nextPiece));
+      demandKeys.addLong(
+          createKey(title.id(), nextPiece) | (long) findDemandClass(router) << CLASS_SHIFT);
     }
     if (slotCount > 0) {
       int rangeCount = 0;
@@ -58,8 +70,14 @@ public final class SupplySnapshot {
       }
       sources.addInt(slotCount);
       sources.addInt(rangeCount);
+      sources.addInt((int) DEMAND_CLASSES.stream().filter(router::canServe).count());
     }
     return isFetching;
+  }
+
+  private static int findDemandClass(RouterKind viewer) {
+    return 2
+        - (int) DEMAND_CLASSES.stream().skip(1).filter(source -> source.canServe(viewer)).count();
   }
 
   /** Keys sort by title, then by piece. */

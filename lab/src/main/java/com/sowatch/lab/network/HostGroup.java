@@ -221,6 +221,7 @@ public final class HostGroup {
               // A viewer that has filled a buffer still needs a slot for its next piece.
               turnPiece + bufferedCount,
               viewer.inventory,
+              world.geography().getRouters().getKind(viewer.peerId),
               viewer.isUsableSource(nowMs) ? viewer.profile.slotCount() : 0);
       // While it drains that buffer, it has no list that could be from an old map.
       viewer.probe.countViewer(

@@ -154,6 +154,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     return new DemandLog.Presence(
         nowMs,
         group.world.geography().getIsp(profile.location()),
+        group.world.geography().getRouters().getKind(peerId),
         canUpload ? profile.uplinkMbit() : 0,
         listCachedRuns(true));
   }

@@ -113,7 +113,7 @@ public final class Simulation {
 
   /**
    * Runs {@code scenario} on all processors. The result's extras are {@code server_share_bound},
-   * {@code delivery_cost_bound} and {@code diagnostics}.
+   * the two of {@link DeliveryCostBound}, and {@code diagnostics}.
    *
    * @param progress gets the run time once in each virtual second
    */
@@ -208,12 +208,13 @@ public final class Simulation {
       extras.put(
           "server_share_bound",
           boundSeries.stream().collect(Collectors.averagingDouble(share -> share)));
-      double boundBytes =
-          DeliveryCostBound.computeBytes(
+      var bound =
+          DeliveryCostBound.computeBound(
               Arrays.stream(groups).map(HostGroup::finishDemandLog).toList(),
-              titleId -> world.titles().getTitle(titleId).pieceBytes(),
+              world.titles()::getTitle,
               world.servers()::hasServerInIsp);
-      extras.put("delivery_cost_bound", boundBytes / playedBytes);
+      extras.put("delivery_cost_bound", bound.withCopies() / playedBytes);
+      extras.put("delivery_cost_bound_without_copies", bound.withoutCopies() / playedBytes);
     }
     var sums = new Diagnostics(world);
     for (HostGroup group : groups) {

@@ -3,6 +3,7 @@ package com.sowatch.lab.diagnostics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.lab.workload.Session;
+import com.sowatch.launcher.RouterKind;
 import com.sowatch.protocol.Title;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -59,17 +60,73 @@ class DeliveryCostBoundTest {
     assertThat(computePieceCount()).isEqualTo(20 - 11);
   }
 
+  @Test
+  void cacheServesOnlyThePiecesThatAreDueAfterItsArrival() {
+    addViewer(0, 0, 0);
+    addViewer(0, RouterKind.OPEN, 100, 10, 21_000);
+
+    // Piece 3 is due by 20 s, and piece 4 by 24 s.
+    assertThat(computePieceCount()).isEqualTo(4);
+  }
+
+  @Test
+  void viewersWithoutUplinksEachPayUnlessAPeerCopies() {
+    addViewer(0, 0, 0);
+    addViewer(0, 0, 0);
+    addIdleUploader();
+
+    assertThat(computeBound()).isEqualTo(createBound(10, 20));
+  }
+
+  @Test
+  void dependentMappingNeedsAnOpenViewerOfTheTitle() {
+    addViewer(0, RouterKind.INDEPENDENT_MAPPING, 100, 10, 0);
+    addViewer(0, RouterKind.INDEPENDENT_MAPPING, 0, 0, 0);
+    addViewer(0, RouterKind.DEPENDENT_MAPPING, 0, 0, 0);
+    assertThat(computeBound()).isEqualTo(createBound(0, 10));
+
+    addViewer(0, RouterKind.OPEN, 100, 0, 0);
+    assertThat(computeBound()).isEqualTo(createBound(0, 0));
+  }
+
+  @Test
+  void peerWithUdpBlockedSuppliesNothing() {
+    addViewer(0, RouterKind.UDP_BLOCKED, 100, 10, 0);
+    addViewer(0, 100, 0);
+
+    assertThat(computeBound()).isEqualTo(createBound(10, 10));
+  }
+
+  private void addIdleUploader() {
+    log.addViewer(
+        new DemandLog.Presence(0, 0, RouterKind.OPEN, 100, List.of()),
+        new Session(List.of(), END_MS, true),
+        END_MS);
+  }
+
   private void addViewer(int isp, double uplinkMbit, int cachedCount) {
+    addViewer(isp, RouterKind.OPEN, uplinkMbit, cachedCount, 0);
+  }
+
+  private void addViewer(
+      int isp, RouterKind router, double uplinkMbit, int cachedCount, long startMs) {
     List<Session.Run> cache =
         cachedCount == 0 ? List.of() : List.of(new Session.Run(0, 0, cachedCount));
     log.addViewer(
-        new DemandLog.Presence(0, isp, uplinkMbit, cache),
+        new DemandLog.Presence(startMs, isp, router, uplinkMbit, cache),
         new Session(List.of(new Session.Step(0, TITLE, 0)), END_MS, true),
         END_MS);
   }
 
   private double computePieceCount() {
-    return DeliveryCostBound.computeBytes(List.of(log), _ -> PIECE_BYTES, (_, isp) -> isp == 0)
-        / PIECE_BYTES;
+    return computeBound().withCopies() / PIECE_BYTES;
+  }
+
+  private DeliveryCostBound computeBound() {
+    return DeliveryCostBound.computeBound(List.of(log), _ -> TITLE, (_, isp) -> isp == 0);
+  }
+
+  private static DeliveryCostBound createBound(double withCopies, double withoutCopies) {
+    return new DeliveryCostBound(withCopies * PIECE_BYTES, withoutCopies * PIECE_BYTES);
   }
 }

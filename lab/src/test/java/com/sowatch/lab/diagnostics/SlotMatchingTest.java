@@ -3,6 +3,7 @@ package com.sowatch.lab.diagnostics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.client.logic.PieceInventory;
+import com.sowatch.launcher.RouterKind;
 import com.sowatch.protocol.Title;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,11 +12,12 @@ import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 
 class SlotMatchingTest {
-  private record Demand(int titleId, int piece) {}
+  private record Demand(int titleId, int piece, RouterKind router) {}
 
-  private record Slot(PieceInventory inventory) {
-    boolean holdsPiece(Demand demand) {
-      return inventory.containsPiece(demand.titleId(), demand.piece());
+  private record Slot(PieceInventory inventory, RouterKind router) {
+    boolean canServe(Demand demand) {
+      return router.canServe(demand.router())
+          && inventory.containsPiece(demand.titleId(), demand.piece());
     }
   }
 
@@ -36,15 +38,16 @@ class SlotMatchingTest {
         var title = new Title(random.nextInt(2), 100, 1, 4_000);
         int piece = inventory.getReportedPieces(title.id()).findNextAbsent(random.nextInt(30));
         int slotCount = random.nextInt(3);
-        var demand = new Demand(title.id(), piece);
-        snapshot.addViewer(title, piece, inventory, slotCount);
+        RouterKind router = RouterKind.values()[random.nextInt(1 + seed % 5)];
+        var demand = new Demand(title.id(), piece, router);
+        snapshot.addViewer(title, piece, inventory, router, slotCount);
         demands.add(demand);
         for (int slot = 0; slot < slotCount; slot++) {
-          slots.add(new Slot(inventory));
+          slots.add(new Slot(inventory, router));
         }
       }
 
-      long withoutPeerCount = countUnmatched(demands, slots, Slot::holdsPiece);
+      long withoutPeerCount = countUnmatched(demands, slots, Slot::canServe);
 
       assertThat(SlotMatching.computeUnmatchedShare(List.of(snapshot)))
           .as("seed %d", seed)
