@@ -23,6 +23,8 @@ import com.sowatch.core.reachability.NoticeIssuer;
 import com.sowatch.core.reachability.PairRules;
 import com.sowatch.core.reachability.PathRegistry;
 import com.sowatch.core.reputation.UsageProcessor;
+import com.sowatch.core.retention.CacheService;
+import com.sowatch.core.retention.WakeRequest;
 import com.sowatch.core.routing.LocalityKey;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.routing.ShardCountRecord;
@@ -31,6 +33,7 @@ import com.sowatch.core.table.RecordWriter;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.CacheAdvice;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
@@ -88,6 +91,7 @@ public final class Shard {
   private final ServerInspector serverInspector;
   private final ListService listService;
   private final HeartbeatScheduler scheduler;
+  private final CacheService caches;
   private final ShardCountRecord shardCount;
   private RoutingTable routing;
   private List<Batch.AddressedReply> replies = new ArrayList<>();
@@ -137,6 +141,7 @@ public final class Shard {
     usageProcessor = new UsageProcessor(members, swarms, locator, observer, nowMs);
     Ranker ranker = new Ranker(locator, servers, swarms, pairRules);
     scheduler = new HeartbeatScheduler(ranker, random);
+    caches = new CacheService(shardId, table, writer, members, locator, ranker, nowMs);
     inspector = new RankingInspector(locator, servers, swarms, ranker);
     serverInspector = new ServerInspector(locator, servers, ranker);
     listService =
@@ -206,7 +211,7 @@ public final class Shard {
               List.of(),
               page,
               false);
-      queueReply(sender, exchange, acknowledgement, ListService.Answer.NONE, null, paceMs);
+      queueReply(sender, exchange, acknowledgement, ListService.Answer.NONE, null, null, paceMs);
       return null;
     }
     Reply redirect = redirectJoin(sender, exchange);
@@ -229,7 +234,18 @@ public final class Shard {
     detectPause(nowMs);
     members.scheduleInheritedMembers(ledger::scheduleInheritedLeases);
     ledger.releaseExpiredLeases(nowMs);
+    caches.tick(nowMs);
     members.removeSilentMembers(nowMs);
+  }
+
+  /** Returns the requests for other shards since the previous call. */
+  public List<WakeRequest> takeWakeRequests() {
+    return caches.takeWakeRequests();
+  }
+
+  /** Passes another shard's request on with the peer's next acknowledgement. */
+  public void forwardWake(WakeRequest request) {
+    caches.forwardWake(request);
   }
 
   /** Returns everything decided since the previous call, or null if there is nothing. */
@@ -381,15 +397,13 @@ public final class Shard {
     }
     ledger.releaseOmittedLeases(member, exchange.usage().leases(), nowMs);
 
+    caches.recordExchange(member, exchange, nowMs);
+
     Demand demand = exchange.demand();
     ListService.Answer answer = ListService.Answer.NONE;
     member.watchedTitleId = demand == null ? -1 : demand.titleId();
     if (demand != null) {
-      Swarm swarm = swarms.getSwarm(demand.titleId());
-      locator.locateMember(member);
-      swarm.recordExchange(
-          member.location.localityKey, exchange.purpose() == Purpose.JOIN, elapsedMs, nowMs);
-      answer = listService.answerDemand(member, exchange.purpose(), demand, swarm, nowMs);
+      answer = answerDemand(member, exchange.purpose(), demand, elapsedMs, nowMs);
     }
     notices.issueNotices(
         member,
@@ -405,7 +419,7 @@ public final class Shard {
             intervalMs,
             member.getHoldingsSequence(member.session.incarnation),
             member.account.leaseCount,
-            takeDemandWeight(member, nowMs),
+            CacheService.adjustDemandWeight(member, takeDemandWeight(member, nowMs), nowMs),
             answer.extensions(),
             List.of(),
             ClaimBroker.isSourceContended(member, nowMs),
@@ -414,7 +428,20 @@ public final class Shard {
         redirect == null && exchange.routingVersion() < routing.directory().routingVersion()
             ? routing.directory().getRoute(shardId)
             : redirect;
-    queueReply(sender, exchange, acknowledgement, answer, route, paceMs);
+    CacheAdvice advice = caches.takeAdvice(member, exchange, routing, answer.list() == null, nowMs);
+    queueReply(sender, exchange, acknowledgement, answer, route, advice, paceMs);
+  }
+
+  private ListService.Answer answerDemand(
+      Member viewer, Purpose purpose, Demand demand, long elapsedMs, long nowMs) {
+    Swarm swarm = swarms.getSwarm(demand.titleId());
+    locator.locateMember(viewer);
+    swarm.recordExchange(viewer.location.localityKey, purpose == Purpose.JOIN, elapsedMs, nowMs);
+    ListService.Answer answer = listService.answerDemand(viewer, purpose, demand, swarm, nowMs);
+    if (answer.refusal() == null) {
+      caches.planWake(viewer, demand, nowMs);
+    }
+    return answer;
   }
 
   private void updateSession(Member member, Sender sender, Exchange exchange, Stamp stamp) {
@@ -472,6 +499,7 @@ public final class Shard {
       Acknowledgement acknowledgement,
       ListService.Answer answer,
       @Nullable Route route,
+      @Nullable CacheAdvice advice,
       int paceMs) {
     if (replies.isEmpty()) {
       batchOpenedMs = acknowledgement.stamp().timeMs();
@@ -485,7 +513,8 @@ public final class Shard {
             answer.list(),
             answer.refusal(),
             route,
-            paceMs);
+            paceMs,
+            advice);
     replies.add(
         new Batch.AddressedReply(recipient, reply, authenticator.sealReply(recipient, reply)));
   }

@@ -10,6 +10,7 @@ import com.sowatch.core.ShardObserver;
 import com.sowatch.core.ShardStandby;
 import com.sowatch.core.ShardStatistics;
 import com.sowatch.core.member.ClockReading;
+import com.sowatch.core.retention.WakeRequest;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.core.runtime.ClientTransport;
@@ -17,6 +18,7 @@ import com.sowatch.core.runtime.NodeContext;
 import com.sowatch.core.runtime.ReceivedDatagram;
 import com.sowatch.core.runtime.RuntimeObserver;
 import com.sowatch.core.runtime.Scheduler;
+import com.sowatch.core.runtime.ShardLeader;
 import com.sowatch.core.runtime.ShardLog;
 import com.sowatch.core.runtime.ShardRuntime;
 import com.sowatch.core.table.ShardTable;
@@ -204,6 +206,20 @@ final class TestCluster {
     for (int shardId = 0; shardId < shardCount; shardId++) {
       shards.add(new TestShard(shardId));
     }
+    relayWakeRequests();
+  }
+
+  private void relayWakeRequests() {
+    for (WakeRequest request : context.takeWakeRequests()) {
+      ShardLeader leader =
+          shards.get(request.wakeShardId()).runtime.findLeader(request.wakeShardId());
+      Objects.requireNonNull(leader)
+          .callShard((shard, _) -> {
+            shard.forwardWake(request);
+            return request;
+          });
+    }
+    scheduleEvent(nowMs + 250, this::relayWakeRequests);
   }
 
   /** Adds a server that holds every title, and lets it register. */

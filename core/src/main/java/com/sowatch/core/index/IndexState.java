@@ -13,5 +13,10 @@ public final class IndexState {
   /** Whether its location or its reachability class has changed since it was indexed. */
   public boolean isIndexKeyOutdated;
 
+  /** One entry for each of the peer's ranges while it is in the {@link DormantIndex}. */
+  HolderIndex.Entry @Nullable [] dormantEntries;
+
+  int @Nullable [] dormantKeys;
+
   public ServerIndex.@Nullable Site site;
 }

@@ -36,7 +36,7 @@ public final class Locator {
   /** Brings the member's group and locality key up to date, and returns the group. */
   public int locateMember(Member member) {
     if (member.location.locationsVersion != locationsVersion) {
-      Endpoint address = member.getSender().getAddress();
+      Endpoint address = member.getAddress();
       member.location.group = topology.findGroup(address.addressHigh(), address.addressLow());
       member.location.localityKey =
           LocalityKey.computeKey(topology, member.location.group, member.peerId);

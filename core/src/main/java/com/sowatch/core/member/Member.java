@@ -9,6 +9,7 @@ import com.sowatch.core.reachability.PathState;
 import com.sowatch.core.reputation.AccuserHistory;
 import com.sowatch.core.reputation.AvoidedSources;
 import com.sowatch.core.reputation.Reputation;
+import com.sowatch.core.retention.CacheState;
 import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Limits;
@@ -31,6 +32,7 @@ public final class Member {
   public final LeaseAccount account = new LeaseAccount();
   public final IndexState index = new IndexState();
   public final ClaimState claims = new ClaimState();
+  public final CacheState cache = new CacheState();
   public boolean isServer;
 
   /** That of the address that the member sends from. */
@@ -48,6 +50,13 @@ public final class Member {
 
   public Sender getSender() {
     return Objects.requireNonNull(session.sender, "the member has not been heard in this term");
+  }
+
+  /** Also for a dormant peer that only an earlier leader has heard. */
+  public Endpoint getAddress() {
+    return session.sender == null && cache.address != null
+        ? cache.address
+        : getSender().getAddress();
   }
 
   /** Returns the number of the stored holdings, or 0 if an earlier incarnation reported them. */

@@ -170,6 +170,29 @@ public final class Ranker implements HolderIndex.Visitor {
     return searchHolders(false, scoreLimit);
   }
 
+  /** Returns the lowest score of a free peer with a later {@code piece}, or {@code scoreLimit}. */
+  public float findPeerScore(int piece, float scoreLimit) {
+    Demand current = demand;
+    demand = new Demand(current.titleId(), piece, 1, 1, 0, false, false);
+    searchHolders(false, scoreLimit);
+    demand = current;
+    return bestScore;
+  }
+
+  public float getServerPrice() {
+    return (float) policy.serverPrice();
+  }
+
+  /** Returns whether the viewer could be given the dormant {@code peer} once it is awake. */
+  public boolean isWorthWaking(Member peer) {
+    return peer != viewer
+        && peer.family == viewer.family
+        && pairRules.canPair(viewerClass, peer.cache.reachability)
+        && pairRules.canConnect(viewer, peer, nowMs)
+        && !(peer.isBackedOff(nowMs) || viewer.isAvoiding(peer, nowMs))
+        && !(isExcluded(peer) || isServerOnly(peer) || isServerOnly(viewer));
+  }
+
   /** Returns the best busy peer whose score plus claim price is below {@code scoreLimit}. */
   public @Nullable Member findClaimablePeer(float scoreLimit) {
     return searchHolders(true, scoreLimit);

@@ -3,6 +3,7 @@ package com.sowatch.core.runtime;
 import com.sowatch.alto.MapTopology;
 import com.sowatch.alto.Topology;
 import com.sowatch.core.ShardPolicy;
+import com.sowatch.core.retention.WakeRequest;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
@@ -12,6 +13,9 @@ import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Route;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +30,7 @@ public final class NodeContext {
 
   private static final int NOT_LEADER_RETRY_MS = 150;
   private static final int NO_QUORUM_RETRY_MS = 4_000;
+  private static final int MAX_WAKE_COUNT = 65_536;
 
   public volatile Topology topology = MapTopology.EMPTY;
   public volatile ShardPolicy policy = ShardPolicy.DEFAULT;
@@ -34,6 +39,7 @@ public final class NodeContext {
   final int batchIntervalMs;
   final NodeAdmission admission;
   private final LeaderHints hints;
+  private final Queue<WakeRequest> wakeRequests = new LinkedBlockingQueue<>(MAX_WAKE_COUNT);
 
   /** A shard proposes at most one batch in {@code batchIntervalMs}, unless it is very busy. */
   public NodeContext(int batchIntervalMs, LeaderHints hints, long nowMs) {
@@ -58,6 +64,16 @@ public final class NodeContext {
             ? new Refusal(RefusalReason.NO_QUORUM, NO_QUORUM_RETRY_MS)
             : new Refusal(RefusalReason.NOT_LEADER, NOT_LEADER_RETRY_MS);
     return Reply.refuse(exchange, refusal, findRoute(exchange.shardId(), hint));
+  }
+
+  /** Returns what this tracker's shards have for other shards since the previous call. */
+  public List<WakeRequest> takeWakeRequests() {
+    return Stream.generate(wakeRequests::poll).takeWhile(Objects::nonNull).toList();
+  }
+
+  /** Drops those that do not fit. */
+  public void addWakeRequests(List<WakeRequest> requests) {
+    requests.forEach(wakeRequests::offer);
   }
 
   boolean isElectionLikely(int shardId) {

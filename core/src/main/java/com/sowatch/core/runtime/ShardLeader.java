@@ -147,6 +147,7 @@ public final class ShardLeader {
       applyNodeContext();
       if (drainListener == null && log.isStarted() && !isBacklogged(nowMs)) {
         shard.tick(nowMs);
+        node.addWakeRequests(shard.takeWakeRequests());
         proposeBatch(nowMs);
       }
     } catch (RuntimeException e) {

@@ -33,7 +33,8 @@ public final class ShardTable {
     LEASE(2),
     RETENTION_EPOCH(3),
     SHARED_ENDPOINT(4),
-    SHARD_COUNT(5);
+    SHARD_COUNT(5),
+    DORMANT_PEER(6);
 
     final byte code;
 

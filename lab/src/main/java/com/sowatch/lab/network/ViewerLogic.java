@@ -8,6 +8,7 @@ import com.sowatch.client.logic.ViewerEnvironment;
 import com.sowatch.client.logic.ViewerSettings;
 import com.sowatch.lab.check.ViewerRecorder;
 import com.sowatch.lab.history.CacheHistory;
+import com.sowatch.lab.history.GuidedHistory;
 import com.sowatch.lab.history.TitleValueHistory;
 import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Endpoint;
@@ -35,7 +36,18 @@ public interface ViewerLogic {
   /** Creates the logic of each viewer of one host group. */
   interface Factory {
     /** The product. */
-    Factory SOWATCH = AgentLogic::new;
+    Factory SOWATCH =
+        new Factory() {
+          @Override
+          public ViewerLogic createLogic(Context context, long nowMs) {
+            return new AgentLogic(context, nowMs);
+          }
+
+          @Override
+          public CacheHistory getCacheHistory(World world) {
+            return GuidedHistory.getSharedHistory(world);
+          }
+        };
 
     ViewerLogic createLogic(Context context, long nowMs);
 

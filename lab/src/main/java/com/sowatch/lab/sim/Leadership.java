@@ -4,6 +4,7 @@ import com.sowatch.core.Authenticator;
 import com.sowatch.core.Sender;
 import com.sowatch.core.ShardObserver;
 import com.sowatch.core.member.ClockReading;
+import com.sowatch.core.retention.WakeRequest;
 import com.sowatch.core.routing.ShardLoad;
 import com.sowatch.core.runtime.ShardLeader;
 import com.sowatch.core.runtime.ShardLog;
@@ -89,6 +90,14 @@ final class Leadership implements ShardLog {
   /** Call between windows. */
   ShardLoad takeLoad() {
     return leader.callShard((shard, nowMs) -> shard.takeLoad(nowMs));
+  }
+
+  /** Call between windows. */
+  void forwardWake(WakeRequest request) {
+    leader.callShard((shard, _) -> {
+      shard.forwardWake(request);
+      return request;
+    });
   }
 
   /** Call between windows. */

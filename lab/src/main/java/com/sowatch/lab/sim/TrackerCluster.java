@@ -1,6 +1,7 @@
 package com.sowatch.lab.sim;
 
 import com.sowatch.admin.JoinShares;
+import com.sowatch.core.retention.WakeRequest;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.lab.network.DatagramModel;
 import com.sowatch.lab.network.HostGroup;
@@ -126,6 +127,7 @@ final class TrackerCluster implements TrackerService {
       history.recordSecond(control.getRouting(), nowMs);
     }
     if (nowMs % JOIN_SHARE_PERIOD_MS == 0) {
+      relayWakeRequests(nowMs);
       joinShares = collectJoinShares(nowMs);
     }
     wheel.runUntil(nowMs + 1);
@@ -223,6 +225,17 @@ final class TrackerCluster implements TrackerService {
               .orElseThrow());
     }
     return members;
+  }
+
+  private void relayWakeRequests(long nowMs) {
+    for (TrackerNode node : nodes) {
+      for (WakeRequest request : node.context.takeWakeRequests()) {
+        Leadership leader = shards.get(request.wakeShardId()).findCommittingLeader(nowMs);
+        if (leader != null && node.isConnected(nowMs)) {
+          leader.forwardWake(request);
+        }
+      }
+    }
   }
 
   private JoinShares collectJoinShares(long nowMs) {

@@ -5,6 +5,7 @@ import com.sowatch.core.ShardObserver;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.member.ClockReadings;
 import com.sowatch.core.routing.RoutingTable;
+import com.sowatch.core.runtime.NodeContext;
 import com.sowatch.core.runtime.ShardFunction;
 import com.sowatch.core.runtime.ThreadLoad;
 import com.sowatch.protocol.Endpoint;
@@ -45,7 +46,7 @@ public final class DataPlane implements AutoCloseable {
   private final List<ServingPort> ports = new ArrayList<>();
   private AddressMonitor addressMonitor = new AddressMonitor(List.of());
   private final int nodeId;
-  private boolean isClockReaderStarted;
+  private boolean areNodeRequestsStarted;
 
   private DataPlane(
       int nodeId,
@@ -118,7 +119,7 @@ public final class DataPlane implements AutoCloseable {
     Replica replica = host.startGroup(getGroupId(shardId), initialMemberIds, shard);
     shard.setReplica(replica);
     node.replicas.put(shardId, shard);
-    startClockReader(host.getMessenger());
+    startNodeRequests(host.getMessenger());
     return replica;
   }
 
@@ -220,19 +221,27 @@ public final class DataPlane implements AutoCloseable {
     threads.add(new ServingThread(node, loops.next(), ports.getLast()));
   }
 
+  NodeContext getContext() {
+    return node.context;
+  }
+
   boolean hasClockReading(int shardId, long term) {
     ShardReplica replica = node.replicas.get(shardId);
     return replica != null
         && replica.readings.getReadings().stream().anyMatch(reading -> reading.term() == term);
   }
 
-  private synchronized void startClockReader(Messenger messenger) {
-    if (!isClockReaderStarted) {
-      isClockReaderStarted = true;
+  private synchronized void startNodeRequests(Messenger messenger) {
+    if (!areNodeRequestsStarted) {
+      areNodeRequestsStarted = true;
       var reader = new LeaderClockReader(node.replicas, messenger);
       var _ =
           loops.scheduleWithFixedDelay(
               reader::requestReadings, 0, ClockReadings.INTERVAL_MS, TimeUnit.MILLISECONDS);
+      var relay = new WakeRelay(this, node, messenger);
+      var _ =
+          loops.scheduleWithFixedDelay(
+              relay::sendRequests, 0, WakeRelay.INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
   }
 

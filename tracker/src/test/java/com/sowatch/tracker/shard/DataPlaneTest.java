@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.core.Shard;
 import com.sowatch.core.ShardStatistics;
+import com.sowatch.core.retention.WakeRequest;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.routing.TitleSplit;
+import com.sowatch.core.runtime.NodeContext;
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.CacheAdvice;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Purpose;
@@ -78,6 +81,25 @@ class DataPlaneTest {
     cluster.close();
     cluster.startNodes();
     assertStateIsIntact(peer);
+  }
+
+  @Test
+  void wakeRequestReachesTheWakeShard() throws Exception {
+    startCluster(10_000);
+    TestClient peer = startClient(1);
+    peer.callLeader(cluster, Purpose.HEARTBEAT, TestClient.OFFER);
+
+    // The only shard stands in for another one, on a node that does not lead it.
+    NodeContext context = cluster.getFollowers().getFirst().dataPlane().getContext();
+    CacheAdvice advice =
+        DataPlaneCluster.waitForValue(
+            "advice",
+            () -> {
+              context.addWakeRequests(List.of(new WakeRequest(1, 0, 9)));
+              return peer.callLeader(cluster, Purpose.HEARTBEAT, TestClient.OFFER).cacheAdvice();
+            });
+
+    assertThat(advice.wakeShardId()).isEqualTo(9);
   }
 
   @Test

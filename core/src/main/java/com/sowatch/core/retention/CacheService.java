@@ -1,0 +1,216 @@
+package com.sowatch.core.retention;
+
+import com.sowatch.core.index.DormantIndex;
+import com.sowatch.core.index.Locator;
+import com.sowatch.core.member.ExpiryWheel;
+import com.sowatch.core.member.Member;
+import com.sowatch.core.member.MemberRegistry;
+import com.sowatch.core.ranking.Ranker;
+import com.sowatch.core.routing.RoutingTable;
+import com.sowatch.core.table.RecordWriter;
+import com.sowatch.core.table.ShardTable;
+import com.sowatch.protocol.CacheAdvice;
+import com.sowatch.protocol.Demand;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Offer;
+import com.sowatch.protocol.Reachability;
+import com.sowatch.protocol.RetentionValue;
+import com.sowatch.protocol.Timing;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells peers what to keep, and puts their cached titles to use. A peer that only caches a shard's
+ * titles is dormant there: it has no budget, is in no list, and returns once in minutes unless it
+ * is woken. All of this is advice, on which no guarantee depends. See journal/retention.md and
+ * journal/dormant-peers.md.
+ */
+public final class CacheService {
+  /** Counting a viewer misses the cache several times, so most exchanges skip it. */
+  private static final int CENSUS_INTERVAL_MS = 30_000;
+
+  /** A new leader has counted too few copies and fetches until then. */
+  private static final int WARM_UP_MS = 2 * CENSUS_INTERVAL_MS;
+
+  /** Bounds what one viewer can add to a title's demand between two counts. */
+  private static final int MAX_FETCH_COUNT = 256;
+
+  private static final int MAX_EXPIRIES_PER_TICK = 2_000;
+
+  private final Locator locator;
+  private final MemberRegistry members;
+  private final Census census;
+  private final RetentionAdvisor advisor;
+  private final DormantIndex dormant;
+  private final DormantRecords records;
+  private final WakePlanner wakes;
+  private final ExpiryWheel<Member> expiries;
+  private final long warmUpEndMs;
+
+  public CacheService(
+      int shardId,
+      ShardTable table,
+      RecordWriter writer,
+      MemberRegistry members,
+      Locator locator,
+      Ranker ranker,
+      long nowMs) {
+    this.locator = locator;
+    this.members = members;
+    census = new Census(nowMs);
+    advisor = new RetentionAdvisor(census);
+    dormant = new DormantIndex(locator, ranker::isWorthWaking);
+    records = new DormantRecords(table, writer, members);
+    wakes = new WakePlanner(shardId, locator, ranker, dormant);
+    expiries = new ExpiryWheel<>(nowMs);
+    warmUpEndMs = nowMs + WARM_UP_MS;
+  }
+
+  /** Call for each exchange, once its holdings are stored. */
+  public void recordExchange(Member viewer, Exchange exchange, long nowMs) {
+    if (viewer.isServer) {
+      return;
+    }
+    CacheState state = viewer.cache;
+    Offer offer = exchange.offer();
+    Demand demand = exchange.demand();
+    int wakeShardId =
+        offer == null || demand != null || exchange.wakeShardId() == null
+            ? CacheState.NO_SHARD
+            : exchange.wakeShardId();
+    boolean isCacheOnly =
+        wakeShardId != CacheState.NO_SHARD || state.wakeShardId != CacheState.NO_SHARD;
+    records.updateRecord(
+        viewer,
+        viewer.record.ranges.length == 0 ? CacheState.NO_SHARD : wakeShardId,
+        viewer.path.reachability);
+    state.fetchCount += exchange.usage().pieceCount();
+    if (nowMs >= state.censusDueMs
+        || (isCacheOnly && !isNeeded(viewer, nowMs))
+        || (demand != null && demand.titleId() != state.fetchedTitleId)
+        || (viewer.record.ranges.length == 0 && state.countedRanges.length > 0)) {
+      countViewer(viewer, nowMs);
+    }
+    if (demand != null) {
+      state.fetchedTitleId = demand.titleId();
+      state.fetchedPiece = demand.firstPiece();
+    }
+    if (isCacheOnly) {
+      dormant.removePeer(viewer);
+      if (state.wakeShardId != CacheState.NO_SHARD) {
+        state.fetchedTitleId = -1;
+        if (!isNeeded(viewer, nowMs)) {
+          dormant.addPeer(viewer);
+        }
+      }
+    }
+  }
+
+  /** Call after the ranker has answered {@code demand}. */
+  public void planWake(Member viewer, Demand demand, long nowMs) {
+    wakes.planWake(viewer, demand, nowMs);
+  }
+
+  public List<WakeRequest> takeWakeRequests() {
+    return wakes.takeRequests();
+  }
+
+  /** The peer's next acknowledgement passes the request on. */
+  public void forwardWake(WakeRequest request) {
+    Member peer = members.findMember(request.peerId());
+    if (peer != null) {
+      peer.cache.wakingShardId = request.wakingShardId();
+    }
+  }
+
+  /** Returns the demand weight for a peer that offers only cached titles: 0 makes it dormant. */
+  public static int adjustDemandWeight(Member peer, int weight, long nowMs) {
+    CacheState state = peer.cache;
+    if (state.wakeShardId == CacheState.NO_SHARD) {
+      return weight;
+    }
+    if (peer.account.leaseCount > 0) {
+      state.neededUntilMs = Member.NEVER;
+      return weight;
+    }
+    return nowMs < state.neededUntilMs ? state.neededWeight : 0;
+  }
+
+  /** {@code hasRoom} is whether the reply can take values. */
+  public @Nullable CacheAdvice takeAdvice(
+      Member peer, Exchange exchange, RoutingTable routing, boolean hasRoom, long nowMs) {
+    if (peer.isServer || exchange.offer() == null) {
+      return null;
+    }
+    CacheState state = peer.cache;
+    List<RetentionValue> values = List.of();
+    if (hasRoom && nowMs >= Math.max(state.valuesDueMs, warmUpEndMs)) {
+      countViewer(peer, nowMs);
+      values = advisor.takeValues(peer, routing, nowMs);
+    }
+    int wakingShardId = state.wakingShardId;
+    state.wakingShardId = CacheState.NO_SHARD;
+    if (wakingShardId != CacheState.NO_SHARD) {
+      return new CacheAdvice(wakingShardId, values);
+    }
+    return values.isEmpty() ? null : new CacheAdvice(null, values);
+  }
+
+  /** Call at least every 100 ms. */
+  public void tick(long nowMs) {
+    records.loadInheritedPeers(peer -> {
+      countViewer(peer, nowMs);
+      dormant.addPeer(peer);
+    });
+    expiries.visitDueItems(nowMs, MAX_EXPIRIES_PER_TICK, peer -> forgetIfSilent(peer, nowMs));
+    census.sweepTitles(nowMs);
+  }
+
+  private static boolean isNeeded(Member peer, long nowMs) {
+    return peer.account.leaseCount > 0 || nowMs < peer.cache.neededUntilMs;
+  }
+
+  private void countViewer(Member viewer, long nowMs) {
+    CacheState state = viewer.cache;
+    state.censusDueMs = nowMs + CENSUS_INTERVAL_MS;
+    String ispName = locator.findIspName(viewer);
+    Reachability reachability = state.reachability;
+    if (state.fetchCount > 0 && state.fetchedTitleId >= 0) {
+      census.addFetches(
+          state.fetchedTitleId,
+          ispName,
+          reachability.needsOpenSource(),
+          Math.min(state.fetchCount, MAX_FETCH_COUNT),
+          nowMs);
+    }
+    state.fetchCount = 0;
+    long[] ranges =
+        Reachability.INDEPENDENT_MAPPING.canFetchFrom(reachability)
+            ? viewer.record.ranges
+            : CacheState.NO_RANGES;
+    census.replaceCopies(state, ranges, ispName, reachability == Reachability.OPEN);
+    if (!state.isExpiryScheduled && viewer.record.ranges.length > 0) {
+      state.isExpiryScheduled = true;
+      expiries.schedule(viewer, findExpiryMs(viewer));
+    }
+  }
+
+  /** A dormant peer's ends before its holdings do, so that its record never outlives them. */
+  private long findExpiryMs(Member peer) {
+    return members.getLastExchangeMs(peer)
+        + (peer.cache.wakeShardId == CacheState.NO_SHARD
+            ? 2 * CENSUS_INTERVAL_MS
+            : Timing.HOLDINGS_RETENTION_MS - Timing.STAMP_VALIDITY_MS);
+  }
+
+  private void forgetIfSilent(Member peer, long nowMs) {
+    if (nowMs < findExpiryMs(peer)) {
+      expiries.schedule(peer, findExpiryMs(peer));
+      return;
+    }
+    peer.cache.isExpiryScheduled = false;
+    census.replaceCopies(peer.cache, CacheState.NO_RANGES, "", false);
+    dormant.removePeer(peer);
+    records.deleteRecord(peer);
+  }
+}

@@ -1,0 +1,129 @@
+package com.sowatch.core.retention;
+
+import com.sowatch.core.index.DormantIndex;
+import com.sowatch.core.index.Locator;
+import com.sowatch.core.lease.Lease;
+import com.sowatch.core.member.Member;
+import com.sowatch.core.ranking.Ranker;
+import com.sowatch.protocol.Demand;
+import com.sowatch.protocol.Limits;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Wakes a dormant peer for a viewer that has no near source, or is about to have none. */
+final class WakePlanner {
+  /** A peer that has not come by then has left, or has no slot to spare. */
+  private static final int SEARCH_INTERVAL_MS = 7_000;
+
+  /** How long a woken peer waits for a lease. */
+  private static final int NEEDED_MS = 30_000;
+
+  /** With this few pieces left at its near source, a viewer needs the next one. */
+  private static final int LOOKAHEAD_PIECE_COUNT = 6;
+
+  /** The pieces that a viewer fetches elsewhere while a peer wakes. */
+  private static final int WAKE_PIECE_COUNT = 2;
+
+  /** A shorter range does not repay the exchanges. */
+  private static final int MIN_PIECE_COUNT = 4;
+
+  /** How much lower a dormant peer's cost must be than the score of the best listed source. */
+  private static final float WAKE_MARGIN = 0.5f;
+
+  // The demand weights of a slot that keeps a transfer in its ISP, and of one that replaces a
+  // server.
+  private static final int SAME_ISP_WEIGHT = 64;
+  private static final int SERVER_WEIGHT = 16;
+
+  private final int shardId;
+  private final Locator locator;
+  private final Ranker ranker;
+  private final DormantIndex dormant;
+  private List<WakeRequest> requests = new ArrayList<>();
+
+  WakePlanner(int shardId, Locator locator, Ranker ranker, DormantIndex dormant) {
+    this.shardId = shardId;
+    this.locator = locator;
+    this.ranker = ranker;
+    this.dormant = dormant;
+  }
+
+  /** Call after the ranker has answered {@code demand}. */
+  void planWake(Member viewer, Demand demand, long nowMs) {
+    if (nowMs < viewer.cache.searchDueMs) {
+      return;
+    }
+    int piece = findUncoveredPiece(viewer, demand);
+    if (piece < 0
+        || piece + MIN_PIECE_COUNT > Limits.MAX_PIECE_COUNT
+        || !dormant.containsTitle(demand.titleId())) {
+      return;
+    }
+    viewer.cache.searchDueMs = nowMs + SEARCH_INTERVAL_MS;
+    float score = findLeasedScore(viewer, demand, piece);
+    score = Math.min(score, ranker.findPeerScore(piece, score));
+    if (score <= Ranker.COSTLY_SCORE) {
+      return;
+    }
+    Member peer =
+        dormant.findPeer(
+            viewer, demand.titleId(), piece, piece + MIN_PIECE_COUNT, score - WAKE_MARGIN);
+    if (peer != null) {
+      // Its next exchange puts it back, so a peer that has left is asked only once.
+      dormant.removePeer(peer);
+      peer.cache.neededUntilMs = nowMs + NEEDED_MS;
+      peer.cache.neededWeight =
+          locator.findIspName(peer).equals(locator.findIspName(viewer))
+              ? SAME_ISP_WEIGHT
+              : SERVER_WEIGHT;
+      requests.add(new WakeRequest(peer.peerId, peer.cache.wakeShardId, shardId));
+    }
+  }
+
+  List<WakeRequest> takeRequests() {
+    if (requests.isEmpty()) {
+      return List.of();
+    }
+    List<WakeRequest> taken = requests;
+    requests = new ArrayList<>();
+    return taken;
+  }
+
+  /** Returns the first piece for which the viewer lacks a near source, or -1 if it is not soon. */
+  private int findUncoveredPiece(Member viewer, Demand demand) {
+    int piece = -1;
+    for (Lease lease : viewer.account.leases) {
+      if (lease.isRetired || !ranker.isRenewable(lease.source)) {
+        continue;
+      }
+      Member source = lease.source;
+      if (source.isServer || ranker.scoreSource(source) > Ranker.COSTLY_SCORE) {
+        return demand.firstPiece() + WAKE_PIECE_COUNT;
+      }
+      int endPiece = ranker.findEndPiece(source);
+      if (endPiece - demand.firstPiece() <= LOOKAHEAD_PIECE_COUNT
+          && !isGrowing(source, demand.titleId(), endPiece)) {
+        piece = endPiece;
+      }
+    }
+    return piece;
+  }
+
+  /** Returns the lowest score of the viewer's sources that hold {@code piece}, servers aside. */
+  private float findLeasedScore(Member viewer, Demand demand, int piece) {
+    float score = ranker.getServerPrice();
+    for (Lease lease : viewer.account.leases) {
+      if (!lease.isRetired
+          && ranker.isRenewable(lease.source)
+          && lease.source.hasPiece(demand.titleId(), piece)) {
+        score = Math.min(score, ranker.scoreSource(lease.source));
+      }
+    }
+    return score;
+  }
+
+  private static boolean isGrowing(Member source, int titleId, int endPiece) {
+    return source.cache.fetchedTitleId == titleId
+        && Math.abs(source.cache.fetchedPiece - endPiece) <= WAKE_PIECE_COUNT;
+  }
+}
