@@ -261,6 +261,7 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: address, in: query, required: true, schema: {type: string}}
         - {name: piece, in: query, schema: {type: integer}}
+        - {name: reachability, in: query, schema: {$ref: '#/components/schemas/Reachability'}}
       responses:
         '200':
           description: OK
@@ -328,6 +329,17 @@ paths:
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Price'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/policy/traversal:
+    put:
+      summary: Set how peers behind NAT are treated.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Traversal'}}}
       responses:
         '200':
           description: OK
@@ -761,6 +773,7 @@ components:
         score: {type: number}
         end_piece: {type: integer}
         free_slot_count: {type: integer}
+        reachability: {$ref: '#/components/schemas/Reachability'}
         load_percent: {type: integer}
     Split:
       type: object
@@ -783,6 +796,11 @@ components:
       type: object
       properties:
         server_price: {type: number}
+    Traversal:
+      type: object
+      properties:
+        traversal: {type: string, enum: ['on', 'off', blind]}
+    Reachability: {type: string, enum: [unknown, open, independent_mapping, dependent_mapping, udp_blocked]}
     Policy:
       type: object
       properties:
@@ -828,6 +846,7 @@ components:
         roles: {type: object, additionalProperties: {type: string}}
         viewer_count: {type: integer}
         lease_count: {type: integer}
+        client_counts: {type: object, additionalProperties: {type: integer}}
         successor_id: {type: integer}
         voter_ids: {type: array, items: {type: integer}}
     HotTitle:
@@ -1107,7 +1126,6 @@ components:
         end_piece: {type: integer}
         ticket: {type: string}
         path_kind: {type: string, enum: [TCP, DIRECT, RENDEZVOUS]}
-        local_endpoint: {type: string}
         key_fingerprint: {type: string}
     Refusal:
       type: object

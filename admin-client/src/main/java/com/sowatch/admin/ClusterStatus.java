@@ -5,6 +5,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,14 @@ public record ClusterStatus(
     areTrackersReady = Objects.requireNonNullElse(areTrackersReady, isReady);
     fleet = Objects.requireNonNullElse(fleet, FleetStatus.EMPTY);
     warnings = Objects.requireNonNullElse(warnings, List.of());
+  }
+
+  /** Returns the clients of all shards, by reachability class. */
+  public Map<String, Integer> sumClientCounts() {
+    Map<String, Integer> sums = new TreeMap<>();
+    groups.forEach(group ->
+        group.clientCounts().forEach((name, count) -> sums.merge(name, count, Integer::sum)));
+    return sums;
   }
 
   public ClusterStatus withFleet(FleetStatus newFleet) {
@@ -75,6 +84,7 @@ public record ClusterStatus(
    * @param successorId the replica that is to lead if the leader fails
    * @param roles by node id: leader, follower, candidate, recovering, quarantined or unreachable
    * @param voterIds the replicas that are not fenced; empty without a leader
+   * @param clientCounts by reachability class, the viewers and peers that the leader knows
    */
   public record Group(
       String id,
@@ -84,8 +94,10 @@ public record ClusterStatus(
       Map<Integer, String> roles,
       List<Integer> voterIds,
       int viewerCount,
-      int leaseCount) {
+      int leaseCount,
+      Map<String, Integer> clientCounts) {
     public Group {
+      clientCounts = Objects.requireNonNullElse(clientCounts, Map.of());
       voterIds = Objects.requireNonNullElse(voterIds, List.of()); // Release 0.1 sends none.
     }
   }

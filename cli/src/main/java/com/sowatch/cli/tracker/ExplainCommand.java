@@ -32,6 +32,12 @@ public final class ExplainCommand implements Callable<Integer> {
   @Option(names = "--piece", paramLabel = "N", description = "The first piece. Default: 0.")
   int piece;
 
+  @Option(
+      names = "--reachability",
+      paramLabel = "CLASS",
+      description = "The viewer's: open, independent_mapping, dependent_mapping or udp_blocked.")
+  String reachability = "unknown";
+
   @Mixin final AdminOptions admin = new AdminOptions();
   @Mixin final OutputOptions output = new OutputOptions();
 
@@ -39,8 +45,12 @@ public final class ExplainCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (AdminClient client = admin.createClient()) {
       String path =
-          "/v1/titles/%s/explanation?address=%s&piece=%d"
-              .formatted(AdminClient.encodeText(title), AdminClient.encodeText(address), piece);
+          "/v1/titles/%s/explanation?address=%s&piece=%d&reachability=%s"
+              .formatted(
+                  AdminClient.encodeText(title),
+                  AdminClient.encodeText(address),
+                  piece,
+                  AdminClient.encodeText(reachability));
       var result = client.getJson(path, TitleRoutes.ShardExplanation.class);
       Explanation ranking = result.ranking();
       String summary =
@@ -75,11 +85,22 @@ public final class ExplainCommand implements Callable<Integer> {
     }
     var table =
         new TextTable(
-            "SOURCE", "KIND", "GROUP", "COST", "LOAD", "SCORE", "FREE SLOTS", "UP TO PIECE");
+            "SOURCE",
+            "KIND",
+            "REACHABILITY",
+            "GROUP",
+            "COST",
+            "LOAD",
+            "SCORE",
+            "FREE SLOTS",
+            "UP TO PIECE");
     for (Explanation.Candidate source : candidates) {
       table.addRow(
           source.sourceId(),
           source.isServer() ? "server" : "peer",
+          source.reachability() == null
+              ? "-"
+              : source.reachability().name().toLowerCase(Locale.ROOT),
           source.group(),
           source.cost(),
           source.loadPercent() + "%",

@@ -85,6 +85,22 @@ public final class PolicyCommand {
     }
   }
 
+  @Command(name = "traversal", description = "Set how peers behind NAT are treated.")
+  void setTraversal(
+      @Parameters(
+              paramLabel = "MODE",
+              description = "on; off, for open peers only; or blind, to rank without reachability.")
+          String mode,
+      @Mixin AdminOptions admin,
+      @Mixin OutputOptions output)
+      throws IOException {
+    try (AdminClient client = admin.createClient()) {
+      printPolicy(
+          client.sendJson("PUT", "/v1/policy/traversal", Map.of("traversal", mode), JsonNode.class),
+          output);
+    }
+  }
+
   private static void changeSet(String setName, String element, LeverOptions options)
       throws IOException {
     sendChange(setName + "/" + AdminClient.encodeText(element), options);

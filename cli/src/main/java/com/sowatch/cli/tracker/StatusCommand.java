@@ -52,7 +52,7 @@ public final class StatusCommand implements Callable<Integer> {
               "\n",
               summary + formatWarnings(status),
               formatNodes(status),
-              formatGroups(status),
+              formatGroups(status) + formatClients(status),
               formatFleet(status.fleet()),
               formatTitles(status)));
       return status.isReady() ? 0 : NOT_READY_STATUS;
@@ -69,6 +69,14 @@ public final class StatusCommand implements Callable<Integer> {
                   fleet.unservedTitleCount(), String.join(", ", fleet.unservedTitleNames())));
     }
     return warnings.stream().map(text -> "warning: " + text + "\n").collect(Collectors.joining());
+  }
+
+  private static String formatClients(ClusterStatus status) {
+    String counts =
+        status.sumClientCounts().entrySet().stream()
+            .map(entry -> entry.getValue() + " " + entry.getKey())
+            .collect(Collectors.joining(", "));
+    return counts.isEmpty() ? "" : "\nclients by reachability: " + counts + "\n";
   }
 
   private static String formatFleet(FleetStatus fleet) {

@@ -121,6 +121,7 @@ class AdminApiTest {
               "POST /v1/catalogue/registrations",
               "POST /v1/viewer-verifications",
               "PUT /v1/policy/server-price",
+              "PUT /v1/policy/traversal",
               "PUT /v1/nodes/1/state",
               "POST /v1/recovery")) {
         assertStatus(single.client, route, body, 400);
@@ -143,6 +144,10 @@ class AdminApiTest {
 
     runner.runCommand("policy", "withdraw-title", "film", "--undo");
     runner.runCommand("policy", "drain-server", 7, "--undo");
+    assertThat(runner.runCommand("policy", "traversal", "blind")).contains("blind");
+    runner.runCommand("policy", "traversal", "on");
+    assertThat(runner.tryCommand("explain", "film", "10.0.0.1", "--reachability=cone").errors())
+        .contains("expected one of [unknown, open,");
     assertThat(runner.runCommand("policy", "server-price", 2)).isEqualTo(original);
     assertThat(runner.runCommand("explain", "film", "10.0.0.1")).contains("No live source");
   }

@@ -273,7 +273,7 @@ class OpenApiTest {
         "GET /v1/titles/film",
         "GET /v1/catalogue/records",
         "GET /v1/titles/film/location?address=127.0.0.1&id=0",
-        "GET /v1/titles/film/explanation?address=127.0.0.1&piece=0",
+        "GET /v1/titles/film/explanation?address=127.0.0.1&piece=0&reachability=open",
         "DELETE /v1/titles/other");
     checker.sendRequest(
         single.settings.urls().getFirst().toString(),
@@ -285,6 +285,7 @@ class OpenApiTest {
 
   private void callPolicyRoutes() throws Exception {
     callRoute("PUT /v1/policy/server-price", "{'server_price':2.5}");
+    callRoute("PUT /v1/policy/traversal", "{'traversal':'on'}");
     for (String method : List.of("PUT", "DELETE")) {
       for (String lever :
           List.of(

@@ -167,6 +167,14 @@ public final class ClusterRoutes {
       ReplicaStatus replica = view.findReplica(nodeId, group);
       roles.put(nodeId, replica == null ? "unreachable" : Routes.toLowerCase(replica.role()));
     }
+    Map<String, Integer> clientCounts = new TreeMap<>();
+    if (shard != null) {
+      shard
+          .statistics()
+          .viewerCounts()
+          .forEach(
+              (reachability, count) -> clientCounts.put(Routes.toLowerCase(reachability), count));
+    }
     ReplicaStatus leader = view.findLeader(group);
     return new ClusterStatus.Group(
         group.groupId(),
@@ -176,7 +184,8 @@ public final class ClusterRoutes {
         roles,
         leader == null ? List.of() : leader.memberIds(),
         shard == null ? 0 : shard.load().viewerCount(),
-        shard == null ? 0 : shard.statistics().leaseCount());
+        shard == null ? 0 : shard.statistics().leaseCount(),
+        clientCounts);
   }
 
   private List<ClusterStatus.HotTitle> findHotTitles(

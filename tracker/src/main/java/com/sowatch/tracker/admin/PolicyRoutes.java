@@ -5,6 +5,7 @@ import static com.sowatch.tracker.admin.Routes.addJsonRoute;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.alto.Topology;
 import com.sowatch.core.ShardPolicy;
+import com.sowatch.core.Traversal;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
@@ -45,6 +46,15 @@ public final class PolicyRoutes {
     }
   }
 
+  /** The body that sets how peers behind NAT are treated. */
+  public record TraversalRequest(Traversal traversal) {
+    public TraversalRequest {
+      if (traversal == null) {
+        throw new IllegalArgumentException("traversal is required");
+      }
+    }
+  }
+
   public PolicyRoutes(ControlPlane control, Supplier<Topology> topology, FleetMonitor fleet) {
     this.fleet = fleet;
     this.topology = topology;
@@ -63,6 +73,15 @@ public final class PolicyRoutes {
         call -> {
           double price = call.readJson(PriceRequest.class).serverPrice;
           return updateField("server_price", _ -> price);
+        });
+    addJsonRoute(
+        http,
+        "PUT",
+        "/v1/policy/traversal",
+        Access.OPERATOR,
+        call -> {
+          Traversal traversal = call.readJson(TraversalRequest.class).traversal;
+          return updateField("traversal", _ -> traversal);
         });
     addSetRoutes(http, "excluded-sources/{id}", "excluded_source_ids", this::parseSourceId);
     addWithdrawalRoute(http, "PUT", TitleRecord.State.WITHDRAWN);

@@ -17,6 +17,7 @@ import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.TrackerDirectory;
@@ -30,10 +31,13 @@ import com.sowatch.tracker.shard.DataPlane;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What the shards know about a title. */
 public final class TitleRoutes {
@@ -57,7 +61,8 @@ public final class TitleRoutes {
   private final Catalogue catalogue;
   private final Supplier<Topology> topology;
 
-  private record Query(int shardId, Endpoint address, int titleId, int piece) {}
+  private record Query(
+      int shardId, Endpoint address, int titleId, int piece, @Nullable Reachability reachability) {}
 
   /**
    * The ranking of one shard for one viewer, and the title's servers, those that are not live
@@ -90,7 +95,13 @@ public final class TitleRoutes {
                     dataPlane.callShard(
                         query.shardId,
                         (shard, nowMs) ->
-                            shard.explain(query.address, query.titleId, query.piece, nowMs))));
+                            shard.explain(
+                                query.address,
+                                Objects.requireNonNullElse(
+                                    query.reachability, Reachability.UNKNOWN),
+                                query.titleId,
+                                query.piece,
+                                nowMs))));
     control
         .getRpc()
         .registerHandler(
@@ -153,7 +164,8 @@ public final class TitleRoutes {
     List<ServerAddress> servers = List.of();
     int attemptCount = Math.min(MAX_SHARD_ATTEMPTS, directory.getShardCount());
     for (int rank = 0; rank < attemptCount && servers.isEmpty(); rank++) {
-      servers = findServers(new Query(directory.findShard(titleId, rank), address, titleId, 0));
+      servers =
+          findServers(new Query(directory.findShard(titleId, rank), address, titleId, 0, null));
     }
     return new TitleLocation(record.entry(), directory, servers, record.version());
   }
@@ -167,7 +179,7 @@ public final class TitleRoutes {
   }
 
   private ShardExplanation explainTitle(HttpCall call) throws IOException, InterruptedException {
-    call.checkQueryNames(List.of("address", "piece"));
+    call.checkQueryNames(List.of("address", "piece", "reachability"));
     Title title = Routes.requireTitle(catalogue, call).title();
     Endpoint address = parseAddress(call);
     String pieceText = Objects.requireNonNullElse(call.getQueryParameter("piece"), "0");
@@ -177,7 +189,7 @@ public final class TitleRoutes {
         LocalityKey.computeKey(map, map.findGroup(address.addressHigh(), address.addressLow()), 0);
     int shardId = control.getRouting().findShard(title.id(), localityKey);
     int leaderId = requireLeader(shardId);
-    var query = new Query(shardId, address, title.id(), piece);
+    var query = new Query(shardId, address, title.id(), piece, parseReachability(call));
     return new ShardExplanation(
         shardId,
         leaderId,
@@ -204,6 +216,16 @@ public final class TitleRoutes {
       throw new ReplicationException("shard " + shardId + " has no leader");
     }
     return leaderId;
+  }
+
+  private static Reachability parseReachability(HttpCall call) {
+    String text = Objects.requireNonNullElse(call.getQueryParameter("reachability"), "unknown");
+    List<String> names = Arrays.stream(Reachability.values()).map(Routes::toLowerCase).toList();
+    if (!names.contains(text)) {
+      throw new IllegalArgumentException(
+          "reachability is \"" + text + "\"; expected one of " + names);
+    }
+    return Reachability.valueOf(text.toUpperCase(Locale.ROOT));
   }
 
   private static Endpoint parseAddress(HttpCall call) {

@@ -3,6 +3,7 @@ package com.sowatch.tracker.admin;
 import com.sowatch.admin.FleetStatus;
 import com.sowatch.http.HttpCall;
 import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.auth.RejectionCause;
 import com.sowatch.replication.ReplicaStatus;
@@ -96,6 +97,17 @@ final class TrackerMetrics {
         "viewers", "Viewers of a led shard.", report, shard -> shard.load().viewerCount());
     addShardGauge(
         "leases", "Leases of a led shard.", report, shard -> shard.statistics().leaseCount());
+    addGauge(
+        "clients",
+        "Viewers and peers that the led shards know, by reachability class.",
+        countByEnum(
+            "reachability",
+            Reachability.values(),
+            reachability ->
+                report.shards().stream()
+                    .mapToLong(
+                        shard -> shard.statistics().viewerCounts().getOrDefault(reachability, 0))
+                    .sum()));
     MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
     addGauge("heap_used_bytes", "The used heap, garbage included.", heap.getUsed());
     addGauge("heap_limit_bytes", "The largest heap.", heap.getMax());
@@ -162,6 +174,12 @@ final class TrackerMetrics {
         "Replies that slowed their client, because of overload.",
         Map.of(Labels.EMPTY, metrics.getPacedCount()));
     addCounter("lists", "Source lists sent.", Map.of(Labels.EMPTY, metrics.getListCount()));
+    addCounter(
+        "rendezvous_notices",
+        "Notices sent to sources behind NAT.",
+        Map.of(Labels.EMPTY, metrics.getNoticeCount()));
+    addCounter(
+        "probes", "Reachability probes answered.", Map.of(Labels.EMPTY, metrics.getProbeCount()));
   }
 
   private void addLatency(DataPlaneMetrics metrics) {

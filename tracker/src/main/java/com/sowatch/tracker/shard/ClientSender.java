@@ -56,13 +56,16 @@ abstract sealed class ClientSender implements Sender {
     return new Endpoint(addressHigh, addressLow, 0);
   }
 
-  /** Ignores the way back. The session key stands for all claims of the token. */
+  /** Includes the way back, which notices take. The session key stands for the token's claims. */
   @Override
   public final boolean equals(@Nullable Object other) {
     return other instanceof ClientSender sender
         && getSessionKey().equals(sender.getSessionKey())
-        && getAddress().equals(sender.getAddress());
+        && getAddress().equals(sender.getAddress())
+        && hasSameRoute(sender);
   }
+
+  abstract boolean hasSameRoute(ClientSender other);
 
   @Override
   public final int hashCode() {
@@ -90,6 +93,15 @@ abstract sealed class ClientSender implements Sender {
       originPort = origin.port();
     }
 
+    @Override
+    boolean hasSameRoute(ClientSender other) {
+      return other instanceof DatagramSender sender
+          && originPort == sender.originPort
+          && originLow == sender.originLow
+          && originHigh == sender.originHigh
+          && socket.equals(sender.socket);
+    }
+
     AddressFamily getOriginFamily() {
       return new Endpoint(originHigh, originLow, 0).getFamily();
     }
@@ -107,6 +119,16 @@ abstract sealed class ClientSender implements Sender {
     FutureSender(Credential credential, Endpoint origin, CompletableFuture<Reply> future) {
       super(credential, origin);
       this.future = future;
+    }
+
+    @Override
+    public @Nullable Endpoint getOrigin() {
+      return null;
+    }
+
+    @Override
+    boolean hasSameRoute(ClientSender other) {
+      return other instanceof FutureSender;
     }
 
     /** Also releases the future, which the shard would otherwise retain. */

@@ -72,6 +72,14 @@ function renderCluster(status) {
       group.id, group.term, formatCount(group.viewer_count), formatCount(group.lease_count),
       Object.entries(group.roles).map(([nodeId, role]) => createElement("span", `${nodeId} ${role}`, `role ${role}`)),
     ]));
+  const clientCounts = new Map();
+  for (const [name, count] of status.groups.flatMap((group) => Object.entries(group.client_counts ?? {}))) {
+    clientCounts.set(name, (clientCounts.get(name) ?? 0) + count);
+  }
+  renderTable("reachability", ["Class", "Clients", "Share"],
+    [...clientCounts].map(([name, count]) => [
+      name.replaceAll("_", " "), formatCount(count), formatShare(count, sumValues([...clientCounts.values()])),
+    ]));
   renderTable("titles", ["Title", "Viewers", "Joins per second", "Partitions"],
     status.hot_titles.map((title) => [
       title.name ?? `#${title.id}`, formatCount(title.viewer_count),
