@@ -44,6 +44,11 @@ class LocalCluster:
         return process
 
 
+def read_cpu_seconds(process_id: int) -> float:
+    fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
 @contextlib.contextmanager
 def start_cluster(launcher: Path) -> Iterator[LocalCluster]:
     with tempfile.TemporaryDirectory(prefix="sowatch-benchmark-") as directory:

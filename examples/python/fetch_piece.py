@@ -7,12 +7,15 @@ cryptography package. Set SSL_CERT_FILE to trust a self-signed account service.
 
 import argparse
 import base64
+import contextlib
 import hashlib
+import http.client
 import ipaddress
 import json
 import os
 import secrets
 import socket
+import ssl
 import struct
 import sys
 import time
@@ -22,8 +25,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from cryptography import x509
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 JOIN, HEARTBEAT = 0, 4
 ECHO_REQUIRED, NO_QUORUM = 2, 11
@@ -47,6 +52,7 @@ class Assignment:
     source_id: int
     endpoint: Endpoint
     ticket: bytes
+    key_fingerprint: bytes
 
 
 @dataclass
@@ -114,8 +120,8 @@ def decode_reply(plaintext: bytes) -> Reply:
         reader.read_block("", *reader.read_block("H", 2))  # stored_holdings
     for _ in reader.read_group(""):  # list
         reply.assignments = [
-            Assignment(source_id, decode_endpoint(address, port), ticket)
-            for source_id, _, address, port, _, ticket in reader.read_group("q?16sHi52s")
+            Assignment(source_id, decode_endpoint(address, port), ticket, key)
+            for source_id, address, port, ticket, key in reader.read_group("qx16sH4x52s7x32s")
         ]
     for fields in reader.read_group("BH24s"):
         reply.refusal = Refusal(*fields)
@@ -226,6 +232,25 @@ def fetch_url(url: str, authorization: str | None, method: str = "GET") -> bytes
         return bytes(response.read())
 
 
+def fetch_from_source(endpoint: Endpoint, key_hash: bytes, path: str, authorization: str) -> bytes:
+    """Sends the request only after the source has proved the key whose SHA-256 is key_hash."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE  # The key is checked below.
+    host, port = endpoint
+    connection = http.client.HTTPSConnection(host, port, timeout=TIMEOUT_SECONDS, context=context)
+    with contextlib.closing(connection):
+        connection.connect()
+        assert isinstance(connection.sock, ssl.SSLSocket)
+        certificate = x509.load_der_x509_certificate(connection.sock.getpeercert(True) or b"")
+        key = certificate.public_key().public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
+        verify_digest(f"the key of {host}", key, key_hash)
+        connection.request("GET", path, headers={"Authorization": authorization})
+        response = connection.getresponse()
+        if response.status != 200:
+            raise ProtocolError(f"{path} on {host} has status {response.status}")
+        return response.read()
+
+
 def verify_digest(name: str, content: bytes, expected_digest: bytes) -> None:
     if hashlib.sha256(content).digest() != expected_digest:
         raise ProtocolError(f"the SHA-256 of {name} is not {expected_digest.hex()}")
@@ -240,8 +265,11 @@ def fetch_piece(account_url: str, title_name: str, piece_index: int) -> tuple[in
     )
     title_id = descriptor["title"]["id"]
 
-    manifest = fetch_url(
-        f"http://{descriptor['servers'][0]['endpoint']}/v1/titles/{title_id}/manifest",
+    server = descriptor["servers"][0]
+    manifest = fetch_from_source(
+        parse_endpoint(server["endpoint"]),
+        base64.b64decode(server["key_fingerprint"]),
+        f"/v1/titles/{title_id}/manifest",
         f"Sowatch-Pass {descriptor['access_pass']}",
     )
     verify_digest("the manifest", manifest, bytes.fromhex(descriptor["manifest_digest"]))
@@ -259,10 +287,10 @@ def fetch_piece(account_url: str, title_name: str, piece_index: int) -> tuple[in
     route = find_home_route(title_id, descriptor["trackers"])
     session = TrackerSession(credential, descriptor["access_pass"], route)
     assignment = session.join_title(title_id, piece_index)
-    host, port = assignment.endpoint
-    authority = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
-    piece = fetch_url(
-        f"http://{authority}/v1/titles/{title_id}/pieces/{piece_index}",
+    piece = fetch_from_source(
+        assignment.endpoint,
+        assignment.key_fingerprint,
+        f"/v1/titles/{title_id}/pieces/{piece_index}",
         "Sowatch-Ticket " + base64.urlsafe_b64encode(assignment.ticket).decode().rstrip("="),
     )
     verify_digest(f"piece {piece_index}", piece, piece_digests[piece_index])
@@ -282,7 +310,7 @@ def main() -> None:
             arguments.account_url, arguments.title_name, arguments.piece_index
         )
         arguments.output_file.write_bytes(piece)
-    except (OSError, ProtocolError) as error:
+    except (OSError, http.client.HTTPException, ProtocolError) as error:
         sys.exit(f"fetch_piece: {error}")
     print(f"Verified piece {arguments.piece_index}: {len(piece)} bytes from source {source_id}")
 

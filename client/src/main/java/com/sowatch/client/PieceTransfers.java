@@ -1,11 +1,14 @@
 package com.sowatch.client;
 
 import com.sowatch.client.ViewerListener.Outcome;
+import com.sowatch.client.logic.Path;
 import com.sowatch.client.logic.Source;
 import com.sowatch.client.logic.Transfer;
 import com.sowatch.client.storage.PieceCache.PieceId;
 import com.sowatch.client.transfer.Download;
 import com.sowatch.client.transfer.Downloader;
+import com.sowatch.client.transfer.PeerPaths;
+import com.sowatch.client.transfer.SourceAddress;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.auth.TicketText;
@@ -28,6 +31,7 @@ final class PieceTransfers {
 
   private final AgentDriver driver;
   private final Downloader downloader;
+  private final PeerPaths paths;
   private final CacheWriter cacheWriter;
   private final ViewerListener listener;
   private final ViewerInterceptor interceptor;
@@ -40,12 +44,14 @@ final class PieceTransfers {
   PieceTransfers(
       AgentDriver driver,
       Downloader downloader,
+      PeerPaths paths,
       CacheWriter cacheWriter,
       ViewerListener listener,
       ViewerInterceptor interceptor,
       Receiver receiver) {
     this.driver = driver;
     this.downloader = downloader;
+    this.paths = paths;
     this.cacheWriter = cacheWriter;
     this.listener = listener;
     this.interceptor = interceptor;
@@ -58,9 +64,13 @@ final class PieceTransfers {
 
   void startTransfer(Transfer transfer, Manifest manifest, String accessPass) {
     Ticket ticket = transfer.getTicket();
+    Source source = transfer.getSource();
+    Path path = source.getPath();
     Download download =
         new Download(
-            transfer.getSource().getEndpoint(),
+            path == null
+                ? new SourceAddress(source.getEndpoint(), source.getKeyFingerprint())
+                : PeerPaths.getAddress(path),
             PieceProtocol.formatPiecePath(transfer.getTitle().id(), transfer.getPiece()),
             ticket == null
                 ? PieceProtocol.PASS_PREFIX + accessPass
@@ -72,7 +82,15 @@ final class PieceTransfers {
     transfer.setAttachment(download);
     activeTransfers.add(transfer);
     interceptor.onTransferStarted(transfer);
-    downloader.startDownload(download);
+    if (path == null) {
+      downloader.startDownload(download);
+    } else {
+      paths.startDownload(path, download);
+    }
+  }
+
+  boolean isIdle() {
+    return activeTransfers.isEmpty();
   }
 
   void cancelTransfer(Transfer transfer) {

@@ -5,23 +5,18 @@ import com.sowatch.client.logic.ViewerSettings;
 import com.sowatch.client.storage.PieceCache;
 import com.sowatch.client.storage.StateDirectory;
 import com.sowatch.protocol.Arguments;
-import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.TitleDescriptor;
-import com.sowatch.source.http.PieceServer;
 import com.sowatch.source.http.UploadAdmission;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.IoThreads;
 import com.sowatch.source.runtime.MonotonicClock;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The SDK's entry point: one peer, which watches one title at a time and serves its cache to other
@@ -35,8 +30,6 @@ import org.slf4j.LoggerFactory;
  * }
  */
 public final class Viewer implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Viewer.class);
-
   private final ViewerBuilder options;
   private final CloseStack resources;
   private final StatisticsRecorder recorder;
@@ -44,7 +37,7 @@ public final class Viewer implements AutoCloseable {
   private final ViewerAgent.Start start;
   private final ViewerSession session;
   private final UploadAdmission admission;
-  private final int uploadPort;
+  private final PeerNetwork network;
   private volatile @Nullable OpenTitle openTitle;
   private boolean isClosed;
 
@@ -53,6 +46,13 @@ public final class Viewer implements AutoCloseable {
     this.resources = resources;
     recorder = new StatisticsRecorder(options.listener);
     StateDirectory state = resources.push(StateDirectory.open(options.stateDirectory));
+    IoThreads threads =
+        options.threads != null ? options.threads : resources.push(new IoThreads(1, 2));
+    var address = new InetSocketAddress(options.localAddress, options.uploadPort);
+    EventLoop eventLoop = threads.getEventLoops().next();
+    network =
+        PeerNetwork.startLoading(
+            resources.push(PeerSockets.bind(eventLoop, address, options.slotCount > 0)));
     PieceCache cache = new PieceCache(state.getCacheDirectory());
     credentials =
         new CredentialRenewer(
@@ -62,24 +62,20 @@ public final class Viewer implements AutoCloseable {
             new ElapsedClock(MonotonicClock::readMs, options.wallClockMs));
     long incarnation = new SecureRandom().nextLong();
     start = new ViewerAgent.Start(incarnation, credentials.isRestart(), state.readMapVersion());
-    IoThreads threads =
-        options.threads != null ? options.threads : resources.push(new IoThreads(1, 2));
-    session = new ViewerSession(options, threads, state, cache, credentials, recorder);
-    resources.<AutoCloseable>push(session::leave);
     admission =
         new UploadAdmission(
             incarnation, options.slotCount, credentials.getCredential().sessionKey());
-    if (options.slotCount > 0) {
-      InetAddress host =
-          Objects.requireNonNullElse(options.localAddress, InetAddress.getLoopbackAddress());
-      var address = new InetSocketAddress(host, options.uploadPort);
-      var server =
-          new PieceServer(
-              address, options.slotCount, session, admission, threads, options.interceptor);
-      uploadPort = resources.push(server).getAddress().getPort();
-    } else {
-      uploadPort = 0;
-    }
+    session =
+        new ViewerSession(
+            options,
+            threads.getDiskExecutor(),
+            network,
+            admission,
+            state,
+            cache,
+            credentials,
+            recorder);
+    resources.<AutoCloseable>push(session::leave);
     resources.push(credentials).startRenewals(this::applyCredential);
   }
 
@@ -106,7 +102,7 @@ public final class Viewer implements AutoCloseable {
     closeTitle();
     var title =
         new OpenTitle(session, grant, session.loadManifest(descriptor), options.readTimeout);
-    session.joinTitle(title, buildSettings(descriptor), start);
+    session.joinTitle(title, buildSettings(), start, network.identity().join().getFingerprint());
     openTitle = title;
     grant.startRenewals(() -> session.applyGrant(title), title::close);
     return title;
@@ -122,6 +118,14 @@ public final class Viewer implements AutoCloseable {
   public void setLoadPercent(int loadPercent) {
     Arguments.checkRange("loadPercent", loadPercent, 0, 100);
     session.setLoadPercent(loadPercent);
+  }
+
+  /**
+   * Turns uploads off, as on a metered link, or on again. Running uploads end at once, and their
+   * viewers move to other sources. They are on at the start.
+   */
+  public void setUploadsEnabled(boolean isEnabled) {
+    session.setUploadsEnabled(isEnabled);
   }
 
   /** It changes if the key of the viewer's credential is removed before a renewal. */
@@ -148,21 +152,10 @@ public final class Viewer implements AutoCloseable {
     }
   }
 
-  private ViewerSettings buildSettings(TitleDescriptor descriptor) {
-    Endpoint tracker = descriptor.trackers().getRoute(0).replicas().get(0);
-    boolean isReachable =
-        options.localAddress != null
-            || (tracker.toSocketAddress().getAddress().isLoopbackAddress()
-                && tracker.getFamily()
-                    == Endpoint.fromAddress(InetAddress.getLoopbackAddress(), 0).getFamily());
-    if (!isReachable && options.slotCount > 0) {
-      LOGGER.info("Offering no slots, because no local address is set for peers to connect to");
-    }
+  /** The session offers the slots once it can serve them. */
+  private ViewerSettings buildSettings() {
     return new ViewerSettings(
-        uploadPort,
-        isReachable ? options.slotCount : 0,
-        ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND,
-        true);
+        network.sockets().getPort(), 0, ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND, true);
   }
 
   private void applyCredential(Credential credential, boolean isNewPeerId) {

@@ -34,16 +34,15 @@ public final class ViewerBuilder {
     this.stateDirectory = stateDirectory;
   }
 
-  /**
-   * Sends from, and serves peers on, {@code address}, which may be the wildcard. Without it the
-   * viewer listens on loopback only, so it offers no slots to trackers on other machines.
-   */
+  /** Sends from, and serves peers on, only {@code address}; by default, all addresses. */
   public ViewerBuilder setLocalAddress(InetAddress address) {
     localAddress = address;
     return this;
   }
 
-  /** Sets the TCP port for peers; by default the kernel chooses. */
+  /**
+   * Sets the UDP and TCP port, as for a router that forwards one. By default the kernel chooses.
+   */
   public ViewerBuilder setUploadPort(int port) {
     Arguments.checkRange("uploadPort", port, 0, 65_535);
     uploadPort = port;

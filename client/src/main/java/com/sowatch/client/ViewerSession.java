@@ -1,5 +1,6 @@
 package com.sowatch.client;
 
+import com.sowatch.client.logic.Path;
 import com.sowatch.client.logic.PieceInventory;
 import com.sowatch.client.logic.Transfer;
 import com.sowatch.client.logic.ViewerAgent;
@@ -10,29 +11,36 @@ import com.sowatch.client.storage.PieceCache.PieceId;
 import com.sowatch.client.storage.StateDirectory;
 import com.sowatch.client.transfer.Downloader;
 import com.sowatch.client.transfer.ManifestFetcher;
+import com.sowatch.client.transfer.PeerPaths;
 import com.sowatch.protocol.CacheAdvice;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.KeyFingerprint;
+import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Title;
+import com.sowatch.protocol.TrackerMessage;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.protocol.content.Track;
+import com.sowatch.protocol.wire.Punches;
 import com.sowatch.source.TrackerTransport;
+import com.sowatch.source.http.PieceServer;
 import com.sowatch.source.http.PieceStore;
+import com.sowatch.source.http.UploadAdmission;
 import com.sowatch.source.net.FallbackTransport;
 import com.sowatch.source.net.LogThrottle;
 import com.sowatch.source.net.ReplyListener;
+import com.sowatch.source.quic.QuicSocket;
 import com.sowatch.source.runtime.AgentDriver;
-import com.sowatch.source.runtime.IoThreads;
 import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.source.storage.StoredPiece;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.util.Arrays;
 import java.util.List;
@@ -40,6 +48,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +61,12 @@ import org.slf4j.LoggerFactory;
 final class ViewerSession
     implements ViewerEnvironment, PieceTransfers.Receiver, PieceStore, ReplyListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewerSession.class);
+
+  /** Leaves the viewer's own router, and expires at the next one. */
+  private static final int HOP_LIMITED_TTL = 2;
+
+  /** A viewer that plays from its cache has no first piece after which to start serving. */
+  private static final int MAX_SERVING_DELAY_MS = 2_000;
 
   private record Playing(OpenTitle title, ReadScheduler reads) {}
 
@@ -64,6 +80,11 @@ final class ViewerSession
   private final PieceInventory inventory = new PieceInventory(Integer.MAX_VALUE);
   private final CacheWriter cacheWriter;
   private final Downloader downloader;
+  private final PeerSockets sockets;
+  private final CompletableFuture<Optional<QuicSocket>> quic;
+  private final PeerPaths paths;
+  private final PieceServer server;
+  private final Uploader uploader;
   private final PieceTransfers transfers;
   private final FallbackTransport transport;
   private final TrackerTransport agentTransport;
@@ -76,6 +97,7 @@ final class ViewerSession
   private @Nullable ViewerAgent agent;
 
   private @Nullable Playing playing;
+  private @Nullable Endpoint anyTracker;
   private int loadPercent;
   private long highestSentSequence;
 
@@ -84,7 +106,9 @@ final class ViewerSession
 
   ViewerSession(
       ViewerBuilder options,
-      IoThreads threads,
+      Executor diskExecutor,
+      PeerNetwork network,
+      UploadAdmission admission,
       StateDirectory state,
       PieceCache cache,
       CredentialRenewer credentials,
@@ -99,19 +123,28 @@ final class ViewerSession
       inventory.addPieces(id.titleId(), id.piece(), id.piece() + 1);
     }
     cache.loadRetentionValues().forEach(inventory::putRetentionValue);
-    eventLoop = threads.getEventLoops().next();
+    sockets = network.sockets();
+    eventLoop = sockets.eventLoop();
     driver = new AgentDriver(eventLoop, this::pollAgent);
     cacheWriter =
-        new CacheWriter(
-            cache, state::restoreFiles, inventory, options.cacheBytes, threads.getDiskExecutor());
+        new CacheWriter(cache, state::restoreFiles, inventory, options.cacheBytes, diskExecutor);
     downloader = new Downloader(eventLoop, options.localAddress);
+    paths =
+        new PeerPaths(
+            eventLoop,
+            downloader,
+            network.quic(),
+            path -> driver.postEvent(nowMs -> getAgent().onPathOpened(path, nowMs)),
+            path -> driver.postEvent(nowMs -> getAgent().onPathFailed(path, nowMs)));
     transfers =
-        new PieceTransfers(driver, downloader, cacheWriter, listener, options.interceptor, this);
-    var localAddress = new InetSocketAddress(options.localAddress, 0);
+        new PieceTransfers(
+            driver, downloader, paths, cacheWriter, listener, options.interceptor, this);
+    server = new PieceServer(options.slotCount, this, admission, diskExecutor, options.interceptor);
+    uploader = new Uploader(network, server, admission, options.slotCount, this::offerSlots);
+    quic = network.quic();
     transport =
         new FallbackTransport(
-            eventLoop,
-            localAddress,
+            sockets.udp(),
             credentials.getCredential(),
             options.account::getHttpClient,
             MonotonicClock::readMs,
@@ -136,7 +169,11 @@ final class ViewerSession
   }
 
   /** Joins the swarm of {@code title}. The previous title must have been closed. */
-  void joinTitle(OpenTitle title, ViewerSettings settings, ViewerAgent.Start start) {
+  void joinTitle(
+      OpenTitle title,
+      ViewerSettings settings,
+      ViewerAgent.Start start,
+      KeyFingerprint fingerprint) {
     driver.postEvent(nowMs -> {
       TitleDescriptor descriptor = title.getDescriptor();
       if (agent == null) {
@@ -144,6 +181,10 @@ final class ViewerSession
         agent =
             new ViewerAgent(settings, start, descriptor.trackers(), inventory, this, random, nowMs);
         agent.setLoadPercent(loadPercent);
+        agent.setKeyFingerprint(fingerprint);
+        var unused = quic.thenAccept(this::reportQuicAvailability);
+        var unusedTimer =
+            eventLoop.schedule(uploader::startServing, MAX_SERVING_DELAY_MS, TimeUnit.MILLISECONDS);
       }
       useGrant(title.getGrant(), nowMs);
       firstTitleSequence = highestSentSequence + 1;
@@ -240,6 +281,10 @@ final class ViewerSession
     });
   }
 
+  void setUploadsEnabled(boolean isEnabled) {
+    driver.postEvent(ignored -> uploader.setEnabled(isEnabled));
+  }
+
   void applyCredential(Credential credential, boolean isNewPeerId) {
     driver.postEvent(nowMs -> {
       if (isNewPeerId && agent != null) {
@@ -266,6 +311,8 @@ final class ViewerSession
         agent.leave(nowMs);
       }
       downloader.closeIdleConnections();
+      paths.closePaths();
+      server.close();
     });
     transport.close();
     cacheWriter.awaitTasks();
@@ -277,17 +324,64 @@ final class ViewerSession
       credentials.requestRenewal();
     }
     highestSentSequence = Math.max(highestSentSequence, exchange.sequence());
+    uploader.onExchangeSent(tracker, exchange, transfers.isIdle());
     agentTransport.send(tracker, exchange);
   }
 
   @Override
   public void onReply(Reply reply) {
     silenceTimer.recordReply();
+    uploader.onReply(reply, transfers.isIdle());
     if (playing != null && reply.sequence() >= firstTitleSequence) {
       playing.title().getGrant().recordReply(reply);
     }
     options.interceptor.interceptReply(
         reply, passed -> driver.postEvent(nowMs -> applyReply(passed, nowMs)));
+  }
+
+  @Override
+  public void onTraversalMessage(TrackerMessage message) {
+    if (agent != null) {
+      driver.postEvent(nowMs -> getAgent().onTrackerMessage(message, nowMs));
+    }
+  }
+
+  @Override
+  public void onPunch(long leaseId, Endpoint origin) {
+    if (agent != null) {
+      driver.postEvent(nowMs -> getAgent().onPunch(leaseId, origin, nowMs));
+    }
+  }
+
+  @Override
+  public void sendProbe(Endpoint tracker, Probe probe) {
+    transport.sendProbe(tracker, probe);
+  }
+
+  @Override
+  public void sendPunch(Endpoint target, long leaseId, boolean isHopLimited) {
+    ByteBuffer punch = Punches.encodePunch(leaseId);
+    if (isHopLimited) {
+      sockets.udp().sendWithTtl(punch, target.toSocketAddress(), HOP_LIMITED_TTL);
+    } else if (sockets.udp().write(punch, target.toSocketAddress())) {
+      sockets.udp().flush();
+    }
+  }
+
+  @Override
+  public boolean openPath(Path path) {
+    paths.openPath(path);
+    return false;
+  }
+
+  @Override
+  public void closePath(Path path) {
+    paths.closePath(path);
+  }
+
+  @Override
+  public @Nullable Endpoint getLocalEndpoint() {
+    return anyTracker == null ? null : sockets.findLocalEndpoint(anyTracker);
   }
 
   @Override
@@ -362,6 +456,7 @@ final class ViewerSession
 
   @Override
   public void onPieceAccepted(Transfer transfer, boolean isLate) {
+    uploader.startServing();
     options.interceptor.onPieceAccepted(transfer);
     listener.onPieceAccepted(transfer.getTitle().id(), transfer.getPiece(), isLate);
     byte[] bytes = PieceTransfers.getDownload(transfer).getBytes();
@@ -422,9 +517,20 @@ final class ViewerSession
   private void useGrant(TitleGrant grant, long nowMs) {
     TitleDescriptor descriptor = grant.getDescriptor();
     transport.setAccessPass(grant.getPass());
+    anyTracker = descriptor.trackers().getRoute(0).replicas().get(0);
     transport.setUrls(descriptor.exchangeUrls());
     getAgent().applyDescriptor(descriptor.trackers(), descriptor.servers());
     getAgent().delayJoin(descriptor.joinDelayMs(), nowMs);
+  }
+
+  private void offerSlots(int slotCount) {
+    driver.postEvent(nowMs -> getAgent().setSlotCount(slotCount, nowMs));
+  }
+
+  private void reportQuicAvailability(Optional<QuicSocket> socket) {
+    if (socket.isEmpty()) {
+      driver.postEvent(ignored -> getAgent().disableUdpTransfers());
+    }
   }
 
   private ViewerAgent getAgent() {

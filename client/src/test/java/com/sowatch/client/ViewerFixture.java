@@ -27,13 +27,13 @@ import com.sowatch.protocol.wire.TrackerCodec;
 import com.sowatch.source.http.ByteRange;
 import com.sowatch.source.http.PieceProtocol;
 import com.sowatch.source.runtime.CloseStack;
+import com.sowatch.source.tls.PinnedTls;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -184,12 +184,16 @@ abstract class ViewerFixture implements AccountClient, ViewerListener {
             .signTicket(
                 sourceCredential.sessionKey(),
                 new Ticket(1, 2, 5, exchange.incarnation(), expiryMs, 0, 0));
-    URI uri = URI.create("http://127.0.0.1:" + exchange.offer().port() + "/v1/titles/5/pieces/0");
+    URI uri = URI.create("https://127.0.0.1:" + exchange.offer().port() + "/v1/titles/5/pieces/0");
     HttpRequest request =
         HttpRequest.newBuilder(uri)
             .header("Authorization", PieceProtocol.TICKET_PREFIX + TicketText.formatTicket(ticket))
             .build();
-    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+    try (HttpClient client =
+        HttpClient.newBuilder()
+            .sslContext(PinnedTls.createJdkContext(exchange.connectivity().keyFingerprint()))
+            .version(HttpClient.Version.HTTP_1_1)
+            .build()) {
       return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
     }
   }
@@ -234,13 +238,16 @@ abstract class ViewerFixture implements AccountClient, ViewerListener {
   }
 
   void startServer(Behavior behavior) throws IOException {
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    HttpServer server = MockServers.createServer();
     resources.<AutoCloseable>push(() -> server.stop(0));
     server.createContext("/v1/titles/5/manifest", exchange -> sendManifest(exchange, behavior));
     server.createContext("/v1/titles/5/pieces/0", exchange -> sendPiece(exchange, behavior));
     server.start();
-    servers.add(new ServerAddress(servers.size(), Endpoint.fromSocketAddress(server.getAddress())));
+    servers.add(
+        new ServerAddress(
+            servers.size(),
+            Endpoint.fromSocketAddress(server.getAddress()),
+            MockServers.FINGERPRINT));
   }
 
   void sendManifest(HttpExchange exchange, Behavior behavior) throws IOException {

@@ -70,7 +70,8 @@ class ViewerTest extends ViewerFixture {
       servers.add(
           new ServerAddress(
               servers.size(),
-              Endpoint.fromAddress(silent.getInetAddress(), silent.getLocalPort())));
+              Endpoint.fromAddress(silent.getInetAddress(), silent.getLocalPort()),
+              MockServers.FINGERPRINT));
     }
     startServer(Behavior.HONEST);
 

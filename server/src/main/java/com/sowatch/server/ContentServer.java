@@ -4,6 +4,7 @@ import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.TrackerDiscovery;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.AccessKeys;
 import com.sowatch.protocol.auth.Credential;
@@ -14,12 +15,15 @@ import com.sowatch.server.content.TitleCopier;
 import com.sowatch.source.http.PieceServer;
 import com.sowatch.source.http.UploadAdmission;
 import com.sowatch.source.net.LogThrottle;
+import com.sowatch.source.net.TcpListener;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.IoThreads;
 import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.source.runtime.SourceInterceptor;
 import com.sowatch.source.storage.ReloadingSecret;
+import com.sowatch.source.tls.SourceIdentity;
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -62,7 +66,8 @@ public final class ContentServer implements AutoCloseable {
   private final ContentDirectory content;
   private final CatalogueFollower catalogue;
   private final UploadAdmission admission;
-  private final PieceServer pieceServer;
+  private final SourceIdentity identity;
+  private final TcpListener listener;
   private final TrackerSession session;
   private final LogThrottle throttle = new LogThrottle();
 
@@ -94,9 +99,14 @@ public final class ContentServer implements AutoCloseable {
     catalogue.startPolling(FIRST_POLL_TIMEOUT);
     admission.setWithdrawalCheck(this::checkWithdrawal);
     InetSocketAddress address = config.listenAddress().toSocketAddress();
-    pieceServer =
+    identity = SourceIdentity.derive(credential.readValue().sessionKey());
+    SslContext tlsContext = identity.createServerContext();
+    var pieceServer =
         resources.push(
-            new PieceServer(address, config.slotCount(), content, admission, threads, interceptor));
+            new PieceServer(
+                config.slotCount(), content, admission, threads.getDiskExecutor(), interceptor));
+    listener = resources.push(new TcpListener(threads.getEventLoops(), address));
+    pieceServer.serveTcp(listener, tlsContext);
     EventLoop eventLoop = threads.getEventLoops().next();
     session =
         resources.push(
@@ -124,7 +134,11 @@ public final class ContentServer implements AutoCloseable {
   }
 
   public Endpoint getAddress() {
-    return Endpoint.fromSocketAddress(pieceServer.getAddress());
+    return Endpoint.fromSocketAddress(listener.getAddress());
+  }
+
+  public KeyFingerprint getKeyFingerprint() {
+    return identity.getFingerprint();
   }
 
   /** Stops once no lease and no upload is left, or after {@code drainSeconds}. */
@@ -183,6 +197,7 @@ public final class ContentServer implements AutoCloseable {
             incarnation,
             getAddress().port(),
             config.alternateAddress(),
+            getKeyFingerprint(),
             config.slotCount(),
             config.selectTrackers(admin.getDirectory()));
         return;

@@ -1,6 +1,7 @@
 package com.sowatch.server;
 
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.auth.Credential;
@@ -59,6 +60,7 @@ final class TrackerSession implements ReplyListener, AutoCloseable {
       long incarnation,
       int port,
       @Nullable Endpoint alternateEndpoint,
+      KeyFingerprint keyFingerprint,
       int slotCount,
       TrackerDirectory directory) {
     driver.postEvent(nowMs -> {
@@ -67,6 +69,7 @@ final class TrackerSession implements ReplyListener, AutoCloseable {
         agent =
             new ServerAgent(incarnation, port, slotCount, directory, agentTransport, random, nowMs);
         agent.setAlternateEndpoint(alternateEndpoint);
+        agent.setKeyFingerprint(keyFingerprint);
       }
     });
   }

@@ -8,6 +8,7 @@ import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.http.HttpService.ClientLimits;
+import com.sowatch.http.HttpService.Handler;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.content.FileIndex;
 import com.sowatch.protocol.content.Manifest;
@@ -27,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -57,12 +59,18 @@ final class PlayerGateway implements AutoCloseable {
   private final String entryUrlPath;
   private final HttpService http;
 
-  /** {@code downlinkBitsPerSecond} is as {@link OpenTitle#getDownlinkLimitBitsPerSecond}. */
+  /**
+   * Starts listening.
+   *
+   * @param downlinkBitsPerSecond as {@link OpenTitle#getDownlinkLimitBitsPerSecond}
+   * @param uploadSwitch gets whether uploads are to be on
+   */
   PlayerGateway(
       String name,
       Manifest manifest,
       ChannelOpener title,
       DoubleSupplier downlinkBitsPerSecond,
+      Consumer<Boolean> uploadSwitch,
       int port,
       OriginPolicy origins)
       throws IOException {
@@ -91,6 +99,15 @@ final class PlayerGateway implements AutoCloseable {
       http.addRoute(method, "/{path...}", Access.PUBLIC, origins.wrapHandler(this::sendFile));
     }
     http.addRoute("OPTIONS", "/{path...}", Access.PUBLIC, origins::answerPreflight);
+    // No preflight allows PUT, so a web page cannot do this.
+    for (String state : List.of("on", "off")) {
+      Handler handler =
+          call -> {
+            uploadSwitch.accept(state.equals("on"));
+            call.sendHeaders(204, 0);
+          };
+      http.addRoute("PUT", "/uploads/" + state, Access.PUBLIC, origins.wrapHandler(handler));
+    }
     http.start();
   }
 

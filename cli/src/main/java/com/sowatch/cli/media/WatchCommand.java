@@ -68,19 +68,21 @@ public final class WatchCommand implements Callable<Integer> {
   @Option(
       names = "--local-address",
       paramLabel = "ADDRESS",
-      description = "Serve peers on this address, or on all with 0.0.0.0. Default: loopback only.")
+      description = "Send from, and serve peers on, only this address. Default: all.")
   @Nullable InetAddress localAddress;
 
   @Option(
       names = "--upload-port",
       paramLabel = "PORT",
-      description = "The port for peers. Default: any free one.")
+      description = "The UDP and TCP port for peers. Default: any free one.")
   int uploadPort;
 
   @Option(
       names = "--slots",
       paramLabel = "N",
-      description = "Concurrent uploads of 8 Mbit/s each. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Concurrent uploads of 8 Mbit/s each. PUT /uploads/off and /uploads/on at the URL's port"
+              + " switch them while it runs. Default: ${DEFAULT-VALUE}.")
   int slotCount = ViewerBuilder.DEFAULT_SLOT_COUNT;
 
   @Option(
@@ -119,6 +121,7 @@ public final class WatchCommand implements Callable<Integer> {
                   title.getManifest(),
                   title::openChannel,
                   title::getDownlinkLimitBitsPerSecond,
+                  viewer::setUploadsEnabled,
                   port,
                   origins);
           URI uri = resources.push(gateway).getUri();

@@ -10,6 +10,7 @@ import com.sowatch.launcher.ChildProcess;
 import com.sowatch.launcher.Directories;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.LocalDelivery;
+import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.TitleDescriptor;
@@ -17,6 +18,7 @@ import com.sowatch.server.publishing.Publisher;
 import com.sowatch.source.http.PieceProtocol;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.IoThreads;
+import com.sowatch.source.tls.PinnedTls;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,7 +26,6 @@ import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.URI;
-import java.net.URLConnection;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -39,6 +40,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.HttpsURLConnection;
 
 /**
  * Times publishing, uploads and the SDK on loopback; docs/delivery.md has the command. The server
@@ -171,13 +173,17 @@ final class DeliveryBenchmark {
           // A server gives one viewer only a few direct slots, so each client is a viewer.
           TitleDescriptor descriptor =
               account.fetchDescriptor(name, account.fetchCredential(null).credential());
-          String serverUrl = "http://" + descriptor.servers().getFirst().endpoint();
+          ServerAddress source = descriptor.servers().getFirst();
+          String serverUrl = "https://" + source.endpoint();
+          var sockets = PinnedTls.createJdkContext(source.keyFingerprint()).getSocketFactory();
           long byteCount = 0;
           byte[] buffer = new byte[PIECE_BYTES];
           for (int request; (request = nextRequest.getAndIncrement()) < requestCount; ) {
             String path =
                 PieceProtocol.formatPiecePath(descriptor.title().id(), request % pieceCount);
-            URLConnection connection = URI.create(serverUrl + path).toURL().openConnection();
+            var connection =
+                (HttpsURLConnection) URI.create(serverUrl + path).toURL().openConnection();
+            connection.setSSLSocketFactory(sockets);
             connection.setRequestProperty(
                 "Authorization", PieceProtocol.PASS_PREFIX + descriptor.accessPass());
             try (InputStream body = connection.getInputStream()) {

@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SeekableByteChannel;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -43,6 +44,7 @@ class PlayerGatewayTest {
                   new FileIndex.Entry("v[1].m4s", UTF_8.encode("0123"), 2, 6))));
 
   private final AtomicInteger openChannelCount = new AtomicInteger();
+  private final List<Boolean> uploadStates = new CopyOnWriteArrayList<>();
   private volatile ReadHook readHook = _ -> {};
   private volatile boolean isWithdrawn;
   private volatile double downlinkBitsPerSecond = Double.POSITIVE_INFINITY;
@@ -57,12 +59,30 @@ class PlayerGatewayTest {
     var origins = new OriginPolicy(List.of("HTTPS://Player.example:443/"));
     gateway =
         new PlayerGateway(
-            "a/b", MANIFEST, ByteChannel::new, () -> downlinkBitsPerSecond, 0, origins);
+            "a/b",
+            MANIFEST,
+            ByteChannel::new,
+            () -> downlinkBitsPerSecond,
+            uploadStates::add,
+            0,
+            origins);
   }
 
   @AfterEach
   void closeGateway() {
     gateway.close();
+  }
+
+  @Test
+  void switchesUploadsForLocalProgramsButNotForWebPages() throws IOException {
+    assertThat(sendRequest("PUT", "/uploads/off")).startsWith("HTTP/1.1 204");
+    assertThat(sendRequest("PUT", "/uploads/on")).startsWith("HTTP/1.1 204");
+
+    assertThat(sendRequest("POST", "/uploads/off")).startsWith("HTTP/1.1 405");
+    assertThat(sendRequest("PUT", "/uploads/off", "Host: a.example")).startsWith("HTTP/1.1 421");
+    assertThat(sendRequest("OPTIONS", "/uploads/off", "Origin: https://player.example"))
+        .contains("Access-Control-Allow-Methods: GET, HEAD\r\n");
+    assertThat(uploadStates).containsExactly(false, true);
   }
 
   @Test
@@ -182,7 +202,9 @@ class PlayerGatewayTest {
   }
 
   private Socket startRequest(String method, String path, String... headers) throws IOException {
-    var request = new StringBuilder(method + " /a%2Fb/" + path + " HTTP/1.1\r\n");
+    var request =
+        new StringBuilder(
+            method + (path.startsWith("/") ? " " : " /a%2Fb/") + path + " HTTP/1.1\r\n");
     for (String header : headers) {
       request.append(header).append("\r\n");
     }

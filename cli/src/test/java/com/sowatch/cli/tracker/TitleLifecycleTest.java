@@ -12,7 +12,6 @@ import com.sowatch.client.OpenTitle;
 import com.sowatch.client.TitleWithdrawnException;
 import com.sowatch.client.Viewer;
 import com.sowatch.configuration.ConfigLoader;
-import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.AccountKeys;
 import com.sowatch.protocol.auth.Credential;
@@ -26,6 +25,7 @@ import com.sowatch.server.ServerConfig;
 import com.sowatch.server.account.AccountConfig;
 import com.sowatch.server.account.AccountService;
 import com.sowatch.source.runtime.CloseStack;
+import com.sowatch.source.tls.PinnedTls;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -40,6 +40,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import javax.net.ssl.SSLContext;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
@@ -53,7 +54,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** A tracker, servers and an account service in this process, operated through the commands. */
 @Timeout(180)
 class TitleLifecycleTest {
-  private static final HttpClient HTTP = HttpClient.newHttpClient();
 
   private final CloseStack resources = new CloseStack();
   @TempDir private Path directory;
@@ -92,8 +92,8 @@ class TitleLifecycleTest {
     TitleDescriptor other = account.fetchDescriptor("other", credential);
 
     single.runner.runCommand("policy", "withdraw-title", "film");
-    awaitCondition().until(() -> requestStatus(server.getAddress(), film, "pieces/0") == 410);
-    assertThat(requestStatus(server.getAddress(), film, "manifest")).isEqualTo(410);
+    awaitCondition().until(() -> requestStatus(server, film, "pieces/0") == 410);
+    assertThat(requestStatus(server, film, "manifest")).isEqualTo(410);
     assertThat(single.runner.runCommand("title", "list", "--withdrawn"))
         .contains("film")
         .doesNotContain("other");
@@ -102,13 +102,13 @@ class TitleLifecycleTest {
     assertThat(readTitle(startViewer().openTitle("film"))).isEqualTo(createContent(1));
 
     single.runner.runCommand("policy", "withdraw-title", "film");
-    awaitCondition().until(() -> requestStatus(server.getAddress(), film, "pieces/0") == 410);
+    awaitCondition().until(() -> requestStatus(server, film, "pieces/0") == 410);
 
     server.close();
     single.stopTracker();
     ContentServer restarted = startServer(1, "[]");
-    assertThat(requestStatus(restarted.getAddress(), film, "pieces/0")).isEqualTo(410);
-    assertThat(requestStatus(restarted.getAddress(), other, "pieces/0")).isEqualTo(200);
+    assertThat(requestStatus(restarted, film, "pieces/0")).isEqualTo(410);
+    assertThat(requestStatus(restarted, other, "pieces/0")).isEqualTo(200);
   }
 
   @Test
@@ -144,7 +144,7 @@ class TitleLifecycleTest {
     single.waitUntilReady();
     publishTitle("later", 2);
     single.runner.runCommand("policy", "withdraw-title", "film");
-    awaitCondition().until(() -> requestStatus(server.getAddress(), film, "manifest") == 410);
+    awaitCondition().until(() -> requestStatus(server, film, "manifest") == 410);
 
     single.stopTracker();
     Files.move(directory.resolve("data"), directory.resolve("lost"));
@@ -380,14 +380,18 @@ class TitleLifecycleTest {
     return Channels.newInputStream(title.openChannel()).readAllBytes();
   }
 
-  private static int requestStatus(Endpoint server, TitleDescriptor descriptor, String resource)
-      throws Exception {
+  private static int requestStatus(
+      ContentServer server, TitleDescriptor descriptor, String resource) throws Exception {
     URI url =
         URI.create(
-            "http://%s/v1/titles/%d/%s".formatted(server, descriptor.title().id(), resource));
+            "https://%s/v1/titles/%d/%s"
+                .formatted(server.getAddress(), descriptor.title().id(), resource));
     var request =
         HttpRequest.newBuilder(url)
             .header("Authorization", "Sowatch-Pass " + descriptor.accessPass());
-    return HTTP.send(request.build(), HttpResponse.BodyHandlers.discarding()).statusCode();
+    SSLContext context = PinnedTls.createJdkContext(server.getKeyFingerprint());
+    try (HttpClient client = HttpClient.newBuilder().sslContext(context).build()) {
+      return client.send(request.build(), HttpResponse.BodyHandlers.discarding()).statusCode();
+    }
   }
 }

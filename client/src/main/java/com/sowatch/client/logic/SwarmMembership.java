@@ -238,7 +238,7 @@ final class SwarmMembership {
   }
 
   /** Offers the most recent cached titles, and closes the links that have nothing to offer. */
-  private void updateCacheLinks(long nowMs) {
+  void updateCacheLinks(long nowMs) {
     Set<Integer> sharedTitleIds = new HashSet<>(List.of(titleId));
     Set<TrackerLink> cacheLinks = new LinkedHashSet<>();
     for (int cachedTitleId :

@@ -148,7 +148,11 @@ public final class ViewerAgent {
 
   /** Changes the slots that are offered. The caller also updates its {@code UploadGate}. */
   public void setSlotCount(int slotCount, long nowMs) {
+    boolean hadSlots = client.getSlotCount() > 0;
     client.setSlotCount(slotCount, nowMs);
+    if (!hadSlots && slotCount > 0) {
+      requester.getMembership().updateCacheLinks(nowMs);
+    }
   }
 
   /**

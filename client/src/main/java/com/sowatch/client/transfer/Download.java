@@ -1,6 +1,5 @@
 package com.sowatch.client.transfer;
 
-import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.source.http.PieceProtocol;
 import io.netty.buffer.ByteBuf;
@@ -10,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One GET of a resource whose length is known or bounded, from an offset to its end. */
 public final class Download {
-  final Endpoint source;
+  final SourceAddress source;
   final String path;
   final String authorization;
   final int offset;
@@ -31,7 +30,7 @@ public final class Download {
    * @param callback gets the failure, or null after the last byte; not called after {@link #cancel}
    */
   public Download(
-      Endpoint source,
+      SourceAddress source,
       String path,
       String authorization,
       int offset,

@@ -2,6 +2,7 @@ package com.sowatch.client.transfer;
 
 import com.sowatch.client.logic.RequestPace;
 import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.FileIndex;
 import com.sowatch.protocol.content.Manifest;
@@ -64,9 +65,10 @@ public final class ManifestFetcher {
       return;
     }
     Title title = descriptor.title();
+    ServerAddress server = descriptor.servers().get(index);
     Download download =
         new Download(
-            descriptor.servers().get(index).endpoint(),
+            new SourceAddress(server.endpoint(), server.keyFingerprint()),
             PieceProtocol.formatManifestPath(title.id()),
             PieceProtocol.PASS_PREFIX + descriptor.accessPass(),
             0,
@@ -108,7 +110,7 @@ public final class ManifestFetcher {
     } catch (IllegalArgumentException e) {
       cause = String.valueOf(e.getMessage());
     }
-    failures.add(download.source + " " + cause);
+    failures.add(download.source.endpoint() + " " + cause);
     askNextServer();
   }
 

@@ -177,6 +177,22 @@ class SourceLifecycleTest extends ClusterFixture {
   }
 
   @Test
+  void peerThatGetsItsSlotsLateOffersItsCachedTitle() {
+    TestViewer seeder = cluster.addSeeder(TITLE, 1);
+    seeder.agent.setSlotCount(0, cluster.nowMs);
+    seeder.agent.stop(cluster.nowMs);
+    seeder.poll();
+    cluster.runFor(20_000);
+
+    seeder.agent.setSlotCount(1, cluster.nowMs);
+    seeder.poll();
+    cluster.runFor(10_000);
+    viewer.play(TITLE, 0);
+
+    assertAssignedSource(viewer.fetchPieces(2), seeder);
+  }
+
+  @Test
   void stoppingServerHandsOverItsViewersThenStops() {
     viewer.play(TITLE, 0);
     viewer.fetchPieces(1);

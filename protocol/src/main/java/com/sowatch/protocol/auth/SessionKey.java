@@ -14,6 +14,11 @@ public record SessionKey(long datagramHigh, long datagramLow, long ticketHigh, l
     return ByteBuffer.allocate(16).putLong(datagramHigh).putLong(datagramLow).array();
   }
 
+  /** Returns 32 bytes from which a server makes its TLS key. They reveal neither other key. */
+  public byte[] deriveTlsSeed() {
+    return Hmac.deriveKey(getTicketKey(), "sowatch server TLS key");
+  }
+
   byte[] getTicketKey() {
     return ByteBuffer.allocate(16).putLong(ticketHigh).putLong(ticketLow).array();
   }

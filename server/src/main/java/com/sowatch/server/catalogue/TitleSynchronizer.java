@@ -11,8 +11,6 @@ import com.sowatch.source.net.LogThrottle;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.http.HttpClient;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -63,11 +61,6 @@ public final class TitleSynchronizer implements AutoCloseable {
   private final AdminClient admin;
   private final TitleCopier copier;
   private final Settings settings;
-  private final HttpClient client =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .connectTimeout(Duration.ofSeconds(3))
-          .build();
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("title-copier").daemon().factory());
   private final LogThrottle throttle = new LogThrottle();
@@ -95,7 +88,6 @@ public final class TitleSynchronizer implements AutoCloseable {
   @Override
   public void close() {
     executor.shutdownNow();
-    client.shutdownNow();
   }
 
   private void planUntilInterrupted() {
@@ -170,9 +162,10 @@ public final class TitleSynchronizer implements AutoCloseable {
         admin.locateTitle(entry.name(), titleId, settings.address).servers().stream()
             .filter(server -> server.serverId() != settings.serverId)
             .toList();
-    var download = new TitleDownload(client, entry, servers, () -> issuePass(titleId));
-    Manifest manifest = download.fetchManifest();
-    copier.copyTitle(titleId, manifest, piece -> download.fetchPiece(manifest, piece));
+    try (var download = new TitleDownload(entry, servers, () -> issuePass(titleId))) {
+      Manifest manifest = download.fetchManifest();
+      copier.copyTitle(titleId, manifest, piece -> download.fetchPiece(manifest, piece));
+    }
   }
 
   private String issuePass(int titleId) {

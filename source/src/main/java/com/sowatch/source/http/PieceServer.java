@@ -1,23 +1,19 @@
 package com.sowatch.source.http;
 
-import com.sowatch.protocol.Endpoint;
-import com.sowatch.source.runtime.IoThreads;
+import com.sowatch.source.net.TcpListener;
+import com.sowatch.source.quic.QuicSocket;
 import com.sowatch.source.runtime.SourceInterceptor;
 import com.sowatch.source.storage.PieceVerifier;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
-import java.io.IOException;
-import java.net.InetSocketAddress;
+import io.netty.handler.codec.quic.QuicSslContext;
+import io.netty.handler.ssl.SslContext;
 import java.util.concurrent.Executor;
 
-/** Uploads verified pieces over HTTP, with {@code sendfile}. Servers and peers both run it. */
+/** Uploads verified pieces: over HTTP/1.1 with TLS, and from peers also over HTTP/3. */
 public final class PieceServer implements AutoCloseable {
   /**
    * An upload frees its slot once the kernel has its last byte, so the kernel must not buffer a
@@ -36,70 +32,60 @@ public final class PieceServer implements AutoCloseable {
       ConnectionLimiter limiter,
       SourceInterceptor interceptor) {}
 
-  private final Channel listener;
-  private final ConnectionLimiter limiter;
+  private final Context context;
 
-  /**
-   * Starts listening. Do not call it on one of {@code threads}.
-   *
-   * @param maxSlotCount sizes the connection limit
-   */
+  /** {@code maxSlotCount} sizes the connection limit. */
   public PieceServer(
-      InetSocketAddress address,
       int maxSlotCount,
       PieceStore store,
       UploadAdmission admission,
-      IoThreads threads,
-      SourceInterceptor interceptor)
-      throws IOException {
-    limiter = new ConnectionLimiter(256 + 4 * maxSlotCount);
-    var context =
+      Executor diskExecutor,
+      SourceInterceptor interceptor) {
+    context =
         new Context(
             interceptor.wrapStore(store),
             admission,
             new PieceVerifier(),
-            threads.getDiskExecutor(),
-            limiter,
+            diskExecutor,
+            new ConnectionLimiter(256 + 4 * maxSlotCount),
             interceptor);
-    ChannelFuture binding =
-        new ServerBootstrap()
-            .group(threads.getEventLoops())
-            .channel(NioServerSocketChannel.class)
-            .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
-            .childHandler(
-                new ChannelInitializer<Channel>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    var limits = new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES);
-                    channel
-                        .pipeline()
-                        .addLast(
-                            new HttpServerCodec(limits),
-                            new HttpObjectAggregator(0),
-                            new UploadConnection(context, channel));
-                  }
-                })
-            .bind(address)
-            .awaitUninterruptibly();
-    if (!binding.isSuccess()) {
-      throw new IOException(
-          "cannot listen on "
-              + Endpoint.fromSocketAddress(address)
-              + ": "
-              + binding.cause().getMessage(),
-          binding.cause());
-    }
-    listener = binding.channel();
   }
 
-  public InetSocketAddress getAddress() {
-    return (InetSocketAddress) listener.localAddress();
+  public void serveTcp(TcpListener listener, SslContext tlsContext) {
+    listener.startAccepting(connection -> {
+      connection.config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
+      var limits = new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES);
+      connection
+          .pipeline()
+          .addLast(tlsContext.newHandler(connection.alloc()), new HttpServerCodec(limits));
+      addRequestHandler(connection, connection);
+      addConnection(connection);
+    });
   }
 
-  /** Stops listening, and aborts every upload. */
+  /** Call it on the event loop of {@code socket}. */
+  public void serveQuic(QuicSocket socket, QuicSslContext tlsContext) {
+    socket.startAccepting(
+        tlsContext, this::addConnection, stream -> addRequestHandler(stream, stream.parent()));
+  }
+
+  /** Aborts every upload, and refuses new connections. */
   @Override
   public void close() {
-    var unused = listener.close().awaitUninterruptibly();
-    limiter.closeConnections();
+    context.limiter().closeConnections();
+  }
+
+  private void addConnection(Channel connection) {
+    context.limiter().addConnection(connection);
+    var unused =
+        connection
+            .closeFuture()
+            .addListener(ignored -> context.limiter().removeConnection(connection));
+  }
+
+  private void addRequestHandler(Channel channel, Channel connection) {
+    channel
+        .pipeline()
+        .addLast(new HttpObjectAggregator(0), new UploadConnection(context, channel, connection));
   }
 }

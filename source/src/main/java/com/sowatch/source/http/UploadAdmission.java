@@ -37,6 +37,9 @@ public final class UploadAdmission {
   private long abortedCount;
   private long busyCount;
   private long byteCount;
+  private long busyMs;
+  private long busySinceMs;
+  private int runningCount;
 
   /** Creates the admission of a peer, which accepts tickets only. */
   public UploadAdmission(long incarnation, int slotCount, SessionKey sessionKey) {
@@ -77,6 +80,11 @@ public final class UploadAdmission {
         busyCount,
         unauthorizedCount.sum(),
         byteCount);
+  }
+
+  /** Returns the time in which at least one upload ran, up to the end of the latest one. */
+  public synchronized long getBusyMs() {
+    return busyMs;
   }
 
   /** Verifies the ticket or access pass in an Authorization header. */
@@ -134,6 +142,7 @@ public final class UploadAdmission {
           ? new RefusedException(PieceProtocol.BUSY_STATUS, "no slot is free")
           : new RefusedException(429, "no slot is free, and many viewers are waiting");
     }
+    busySinceMs = runningCount++ == 0 ? nowMs : busySinceMs;
     peakActiveCount = Math.max(peakActiveCount, gate.getUploadCount());
     if (ticket == null) {
       directCount++;
@@ -149,6 +158,10 @@ public final class UploadAdmission {
     gate.releaseSlot(upload);
     viewerIdsByDirectUpload.remove(upload);
     byteCount += sentBytes;
+    long nowMs = MonotonicClock.readMs();
+    busyMs += nowMs - busySinceMs;
+    busySinceMs = nowMs;
+    runningCount--;
     abortedCount += isComplete ? 0 : 1;
   }
 

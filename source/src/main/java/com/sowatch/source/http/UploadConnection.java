@@ -11,8 +11,8 @@ import com.sowatch.source.storage.StoredPiece;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.DefaultFileRegion;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -24,9 +24,12 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
+import java.util.Objects;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -35,34 +38,39 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One connection to a {@link PieceServer}. It answers one request at a time, on its event loop. */
+/** One TCP connection or QUIC stream of a {@link PieceServer}. It answers one request at a time. */
 final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final Logger LOGGER = LoggerFactory.getLogger(UploadConnection.class);
 
   /** An upload that sends nothing for this long can no longer meet any deadline. */
   private static final int STALL_TIMEOUT_MS = Timing.PIECE_DEADLINE_MS;
 
+  /** A QUIC connection can have several uploads, and is idle only without any. */
+  private static final AttributeKey<Integer> UPLOAD_COUNT =
+      AttributeKey.valueOf(UploadConnection.class, "uploadCount");
+
   private final PieceServer.Context server;
   private final Channel channel;
+  private final Channel connection;
   private @Nullable ScheduledFuture<?> timer;
   private @Nullable Upload upload;
   private boolean isResponding;
   private boolean isKeepAlive;
 
-  UploadConnection(PieceServer.Context server, Channel channel) {
+  /** {@code connection} is {@code channel}, or its parent if that is a stream. */
+  UploadConnection(PieceServer.Context server, Channel channel, Channel connection) {
     this.server = server;
     this.channel = channel;
+    this.connection = connection;
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
     setTimer(this::closeChannel, PieceProtocol.IDLE_TIMEOUT_MS);
-    server.limiter().addConnection(channel);
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    server.limiter().removeConnection(channel);
     endUpload(false);
     cancelTimer();
   }
@@ -116,14 +124,14 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
         ByteRange.parseHeader(request.headers().get(HttpHeaderNames.RANGE), piece.length());
     if (!range.isSatisfiable()) {
       var unused = channel.write(buildRangeResponse(range));
-      finishResponse(LastHttpContent.EMPTY_LAST_CONTENT);
+      finishResponse(channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT));
       return;
     }
     Upload admitted = new Upload(titleId, piece, range);
     admitted.expiryMs = server.admission().admitUpload(admitted, requester, titleId);
     upload = admitted;
     server.interceptor().onUploadStarted(titleId, piece.index());
-    server.limiter().setIdle(channel, false);
+    addUploadCount(1);
     admitted.checkProgress();
     server.diskExecutor().execute(admitted::openFile);
   }
@@ -165,7 +173,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     }
     HttpUtil.setContentLength(response, body.readableBytes());
     HttpUtil.setKeepAlive(response, isKeepAlive);
-    finishResponse(response);
+    finishResponse(channel.writeAndFlush(response));
   }
 
   private HttpResponse buildRangeResponse(ByteRange range) {
@@ -177,16 +185,14 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     return response;
   }
 
-  private void finishResponse(LastHttpContent lastPart) {
-    var unused =
-        channel.writeAndFlush(lastPart).addListener(write -> onResponseSent(write.isSuccess()));
+  private void finishResponse(ChannelFuture lastWrite) {
+    var unused = lastWrite.addListener(write -> onResponseSent(write.isSuccess()));
   }
 
   private void onResponseSent(boolean isSuccess) {
     endUpload(isSuccess);
+    isResponding = !isSuccess;
     if (isSuccess && isKeepAlive) {
-      isResponding = false;
-      server.limiter().setIdle(channel, true);
       setTimer(this::closeChannel, PieceProtocol.IDLE_TIMEOUT_MS);
     } else {
       closeChannel();
@@ -199,11 +205,20 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
       upload.reportEnd();
       server.admission().endUpload(upload, upload.getSentBytes(), isComplete);
       upload = null;
+      addUploadCount(-1);
     }
   }
 
+  private void addUploadCount(int change) {
+    int uploadCount = Objects.requireNonNullElse(connection.attr(UPLOAD_COUNT).get(), 0) + change;
+    connection.attr(UPLOAD_COUNT).set(uploadCount);
+    server.limiter().setIdle(connection, uploadCount == 0);
+  }
+
   private void closeChannel() {
-    var unused = channel.close();
+    // TLS would wait with its closing alert until the client has read the queued response.
+    ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
+    var unused = isResponding && tls != null ? tls.close() : channel.close();
   }
 
   private void setTimer(Runnable action, long delayMs) {
@@ -224,7 +239,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     private final ByteRange range;
     private final AtomicBoolean isEndReported = new AtomicBoolean();
     private volatile boolean isEnded;
-    private @Nullable DefaultFileRegion region;
+    private @Nullable FileSender sender;
     private long expiryMs;
     private long checkedBytes = -1;
 
@@ -253,7 +268,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     }
 
     long getSentBytes() {
-      return region == null ? 0 : region.transferred();
+      return sender == null ? 0 : sender.getSentBytes();
     }
 
     void checkProgress() {
@@ -273,8 +288,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
       }
       try {
         FileChannel file = server.verifier().openVerifiedFile(piece);
-        var opened = new DefaultFileRegion(file, piece.offset() + range.offset(), range.length());
-        channel.eventLoop().execute(() -> sendFile(opened));
+        channel.eventLoop().execute(() -> sendFile(file));
       } catch (StoredPiece.DamagedException | NoSuchFileException e) {
         server.store().onPieceDamaged(titleId, piece.index());
         channel.eventLoop().execute(() -> failUpload(404, "the piece is missing or damaged"));
@@ -285,15 +299,14 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
       }
     }
 
-    private void sendFile(DefaultFileRegion opened) {
+    private void sendFile(FileChannel file) {
       if (isEnded) {
-        opened.release();
+        FileSender.closeFile(file);
         return;
       }
-      region = opened;
+      sender = new FileSender(channel, file, piece.offset() + range.offset(), range.length());
       var unused = channel.write(buildRangeResponse(range));
-      var unusedBody = channel.write(opened, channel.voidPromise());
-      finishResponse(LastHttpContent.EMPTY_LAST_CONTENT);
+      finishResponse(sender.sendBody());
     }
 
     private void failUpload(int status, String message) {

@@ -2,16 +2,16 @@ package com.sowatch.source.net;
 
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Stamp;
+import com.sowatch.protocol.TrackerMessage;
 import com.sowatch.protocol.Usage;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.source.TrackerTransport;
 import io.netty.channel.EventLoop;
-import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.util.LinkedHashSet;
@@ -61,24 +61,22 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
   private @Nullable Exchange firstListRequest;
 
   /**
-   * Binds a socket, from any thread. There is no fallback until {@link #setUrls}.
+   * Takes over {@code socket}, from any thread. There is no fallback until {@link #setUrls}.
    *
    * @param httpClientFactory called at most once, when UDP first fails
    */
   public FallbackTransport(
-      EventLoop loop,
-      InetSocketAddress localAddress,
+      UdpSocket socket,
       Credential credential,
       Supplier<HttpClient> httpClientFactory,
       LongSupplier clockMs,
-      ReplyListener listener)
-      throws IOException {
-    this.loop = loop;
+      ReplyListener listener) {
+    loop = socket.getChannel().eventLoop();
     this.listener = listener;
     this.clockMs = clockMs;
     this.credential = credential;
     https = new HttpsTransport(loop, httpClientFactory, clockMs, listener);
-    udp = new UdpTrackerTransport(loop, localAddress, credential, new UdpListener());
+    udp = new UdpTrackerTransport(socket, credential, new UdpListener());
   }
 
   /** Sets the base URLs of the trackers' exchange listeners. */
@@ -123,6 +121,10 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
       nextProbeMs = nowMs + PROBE_INTERVAL_MS;
       probeTargets.forEach(target -> udp.send(target, createProbe(exchange)));
     }
+  }
+
+  public void sendProbe(Endpoint tracker, Probe probe) {
+    udp.sendProbe(tracker, probe);
   }
 
   /** A viewer behind a firewall that blocks UDP cannot wait for four datagrams to start playing. */
@@ -189,6 +191,16 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
       hasUdpReply = true;
       unansweredCount = 0;
       listener.onCredentialRejected();
+    }
+
+    @Override
+    public void onTraversalMessage(TrackerMessage message) {
+      listener.onTraversalMessage(message);
+    }
+
+    @Override
+    public void onPunch(long leaseId, Endpoint origin) {
+      listener.onPunch(leaseId, origin);
     }
   }
 }

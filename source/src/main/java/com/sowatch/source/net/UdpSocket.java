@@ -2,11 +2,12 @@ package com.sowatch.source.net;
 
 import com.sowatch.protocol.wire.Datagrams;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.FixedRecvByteBufAllocator;
-import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
@@ -19,9 +20,11 @@ import io.netty.channel.socket.DatagramChannel;
 import io.netty.channel.socket.DatagramChannelConfig;
 import io.netty.channel.socket.DatagramPacket;
 import io.netty.channel.socket.nio.NioDatagramChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.channel.unix.SegmentedDatagramPacket;
 import java.io.IOException;
+import java.net.Inet6Address;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -44,8 +47,10 @@ public final class UdpSocket implements AutoCloseable {
 
   /** Sizes the buffers. The operating system may grant less than is asked. */
   public enum Capacity {
-    /** For one viewer or server. */
+    /** For exchanges alone. */
     SMALL(4, 256 << 10),
+    /** For a viewer, whose socket also carries pieces. */
+    MEDIUM(16, 2 << 20),
     /** For a tracker or a load generator: covers a garbage collection pause at full load. */
     LARGE(64, 16 << 20);
 
@@ -69,10 +74,19 @@ public final class UdpSocket implements AutoCloseable {
   private static final int READ_BYTES = Datagrams.MAX_BYTES + 8;
 
   private static final int CALLS_PER_READ = 16;
+  private static final String RECEIVER_NAME = "receiver";
 
   /** Linux's SO_MEMINFO: nine 32-bit counters, of which the last is the drops. */
   private static final RawUnixChannelOption MEMORY_INFO =
       new RawUnixChannelOption("SO_MEMINFO", 1, 55, 36);
+
+  /** Linux's IP_TTL and IPV6_UNICAST_HOPS. The JDK has neither. */
+  private static final IntegerUnixChannelOption IPV4_TTL =
+      new IntegerUnixChannelOption("IP_TTL", 0, 2);
+
+  private static final IntegerUnixChannelOption IPV6_TTL =
+      new IntegerUnixChannelOption("IPV6_UNICAST_HOPS", 41, 16);
+  private static final int DEFAULT_TTL = -1;
 
   private final DatagramChannel channel;
   private final LogThrottle errorThrottle = new LogThrottle();
@@ -101,7 +115,7 @@ public final class UdpSocket implements AutoCloseable {
   private static UdpSocket bind(
       EventLoop loop, InetSocketAddress address, Capacity capacity, boolean isShared)
       throws IOException {
-    boolean isEpoll = loop instanceof IoEventLoop ioLoop && ioLoop.isIoType(EpollIoHandler.class);
+    boolean isEpoll = TcpChannels.isEpoll(loop);
     DatagramChannel channel = isEpoll ? new EpollDatagramChannel() : new NioDatagramChannel();
     UdpSocket socket = new UdpSocket(channel);
     var allocator =
@@ -116,6 +130,8 @@ public final class UdpSocket implements AutoCloseable {
     if (isEpoll) {
       config.setOption(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, READ_BYTES);
     }
+    // Reserves the position, since another protocol may add its handlers first.
+    channel.pipeline().addLast(RECEIVER_NAME, new ChannelInboundHandlerAdapter());
     loop.register(channel).syncUninterruptibly();
     ChannelFuture binding = channel.bind(address).awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -134,7 +150,7 @@ public final class UdpSocket implements AutoCloseable {
 
   /** Call once, from any thread. */
   public void startReceiving(Receiver receiver) {
-    channel.pipeline().addLast(new InboundHandler(receiver));
+    channel.pipeline().replace(RECEIVER_NAME, RECEIVER_NAME, new InboundHandler(receiver));
     setReading(true);
   }
 
@@ -177,6 +193,26 @@ public final class UdpSocket implements AutoCloseable {
 
   public void flush() {
     channel.flush();
+  }
+
+  /** Sends {@code datagram} now, for at most {@code ttl} hops. Only Linux applies the limit. */
+  public void sendWithTtl(ByteBuffer datagram, InetSocketAddress recipient, int ttl) {
+    if (!channel.isOpen()) {
+      return;
+    }
+    // Handlers in the pipeline may defer a flush, so it starts from the first one.
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    var option = recipient.getAddress() instanceof Inet6Address ? IPV6_TTL : IPV4_TTL;
+    first.flush();
+    channel.config().setOption(option, ttl);
+    write(datagram, recipient);
+    first.flush();
+    channel.config().setOption(option, DEFAULT_TTL);
+  }
+
+  /** For a protocol that shares the socket. May be called from any thread. */
+  public Channel getChannel() {
+    return channel;
   }
 
   /** May be called from any thread. */

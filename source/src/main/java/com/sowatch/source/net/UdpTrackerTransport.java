@@ -2,11 +2,15 @@ package com.sowatch.source.net;
 
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Probe;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.TrackerMessage;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.auth.RejectionCause;
 import com.sowatch.protocol.wire.ClientCodec;
+import com.sowatch.protocol.wire.Punches;
 import com.sowatch.source.TrackerTransport;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -35,9 +39,14 @@ public final class UdpTrackerTransport implements TrackerTransport, AutoCloseabl
   public UdpTrackerTransport(
       EventLoop loop, InetSocketAddress localAddress, Credential credential, ReplyListener listener)
       throws IOException {
+    this(UdpSocket.bind(loop, localAddress, UdpSocket.Capacity.SMALL), credential, listener);
+  }
+
+  /** Takes over {@code socket}, which other protocols may share. */
+  public UdpTrackerTransport(UdpSocket socket, Credential credential, ReplyListener listener) {
+    this.socket = socket;
     this.credential = credential;
     this.listener = listener;
-    socket = UdpSocket.bind(loop, localAddress, UdpSocket.Capacity.SMALL);
     socket.startReceiving(this::receiveDatagram);
   }
 
@@ -57,6 +66,11 @@ public final class UdpTrackerTransport implements TrackerTransport, AutoCloseabl
     socket.flush();
   }
 
+  public void sendProbe(Endpoint tracker, Probe probe) {
+    socket.write(codec.sealProbe(credential, probe), tracker.toSocketAddress());
+    socket.flush();
+  }
+
   /** May be called from any thread. */
   @Override
   public void close() {
@@ -64,8 +78,17 @@ public final class UdpTrackerTransport implements TrackerTransport, AutoCloseabl
   }
 
   private void receiveDatagram(ByteBuffer datagram, InetSocketAddress sender) {
+    if (Punches.isPunch(datagram)) {
+      listener.onPunch(Punches.decodeLeaseId(datagram), Endpoint.fromSocketAddress(sender));
+      return;
+    }
     try {
-      listener.onReply(codec.openReply(credential.sessionKey(), datagram));
+      TrackerMessage message = codec.openMessage(credential.sessionKey(), datagram);
+      if (message instanceof Reply reply) {
+        listener.onReply(reply);
+      } else {
+        listener.onTraversalMessage(message);
+      }
     } catch (RejectedException e) {
       rejections.recordRejection(e, sender);
       if (e.getRejectionCause() == RejectionCause.EXPIRED) {

@@ -1,8 +1,8 @@
 package com.sowatch.source.runtime;
 
+import com.sowatch.source.net.UdpSocket;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -19,7 +19,7 @@ public final class IoThreads implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             eventLoopCount,
             new DefaultThreadFactory("sowatch-network", true),
-            NioIoHandler.newFactory());
+            UdpSocket.createIoHandlerFactory());
     // The queue is bounded by its users: one task for each upload slot and for each transfer.
     diskExecutor =
         Executors.newFixedThreadPool(

@@ -12,11 +12,15 @@ import com.sowatch.protocol.auth.SessionKey;
 import com.sowatch.protocol.auth.TicketSigner;
 import com.sowatch.protocol.auth.TicketText;
 import com.sowatch.protocol.content.Manifest;
+import com.sowatch.source.net.TcpListener;
 import com.sowatch.source.runtime.IoThreads;
 import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.source.runtime.SourceInterceptor;
 import com.sowatch.source.storage.StoredPiece;
+import com.sowatch.source.tls.PinnedTls;
+import com.sowatch.source.tls.SourceIdentity;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -34,6 +38,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,14 +62,17 @@ class PieceServerTest {
   private final UploadAdmission admission = new UploadAdmission(INCARNATION, 1, sessionKey);
   private final byte[] content = new byte[PIECE_BYTES];
   private final List<Integer> damagedPieces = new CopyOnWriteArrayList<>();
+  private final SourceIdentity identity = SourceIdentity.derive(sessionKey);
+  private final SSLContext tlsContext = PinnedTls.createJdkContext(identity.getFingerprint());
   private final HttpClient client =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(tlsContext).build();
   private final List<Socket> sockets = new ArrayList<>();
   private Path file;
   private Manifest manifest;
   private PieceStore store;
   private IoThreads threads;
   private PieceServer server;
+  private TcpListener listener;
 
   @BeforeEach
   void startServer(@TempDir Path directory) throws IOException {
@@ -100,6 +108,7 @@ class PieceServerTest {
       socket.close();
     }
     client.shutdownNow();
+    listener.close();
     server.close();
     threads.close();
   }
@@ -119,6 +128,25 @@ class PieceServerTest {
     assertThat(Manifest.decode(fetchPath("manifest", createPass()).body()).getDigest())
         .isEqualTo(manifest.getDigest());
     assertThat(admission.getStatistics().byteCount()).isEqualTo(2_500_000);
+  }
+
+  @Test
+  void servesNothingInClearText() throws IOException {
+    Socket socket = openSocket(new Socket());
+    String request = "GET /v1/titles/7/pieces/0 HTTP/1.1\r\nAuthorization: " + createPass();
+    socket.getOutputStream().write((request + "\r\n\r\n").getBytes(UTF_8));
+
+    assertThat(socket.getInputStream().readAllBytes()).hasSizeLessThan(8);
+    assertThat(admission.getStatistics().directCount()).isZero();
+  }
+
+  @Test
+  void keyDependsOnTheCredentialAlone() {
+    SessionKey otherKey = keyRing.issueCredential(Role.SERVER, 2, expiry, null).sessionKey();
+
+    assertThat(SourceIdentity.derive(sessionKey).getFingerprint())
+        .isEqualTo(identity.getFingerprint())
+        .isNotEqualTo(SourceIdentity.derive(otherKey).getFingerprint());
   }
 
   @Test
@@ -179,11 +207,11 @@ class PieceServerTest {
 
   @Test
   void uploadEndsWithItsLease() throws Exception {
-    Socket socket = startUnreadUpload(createTicket(1, 2_000));
+    InputStream response = startUnreadUpload(createTicket(1, 2_000)).getInputStream();
 
     // Reads too slowly to finish within the lease, and too often to count as stalled.
     int receivedBytes = 0;
-    for (int length; (length = socket.getInputStream().readNBytes(20_000).length) > 0; ) {
+    for (int length; (length = response.readNBytes(20_000).length) > 0; ) {
       receivedBytes += length;
       Thread.sleep(admission.getStatistics().activeCount() * 100L);
     }
@@ -216,16 +244,18 @@ class PieceServerTest {
 
   @Test
   void idleConnectionsAreEvictedAtTheLimit() throws Exception {
+    listener.close();
     server.close();
     threads.close();
     // Only a single event loop registers connections in the order in which they were opened.
     bindServer(1);
     for (int i = 0; i < 300; i++) {
-      openSocket();
+      openSocket(new Socket());
     }
 
     assertThat(fetchPiece(createPass()).body()).isEqualTo(content);
-    assertThat(sockets.getFirst().getInputStream().read()).isEqualTo(-1);
+    // At most a TLS alert precedes the end of the stream.
+    assertThat(sockets.getFirst().getInputStream().readAllBytes()).hasSizeLessThan(8);
   }
 
   @ParameterizedTest
@@ -243,7 +273,10 @@ class PieceServerTest {
   private void bindServer(int eventLoopCount) throws IOException {
     threads = new IoThreads(eventLoopCount, 2);
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    server = new PieceServer(address, 1, store, admission, threads, SourceInterceptor.NONE);
+    server =
+        new PieceServer(1, store, admission, threads.getDiskExecutor(), SourceInterceptor.NONE);
+    listener = new TcpListener(threads.getEventLoops(), address);
+    server.serveTcp(listener, identity.createServerContext());
   }
 
   private String createPass() {
@@ -266,8 +299,8 @@ class PieceServerTest {
 
   private HttpResponse<byte[]> fetchPath(String path, String authorization, String... headers)
       throws Exception {
-    Endpoint address = Endpoint.fromSocketAddress(server.getAddress());
-    var request = HttpRequest.newBuilder(URI.create("http://" + address + "/v1/titles/7/" + path));
+    Endpoint address = Endpoint.fromSocketAddress(listener.getAddress());
+    var request = HttpRequest.newBuilder(URI.create("https://" + address + "/v1/titles/7/" + path));
     if (headers.length > 0) {
       request.headers(headers);
     }
@@ -277,11 +310,14 @@ class PieceServerTest {
   }
 
   private Socket openSocket() throws IOException {
-    Socket socket = new Socket();
+    return openSocket(tlsContext.getSocketFactory().createSocket());
+  }
+
+  private Socket openSocket(Socket socket) throws IOException {
     sockets.add(socket);
     socket.setReceiveBufferSize(32_768);
     socket.setSoTimeout(15_000);
-    socket.connect(server.getAddress());
+    socket.connect(listener.getAddress());
     return socket;
   }
 

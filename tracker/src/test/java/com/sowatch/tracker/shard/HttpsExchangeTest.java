@@ -189,8 +189,7 @@ class HttpsExchangeTest {
         var viewer = new TestClient(cluster.issueCredential(Role.VIEWER, 30));
         var transport =
             new FallbackTransport(
-                loop,
-                DataPlaneCluster.ANY_LOOPBACK_PORT,
+                UdpSocket.bind(loop, DataPlaneCluster.ANY_LOOPBACK_PORT, UdpSocket.Capacity.SMALL),
                 viewer.credential,
                 clientFactory,
                 nowMs::get,
@@ -243,8 +242,7 @@ class HttpsExchangeTest {
         var viewer = new TestClient(cluster.issueCredential(Role.VIEWER, 31));
         var transport =
             new FallbackTransport(
-                loop,
-                DataPlaneCluster.ANY_LOOPBACK_PORT,
+                UdpSocket.bind(loop, DataPlaneCluster.ANY_LOOPBACK_PORT, UdpSocket.Capacity.SMALL),
                 viewer.credential,
                 () -> httpClient,
                 () -> 0,

@@ -1,0 +1,153 @@
+package com.sowatch.client;
+
+import com.sowatch.client.logic.ViewerSettings;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.Reply;
+import com.sowatch.source.http.PieceServer;
+import com.sowatch.source.http.UploadAdmission;
+import com.sowatch.source.net.TcpListener;
+import com.sowatch.source.quic.QuicLibrary;
+import com.sowatch.source.runtime.MonotonicClock;
+import com.sowatch.source.tls.SourceIdentity;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.quic.QuicSslContext;
+import io.netty.handler.ssl.SslContext;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides how many slots a viewer offers, and starts its server. Confined to the event loop. */
+final class Uploader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Uploader.class);
+
+  private record Heartbeat(Endpoint tracker, long sequence, long sentMs, boolean wasUploading) {}
+
+  private final PeerNetwork network;
+  private final PieceServer server;
+  private final UploadAdmission admission;
+  private final int maxSlotCount;
+  private final IntConsumer offerListener;
+  private final UplinkMonitor uplink;
+  private @Nullable Heartbeat heartbeat;
+  private long highestSequence;
+  private boolean isYielding;
+  private boolean isStarted;
+  private boolean isServing;
+  private boolean isEnabled = true;
+  private int offeredSlotCount;
+
+  /** {@code offerListener} gets each change of the slots to offer, which start at 0. */
+  Uploader(
+      PeerNetwork network,
+      PieceServer server,
+      UploadAdmission admission,
+      int maxSlotCount,
+      IntConsumer offerListener) {
+    this.network = network;
+    this.server = server;
+    this.admission = admission;
+    this.maxSlotCount = maxSlotCount;
+    this.offerListener = offerListener;
+    uplink = new UplinkMonitor(maxSlotCount * ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND);
+  }
+
+  /**
+   * Makes the certificate on another thread, then accepts connections and offers slots. That takes
+   * about a second of CPU, so call it when the first piece has arrived. Later calls do nothing.
+   */
+  void startServing() {
+    TcpListener listener = network.sockets().tcp();
+    if (isStarted || listener == null) {
+      return;
+    }
+    isStarted = true;
+    EventLoop eventLoop = network.sockets().eventLoop();
+    var unused =
+        network
+            .quic()
+            .thenAcceptAsync(
+                quic -> {
+                  SourceIdentity identity = network.identity().join();
+                  SslContext tcpContext = identity.createServerContext();
+                  if (quic.isPresent()) {
+                    QuicSslContext quicContext = QuicLibrary.createServerContext(identity);
+                    eventLoop.execute(() -> server.serveQuic(quic.get(), quicContext));
+                  }
+                  eventLoop.execute(() -> {
+                    server.serveTcp(listener, tcpContext);
+                    isServing = true;
+                    updateOffer();
+                  });
+                },
+                PeerNetwork::startThread)
+            .exceptionally(error -> {
+              if (network.sockets().udp().getChannel().isOpen()) {
+                LOGGER.error("Offering no slots, because the upload server cannot start", error);
+              }
+              return null;
+            });
+  }
+
+  /** Turning uploads off also aborts those that are running. */
+  void setEnabled(boolean isNowEnabled) {
+    isEnabled = isNowEnabled;
+    admission.setSlotCount(isEnabled ? maxSlotCount : 0);
+    updateOffer();
+  }
+
+  /** A download would delay the reply in the downlink's queue, so it spoils the sample. */
+  void onExchangeSent(Endpoint tracker, Exchange exchange, boolean isDownlinkIdle) {
+    // The reply to a repeated exchange could be for either copy.
+    boolean isNew = exchange.sequence() > highestSequence;
+    highestSequence = Math.max(highestSequence, exchange.sequence());
+    heartbeat =
+        isNew && isDownlinkIdle && exchange.purpose() == Purpose.HEARTBEAT
+            ? new Heartbeat(tracker, exchange.sequence(), MonotonicClock.readMs(), isUploading())
+            : null;
+  }
+
+  void onReply(Reply reply, boolean isDownlinkIdle) {
+    if (heartbeat == null || heartbeat.sequence() != reply.sequence() || !isDownlinkIdle) {
+      return;
+    }
+    long nowMs = MonotonicClock.readMs();
+    uplink.recordRoundTrip(
+        heartbeat.tracker(),
+        nowMs - heartbeat.sentMs(),
+        heartbeat.wasUploading() || isUploading(),
+        new UplinkMonitor.UploadTotals(
+            admission.getStatistics().byteCount(), admission.getBusyMs()),
+        nowMs);
+    heartbeat = null;
+    if (!isYielding && uplink.isYielding(nowMs)) {
+      LOGGER.info("Offering no slots while other traffic fills the uplink");
+      updateYielding();
+    }
+  }
+
+  /** The admission keeps its slots, so that viewers can finish while the tracker moves them. */
+  private void updateYielding() {
+    isYielding = uplink.isYielding(MonotonicClock.readMs());
+    updateOffer();
+    if (isYielding && network.sockets().udp().getChannel().isOpen()) {
+      var unused =
+          network.sockets().eventLoop().schedule(this::updateYielding, 1, TimeUnit.SECONDS);
+    }
+  }
+
+  private boolean isUploading() {
+    return admission.getStatistics().activeCount() > 0;
+  }
+
+  private void updateOffer() {
+    int slotCount = isServing && isEnabled && !isYielding ? maxSlotCount : 0;
+    if (slotCount != offeredSlotCount) {
+      offeredSlotCount = slotCount;
+      offerListener.accept(slotCount);
+    }
+  }
+}
