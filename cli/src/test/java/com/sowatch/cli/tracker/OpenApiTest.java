@@ -124,9 +124,10 @@ class OpenApiTest {
               operation -> operation.contains("/alto/updates") || operation.contains("/replica/"));
       softly
           .assertThat(checker.getUnseenMembers())
-          .as("only what needs a growing peer, overload or two address families")
+          .as("only what needs a growing peer, a minute of uptime, overload or two families")
           .allMatch(member ->
-              member.matches("RangeExtension.*|Reply.pace_ms|Directory.dual_stack_endpoints"));
+              member.matches("RangeExtension.*|Reply.pace_ms|Directory.dual_stack_endpoints")
+                  || member.matches("Reply.cache_advice|CacheAdvice.*|RetentionValue.*"));
       softly
           .assertThat(checker.listEnumValues("Refusal", "reason"))
           .isEqualTo(listNames(RefusalReason.values()));
@@ -226,18 +227,19 @@ class OpenApiTest {
             0));
     sendExchange(
         new Exchange(
-            0,
-            1,
-            sequence.incrementAndGet(),
-            Purpose.AUDIT,
-            stamp,
-            0,
-            null,
-            null,
-            Usage.NONE,
-            0,
-            true,
-            CONNECTIVITY));
+                0,
+                1,
+                sequence.incrementAndGet(),
+                Purpose.AUDIT,
+                stamp,
+                0,
+                null,
+                null,
+                Usage.NONE,
+                0,
+                true,
+                CONNECTIVITY)
+            .withWakeShardId(0));
     assertThat(
             sendExchange(
                     new Exchange(
