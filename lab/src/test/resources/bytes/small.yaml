@@ -3,7 +3,11 @@ extends: ../../../../../scenarios/bytes.yaml
 name: small-bytes
 warm_up: 10s
 duration: 6s
-network: {isps: 2, largest_isp_share: 0.5, groups: 4}
+network:
+  isps: 2
+  largest_isp_share: 0.5
+  groups: 4
+  reachability: {open: 0.3, independent_mapping: 0.7, failed_pair_share: 0.05}
 catalogue:
   titles: 1
   classes:

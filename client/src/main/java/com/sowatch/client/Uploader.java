@@ -30,6 +30,7 @@ final class Uploader {
   private final PieceServer server;
   private final UploadAdmission admission;
   private final int maxSlotCount;
+  private final boolean acceptsConnections;
   private final IntConsumer offerListener;
   private final UplinkMonitor uplink;
   private @Nullable Heartbeat heartbeat;
@@ -46,7 +47,9 @@ final class Uploader {
       PieceServer server,
       UploadAdmission admission,
       int maxSlotCount,
+      boolean acceptsConnections,
       IntConsumer offerListener) {
+    this.acceptsConnections = acceptsConnections;
     this.network = network;
     this.server = server;
     this.admission = admission;
@@ -73,12 +76,14 @@ final class Uploader {
                 quic -> {
                   SourceIdentity identity = network.identity().join();
                   SslContext tcpContext = identity.createServerContext();
-                  if (quic.isPresent()) {
+                  if (quic.isPresent() && acceptsConnections) {
                     QuicSslContext quicContext = QuicLibrary.createServerContext(identity);
                     eventLoop.execute(() -> server.serveQuic(quic.get(), quicContext));
                   }
                   eventLoop.execute(() -> {
-                    server.serveTcp(listener, tcpContext);
+                    if (acceptsConnections) {
+                      server.serveTcp(listener, tcpContext);
+                    }
                     isServing = true;
                     updateOffer();
                   });

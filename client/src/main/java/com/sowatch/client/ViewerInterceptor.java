@@ -1,5 +1,6 @@
 package com.sowatch.client;
 
+import com.sowatch.client.logic.Path;
 import com.sowatch.client.logic.Transfer;
 import com.sowatch.client.transfer.Download;
 import com.sowatch.protocol.FailureKind;
@@ -14,6 +15,18 @@ public interface ViewerInterceptor extends SourceInterceptor {
 
   /** The viewer is closing. No piece is accepted after this call. */
   default void onLeave() {}
+
+  /** False makes the viewer offer its slots, but never answer a handshake. */
+  default boolean acceptsConnections() {
+    return true;
+  }
+
+  default void onPathDialed(Path path) {}
+
+  default void onPathOpened(Path path) {}
+
+  /** Called once for each dialed path, whether or not it has opened. */
+  default void onPathClosed(Path path) {}
 
   default void onTransferStarted(Transfer transfer) {}
 

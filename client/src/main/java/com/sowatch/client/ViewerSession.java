@@ -134,13 +134,23 @@ final class ViewerSession
             eventLoop,
             downloader,
             network.quic(),
-            path -> driver.postEvent(nowMs -> getAgent().onPathOpened(path, nowMs)),
+            path -> {
+              options.interceptor.onPathOpened(path);
+              driver.postEvent(nowMs -> getAgent().onPathOpened(path, nowMs));
+            },
             path -> driver.postEvent(nowMs -> getAgent().onPathFailed(path, nowMs)));
     transfers =
         new PieceTransfers(
             driver, downloader, paths, cacheWriter, listener, options.interceptor, this);
     server = new PieceServer(options.slotCount, this, admission, diskExecutor, options.interceptor);
-    uploader = new Uploader(network, server, admission, options.slotCount, this::offerSlots);
+    uploader =
+        new Uploader(
+            network,
+            server,
+            admission,
+            options.slotCount,
+            options.interceptor.acceptsConnections(),
+            this::offerSlots);
     quic = network.quic();
     transport =
         new FallbackTransport(
@@ -370,12 +380,14 @@ final class ViewerSession
 
   @Override
   public boolean openPath(Path path) {
+    options.interceptor.onPathDialed(path);
     paths.openPath(path);
     return false;
   }
 
   @Override
   public void closePath(Path path) {
+    options.interceptor.onPathClosed(path);
     paths.closePath(path);
   }
 

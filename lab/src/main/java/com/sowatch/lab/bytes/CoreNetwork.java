@@ -19,8 +19,8 @@ final class CoreNetwork {
   /** Bounds the packets that one delay holds. */
   static final int MAX_DELAYED_PACKET_COUNT = 30_000;
 
-  /** A write runs the receiver's TCP stack too, so one thread saturates at about 130 viewers. */
-  private static final int HOSTS_PER_DELAY_THREAD = 50;
+  /** A write runs the receiver's network stack too, so one thread saturates at about 70 viewers. */
+  private static final int HOSTS_PER_DELAY_THREAD = 30;
 
   private final Topology topology;
   private final boolean hasNetem;

@@ -1,7 +1,6 @@
 package com.sowatch.lab.bytes;
 
 import com.sowatch.lab.network.Arrivals;
-import com.sowatch.lab.workload.Geography;
 import com.sowatch.launcher.HomeNetworks;
 import com.sowatch.launcher.HomeRouter;
 import com.sowatch.launcher.NetworkNamespace;
@@ -70,14 +69,12 @@ final class IspNetwork {
     commands.runBatches();
   }
 
-  /** Drops what the host sends from its upload port, so that connections to it time out. */
-  void blockUploads(long peerId) throws IOException, InterruptedException {
-    dropPackets(peerId, "ipproto 6 sport " + Geography.SOURCE_PORT);
-  }
-
   /** Drops everything that the host sends, as if it had lost power. */
   void disconnectHost(long peerId) throws IOException, InterruptedException {
-    dropPackets(peerId, "");
+    var commands = new Commands();
+    commands.addIpCommand(
+        "rule add pref 10 iif lo from %s blackhole", getLocalAddress(peerId).getHostAddress());
+    commands.runBatches();
   }
 
   private void addRouters(int isp) throws IOException, InterruptedException {
@@ -117,13 +114,5 @@ final class IspNetwork {
           "-f",
           "-");
     }
-  }
-
-  private void dropPackets(long peerId, String selector) throws IOException, InterruptedException {
-    var commands = new Commands();
-    commands.addIpCommand(
-        "rule add pref 10 iif lo from %s %s blackhole",
-        getLocalAddress(peerId).getHostAddress(), selector);
-    commands.runBatches();
   }
 }

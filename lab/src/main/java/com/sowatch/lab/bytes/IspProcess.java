@@ -33,6 +33,10 @@ final class IspProcess {
 
   private static final String NAME_PREFIX = "isp-";
   private static final int LAG_INTERVAL_MS = 20;
+
+  /** QUIC costs a core for about 30 viewers at 4 Mbit/s, and load is uneven between loops. */
+  private static final int HOSTS_PER_EVENT_LOOP = 16;
+
   private static final Duration CREDENTIAL_VALIDITY = Duration.ofDays(3);
 
   /** What the hosts of one ISP share. */
@@ -80,7 +84,7 @@ final class IspProcess {
             services.parseKeyRing(),
             new Content(files, world),
             recording,
-            new IoThreads(2, 4),
+            new IoThreads(2 + topology.listLinks(isp).size() / HOSTS_PER_EVENT_LOOP, 4),
             files.getMemoryDirectory());
     for (Cluster cluster : topology.listClusters(isp)) {
       for (ServerAddress server : cluster.machines()) {

@@ -1,6 +1,7 @@
 package com.sowatch.lab.bytes;
 
 import com.sowatch.lab.check.Measurements;
+import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.check.RecorderSettings;
 import com.sowatch.lab.check.RunRecorder;
 import com.sowatch.lab.check.ServerRecorder;
@@ -52,6 +53,10 @@ final class Recording {
     if (!isFinished) {
       action.accept(getNowMs());
     }
+  }
+
+  void countEvent(Metric metric) {
+    recordEvent(nowMs -> recorder.getPartition(0).getMeasurements().add(metric, nowMs, 1));
   }
 
   /** Adds {@code value} to a histogram while scoring. */

@@ -10,6 +10,7 @@ import com.sowatch.lab.network.ViewerPlan;
 import com.sowatch.lab.workload.Geography;
 import com.sowatch.lab.workload.Session;
 import com.sowatch.lab.workload.ViewerProfile;
+import com.sowatch.launcher.RouterKind;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.CredentialGrant;
@@ -60,9 +61,6 @@ final class ViewerDriver {
             .setThreads(context.threads())
             .setInterceptor(probe)
             .start();
-    if (profile.behaviour() == ViewerProfile.Behaviour.UNREACHABLE) {
-      context.network().blockUploads(plan.peerId());
-    }
   }
 
   /** Blocks until the session ends, which may be after the run. */
@@ -70,6 +68,8 @@ final class ViewerDriver {
     clock.sleepUntil(startMs);
     probe.startRecording(network ->
         context.recording().addViewer(plan.peerId(), plan.profile().slotCount(), network));
+    RouterKind routerKind = context.topology().geography.getRouters().getKind(plan.peerId());
+    probe.recordEvent((recorder, _) -> recorder.setRouterKind(routerKind));
     for (Session.Run run : plan.cache().runs()) {
       probe.recordEvent(
           (recorder, _) -> recorder.addCachedPieces(run.titleId(), run.start(), run.end()));

@@ -1,10 +1,12 @@
 package com.sowatch.lab.bytes;
 
 import com.sowatch.client.ViewerInterceptor;
+import com.sowatch.client.logic.Path;
 import com.sowatch.client.logic.Transfer;
 import com.sowatch.client.storage.PieceCache;
 import com.sowatch.client.storage.PieceCache.PieceId;
 import com.sowatch.client.transfer.Download;
+import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.check.ViewerRecorder;
 import com.sowatch.lab.network.ViewerPlan;
 import com.sowatch.lab.workload.PeerIds;
@@ -16,7 +18,9 @@ import com.sowatch.source.http.PieceStore;
 import com.sowatch.source.storage.StoredPiece;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashSet;
 import java.util.Random;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +30,7 @@ final class ViewerProbe extends SourceProbe<ViewerRecorder> implements ViewerInt
   private final IspProcess.Context context;
   private final ViewerPlan plan;
   private final PieceCache cache;
+  private final Set<Path> openingPaths = new HashSet<>();
 
   ViewerProbe(IspProcess.Context context, ViewerPlan plan, PieceCache cache) {
     super(context.recording());
@@ -42,6 +47,29 @@ final class ViewerProbe extends SourceProbe<ViewerRecorder> implements ViewerInt
   @Override
   public void onLeave() {
     recordEvent(ViewerRecorder::onStop);
+  }
+
+  @Override
+  public boolean acceptsConnections() {
+    return plan.profile().behaviour() != ViewerProfile.Behaviour.UNREACHABLE;
+  }
+
+  @Override
+  public void onPathDialed(Path path) {
+    openingPaths.add(path);
+    context.recording().countEvent(Metric.PATHS);
+  }
+
+  @Override
+  public void onPathOpened(Path path) {
+    openingPaths.remove(path);
+  }
+
+  @Override
+  public void onPathClosed(Path path) {
+    if (openingPaths.remove(path)) {
+      context.recording().countEvent(Metric.FAILED_PATHS);
+    }
   }
 
   @Override

@@ -56,6 +56,8 @@ class BytesRunTest {
     assertThat(report.path("violation_examples")).isEmpty();
     assertThat(report.at("/totals/checked_listings").asLong()).isPositive();
     assertThat(report.at("/totals/local_peer_bytes").asLong()).isPositive();
+    assertThat(report.at("/totals/misclassified_exchanges").asLong())
+        .isLessThan(report.at("/totals/timely_acknowledgements").asLong() / 4);
     assertThat(report.path("cross_isp_share").asDouble()).isPositive();
     // At 10 Mbit/s, a piece takes 200 ms, less one offloaded packet of 64 KB that may pass early.
     assertThat(report.path("fetch_p50_ms").asLong()).isGreaterThan(148);
