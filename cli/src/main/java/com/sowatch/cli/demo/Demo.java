@@ -6,8 +6,10 @@ import com.sowatch.client.HttpAccountClient;
 import com.sowatch.client.OpenTitle;
 import com.sowatch.client.Viewer;
 import com.sowatch.client.ViewerBuilder;
+import com.sowatch.launcher.HomeNetworks;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.LocalDelivery;
+import com.sowatch.launcher.RouterKind;
 import com.sowatch.protocol.Title;
 import com.sowatch.server.publishing.Publisher;
 import com.sowatch.source.runtime.CloseStack;
@@ -30,6 +32,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The demonstration's script. Trackers, servers and the account service are processes of their own;
@@ -44,14 +47,37 @@ final class Demo {
   private static final int PROGRESS_INTERVAL_MS = 4_000;
   private static final int TIMEOUT_MS = 90_000;
 
+  /** By viewer. Each ISP has an open one, for those that can use no other. */
+  private static final List<RouterKind> ROUTER_KINDS =
+      List.of(
+          RouterKind.INDEPENDENT_MAPPING,
+          RouterKind.INDEPENDENT_MAPPING,
+          RouterKind.OPEN,
+          RouterKind.OPEN,
+          RouterKind.OPEN,
+          RouterKind.ACCEPTING_INPUT,
+          RouterKind.DEPENDENT_MAPPING,
+          RouterKind.UDP_BLOCKED,
+          RouterKind.INDEPENDENT_MAPPING,
+          RouterKind.INDEPENDENT_MAPPING,
+          RouterKind.INDEPENDENT_MAPPING,
+          RouterKind.INDEPENDENT_MAPPING);
+
   private final Path directory;
   private final CloseStack resources;
+  private final @Nullable HomeNetworks homes;
   private final Consumer<String> progress;
   private final DemoRecorder recorder;
   private final byte[] content = new byte[TITLE_BYTES];
   private long nextProgressMs;
 
-  Demo(Path directory, CloseStack resources, Consumer<String> progress) {
+  /** Without {@code homes}, every viewer is open. */
+  Demo(
+      Path directory,
+      CloseStack resources,
+      @Nullable HomeNetworks homes,
+      Consumer<String> progress) {
+    this.homes = homes;
     this.directory = directory;
     this.resources = resources;
     this.progress = progress;
@@ -139,12 +165,20 @@ final class Demo {
   }
 
   private OpenTitle startViewer(AccountClient account, IoThreads threads, int index)
-      throws IOException {
+      throws IOException, InterruptedException {
+    DemoLocation location = DemoLocation.locateViewer(index);
+    InetAddress address = location.getAddress(index + 1);
+    RouterKind kind = ROUTER_KINDS.get(index);
+    boolean hasRouter = false;
+    if (homes != null && kind != RouterKind.OPEN) {
+      address = homes.addRouter(kind, location.getRouterAddress(index + 1)).getPrivateAddress(0);
+      hasRouter = true;
+    }
     Viewer viewer =
         Viewer.createBuilder(account, directory.resolve("viewer-" + (index + 1)))
-            .setLocalAddress(DemoLocation.locateViewer(index).getAddress(index + 1))
+            .setLocalAddress(address)
             .setThreads(threads)
-            .setListener(recorder.addViewer(index))
+            .setListener(recorder.addViewer(index, hasRouter))
             .start();
     OpenTitle title = resources.push(viewer).openTitle(TITLE_NAME);
     title.playByClock(0);

@@ -2,12 +2,14 @@ package com.sowatch.cli.demo;
 
 import com.sowatch.cli.OutputOptions;
 import com.sowatch.launcher.Directories;
+import com.sowatch.launcher.HomeNetworks;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -20,7 +22,8 @@ import picocli.CommandLine.Spec;
 /** Runs a {@link Demo} in a temporary directory, and judges its report. */
 @Command(
     name = "demo",
-    description = "Play a title on a local cluster, through a corrupt peer and a tracker crash.",
+    description =
+        "Play a title on a local cluster, through NAT, a corrupt peer and a tracker crash.",
     footer =
         "%nThe exit status is 0 only if no piece was late, most bytes came from peers, and every"
             + " corrupt piece was rejected and fetched again.")
@@ -51,7 +54,16 @@ public final class DemoCommand implements Callable<Integer> {
       } else {
         resources.<AutoCloseable>push(() -> Directories.deleteTree(directory));
       }
-      report = new Demo(directory, resources, progress).runDemo();
+      List<String> unshareCommand = HomeNetworks.findUnshareCommand();
+      if (unshareCommand == null) {
+        progress.accept(
+            "No viewer is behind NAT: that needs Linux, root or user namespaces, and the programs"
+                + " unshare, nsenter, ip and nft");
+        report = new Demo(directory, resources, null, progress).runDemo();
+      } else {
+        progress.accept("Most viewers are behind NAT routers, in a private network namespace");
+        report = DemoProcess.runDemo(unshareCommand, directory, resources, progress);
+      }
     }
     output.printResult(report, report.formatSummary());
     report

@@ -4,11 +4,14 @@ import com.sowatch.protocol.Endpoint;
 import java.net.InetAddress;
 import java.util.List;
 
-/** A PID of the sample map, in which the loopback address 127.ISP.METRO.HOST is a location. */
+/**
+ * A PID of the sample map. Open hosts are at 127.ISP.METRO.HOST, and routers at 240.ISP.METRO.HOST.
+ */
 record DemoLocation(int ispOctet, int metroOctet) {
   static final List<DemoLocation> SERVER_LOCATIONS =
       List.of(new DemoLocation(100, 1), new DemoLocation(100, 2));
   static final int ISP_COUNT = 3;
+  private static final int ROUTER_OCTET = 240;
 
   /** Consecutive viewers are in different ISPs, so that the nearest peer is not the latest one. */
   static DemoLocation locateViewer(int viewerIndex) {
@@ -22,6 +25,15 @@ record DemoLocation(int ispOctet, int metroOctet) {
 
   InetAddress getAddress(int hostOctet) {
     return InetAddress.ofLiteral("127." + ispOctet + "." + metroOctet + "." + hostOctet);
+  }
+
+  InetAddress getRouterAddress(int hostOctet) {
+    return InetAddress.ofLiteral(
+        ROUTER_OCTET + "." + ispOctet + "." + metroOctet + "." + hostOctet);
+  }
+
+  static boolean isRouter(Endpoint endpoint) {
+    return (endpoint.addressLow() >> 24 & 0xff) == ROUTER_OCTET;
   }
 
   String getIspName() {

@@ -20,14 +20,17 @@ final class DemoRecorder {
   private final Set<ViewerPiece> acceptedPieces = new HashSet<>();
   private final List<ViewerPiece> rejectedPieces = new ArrayList<>();
   private int viewerCount;
+  private int natViewerCount;
+  private long natPeerBytes;
   private int latePieceCount;
 
   DemoRecorder(Consumer<String> progress) {
     this.progress = progress;
   }
 
-  synchronized ViewerListener addViewer(int viewerIndex) {
+  synchronized ViewerListener addViewer(int viewerIndex, boolean hasRouter) {
     viewerCount++;
+    natViewerCount += hasRouter ? 1 : 0;
     return new ViewerListener() {
       @Override
       public void onTransferEnded(TransferReport transfer) {
@@ -47,6 +50,8 @@ final class DemoRecorder {
     return new DemoReport(
         bytes,
         viewerCount,
+        natViewerCount,
+        natPeerBytes,
         intactViewerCount,
         acceptedPieces.size(),
         latePieceCount,
@@ -66,6 +71,7 @@ final class DemoRecorder {
     bytesByIsp
         .computeIfAbsent(viewer.getIspName(), _ -> new EnumMap<>(Origin.class))
         .merge(origin, (long) transfer.byteCount(), Long::sum);
+    natPeerBytes += DemoLocation.isRouter(transfer.sourceEndpoint()) ? transfer.byteCount() : 0;
     if (origin == Origin.REJECTED) {
       rejectedPieces.add(new ViewerPiece(viewerIndex, transfer.piece()));
       progress.accept(

@@ -10,12 +10,16 @@ import java.util.stream.Stream;
  * What the demonstration's viewers received.
  *
  * @param bytesByIsp by the viewers' ISP; rejected and abandoned transfers are included
+ * @param natViewerCount the viewers behind a NAT router
+ * @param natPeerBytes the bytes that those supplied
  * @param refetchedPieceCount the rejected copies whose viewer later accepted the piece
  * @param intactViewerCount the viewers whose whole copy of the title equals the published file
  */
 record DemoReport(
     Map<String, Map<Origin, Long>> bytesByIsp,
     int viewerCount,
+    int natViewerCount,
+    long natPeerBytes,
     int intactViewerCount,
     int pieceCount,
     int latePieceCount,
@@ -52,6 +56,9 @@ record DemoReport(
     if (computePeerShare() <= 0.5) {
       failures.add("peers supplied no more than half of the bytes");
     }
+    if (natViewerCount > 0 && natPeerBytes == 0) {
+      failures.add("no peer behind NAT supplied a byte");
+    }
     if (rejectedPieceCount == 0 || refetchedPieceCount != rejectedPieceCount) {
       failures.add("no corrupt piece was rejected, or one was not fetched again");
     }
@@ -76,12 +83,16 @@ record DemoReport(
         + """
 
         Bytes from peers:  %d%%
+        Behind NAT:        %d of %d viewers, which supplied %s MB
         Late pieces:       %d of %d
         Corrupt pieces:    %d rejected, %d fetched again
         Exact copies:      %d of %d viewers
         """
             .formatted(
                 Math.round(100 * computePeerShare()),
+                natViewerCount,
+                viewerCount,
+                formatMegabytes(natPeerBytes).strip(),
                 latePieceCount,
                 pieceCount,
                 rejectedPieceCount,
