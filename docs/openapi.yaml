@@ -1014,6 +1014,9 @@ components:
         clock_ms: {$ref: '#/components/schemas/Int64'}
         update: {$ref: '#/components/schemas/HoldingsUpdate'}
         alternate_endpoint: {type: string}
+        budget_cells: {$ref: '#/components/schemas/Int64'}
+        lease_limit_cells: {$ref: '#/components/schemas/Int64'}
+        slot_kilobits_per_second: {type: integer}
     HoldingsUpdate:
       type: object
       required: [base_sequence, sequence, is_complete, holdings]
@@ -1039,6 +1042,18 @@ components:
         min_map_version: {$ref: '#/components/schemas/Int64'}
         is_urgent: {type: boolean}
         is_fallback: {type: boolean}
+        cadence: {$ref: '#/components/schemas/Cadence'}
+    Cadence:
+      type: object
+      required: [piece_bytes, interval_ms, start_ms, downlink_ms, setup_ms, guard_ms, max_lead_seconds]
+      properties:
+        piece_bytes: {type: integer}
+        interval_ms: {type: integer}
+        start_ms: {type: integer}
+        downlink_ms: {type: integer}
+        setup_ms: {type: integer}
+        guard_ms: {type: integer}
+        max_lead_seconds: {type: integer}
     Usage:
       type: object
       required: [leases, failures, piece_count, late_piece_count, direct_kibibytes]
@@ -1090,7 +1105,7 @@ components:
         value: {type: integer}
     Acknowledgement:
       type: object
-      required: [stamp, is_echo_fresh, interval_ms, holdings_sequence, lease_count, demand_weight, extensions, stored_holdings, is_source_contended]
+      required: [stamp, is_echo_fresh, interval_ms, holdings_sequence, lease_count, demand_weight, extensions, stored_holdings]
       properties:
         stamp: {$ref: '#/components/schemas/Stamp'}
         is_echo_fresh: {type: boolean}
@@ -1100,7 +1115,7 @@ components:
         demand_weight: {type: integer}
         extensions: {type: array, maxItems: 8, items: {$ref: '#/components/schemas/RangeExtension'}}
         stored_holdings: {type: array, items: {$ref: '#/components/schemas/Holding'}}
-        is_source_contended: {type: boolean}
+        idle_cells: {$ref: '#/components/schemas/Int64'}
         return_delay_ms: {type: integer}
     RangeExtension:
       type: object
@@ -1127,6 +1142,9 @@ components:
         ticket: {type: string}
         path_kind: {type: string, enum: [TCP, DIRECT, RENDEZVOUS]}
         key_fingerprint: {type: string}
+        transfer_ms: {type: integer}
+        lead_seconds: {type: integer}
+        skipped_piece_count: {type: integer}
     Refusal:
       type: object
       required: [reason, retry_after_ms, stamp]

@@ -167,8 +167,9 @@ class TrackerSession:
         fields = struct.pack(
             ">B24sqiHHi?", purpose, self.echo, self.route.version, 0, piece_count, 0, 0, False
         )
-        # No offer, the demand if any, no leases, no failures, and the access pass.
-        groups = bytes([32, 0, 23, 1 if demand else 0]) + demand + bytes([12, 0, 9, 0])
+        # No offer, the demand if any with no cadence, no leases, no failures, and the access pass.
+        groups = bytes([52, 0, 23, 1 if demand else 0])
+        groups += (demand + bytes([20, 0]) if demand else b"") + bytes([12, 0, 9, 0])
         groups += bytes([34, 1]) + self.access_pass
         # No padding: with its header, nonce and tag, the datagram has the minimum length.
         return header + identity + fields + groups

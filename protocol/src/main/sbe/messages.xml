@@ -119,6 +119,9 @@
       <field id="26" name="baseSequence" type="int64"/>
       <field id="27" name="sequence" type="int64"/>
       <field id="28" name="isComplete" type="BooleanCode"/>
+      <field id="35" name="budgetCells" type="int64"/>
+      <field id="36" name="leaseLimitCells" type="int64"/>
+      <field id="37" name="slotKilobitsPerSecond" type="int32"/>
       <data id="29" name="holdings" type="holdingsEncoding"/>
     </group>
     <group id="40" name="demand">
@@ -129,6 +132,15 @@
       <field id="45" name="minMapVersion" type="int64"/>
       <field id="46" name="isUrgent" type="BooleanCode"/>
       <field id="47" name="isFallback" type="BooleanCode"/>
+      <group id="52" name="cadence">
+        <field id="53" name="pieceBytes" type="int32"/>
+        <field id="54" name="intervalMs" type="int32"/>
+        <field id="55" name="startMs" type="int32"/>
+        <field id="56" name="downlinkMs" type="uint16"/>
+        <field id="57" name="setupMs" type="uint16"/>
+        <field id="58" name="guardMs" type="uint16"/>
+        <field id="59" name="maxLeadSeconds" type="uint16"/>
+      </group>
     </group>
     <group id="60" name="leases">
       <field id="61" name="leaseId" type="int64"/>
@@ -174,7 +186,7 @@
       <field id="14" name="holdingsSequence" type="int64"/>
       <field id="15" name="leaseCount" type="uint16"/>
       <field id="16" name="demandWeight" type="uint16"/>
-      <field id="17" name="isSourceContended" type="BooleanCode"/>
+      <field id="17" name="idleCells" type="int64"/>
       <field id="18" name="returnDelayMs" type="uint16"/>
       <group id="20" name="extensions">
         <field id="21" name="leaseId" type="int64"/>
@@ -199,6 +211,11 @@
         <field id="46" name="pathKind" type="PathCode"/>
         <field id="47" name="localEndpoint" type="LocalEndpoint"/>
         <field id="48" name="keyFingerprint" type="Fingerprint"/>
+        <field id="78" name="firstCell" type="uint8"/>
+        <field id="79" name="cellCount" type="uint8"/>
+        <field id="80" name="transferMs" type="uint16"/>
+        <field id="81" name="leadSeconds" type="uint16"/>
+        <field id="82" name="skippedPieceCount" type="uint16"/>
       </group>
     </group>
     <group id="50" name="refusal">

@@ -83,9 +83,9 @@ public final class MemberPrefetcher {
   private static long readFields(Member member) {
     return member.session.incarnation
         + member.record.holdingsIncarnation
-        + member.supply.budget
-        + member.account.leaseCount
-        + member.claims.contendedAtMs;
+        + member.supply.budget.getMaxCount()
+        + member.account.leased.getMaxCount()
+        + (member.claims.claim == null ? 0 : 1);
   }
 
   private static long readReferences(Member member) {

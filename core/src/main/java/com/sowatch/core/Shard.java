@@ -206,11 +206,11 @@ public final class Shard {
               true,
               HeartbeatScheduler.VIEWER_INTERVAL_MS,
               member.getHoldingsSequence(exchange.incarnation()),
-              member.account.leaseCount,
+              member.account.leased.getMaxCount(),
               0,
               List.of(),
               page,
-              false);
+              0);
       queueReply(sender, exchange, acknowledgement, ListService.Answer.NONE, null, null, paceMs);
       return null;
     }
@@ -412,17 +412,18 @@ public final class Shard {
     if (exchange.offer() == null && answer.refusal() == null) {
       intervalMs = Math.max(intervalMs, scheduler.findIdleMs(member, demand, nowMs));
     }
+    int leaseCount = member.account.leased.getMaxCount();
     var acknowledgement =
         new Acknowledgement(
             stamp,
             isEchoFresh,
             intervalMs,
             member.getHoldingsSequence(member.session.incarnation),
-            member.account.leaseCount,
+            leaseCount,
             CacheService.adjustDemandWeight(member, takeDemandWeight(member, nowMs), nowMs),
             answer.extensions(),
             List.of(),
-            ClaimBroker.isSourceContended(member, nowMs),
+            ~member.account.leased.findCellsAbove(leaseCount - 1),
             mapping);
     Route route =
         redirect == null && exchange.routingVersion() < routing.directory().routingVersion()
@@ -466,13 +467,14 @@ public final class Shard {
   /** Only an offer with a fresh echo gives this leader a budget. */
   private void acceptOffer(Member source, Offer offer, long listableUntilMs, long nowMs) {
     source.supply.port = offer.port();
-    source.supply.budget = offer.budget();
-    source.supply.leaseLimit = offer.leaseLimit();
+    source.supply.budget = source.supply.budget.update(offer.budget(), offer.budgetCells());
+    source.supply.leaseLimit =
+        source.supply.leaseLimit.update(offer.leaseLimit(), offer.leaseLimitCells());
+    source.supply.slotKilobitsPerSecond = offer.slotKilobitsPerSecond();
     source.supply.loadPercent = offer.loadPercent();
     source.supply.clockOffsetMs = offer.clockMs() - nowMs;
     source.supply.alternateEndpoint = offer.alternateEndpoint();
     endpoints.updateSource(source);
-    ClaimBroker.detectRecalledSlot(source, nowMs);
     if (offer.update().isComplete()
         && offer.update().sequence() == source.getHoldingsSequence(source.session.incarnation)) {
       source.supply.listableUntilMs = listableUntilMs;
@@ -488,9 +490,7 @@ public final class Shard {
     if (source.isServer) {
       return Math.min(65_535, 2 + recentDemand);
     }
-    return source.account.leaseCount >= source.supply.budget
-        ? swarms.findDemandWeight(source, nowMs)
-        : 1;
+    return source.findFreeCells() != -1L ? swarms.findDemandWeight(source, nowMs) : 1;
   }
 
   private void queueReply(

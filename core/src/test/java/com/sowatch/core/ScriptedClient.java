@@ -1,6 +1,7 @@
 package com.sowatch.core;
 
 import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.Cadence;
 import com.sowatch.protocol.Connectivity;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
@@ -36,6 +37,9 @@ final class ScriptedClient {
   int slotCount = -1;
   int loadPercent;
   int recalledSlotCount;
+  long extraCells;
+  int slotKilobitsPerSecond;
+  @Nullable Cadence cadence;
   int port = 8_000;
   @Nullable Endpoint alternateEndpoint;
 
@@ -149,7 +153,14 @@ final class ScriptedClient {
 
   Demand buildDemand(int piece, int pieceCount, int neededSlotCount) {
     return new Demand(
-        ShardFixture.TITLE, piece, pieceCount, neededSlotCount, minMapVersion, isUrgent, false);
+        ShardFixture.TITLE,
+        piece,
+        pieceCount,
+        neededSlotCount,
+        minMapVersion,
+        isUrgent,
+        false,
+        cadence);
   }
 
   Exchange buildExchange(Purpose purpose, @Nullable Demand demand) {
@@ -163,7 +174,10 @@ final class ScriptedClient {
                 loadPercent,
                 fixture.nowMs + 500_000,
                 update,
-                alternateEndpoint);
+                alternateEndpoint,
+                extraCells,
+                extraCells,
+                slotKilobitsPerSecond);
     return new Exchange(
         0,
         incarnation,

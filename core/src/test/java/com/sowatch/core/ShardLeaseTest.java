@@ -137,7 +137,7 @@ class ShardLeaseTest {
   }
 
   @Test
-  void recalledSlotIsRenewedAndContended() {
+  void leaseBeyondTheBudgetIsRenewedWithinTheLeaseLimit() {
     ScriptedClient peer = fixture.addPeer(0, 1, 0, 50);
     ScriptedClient viewer = fixture.addViewer(0);
     viewer.requestList(Purpose.JOIN, 5);
@@ -147,7 +147,6 @@ class ShardLeaseTest {
 
     Reply reply = viewer.requestList(Purpose.REFRESH, 6);
     assertThat(ScriptedClient.getSourceIds(reply)).containsExactly(peer.peerId);
-    assertThat(reply.acknowledgement().isSourceContended()).isTrue();
   }
 
   @Test

@@ -69,28 +69,6 @@ class ShardRankingTest {
   }
 
   @Test
-  void peerIsContendedWhileViewersWithoutAChoiceWaitForIt() {
-    fixture.addPeer(0, 1, 0, 400);
-    fixture.addServer(0, 5);
-    ScriptedClient occupant = fixture.addViewer(0);
-    occupant.requestList(Purpose.JOIN, 5);
-    assertThat(occupant.requestList(Purpose.REFRESH, 6).acknowledgement().isSourceContended())
-        .isFalse();
-    ScriptedClient waiter = fixture.addViewer(0);
-    waiter.requestList(Purpose.JOIN, 300);
-
-    assertThat(waiter.requestList(Purpose.HEARTBEAT, 301).acknowledgement().isSourceContended())
-        .isFalse();
-    Reply reply = occupant.requestList(Purpose.HEARTBEAT, 7);
-    assertThat(reply.list()).as("the occupant keeps its lease").isNull();
-    assertThat(reply.acknowledgement().isSourceContended()).isTrue();
-
-    fixture.advanceTime(400_000);
-    assertThat(occupant.requestList(Purpose.REPAIR, 40).acknowledgement().isSourceContended())
-        .isFalse();
-  }
-
-  @Test
   void heartbeatReplacesADistantPeerButNotANearOne() {
     fixture.addPeer(4, 1, 0, 50);
     ScriptedClient viewer = fixture.addViewer(0);

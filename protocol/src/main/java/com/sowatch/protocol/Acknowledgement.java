@@ -1,5 +1,6 @@
 package com.sowatch.protocol;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
@@ -11,11 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param isEchoFresh whether the echoed stamp was valid; if not, the offer's budget was ignored
  * @param intervalMs the longest time until the next exchange
  * @param holdingsSequence the number of the holdings that the shard has stored
- * @param leaseCount the leases charged to the sender as a source
+ * @param leaseCount the most leases that are charged to the sender, as a source, in any cell
  * @param demandWeight how much this shard would gain from idle slots, relative to other shards
  * @param storedHoldings for {@link Purpose#AUDIT}, as many scopes as fit, in ascending order
- * @param isSourceContended whether another viewer is waiting for a source of the sender, which
- *     should then fill a buffer and give up its leases
+ * @param idleCells the cells in which fewer than {@code leaseCount} leases are charged
  * @param mapping the datagram's origin, unless the exchange had that origin's cookie
  * @param returnDelayMs if the next exchange gets no answer, the sender returns this long after it
  *     was due, and again after the same time; 0 leaves that to the sender
@@ -29,7 +29,8 @@ public record Acknowledgement(
     int demandWeight,
     List<RangeExtension> extensions,
     List<Holding> storedHoldings,
-    boolean isSourceContended,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        long idleCells,
     @JsonSetter(nulls = Nulls.SET) @Nullable Mapping mapping,
     @JsonSetter(nulls = Nulls.AS_EMPTY) int returnDelayMs) {
 
@@ -50,7 +51,7 @@ public record Acknowledgement(
       int demandWeight,
       List<RangeExtension> extensions,
       List<Holding> storedHoldings,
-      boolean isSourceContended) {
+      long idleCells) {
     this(
         stamp,
         isEchoFresh,
@@ -60,7 +61,7 @@ public record Acknowledgement(
         demandWeight,
         extensions,
         storedHoldings,
-        isSourceContended,
+        idleCells,
         null,
         0);
   }
@@ -74,7 +75,7 @@ public record Acknowledgement(
       int demandWeight,
       List<RangeExtension> extensions,
       List<Holding> storedHoldings,
-      boolean isSourceContended,
+      long idleCells,
       @Nullable Mapping mapping) {
     this(
         stamp,
@@ -85,8 +86,13 @@ public record Acknowledgement(
         demandWeight,
         extensions,
         storedHoldings,
-        isSourceContended,
+        idleCells,
         mapping,
         0);
+  }
+
+  /** Returns an upper bound on the leases that are charged to the sender. */
+  public SlotTime getLeasedTime() {
+    return leaseCount == 0 ? SlotTime.NONE : SlotTime.of(leaseCount - 1, ~idleCells);
   }
 }

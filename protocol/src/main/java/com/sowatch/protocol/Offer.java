@@ -1,5 +1,6 @@
 package com.sowatch.protocol;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param loadPercent how busy the source is apart from its leases
  * @param clockMs the source's monotonic time, on which its tickets expire
  * @param alternateEndpoint where a dual-stack server listens in the other address family
+ * @param budgetCells the cells in which the budget is one higher
+ * @param leaseLimitCells the same for the lease limit
+ * @param slotKilobitsPerSecond the rate of each slot when all are busy; 0 if the source takes only
+ *     leases of whole slots
  */
 public record Offer(
     int port,
@@ -21,24 +26,56 @@ public record Offer(
     int loadPercent,
     long clockMs,
     HoldingsUpdate update,
-    @JsonSetter(nulls = Nulls.SET) @Nullable Endpoint alternateEndpoint) {
+    @JsonSetter(nulls = Nulls.SET) @Nullable Endpoint alternateEndpoint,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        long budgetCells,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        long leaseLimitCells,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        int slotKilobitsPerSecond) {
   public Offer {
     Arguments.checkRange("port", port, 1, 65_535);
     Arguments.checkRange("leaseLimit", leaseLimit, 0, Limits.MAX_SLOT_COUNT);
     Arguments.checkRange("budget", budget, 0, leaseLimit);
     Arguments.checkRange("loadPercent", loadPercent, 0, 100);
+    Arguments.checkRange("slotKilobitsPerSecond", slotKilobitsPerSecond, 0, Integer.MAX_VALUE);
+    if (budget == leaseLimit && (budgetCells & ~leaseLimitCells) != 0) {
+      throw new IllegalArgumentException("budgetCells has cells that leaseLimitCells lacks");
+    }
     if (alternateEndpoint != null) {
       Arguments.checkRange("port of alternateEndpoint", alternateEndpoint.port(), 1, 65_535);
     }
   }
 
-  /** Creates the offer of a source with one address. */
+  /** Creates the offer of a source with one address and only whole slots. */
   public Offer(
       int port, int budget, int leaseLimit, int loadPercent, long clockMs, HoldingsUpdate update) {
     this(port, budget, leaseLimit, loadPercent, clockMs, update, null);
   }
 
+  /** Creates the offer of a source with only whole slots. */
+  public Offer(
+      int port,
+      int budget,
+      int leaseLimit,
+      int loadPercent,
+      long clockMs,
+      HoldingsUpdate update,
+      @Nullable Endpoint alternateEndpoint) {
+    this(port, budget, leaseLimit, loadPercent, clockMs, update, alternateEndpoint, 0, 0, 0);
+  }
+
   public Offer withAlternateEndpoint(@Nullable Endpoint endpoint) {
-    return new Offer(port, budget, leaseLimit, loadPercent, clockMs, update, endpoint);
+    return new Offer(
+        port,
+        budget,
+        leaseLimit,
+        loadPercent,
+        clockMs,
+        update,
+        endpoint,
+        budgetCells,
+        leaseLimitCells,
+        slotKilobitsPerSecond);
   }
 }

@@ -4,6 +4,7 @@ package com.sowatch.protocol;
  * A shard's statement to a source that a viewer holds one of its slots.
  *
  * @param expiryMs on the source's monotonic clock
+ * @param window when, until the expiry, the source serves the ticket
  * @param macHigh with {@code macLow}, authenticates the other fields under the source's session key
  */
 public record Ticket(
@@ -12,10 +13,36 @@ public record Ticket(
     int titleId,
     long sourceIncarnation,
     long expiryMs,
+    LeaseWindow window,
     long macHigh,
     long macLow) {
+  /** Creates the ticket of a whole slot. */
+  public Ticket(
+      long leaseId,
+      long viewerId,
+      int titleId,
+      long sourceIncarnation,
+      long expiryMs,
+      long macHigh,
+      long macLow) {
+    this(
+        leaseId,
+        viewerId,
+        titleId,
+        sourceIncarnation,
+        expiryMs,
+        LeaseWindow.WHOLE,
+        macHigh,
+        macLow);
+  }
+
+  /** Returns when an upload that starts at {@code nowMs} must end: no later if none may start. */
+  public long getUploadEndMs(long nowMs) {
+    return Math.min(expiryMs, nowMs + window.getRemainingMs(nowMs));
+  }
+
   public Ticket withMac(long newMacHigh, long newMacLow) {
     return new Ticket(
-        leaseId, viewerId, titleId, sourceIncarnation, expiryMs, newMacHigh, newMacLow);
+        leaseId, viewerId, titleId, sourceIncarnation, expiryMs, window, newMacHigh, newMacLow);
   }
 }

@@ -87,6 +87,11 @@ public final class ServerAgent implements TrackerClient.Delegate {
     client.setSlotCount(slotCount, nowMs);
   }
 
+  /** See {@link TrackerClient#setSlotRate}. */
+  public void setSlotRate(long bitsPerSecond) {
+    client.setSlotRate(bitsPerSecond);
+  }
+
   /** Sets where viewers of the other address family connect. */
   public void setAlternateEndpoint(@Nullable Endpoint endpoint) {
     client.setAlternateEndpoint(endpoint);

@@ -2,8 +2,9 @@ package com.sowatch.source;
 
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Limits;
-import com.sowatch.protocol.Numbers;
+import com.sowatch.protocol.SlotTime;
 import com.sowatch.protocol.Timing;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,22 +15,23 @@ import java.util.List;
  *
  * <p>The safety rule: a slot is reserved for a shard from the moment that an exchange offers it,
  * until the shard confirms a later, smaller offer with the slot unleased, or until every stamp and
- * lease that could use it has expired. A budget grows only into unreserved slots.
+ * lease that could use it has expired. A budget grows only into unreserved slots. The rule holds
+ * for each cell of the frame by itself, so shards can share a slot in time.
  */
 final class SlotAllocator {
   /** One shard's part of the slots. */
   static final class Share {
-    private int reservedCount;
+    private SlotTime reserved = SlotTime.NONE;
 
     /**
      * The reserved slots that no other shard may use. A shard can report leases beyond these: ones
      * that it inherited after their slots were reclaimed. They must not be renewed.
      */
-    private int ownedCount;
+    private SlotTime owned = SlotTime.NONE;
 
-    private int leaseCount;
-    private int budget;
-    private int leaseLimit;
+    private SlotTime leased = SlotTime.NONE;
+    private SlotTime budget = SlotTime.NONE;
+    private SlotTime leaseLimit = SlotTime.NONE;
     private int demandWeight = 1;
     private long reclaimMs = Long.MIN_VALUE;
 
@@ -39,20 +41,24 @@ final class SlotAllocator {
     /** Only a responsive shard can take or return a slot. */
     boolean isResponsive;
 
-    int getBudget() {
+    SlotTime getBudget() {
       return budget;
     }
 
-    int getLeaseLimit() {
+    SlotTime getLeaseLimit() {
       return leaseLimit;
     }
 
     boolean hasReservedSlots() {
-      return reservedCount > 0;
+      return reserved.getMaxCount() > 0;
     }
 
     boolean hasFreeSlot() {
-      return budget > leaseCount;
+      return countFreeCells(budget) >= MIN_USEFUL_CELL_COUNT;
+    }
+
+    private int countFreeCells(SlotTime ofBudget) {
+      return Long.bitCount(ofBudget.findCellsAbove(leased));
     }
 
     void onStamp(long nowMs) {
@@ -66,16 +72,19 @@ final class SlotAllocator {
 
     /** Call only for a reply to the latest exchange, whose echo was fresh. */
     void onConfirmed(Acknowledgement acknowledgement) {
-      leaseCount = acknowledgement.leaseCount();
+      leased = acknowledgement.getLeasedTime();
       demandWeight = acknowledgement.demandWeight();
-      reservedCount = Math.max(budget, leaseCount);
-      ownedCount = Math.min(ownedCount, reservedCount);
+      reserved = budget.max(leased);
+      owned = owned.min(reserved);
     }
 
     private long getWeight() {
       return isResponsive ? (long) priority * demandWeight : 0;
     }
   }
+
+  /** Less idle time than this is not worth an exchange of its own. */
+  private static final int MIN_USEFUL_CELL_COUNT = LeaseWindow.CELLS_PER_FRAME / 4;
 
   private final List<Share> shares = new ArrayList<>(1);
   private int slotCount;
@@ -127,8 +136,7 @@ final class SlotAllocator {
 
   void removeShare(Share share) {
     if (share.hasReservedSlots()) {
-      throw new IllegalStateException(
-          "the share still has " + share.reservedCount + " reserved slots");
+      throw new IllegalStateException("the share still has " + share.reserved + " reserved slots");
     }
     shares.remove(share);
   }
@@ -136,10 +144,10 @@ final class SlotAllocator {
   void reclaimExpiredShares(long nowMs) {
     for (Share share : shares) {
       if (nowMs >= share.reclaimMs) {
-        share.reservedCount = 0;
-        share.ownedCount = 0;
-        share.leaseCount = 0;
-        share.budget = 0;
+        share.reserved = SlotTime.NONE;
+        share.owned = SlotTime.NONE;
+        share.leased = SlotTime.NONE;
+        share.budget = SlotTime.NONE;
         share.isResponsive = false;
       }
     }
@@ -151,85 +159,79 @@ final class SlotAllocator {
    */
   boolean offerSlots(Share share, long nowMs) {
     reclaimExpiredShares(nowMs);
-    int previousBudget = share.budget;
-    int previousLeaseLimit = share.leaseLimit;
-    int leasedCount = 0;
-    for (Share other : shares) {
-      leasedCount += other.leaseCount;
-    }
-    // With lowered slots, every shard gives up the same fraction of its leases, rounded up.
-    int renewableCount =
-        leasedCount > slotCount
-            ? (int) ((long) share.leaseCount * slotCount / leasedCount)
-            : slotCount;
-    share.budget = Math.min(computeBudget(share, nowMs), renewableCount);
-    share.reservedCount = Math.max(share.reservedCount, share.budget);
+    SlotTime previousBudget = share.budget;
+    SlotTime previousLeaseLimit = share.leaseLimit;
+    SlotTime renewable = findRenewableSlots(share);
+    share.budget = computeBudget(share, nowMs).min(renewable);
+    share.reserved = share.reserved.max(share.budget);
     // During the hold, slots that seem available may be in use under an earlier process's budget.
     if (nowMs >= holdUntilMs) {
-      share.ownedCount =
-          Numbers.clamp(countAvailableSlots(share), share.ownedCount, share.reservedCount);
+      share.owned = findAvailableSlots(share).min(share.reserved).max(share.owned);
     }
-    share.leaseLimit = Math.min(share.ownedCount, renewableCount);
-    return share.budget < previousBudget || share.leaseLimit < previousLeaseLimit;
+    share.leaseLimit = share.owned.min(renewable);
+    return previousBudget.exceeds(share.budget) || previousLeaseLimit.exceeds(share.leaseLimit);
   }
 
   /** Returns whether an exchange now would give a shard that has no free slot at least one. */
   boolean canGainFreeSlot(Share share, long nowMs) {
     return !share.hasFreeSlot()
         && share.getWeight() > 0
-        && computeBudget(share, nowMs) > share.leaseCount;
+        && share.countFreeCells(computeBudget(share, nowMs)) >= MIN_USEFUL_CELL_COUNT;
   }
 
-  private int computeBudget(Share share, long nowMs) {
-    if (nowMs < holdUntilMs || share.getWeight() == 0) {
-      return 0;
+  /** With lowered slots, every shard gives up the same fraction of its leases, rounded up. */
+  private SlotTime findRenewableSlots(Share share) {
+    SlotTime leased = SlotTime.NONE;
+    long leasedCount = 0;
+    for (Share other : shares) {
+      leased = leased.plus(roundCharge(other.leased));
+      leasedCount += other.leased.getMaxCount();
     }
-    int idleCount = slotCount;
+    return SlotTime.of(
+        leased.getMaxCount() > slotCount
+            ? (int) ((long) share.leased.getMaxCount() * slotCount / leasedCount)
+            : slotCount);
+  }
 
+  private SlotTime computeBudget(Share share, long nowMs) {
+    if (nowMs < holdUntilMs || share.getWeight() == 0) {
+      return SlotTime.NONE;
+    }
+    SlotTime idle = SlotTime.of(slotCount);
     long totalWeight = 0;
     int candidateCount = 0;
     Share heaviest = null;
     for (Share other : shares) {
-      idleCount -= other.isResponsive ? other.leaseCount : other.reservedCount;
-
+      idle = idle.minus(roundCharge(other.isResponsive ? other.leased : other.reserved));
       totalWeight += other.getWeight();
       candidateCount += other.getWeight() > 0 ? 1 : 0;
       heaviest = heaviest == null || other.getWeight() > heaviest.getWeight() ? other : heaviest;
     }
-    if (idleCount <= 0 && isSlotRecalled(share)) {
-      return Numbers.clamp(share.leaseCount - 1, 0, countAvailableSlots(share));
-    }
-    int minimumCount = keepsMinimumBudgets && idleCount >= candidateCount ? 1 : 0;
-    idleCount = Math.max(0, idleCount - minimumCount * candidateCount);
-    long idleShare = minimumCount + idleCount * share.getWeight() / totalWeight;
+    int minimumCount = keepsMinimumBudgets && idle.getMinCount() >= candidateCount ? 1 : 0;
+    int idleCount = idle.getMinCount() - minimumCount * candidateCount;
+    SlotTime idleShare =
+        SlotTime.of(minimumCount + (int) (idleCount * share.getWeight() / totalWeight));
     if (share == heaviest) {
-      idleShare += idleCount;
+      long dividedCount = (long) minimumCount * candidateCount;
       for (Share other : shares) {
-        idleShare -= idleCount * other.getWeight() / totalWeight;
+        dividedCount += idleCount * other.getWeight() / totalWeight;
       }
+      idleShare = idleShare.plus(idle.minus(SlotTime.of((int) dividedCount)));
     }
-    return Numbers.clamp(share.leaseCount + idleShare, 0, countAvailableSlots(share));
-  }
-
-  /**
-   * Returns whether another shard would gain more from one of the share's leased slots. A budget
-   * below the leases asks their viewers to take turns, which only those of a peer do.
-   */
-  private boolean isSlotRecalled(Share share) {
-    for (Share other : shares) {
-      if (other.getWeight() > 0 && other.demandWeight > share.demandWeight) {
-        return !keepsMinimumBudgets;
-      }
-    }
-    return false;
+    return roundCharge(share.leased).plus(idleShare).roundDown().min(findAvailableSlots(share));
   }
 
   /** Returns the slots that are not reserved for any other shard. */
-  private int countAvailableSlots(Share share) {
-    int availableCount = slotCount + share.reservedCount;
+  private SlotTime findAvailableSlots(Share share) {
+    SlotTime available = SlotTime.of(slotCount);
     for (Share other : shares) {
-      availableCount -= other.reservedCount;
+      available = other == share ? available : available.minus(roundCharge(other.reserved));
     }
-    return Math.max(0, availableCount);
+    return available.roundDown();
+  }
+
+  /** A server divides whole slots, which keeps an offer linear in the number of shards. */
+  private SlotTime roundCharge(SlotTime charged) {
+    return keepsMinimumBudgets ? SlotTime.of(charged.getMaxCount()) : charged;
   }
 }

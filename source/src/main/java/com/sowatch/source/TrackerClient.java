@@ -5,6 +5,7 @@ import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RangeSet;
@@ -12,6 +13,7 @@ import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Route;
+import com.sowatch.protocol.SlotTime;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.Usage;
@@ -56,6 +58,7 @@ public final class TrackerClient {
   private long lastSequence;
   private long lastReplyMs = Long.MIN_VALUE;
   private int loadPercent;
+  private int slotKilobitsPerSecond;
   private @Nullable Endpoint alternateEndpoint;
   private boolean isSource;
   private boolean isServer;
@@ -163,6 +166,11 @@ public final class TrackerClient {
         link.requestExchange(nowMs);
       }
     }
+  }
+
+  /** Sets the rate of each slot when all are busy, by which shards size the windows of leases. */
+  public void setSlotRate(long bitsPerSecond) {
+    slotKilobitsPerSecond = Numbers.clamp(bitsPerSecond / 1_000, 0, Integer.MAX_VALUE);
   }
 
   void setAlternateEndpoint(@Nullable Endpoint endpoint) {
@@ -379,14 +387,19 @@ public final class TrackerClient {
     if (allocator.offerSlots(link.share, nowMs)) {
       link.reductionSequence = link.holdings.advanceSequence();
     }
+    SlotTime slotBudget = link.share.getBudget();
+    SlotTime leaseLimit = link.share.getLeaseLimit();
     return new Offer(
         port,
-        link.share.getBudget(),
-        link.share.getLeaseLimit(),
+        slotBudget.getMinCount(),
+        leaseLimit.getMinCount(),
         loadPercent,
         nowMs,
         link.holdings.buildUpdate(),
-        alternateEndpoint);
+        alternateEndpoint,
+        slotBudget.findCellsAbove(slotBudget.getMinCount()),
+        leaseLimit.findCellsAbove(leaseLimit.getMinCount()),
+        slotKilobitsPerSecond);
   }
 
   private boolean removeIfClosed(TrackerLink link, boolean hasNothingToReport) {

@@ -52,20 +52,22 @@ public final class UploadGate {
   }
 
   /**
-   * Admits a request whose ticket MAC the caller has verified. The caller ends the upload at the
-   * ticket's expiry. A lease is one slot, so the request replaces any upload under the same lease.
+   * Admits a request whose ticket MAC the caller has verified. The caller ends the upload at {@link
+   * Ticket#getUploadEndMs}. A lease is one slot, so the request replaces any upload under the same
+   * lease.
    */
   public Verdict admitTicketed(Upload upload, Ticket ticket, int titleId, long nowMs) {
+    long endMs = ticket.getUploadEndMs(nowMs);
     if (ticket.sourceIncarnation() != incarnation
         || ticket.titleId() != titleId
-        || nowMs >= ticket.expiryMs()) {
+        || nowMs >= endMs) {
       return Verdict.INVALID_TICKET;
     }
     abortNewest(slot -> !slot.isDirect() && slot.leaseId() == ticket.leaseId());
     if (slots.size() >= slotCount && !abortNewest(slot -> nowMs >= slot.expiryMs())) {
       return Verdict.BUSY;
     }
-    slots.add(new Slot(upload, ticket.leaseId(), ticket.expiryMs()));
+    slots.add(new Slot(upload, ticket.leaseId(), endMs));
     return Verdict.ADMITTED;
   }
 

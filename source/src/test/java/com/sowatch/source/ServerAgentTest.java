@@ -177,7 +177,7 @@ class ServerAgentTest {
                 shardId == 0 ? firstShardWeight : 2,
                 List.of(),
                 List.of(),
-                false);
+                0);
         agent.onReply(
             new Reply(
                 shardId,

@@ -3,6 +3,8 @@ package com.sowatch.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Acknowledgement;
+import com.sowatch.protocol.LeaseWindow;
+import com.sowatch.protocol.SlotTime;
 import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Timing;
 import java.util.List;
@@ -41,16 +43,26 @@ class SlotAllocatorTest {
   }
 
   @Test
-  void recallsOneLeasedSlotForAShardThatWouldGainMore() {
-    leaseAllSlots(first);
+  void givesTheIdleCellsOfALeasedSlotToTheShardThatWouldGainMost() {
+    allocator.setSlotCount(1);
+    long leasedCells = new LeaseWindow(60, 29).getCells();
+    confirmOffer(first, 0, 1, 0);
+    assertThat(offerBudget(first, 0)).isEqualTo(1);
+    confirmOffer(first, SlotTime.of(0, leasedCells), 1, 0);
     confirmOffer(second, 0, 16, 0);
 
-    assertThat(offerBudget(first, 0)).isEqualTo(3);
-    assertThat(first.getLeaseLimit()).isEqualTo(4);
-    assertThat(offerBudget(second, 0)).isZero();
+    allocator.offerSlots(first, 0);
+    allocator.offerSlots(second, 0);
+    assertThat(first.getBudget()).isEqualTo(SlotTime.of(0, leasedCells));
+    assertThat(second.getBudget()).as("before the confirmation").isEqualTo(SlotTime.NONE);
 
-    confirmOffer(first, 3, 1, 0);
-    assertThat(offerBudget(second, 0)).isEqualTo(1);
+    // The first shard has leased more before it learned of the lower budget.
+    long laterCells = leasedCells | new LeaseWindow(25, 15).getCells();
+    confirmOffer(first, SlotTime.of(0, laterCells), 1, 0);
+    allocator.offerSlots(second, 0);
+    allocator.offerSlots(first, 0);
+    assertThat(second.getBudget()).isEqualTo(SlotTime.of(0, ~laterCells));
+    assertThat(first.getLeaseLimit()).isEqualTo(SlotTime.of(0, laterCells));
   }
 
   @Test
@@ -72,7 +84,7 @@ class SlotAllocatorTest {
     confirmOffer(first, 4, 1, nowMs);
     allocator.offerSlots(first, nowMs);
 
-    assertThat(first.getLeaseLimit()).isZero();
+    assertThat(first.getLeaseLimit()).isEqualTo(SlotTime.NONE);
   }
 
   @Test
@@ -87,7 +99,7 @@ class SlotAllocatorTest {
     allocator.offerSlots(first, 0);
     allocator.offerSlots(second, 0);
 
-    assertThat(List.of(first.getLeaseLimit(), second.getLeaseLimit())).containsOnly(1);
+    assertThat(List.of(first.getLeaseLimit(), second.getLeaseLimit())).containsOnly(SlotTime.of(1));
   }
 
   @Test
@@ -98,9 +110,9 @@ class SlotAllocatorTest {
     share.isResponsive = true;
 
     restarted.offerSlots(share, 999);
-    assertThat(share.getLeaseLimit()).isZero();
+    assertThat(share.getLeaseLimit()).isEqualTo(SlotTime.NONE);
     restarted.offerSlots(share, 1_000);
-    assertThat(share.getBudget()).isEqualTo(4);
+    assertThat(share.getBudget()).isEqualTo(SlotTime.of(4));
   }
 
   @Test
@@ -115,7 +127,7 @@ class SlotAllocatorTest {
     restarted.endHold();
     shares.forEach(share -> restarted.offerSlots(share, 0));
 
-    assertThat(shares).extracting(SlotAllocator.Share::getLeaseLimit).containsOnly(0);
+    assertThat(shares).extracting(SlotAllocator.Share::getLeaseLimit).containsOnly(SlotTime.NONE);
   }
 
   private void leaseAllSlots(SlotAllocator.Share share) {
@@ -126,11 +138,17 @@ class SlotAllocatorTest {
 
   private int offerBudget(SlotAllocator.Share share, long nowMs) {
     allocator.offerSlots(share, nowMs);
-    return share.getBudget();
+    return share.getBudget().getMaxCount();
   }
 
   private static void confirmOffer(
       SlotAllocator.Share share, int leaseCount, int demandWeight, long nowMs) {
+    confirmOffer(share, SlotTime.of(leaseCount), demandWeight, nowMs);
+  }
+
+  private static void confirmOffer(
+      SlotAllocator.Share share, SlotTime leased, int demandWeight, long nowMs) {
+    int leaseCount = leased.getMaxCount();
     share.onStamp(nowMs);
     share.isResponsive = true;
     share.onConfirmed(
@@ -143,6 +161,6 @@ class SlotAllocatorTest {
             demandWeight,
             List.of(),
             List.of(),
-            false));
+            ~leased.findCellsAbove(leaseCount - 1)));
   }
 }

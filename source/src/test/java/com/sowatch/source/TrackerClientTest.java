@@ -490,7 +490,7 @@ class TrackerClientTest {
             1,
             List.of(),
             List.of(),
-            false);
+            0);
     return new Reply(
         0, exchange.incarnation(), exchange.sequence(), acknowledgement, null, null, null);
   }

@@ -2,6 +2,7 @@ package com.sowatch.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Ticket;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +40,24 @@ class UploadGateTest {
     gate.releaseSlot(first);
 
     assertThat(gate.admitDirect(third, 0)).isEqualTo(UploadGate.Verdict.ADMITTED);
+  }
+
+  @Test
+  void ticketIsServedOnlyInItsWindowAndLosesItsSlotAtTheEnd() {
+    gate.setSlotCount(1);
+    var early = new Ticket(1, 1, TITLE_ID, INCARNATION, EXPIRY_MS, new LeaseWindow(8, 8), 0, 0);
+    var late = new Ticket(2, 2, TITLE_ID, INCARNATION, EXPIRY_MS, new LeaseWindow(16, 8), 0, 0);
+
+    assertThat(gate.admitTicketed(first, early, TITLE_ID, 8_999))
+        .isEqualTo(UploadGate.Verdict.INVALID_TICKET);
+    assertThat(gate.admitTicketed(first, early, TITLE_ID, 9_000))
+        .isEqualTo(UploadGate.Verdict.ADMITTED);
+    assertThat(early.getUploadEndMs(9_000)).isEqualTo(10_000);
+    assertThat(gate.admitTicketed(second, late, TITLE_ID, 10_000))
+        .isEqualTo(UploadGate.Verdict.ADMITTED);
+    assertThat(first.isAborted).isTrue();
+    assertThat(gate.admitTicketed(third, early, TITLE_ID, 10_000))
+        .isEqualTo(UploadGate.Verdict.INVALID_TICKET);
   }
 
   @Test

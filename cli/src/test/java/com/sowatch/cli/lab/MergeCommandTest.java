@@ -152,8 +152,7 @@ class MergeCommandTest {
             0,
             1,
             1,
-            new Acknowledgement(
-                new Stamp(1, 0, 0), true, 4_000, 0, 0, 0, List.of(), List.of(), false),
+            new Acknowledgement(new Stamp(1, 0, 0), true, 4_000, 0, 0, 0, List.of(), List.of(), 0),
             new SourceList(1, 0, 0, List.of(assignment)),
             null,
             null),

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 final class ClockQueue extends JobQueue {
   private static final Comparator<PieceJob> PIECE_ORDER = Comparator.comparingInt(job -> job.piece);
 
-  private final BufferPolicy bufferPolicy = new BufferPolicy();
   private final int slotCount;
   private final int endPiece;
   private final int anchorPiece;
@@ -35,17 +34,19 @@ final class ClockQueue extends JobQueue {
   }
 
   @Override
-  long updateJobs(boolean isSourceContended, long nowMs) {
+  long updateJobs(int leadMs, int sourceCount, long nowMs) {
     rewindToEvictedPiece(advancePlayback(nowMs), nowMs);
+    int prefetchCount = Math.max(slotCount, sourceCount);
     int maxJobCount =
-        downlink.isSerial(title.pieceBytes(), title.pieceDurationMs()) ? 1 : 2 * slotCount + 1;
+        downlink.isSerial(title.pieceBytes(), title.pieceDurationMs())
+            ? 1
+            : prefetchCount + slotCount + 1;
     for (skipHeldPieces(); nextPiece < endPiece && jobs.size() < maxJobCount; skipHeldPieces()) {
       long turnMs = getTurnMs(nextPiece);
-      long maxBufferMs = (long) inventory.getCapacity() * title.pieceDurationMs() / 2;
       // A prefetched piece that is not pinned could be evicted before its turn.
       long startMs =
-          jobs.size() < slotCount && inventory.isPinned(title.id(), nextPiece)
-              ? bufferPolicy.findStartMs(turnMs, isSourceContended, maxBufferMs, nowMs)
+          jobs.size() < prefetchCount && inventory.isPinned(title.id(), nextPiece)
+              ? turnMs - limitLeadMs(leadMs, getMaxLeadMs())
               : turnMs;
       if (nowMs < startMs) {
         return startMs;
@@ -56,6 +57,21 @@ final class ClockQueue extends JobQueue {
       }
     }
     return Long.MAX_VALUE;
+  }
+
+  @Override
+  int getSteadyIntervalMs() {
+    return title.pieceDurationMs();
+  }
+
+  @Override
+  long estimateTurnMs(int piece, long nowMs) {
+    return getTurnMs(piece);
+  }
+
+  @Override
+  PieceJob addEarlyJob(int piece, long nowMs) {
+    return addJob(piece, nowMs);
   }
 
   @Override

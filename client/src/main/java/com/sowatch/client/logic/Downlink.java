@@ -23,6 +23,12 @@ final class Downlink {
   /** Concurrent transfers must together end within this share of the deadline. */
   private static final double MAX_DEADLINE_SHARE = 0.85;
 
+  /** Above this ratio of the total rate to its own, a transfer has overlapped with another. */
+  private static final double MIN_OVERLAP_FACTOR = 1.3;
+
+  /** Before the first sample, the link is taken to carry this many slots. */
+  private static final int ASSUMED_SLOT_COUNT = 2;
+
   private final double slotBytesPerMs;
   private int transferCount;
 
@@ -30,6 +36,9 @@ final class Downlink {
   private double sharedMs;
 
   private long updatedMs;
+
+  /** The latest transfer that ran beside another was below the slot rate. */
+  private boolean isOverlapSlow;
 
   /** 0 before the first sample. */
   private double totalBytesPerMs;
@@ -69,6 +78,14 @@ final class Downlink {
 
   void recordSample(Sample sample) {
     totalBytesPerMs = Math.max(sample.totalBytesPerMs(), DECAY_FACTOR * totalBytesPerMs);
+    if (sample.totalBytesPerMs() > MIN_OVERLAP_FACTOR * sample.bytesPerMs()) {
+      isOverlapSlow = !isSlotRate(sample.bytesPerMs());
+    }
+  }
+
+  /** Returns whether one more transfer, which playback does not need, would delay none. */
+  boolean hasSpareCapacity(int pieceBytes) {
+    return transferCount < Math.max(isOverlapSlow ? 1 : 2, countTimelyTransfers(pieceBytes));
   }
 
   /** Returns whether {@code bytesPerMs} is about what a source promises, or more. */
@@ -95,6 +112,12 @@ final class Downlink {
     return (long) (byteCount / getExpectedBytesPerMs());
   }
 
+  /** Returns how long the link itself takes for {@code byteCount}, as far as is known. */
+  long estimateBestTimeMs(int byteCount) {
+    return (long)
+        (byteCount / (isMeasured() ? totalBytesPerMs : ASSUMED_SLOT_COUNT * slotBytesPerMs));
+  }
+
   double getExpectedBytesPerMs() {
     return isSlow() ? totalBytesPerMs : slotBytesPerMs;
   }
@@ -109,7 +132,8 @@ final class Downlink {
 
   /** Returns how many pieces can be fetched at once, each by its deadline. */
   int countTimelyTransfers(int pieceBytes) {
-    double bytesPerMs = totalBytesPerMs == 0 ? 2 * slotBytesPerMs : totalBytesPerMs;
+    double bytesPerMs =
+        totalBytesPerMs == 0 ? ASSUMED_SLOT_COUNT * slotBytesPerMs : totalBytesPerMs;
     return Math.max(
         1, (int) (bytesPerMs * MAX_DEADLINE_SHARE * Timing.PIECE_DEADLINE_MS / pieceBytes));
   }

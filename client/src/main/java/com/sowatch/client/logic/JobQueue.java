@@ -1,5 +1,7 @@
 package com.sowatch.client.logic;
 
+import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Title;
@@ -25,8 +27,44 @@ abstract class JobQueue {
     this.downlink = downlink;
   }
 
-  /** Returns when the jobs next change, unless a piece completes or a reader moves first. */
-  abstract long updateJobs(boolean isSourceContended, long nowMs);
+  /**
+   * Returns when the jobs next change, unless a piece completes or a reader moves first.
+   *
+   * @param leadMs see {@link SourceSelector#getLeadMs}
+   * @param sourceCount see {@link SourceSelector#getSourceCount}
+   */
+  abstract long updateJobs(int leadMs, int sourceCount, long nowMs);
+
+  /** Returns the time between turns, or 0 if pieces are needed as fast as they come. */
+  abstract int getSteadyIntervalMs();
+
+  /** Returns the turn of a piece that {@link #findNextPiece} has returned. */
+  final long findTurnMs(int piece, long nowMs) {
+    PieceJob job = findJob(piece);
+    if (job == null) {
+      return estimateTurnMs(piece, nowMs);
+    }
+    return job.attemptCount > 0 ? nowMs : job.turnMs;
+  }
+
+  /** Returns how far ahead of playback the cache can hold pieces. */
+  long getMaxLeadMs() {
+    return (long) inventory.getCapacity() * title.pieceDurationMs() / 2;
+  }
+
+  /** Returns the first piece from {@code firstPiece} that could be fetched out of order, or -1. */
+  final int findEarlyPiece(int firstPiece) {
+    int piece = inventory.findNextAbsent(title.id(), firstPiece);
+    while (findJob(piece) != null) {
+      piece = inventory.findNextAbsent(title.id(), piece + 1);
+    }
+    return piece < title.getPieceCount() && inventory.isPinned(title.id(), piece) ? piece : -1;
+  }
+
+  /** Adds the job of a piece that {@link #findEarlyPiece} has returned. */
+  abstract PieceJob addEarlyJob(int piece, long nowMs);
+
+  abstract long estimateTurnMs(int piece, long nowMs);
 
   /** Returns whether {@code job}, which has no transfer, may start one now. */
   abstract boolean admitJob(PieceJob job, long nowMs);
@@ -65,6 +103,12 @@ abstract class JobQueue {
       }
     }
     return null;
+  }
+
+  /** A buffer takes no more than {@code maxBufferMs}, unless it is a short one. */
+  static long limitLeadMs(int leadMs, long maxBufferMs) {
+    return Math.min(
+        leadMs, Math.max(maxBufferMs, Assignment.DEFAULT_LEAD_MS + LeaseWindow.FRAME_MS));
   }
 
   /** Returns the slots that deliver one piece in every {@code intervalMs}. */

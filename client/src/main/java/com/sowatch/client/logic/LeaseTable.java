@@ -2,11 +2,13 @@ package com.sowatch.client.logic;
 
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.Cadence;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.HeldLease;
 import com.sowatch.protocol.KeyFingerprint;
+import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.RangeExtension;
@@ -31,11 +33,15 @@ final class LeaseTable implements SourceSelector {
   /** A failure that no tracker has acknowledged in this time may be the viewer's own outage. */
   private static final int MAX_ACCUSATION_AGE_MS = 6_000;
 
+  /** A due piece waits this long, and the guard, for a window before it asks for another. */
+  private static final int MAX_WINDOW_WAIT_MS = Cadence.START_TOLERANCE_MS + LeaseWindow.CELL_MS;
+
   private record FormerRange(int firstPiece, int endPiece, long expiryMs) {}
 
   /** An assignment, kept current by later lists and extensions. */
   private static final class LeasedSource implements Source {
     final int shardId;
+    final LeaseSchedule schedule = new LeaseSchedule();
     Assignment assignment;
     int firstPiece;
     int endPiece;
@@ -69,10 +75,14 @@ final class LeaseTable implements SourceSelector {
     boolean canServe(int titleId, int piece, long nowMs) {
       return !isDropped
           && assignment.ticket().titleId() == titleId
-          && (isServer()
+          && ((isServer() && !isEarly())
               || (firstPiece <= piece && piece < endPiece)
               || isInFormerRange(piece, nowMs))
           && nowMs + Timing.PIECE_DEADLINE_MS <= expiryMs;
+    }
+
+    boolean isEarly() {
+      return assignment.skippedPieceCount() > 0;
     }
 
     private boolean isInFormerRange(int piece, long nowMs) {
@@ -143,6 +153,8 @@ final class LeaseTable implements SourceSelector {
   private record PendingFailure(int shardId, SourceFailure failure, long timeMs) {}
 
   final PathTable paths;
+  final WindowTiming timing = new WindowTiming();
+
   private final List<LeasedSource> leases = new ArrayList<>(2);
 
   /** Leases that were given up with bytes that are yet to be reported. */
@@ -155,10 +167,10 @@ final class LeaseTable implements SourceSelector {
   private boolean isBlockedPieceCritical;
 
   private int discardCount;
-  private boolean isSourceContended;
+  private long missedSourceId = Long.MIN_VALUE;
 
-  /** Contention without a peer's lease means that others wait for this viewer's pieces. */
-  private boolean isLeading;
+  /** When, in the current poll, a lease first becomes usable for a piece that it was refused. */
+  private long retryMs = Long.MAX_VALUE;
 
   /** A source was discarded, and no list has replaced it yet. */
   private boolean isReplacementNeeded;
@@ -168,20 +180,24 @@ final class LeaseTable implements SourceSelector {
   }
 
   @Override
-  public @Nullable Source acquireSource(int titleId, int piece, Urgency urgency, long nowMs) {
+  public @Nullable Source acquireSource(
+      int titleId, int piece, Urgency urgency, long turnMs, long nowMs) {
     LeasedSource best = null;
     boolean isCovered = false;
+    long latestMs = Math.max(nowMs, turnMs + MAX_WINDOW_WAIT_MS + timing.getGuardMs());
     for (LeasedSource lease : leases) {
-      if (lease.canServe(titleId, piece, nowMs)
-          && !(urgency == Urgency.SPECULATIVE && lease.isServer() && !isLeading)) {
-        isCovered = true;
+      if (lease.canServe(titleId, piece, nowMs)) {
+        long startMs = lease.schedule.findStartMs(turnMs, timing, nowMs);
+        isCovered |= startMs <= latestMs;
         // A piece that is not due can wait for the peer that replaces a server.
         boolean isUsable =
             lease.isReady()
                 && !(lease.isReplaced && lease.isServer() && urgency.compareTo(Urgency.DUE) < 0);
-        if (isUsable
+        if (startMs > nowMs) {
+          retryMs = Math.min(retryMs, startMs);
+        } else if (isUsable
             && !lease.isBusy
-            && (best == null || lease.isServer() == (urgency == Urgency.CRITICAL))) {
+            && (best == null || isPreferred(lease, best, urgency))) {
           best = lease;
         }
       }
@@ -197,9 +213,59 @@ final class LeaseTable implements SourceSelector {
     return best;
   }
 
+  /** A shard gives its cheaper sources the longer leads. */
+  private static boolean isPreferred(LeasedSource lease, LeasedSource other, Urgency urgency) {
+    return lease.isServer() == other.isServer()
+        ? lease.schedule.getLeadMs() > other.schedule.getLeadMs()
+        : lease.isServer() == (urgency == Urgency.CRITICAL);
+  }
+
   @Override
-  public boolean isSourceContended() {
-    return isSourceContended;
+  public int getLeadMs() {
+    int leadMs = Assignment.DEFAULT_LEAD_MS;
+    for (LeasedSource lease : leases) {
+      leadMs = Math.max(leadMs, lease.schedule.getHorizonMs(timing));
+    }
+    return leadMs;
+  }
+
+  @Override
+  public int findEarlyPiece() {
+    for (LeasedSource lease : leases) {
+      if (lease.isEarly() && !lease.isDropped && !lease.isBusy) {
+        return lease.firstPiece;
+      }
+    }
+    return -1;
+  }
+
+  @Override
+  public int getSourceCount() {
+    int count = 0;
+    for (LeasedSource lease : leases) {
+      count += lease.isDropped ? 0 : 1;
+    }
+    return count;
+  }
+
+  @Override
+  public boolean handleWindowMiss(Transfer transfer, FailureKind failure, long nowMs) {
+    LeasedSource missed = (LeasedSource) transfer.getSource();
+    if (failure == FailureKind.REFUSED
+        && missed.schedule.tryPostpone(transfer.startedMs, timing, nowMs)) {
+      return true;
+    }
+    // A second miss in a row is more likely the source's fault.
+    if (failure == FailureKind.CORRUPT
+        || !missed.schedule.isNearEnd(transfer.startedMs, nowMs)
+        || missed.getSourceId() == missedSourceId) {
+      return false;
+    }
+    missedSourceId = missed.getSourceId();
+    timing.onWindowMissed();
+    requestSources();
+    dropLeases(lease -> lease == missed);
+    return true;
   }
 
   @Override
@@ -235,7 +301,8 @@ final class LeaseTable implements SourceSelector {
     isReplacementNeeded = true;
   }
 
-  void clearBlockedPiece() {
+  void beginPoll() {
+    retryMs = Long.MAX_VALUE;
     blockedPiece = -1;
     isBlockedPieceCritical = false;
   }
@@ -243,6 +310,10 @@ final class LeaseTable implements SourceSelector {
   /** Returns the first due piece that no lease could serve since the last clearing, or -1. */
   int getBlockedPiece() {
     return blockedPiece;
+  }
+
+  long getRetryMs() {
+    return retryMs;
   }
 
   boolean isBlockedPieceCritical() {
@@ -270,7 +341,9 @@ final class LeaseTable implements SourceSelector {
         leases.add(lease);
       }
       lease.assignment = assignment;
-      lease.setRange(list.firstPiece(), assignment.endPiece(), firstSentMs);
+      lease.schedule.update(assignment, timing, nowMs - firstSentMs, nowMs);
+      lease.setRange(
+          list.firstPiece() + assignment.skippedPieceCount(), assignment.endPiece(), firstSentMs);
       lease.expiryMs = firstSentMs + Timing.LEASE_MS;
       lease.isDropped = false;
       lease.isReplaced = false;
@@ -358,10 +431,6 @@ final class LeaseTable implements SourceSelector {
       failures.removeIf(pending ->
           pending.shardId() == shardId && exchange.usage().failures().contains(pending.failure()));
     }
-    if (exchange.demand() != null) {
-      isSourceContended = acknowledgement.isSourceContended();
-      isLeading = isSourceContended && namesOnlyServers(shardId, exchange.usage().leases());
-    }
     for (RangeExtension extension : acknowledgement.extensions()) {
       LeasedSource lease = findLease(shardId, extension.leaseId());
       if (lease != null
@@ -372,25 +441,10 @@ final class LeaseTable implements SourceSelector {
     }
   }
 
-  private boolean namesOnlyServers(int shardId, List<HeldLease> heldLeases) {
-    for (HeldLease held : heldLeases) {
-      LeasedSource lease = findLease(shardId, held.leaseId());
-      if (lease == null || !lease.isServer()) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   /** Gives up the shard's leases that cannot serve {@code piece}; all of them if it is negative. */
   void dropUselessLeases(int shardId, int titleId, int piece, long nowMs) {
     dropLeases(
         lease -> lease.shardId == shardId && (piece < 0 || !lease.canServe(titleId, piece, nowMs)));
-  }
-
-  /** Returns whether one of {@code heldLeases} has been given up since an exchange named it. */
-  boolean hasReleasedLease(int shardId, List<HeldLease> heldLeases) {
-    return heldLeases.stream().anyMatch(held -> findLease(shardId, held.leaseId()) == null);
   }
 
   void forgetShard(int shardId) {

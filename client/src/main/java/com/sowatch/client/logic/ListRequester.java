@@ -24,6 +24,9 @@ final class ListRequester implements TrackerClient.Delegate {
   /** A heartbeat asks to cover the pieces whose turns come before the reply to the next one. */
   private static final int HEARTBEAT_HORIZON_MS = 5_000;
 
+  /** A viewer holds leases only from this long before it may fetch its next missing piece. */
+  private static final int LEASE_ADVANCE_MS = 14_000;
+
   /** A blocked viewer asks for less, so that a holder only just ahead qualifies. */
   private static final int REPAIR_HORIZON_MS = 2_500;
 
@@ -182,7 +185,9 @@ final class ListRequester implements TrackerClient.Delegate {
     int shardId = link.getShardId();
     int blockedPiece = leaseTable.getBlockedPiece();
     int firstPiece =
-        blockedPiece >= 0 ? blockedPiece : fetcher.findNextPiece(nowMs + BufferPolicy.REFILL_MS);
+        blockedPiece >= 0
+            ? blockedPiece
+            : fetcher.findNextPiece(nowMs + leaseTable.getLeadMs() + LEASE_ADVANCE_MS);
     boolean isPrimary = link == membership.getPrimary();
     Purpose purpose = Purpose.HEARTBEAT;
     Demand demand = null;
@@ -202,7 +207,8 @@ final class ListRequester implements TrackerClient.Delegate {
                 fetcher.getSlotCount(),
                 mapVersion,
                 leaseTable.isBlockedPieceCritical(),
-                isMoving || membership.isInFallback());
+                isMoving || membership.isInFallback(),
+                fetcher.buildCadence(leaseTable.timing, firstPiece, nowMs));
       } else if (!link.hasStamp()) {
         // A heartbeat must not bring in a viewer whose join was shed.
         return null;
@@ -278,7 +284,7 @@ final class ListRequester implements TrackerClient.Delegate {
   @Override
   public void onReply(
       TrackerLink link, Exchange exchange, long firstSentMs, Reply reply, long nowMs) {
-    fetcher.recordTrackerRoundTrip(nowMs - firstSentMs);
+    leaseTable.timing.setTrackerRoundTripMs(fetcher.recordTrackerRoundTrip(nowMs - firstSentMs));
     Demand demand = exchange.demand();
     boolean isCurrent =
         link == membership.getPrimary()
@@ -336,11 +342,6 @@ final class ListRequester implements TrackerClient.Delegate {
     if (list != null && list.mapVersion() >= mapVersion) {
       leaseTable.applyList(link.getShardId(), list, firstSentMs, nowMs);
       isMoving = false;
-      if (leaseTable.isSourceContended()
-          && leaseTable.hasReleasedLease(link.getShardId(), exchange.usage().leases())) {
-        // The replaced lease stays charged until an exchange omits it.
-        link.requestExchange(nowMs);
-      }
     }
     if (reply.refusal() != null && exchange.purpose().isListRequest()) {
       listNotBeforeMs = nowMs + reply.refusal().retryAfterMs();

@@ -1,5 +1,7 @@
 package com.sowatch.client.logic;
 
+import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.Cadence;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.ServerAddress;
@@ -113,8 +115,15 @@ public final class PieceFetcher {
     return queue == null ? 0 : queue.countDuePieces(firstPiece, timeMs);
   }
 
-  void recordTrackerRoundTrip(long sampleMs) {
+  /** See {@link WindowTiming#buildCadence}. */
+  @Nullable Cadence buildCadence(WindowTiming timing, int firstPiece, long nowMs) {
+    return queue == null ? null : timing.buildCadence(queue, firstPiece, monitor.latency, nowMs);
+  }
+
+  /** Returns the new estimate of the round trip. */
+  int recordTrackerRoundTrip(long sampleMs) {
     monitor.latency.recordTrackerRoundTrip(sampleMs);
+    return monitor.latency.getTrackerRoundTripMs();
   }
 
   private void restart(@Nullable JobQueue newQueue, long nowMs) {
@@ -172,7 +181,11 @@ public final class PieceFetcher {
     silenceMonitor.onTransferEnded(transfer, failure, nowMs);
     PieceJob job = findJob(transfer.getPiece());
     if (job != null && job.transfer == transfer) {
-      if (!job.isWaiting()) {
+      if (!job.isWaiting()
+          && !transfer.isDirect()
+          && selector.handleWindowMiss(transfer, failure, nowMs)) {
+        job.waitingSinceMs = nowMs;
+      } else if (!job.isWaiting()) {
         discardSource(job, transfer, failure, nowMs);
       }
       endTransfer(job, transfer, nowMs);
@@ -228,7 +241,7 @@ public final class PieceFetcher {
       return Long.MAX_VALUE;
     }
     int previousSlotCount = current.getSlotCount();
-    long nextMs = current.updateJobs(selector.isSourceContended(), nowMs);
+    long nextMs = current.updateJobs(selector.getLeadMs(), selector.getSourceCount(), nowMs);
     if (current.getSlotCount() > previousSlotCount) {
       selector.requestSources();
     }
@@ -257,7 +270,28 @@ public final class PieceFetcher {
       nextMs =
           Math.min(nextMs, job.transfer == null ? jobMs : Math.min(jobMs, job.transfer.expiryMs));
     }
+    nextMs = Math.min(nextMs, startEarlyTransfer(current, nowMs));
     return Math.min(nextMs, silenceMonitor.poll(nowMs));
+  }
+
+  /**
+   * The job exists only once it has a transfer, so that it never stands for the viewer's demand.
+   */
+  private long startEarlyTransfer(JobQueue current, long nowMs) {
+    int firstPiece = selector.findEarlyPiece();
+    int piece =
+        firstPiece < 0 || !downlink.hasSpareCapacity(current.title.pieceBytes())
+            ? -1
+            : current.findEarlyPiece(firstPiece);
+    long turnMs = piece < 0 ? nowMs : current.estimateTurnMs(piece, nowMs);
+    Source source =
+        turnMs <= nowMs
+            ? null
+            : selector.acquireSource(
+                current.title.id(), piece, SourceSelector.Urgency.SPECULATIVE, turnMs, nowMs);
+    return source == null
+        ? Long.MAX_VALUE
+        : startTransfer(current.title, current.addEarlyJob(piece, nowMs), source, nowMs);
   }
 
   private void checkRate(JobQueue current, PieceJob job, Transfer transfer, long nowMs) {
@@ -294,7 +328,7 @@ public final class PieceFetcher {
         job.attemptCount >= 2
             || job.hasFailedVerification
             || (job.attemptCount == 1 && latestStartMs - nowMs < CRITICAL_SLACK_MS);
-    long prefetchMs = job.turnMs - BufferPolicy.PREFETCH_MS;
+    long prefetchMs = job.turnMs - Assignment.DEFAULT_LEAD_MS;
     SourceSelector.Urgency urgency =
         nowMs < prefetchMs ? SourceSelector.Urgency.SPECULATIVE : SourceSelector.Urgency.OPTIONAL;
     if (isDue) {
@@ -321,6 +355,11 @@ public final class PieceFetcher {
         return nowMs + MIN_WAIT_MS;
       }
     }
+    return startTransfer(title, job, source, nowMs);
+  }
+
+  /** Returns when the transfer is to be checked. */
+  private long startTransfer(Title title, PieceJob job, Source source, long nowMs) {
     cancelTransfer(job, nowMs);
     Transfer transfer = new Transfer(title, job.piece, job.offset, source, job.lastSegment, nowMs);
     beginAttempt(job, transfer, nowMs);
@@ -384,7 +423,8 @@ public final class PieceFetcher {
         && directServers.selectServer(nowMs) != null) {
       return null;
     }
-    Source source = selector.acquireSource(title.id(), job.piece, urgency, nowMs);
+    long turnMs = job.attemptCount > 0 ? job.waitingSinceMs : job.turnMs;
+    Source source = selector.acquireSource(title.id(), job.piece, urgency, turnMs, nowMs);
     // A shard that has no other server lists an unreachable one again.
     if (source != null && job.attemptCount > 0 && directServers.hasBetterServer(source, nowMs)) {
       selector.releaseSource(source, 0, nowMs);
@@ -398,7 +438,7 @@ public final class PieceFetcher {
     }
     selector.discardSource(source, FailureKind.CORRUPT, nowMs);
     selector.releaseSource(source, 0, nowMs);
-    return selector.acquireSource(title.id(), job.piece, urgency, nowMs);
+    return selector.acquireSource(title.id(), job.piece, urgency, turnMs, nowMs);
   }
 
   private void cancelTransfer(PieceJob job, long nowMs) {

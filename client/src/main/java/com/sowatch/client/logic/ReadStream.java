@@ -11,7 +11,6 @@ final class ReadStream {
   private static final int STARVATION_MS = 8_000;
 
   final Track track;
-  final BufferPolicy bufferPolicy = new BufferPolicy();
 
   /** The offset in the title of the latest read, and its piece. */
   long position;

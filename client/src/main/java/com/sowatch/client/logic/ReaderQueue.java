@@ -1,5 +1,6 @@
 package com.sowatch.client.logic;
 
+import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Title;
@@ -20,6 +21,14 @@ final class ReaderQueue extends JobQueue {
       Comparator.<PieceJob>comparingLong(job -> job.neededMs)
           .thenComparingLong(job -> job.turnMs)
           .thenComparingInt(job -> job.piece);
+
+  /** A stream's window covers this much, or the sources' lead if that is longer. */
+  private static final int READ_AHEAD_MS = 60_000;
+
+  /** A reader that is this far behind its pace has paused. */
+  private static final int IDLE_READER_MS = 20_000;
+
+  private static final int SHORT_LEAD_MS = 2 * LeaseWindow.FRAME_MS;
 
   private static final int MAX_SUSPENDED_JOB_COUNT = 8;
 
@@ -50,6 +59,10 @@ final class ReaderQueue extends JobQueue {
   private int slotCount = 1;
   private int starvedSlotCount;
   private long updatedMs;
+  private int steadyIntervalMs;
+
+  /** Prefetches may overlap beyond the slots, because the windows of two leases may. */
+  private int prefetchCount = 1;
 
   /** {@code transferCanceller} ends all transfers of a job, at the given time. */
   ReaderQueue(
@@ -98,18 +111,19 @@ final class ReaderQueue extends JobQueue {
   }
 
   @Override
-  long updateJobs(boolean isSourceContended, long nowMs) {
+  long updateJobs(int leadMs, int sourceCount, long nowMs) {
     updatedMs = nowMs;
     List<ReadStream> active = streams.listActiveStreams();
     inventory.pinPieces(title.id(), active.stream().mapToInt(stream -> stream.piece).toArray());
     long nextMs = updateSlotCount(active, nowMs);
+    prefetchCount = Math.max(slotCount, sourceCount);
     List<PieceJob> unneededJobs = new ArrayList<>(jobs);
     boolean isReaderBlocked = unneededJobs.removeIf(PieceJob::isAwaited);
     int capacity = memory.getCapacity() > 0 ? memory.getCapacity() : inventory.getCapacity();
     for (ReadStream stream : active) {
       int windowCount =
           Math.min(
-              Numbers.ceilDiv(BufferPolicy.FULL_BUFFER_MS, stream.track.pieceDurationMs()),
+              Numbers.ceilDiv(Math.max(leadMs, READ_AHEAD_MS), stream.track.pieceDurationMs()),
               capacity / 2 / active.size());
       stream.endPiece =
           Math.min(
@@ -117,7 +131,8 @@ final class ReaderQueue extends JobQueue {
       long maxBufferMs = (long) windowCount * stream.track.pieceDurationMs();
       nextMs =
           Math.min(
-              nextMs, prefetchPieces(stream, unneededJobs, isSourceContended, maxBufferMs, nowMs));
+              nextMs,
+              prefetchPieces(stream, unneededJobs, limitLeadMs(leadMs, maxBufferMs), nowMs));
     }
     for (PieceJob job : unneededJobs) {
       // A healthy transfer may finish as long as it delays no reader.
@@ -141,7 +156,7 @@ final class ReaderQueue extends JobQueue {
       return downlink.getTransferCount() < slotCount;
     }
     PieceJob firstWaiting = findWaitingJob();
-    if (downlink.getTransferCount() < slotCount
+    if (downlink.getTransferCount() < prefetchCount
         && (firstWaiting == null || !firstWaiting.isAwaited())) {
       return true;
     }
@@ -164,6 +179,37 @@ final class ReaderQueue extends JobQueue {
     return slotCount;
   }
 
+  @Override
+  int getSteadyIntervalMs() {
+    return steadyIntervalMs;
+  }
+
+  /** A player that chooses among tracks is too likely to switch before a distant piece. */
+  @Override
+  long getMaxLeadMs() {
+    if (memory.getCapacity() > 0) {
+      return Math.min((long) memory.getCapacity() * steadyIntervalMs / 2, SHORT_LEAD_MS);
+    }
+    boolean isPredictable =
+        peakFactor == FILE_PEAK_FACTOR && streams.listActiveStreams().size() == 1;
+    return Math.min(super.getMaxLeadMs(), isPredictable ? Long.MAX_VALUE : SHORT_LEAD_MS);
+  }
+
+  @Override
+  PieceJob addEarlyJob(int piece, long nowMs) {
+    return addJob(piece, estimateTurnMs(piece, nowMs), nowMs);
+  }
+
+  @Override
+  long estimateTurnMs(int piece, long nowMs) {
+    for (ReadStream stream : streams.listActiveStreams()) {
+      if (stream.piece < piece && piece < stream.track.endPiece()) {
+        return stream.getTurnMs(piece);
+      }
+    }
+    return nowMs;
+  }
+
   /** A reader that keeps its pace is about to ask for the piece beyond its window. */
   @Override
   int findNextPiece(long timeMs) {
@@ -178,7 +224,7 @@ final class ReaderQueue extends JobQueue {
       boolean isExpected =
           stream.nextPiece < stream.endPiece
               ? turnMs < timeMs || (waiting == null && !jobs.isEmpty())
-              : turnMs < timeMs && turnMs > updatedMs - BufferPolicy.REFILL_MS;
+              : turnMs < timeMs && turnMs > updatedMs - IDLE_READER_MS;
       if (isExpected && stream.nextPiece < stream.track.endPiece() && turnMs < earliestMs) {
         nextPiece = stream.nextPiece;
         earliestMs = turnMs;
@@ -235,6 +281,8 @@ final class ReaderQueue extends JobQueue {
     awaitedCount = Math.min(awaitedCount, downlink.countTimelyTransfers(title.pieceBytes()));
     slotCount =
         Numbers.clamp(Math.max(starvedSlotCount, awaitedCount), meanCount, Limits.MAX_LIST_SIZE);
+    boolean isSteady = piecesPerMs > 0 && starvedPiecesPerMs == 0 && slotCount == meanCount;
+    steadyIntervalMs = isSteady ? Math.max(1, (int) Math.round(intervalMs)) : 0;
     return nextMs;
   }
 
@@ -243,11 +291,7 @@ final class ReaderQueue extends JobQueue {
    * to be created.
    */
   private long prefetchPieces(
-      ReadStream stream,
-      List<PieceJob> unneededJobs,
-      boolean isSourceContended,
-      long maxBufferMs,
-      long nowMs) {
+      ReadStream stream, List<PieceJob> unneededJobs, long leadMs, long nowMs) {
     // One piece more than the slots keeps them busy when transfers end out of order.
     int starvedEndPiece = stream.countRecentWaits(nowMs) > 0 ? stream.piece + slotCount + 2 : 0;
     int jobCount = 0;
@@ -268,10 +312,10 @@ final class ReaderQueue extends JobQueue {
         stream.endPiece = piece;
         break;
       }
-      if (jobCount >= slotCount) {
+      if (jobCount >= prefetchCount) {
         break;
       }
-      long startMs = stream.bufferPolicy.findStartMs(turnMs, isSourceContended, maxBufferMs, nowMs);
+      long startMs = turnMs - leadMs;
       if (nowMs < startMs) {
         nextMs = startMs;
         break;

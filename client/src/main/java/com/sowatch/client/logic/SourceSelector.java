@@ -1,5 +1,6 @@
 package com.sowatch.client.logic;
 
+import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.FailureKind;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +21,31 @@ public interface SourceSelector {
   /**
    * Returns a source for one transfer of the piece, or null if there is none yet. The fetcher asks
    * again at each poll, and eventually asks a server directly.
+   *
+   * @param turnMs the piece's turn, or for a later attempt, when the last one failed
    */
-  @Nullable Source acquireSource(int titleId, int piece, Urgency urgency, long nowMs);
+  @Nullable Source acquireSource(int titleId, int piece, Urgency urgency, long turnMs, long nowMs);
 
-  /** Returns whether other viewers are waiting for the slots that this one has reserved. */
-  default boolean isSourceContended() {
+  /** Returns how long before its turn some source may be given for a piece. */
+  default int getLeadMs() {
+    return Assignment.DEFAULT_LEAD_MS;
+  }
+
+  /** Returns the piece from which on a source is idle for fetching out of order, or -1. */
+  default int findEarlyPiece() {
+    return -1;
+  }
+
+  /** Returns how many transfers may overlap, if that is more than playback needs. */
+  default int getSourceCount() {
+    return 1;
+  }
+
+  /**
+   * Returns whether a transfer has failed only because its lease's window was closed. Nobody is
+   * then blamed.
+   */
+  default boolean handleWindowMiss(Transfer transfer, FailureKind failure, long nowMs) {
     return false;
   }
 

@@ -1,5 +1,6 @@
 package com.sowatch.client.logic;
 
+import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.KeyFingerprint;
@@ -72,6 +73,7 @@ public final class ViewerAgent {
             random,
             nowMs);
     client = requester.getClient();
+    client.setSlotRate(settings.slotBitsPerSecond());
     SwarmMembership membership = requester.getMembership();
     inventory.setListener(
         new PieceInventory.Listener() {
@@ -100,6 +102,7 @@ public final class ViewerAgent {
 
   /** Joins a title or seeks in it: the turn of {@code piece} is now, and later ones follow. */
   public void play(Title title, int piece, long nowMs) {
+    leaseTable.timing.setMinLeadMs(0);
     fetcher.play(title, piece, nowMs);
     requester.setTitle(title, nowMs);
   }
@@ -110,6 +113,8 @@ public final class ViewerAgent {
    * @param tracks they partition the title's pieces, in order
    */
   public void followReaders(Title title, List<Track> tracks, MemoryCache memory, long nowMs) {
+    // The turns of readers are estimates, and one that arrives early waits.
+    leaseTable.timing.setMinLeadMs(Assignment.DEFAULT_LEAD_MS);
     fetcher.followReaders(title, tracks, memory, nowMs);
     requester.setTitle(title, nowMs);
   }
@@ -153,6 +158,11 @@ public final class ViewerAgent {
     if (!hadSlots && slotCount > 0) {
       requester.getMembership().updateCacheLinks(nowMs);
     }
+  }
+
+  /** Reports that each slot has this rate when all are busy, if that is above the promised one. */
+  public void setSlotRate(long bitsPerSecond) {
+    client.setSlotRate(bitsPerSecond);
   }
 
   /**
@@ -223,6 +233,8 @@ public final class ViewerAgent {
   public boolean onTransferFinished(Transfer transfer, boolean isVerified, long nowMs) {
     boolean isAccepted = fetcher.onTransferFinished(transfer, isVerified, nowMs);
     if (isAccepted) {
+      leaseTable.timing.onPieceAccepted();
+      leaseTable.timing.setLinkSlow(Double.isFinite(fetcher.getDownlinkLimitBytesPerMs()));
       for (TrackerLink link : client.getLinks()) {
         link.advanceHeartbeat(nowMs);
       }
@@ -232,10 +244,11 @@ public final class ViewerAgent {
 
   /** Does what is due, and returns when to poll next at the latest. */
   public long poll(long nowMs) {
-    leaseTable.clearBlockedPiece();
+    leaseTable.beginPoll();
     long nextMs = Math.min(paths.poll(nowMs), punches.poll(nowMs));
     leaseTable.updatePaths(nowMs);
     nextMs = Math.min(nextMs, fetcher.poll(nowMs));
+    nextMs = Math.min(nextMs, leaseTable.getRetryMs());
     nextMs = Math.min(nextMs, requester.poll(nowMs));
     return Math.min(nextMs, connectivity.poll(client.getDirectory(), nowMs));
   }

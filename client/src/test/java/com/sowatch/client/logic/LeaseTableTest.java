@@ -80,13 +80,13 @@ class LeaseTableTest {
     table.applyList(1, createList(1, 1), 0, 0);
     assertThat(acquireSource(0)).isNotNull();
 
-    table.clearBlockedPiece();
+    table.beginPoll();
     assertThat(acquireSource(0)).isNull();
     assertThat(table.getBlockedPiece()).as("a busy lease calls for no repair").isNegative();
   }
 
   private @Nullable Source acquireSource(long nowMs) {
-    return table.acquireSource(TITLE_ID, 0, SourceSelector.Urgency.DUE, nowMs);
+    return table.acquireSource(TITLE_ID, 0, SourceSelector.Urgency.DUE, nowMs, nowMs);
   }
 
   /** Each lease has the id of its source. */

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.HeldLease;
+import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Timing;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +23,8 @@ final class PromiseChecker {
 
   private record SentExchange(Exchange exchange, long firstSentMs) {}
 
-  private record UsableLease(Link link, long viewerIncarnation, long sourceId, long expiryMs) {}
+  private record UsableLease(
+      Link link, long viewerIncarnation, long sourceId, long expiryMs, long cells) {}
 
   private final Map<Link, SentExchange> latestExchanges = new HashMap<>();
   private final Map<Long, Long> lastSendTimes = new HashMap<>();
@@ -67,13 +70,19 @@ final class PromiseChecker {
       usableLeases.put(
           assignment.ticket().leaseId(),
           new UsableLease(
-              link, reply.incarnation(), sourceId, latest.firstSentMs() + Timing.LEASE_MS));
-      assertThat(
-              (int)
-                  usableLeases.values().stream()
-                      .filter(lease -> lease.sourceId() == sourceId)
-                      .count())
-          .as("usable leases of source %d at %d ms", sourceId, nowMs)
+              link,
+              reply.incarnation(),
+              sourceId,
+              latest.firstSentMs() + Timing.LEASE_MS,
+              assignment.ticket().window().getCells()));
+      int[] counts = new int[LeaseWindow.CELLS_PER_FRAME];
+      for (UsableLease lease : usableLeases.values()) {
+        for (int cell = 0; lease.sourceId() == sourceId && cell < counts.length; cell++) {
+          counts[cell] += (int) (lease.cells() >>> cell & 1);
+        }
+      }
+      assertThat(Arrays.stream(counts).max().orElseThrow())
+          .as("usable leases in one cell of source %d at %d ms", sourceId, nowMs)
           .isLessThanOrEqualTo(slotCounts.get(sourceId));
     }
   }

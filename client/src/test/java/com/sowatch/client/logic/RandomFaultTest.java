@@ -2,6 +2,7 @@ package com.sowatch.client.logic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.Track;
 import java.util.HashMap;
@@ -41,29 +42,34 @@ class RandomFaultTest {
     for (TestViewer viewer : viewers) {
       Title title = TITLES.get(cluster.random.nextInt(2));
       startPieces.put(viewer, 200 + cluster.random.nextInt(50));
+      viewer.maxLeadSeconds = 0;
+      viewer.acceptedTransfers.clear();
       viewer.play(title, startPieces.get(viewer));
     }
     cluster.runFor(130_000);
+    Map<TestViewer, Integer> acceptedCounts = new HashMap<>();
     Map<TestViewer, Integer> lastPieces = new HashMap<>();
     for (TestViewer viewer : viewers) {
-      lastPieces.put(viewer, viewer.acceptedTransfers.getLast().getPiece());
+      lastPieces.put(viewer, findLastPiece(viewer));
+      acceptedCounts.put(viewer, viewer.acceptedTransfers.size());
       viewer.startedTransfers.clear();
       viewer.sentExchanges.clear();
       viewer.latePieceCount = 0;
     }
     cluster.runFor(40_000);
     for (TestViewer viewer : viewers) {
-      // Playback takes 10 pieces. A viewer that takes turns also fills or drains a buffer.
+      // Playback takes 10 pieces. A viewer that fetches early also fills or drains a buffer.
       int turnPiece = startPieces.get(viewer) + 170 / 4;
-      int lastPiece = viewer.acceptedTransfers.getLast().getPiece();
+      int lastPiece = findLastPiece(viewer);
       assertThat(lastPiece)
           .isBetween(
-              Math.min(lastPieces.get(viewer) + 8, turnPiece),
-              turnPiece + 1 + BufferPolicy.FULL_BUFFER_MS / 4_000);
+              Math.min(lastPieces.get(viewer) + 8, turnPiece - 1),
+              turnPiece + 2 + viewer.maxLeadSeconds / 4);
       assertThat(viewer.startedTransfers)
-          .hasSizeLessThanOrEqualTo(lastPiece - lastPieces.get(viewer) + 4)
+          .hasSizeLessThanOrEqualTo(
+              viewer.acceptedTransfers.size() - acceptedCounts.get(viewer) + 4)
           .noneMatch(Transfer::isDirect);
-      if (viewer.lastContendedMs < cluster.nowMs - 40_000 - BufferPolicy.FULL_BUFFER_MS) {
+      if (viewer.maxLeadSeconds * 1_000 <= Assignment.DEFAULT_LEAD_MS) {
         assertThat(viewer.startedTransfers).hasSizeBetween(8, 14);
         assertThat(lastPiece).isLessThanOrEqualTo(turnPiece + 2);
       }
@@ -77,6 +83,10 @@ class RandomFaultTest {
     cluster.runFor(10_000);
     assertThat(cluster.countLeases()).isZero();
     assertThat(viewers).allMatch(viewer -> viewer.sentExchanges.isEmpty());
+  }
+
+  private static int findLastPiece(TestViewer viewer) {
+    return viewer.acceptedTransfers.stream().mapToInt(Transfer::getPiece).max().orElseThrow();
   }
 
   private static void injectEvent(TestCluster cluster, TestServer server, TestViewer viewer) {

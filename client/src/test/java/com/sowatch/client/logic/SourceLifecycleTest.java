@@ -161,7 +161,9 @@ class SourceLifecycleTest extends ClusterFixture {
   @Test
   void loweredSlotsMoveExcessViewerWithoutLatePiece() {
     TestViewer seeder = cluster.addSeeder(TITLE, 2);
+    seeder.agent.setSlotRate(0); // Whole slots only.
     TestViewer other = cluster.addViewer(0);
+    cluster.runFor(5_000);
     viewer.play(TITLE, 0);
     other.play(TITLE, 0);
     cluster.runFor(10_000);

@@ -259,7 +259,11 @@ final class TestCluster {
   }
 
   void publishMap(long version) {
-    context.topology = NETWORK.createTopology(version);
+    setTopology(NETWORK.createTopology(version));
+  }
+
+  void setTopology(Topology topology) {
+    context.topology = topology;
     shards.forEach(TestShard::getStatistics);
   }
 

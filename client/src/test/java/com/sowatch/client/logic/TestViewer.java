@@ -36,6 +36,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
     boolean isCorrupt;
     boolean isCancelled;
     boolean isRefused;
+    long endMs = Long.MAX_VALUE;
     UploadGate.@Nullable Verdict verdict;
 
     Download(Transfer transfer) {
@@ -59,6 +60,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
                 ? source.gate.admitDirect(this, cluster.nowMs)
                 : source.gate.admitTicketed(this, ticket, titleId, cluster.nowMs);
       }
+      endMs = ticket == null ? Long.MAX_VALUE : ticket.getUploadEndMs(cluster.nowMs);
       isRefused = verdict != UploadGate.Verdict.ADMITTED;
       cluster.scheduleEvent(cluster.nowMs + STEP_MS, this::receiveBytes);
     }
@@ -74,6 +76,12 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
       }
       if (isRefused && !source.isCrashed) {
         agent.onTransferFailed(transfer, FailureKind.REFUSED, cluster.nowMs);
+        poll();
+        return;
+      }
+      if (cluster.nowMs > endMs && !source.isCrashed) {
+        source.gate.releaseSlot(this);
+        agent.onTransferFailed(transfer, FailureKind.UNREACHABLE, cluster.nowMs);
         poll();
         return;
       }
@@ -106,7 +114,10 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
   boolean isOffline;
   boolean isStorageFailing;
   int latePieceCount;
-  long lastContendedMs = Long.MIN_VALUE;
+
+  /** The longest lead in any list since the test last reset it. */
+  int maxLeadSeconds;
+
   long persistedMapVersion;
 
   TestViewer(TestCluster cluster, long peerId, int slotCount) {
@@ -266,8 +277,12 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
     if (isOffline) {
       return;
     }
-    if (reply.acknowledgement() != null && reply.acknowledgement().isSourceContended()) {
-      lastContendedMs = cluster.nowMs;
+    if (reply.list() != null) {
+      reply
+          .list()
+          .assignments()
+          .forEach(
+              assignment -> maxLeadSeconds = Math.max(maxLeadSeconds, assignment.leadSeconds()));
     }
     agent.onReply(reply, cluster.nowMs);
   }

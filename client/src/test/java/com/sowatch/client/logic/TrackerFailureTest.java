@@ -185,8 +185,7 @@ class TrackerFailureTest extends ClusterFixture {
             join.shardId(),
             join.incarnation(),
             join.sequence(),
-            new Acknowledgement(
-                new Stamp(1, 0, 0), false, 4_000, 0, 0, 1, List.of(), List.of(), false),
+            new Acknowledgement(new Stamp(1, 0, 0), false, 4_000, 0, 0, 1, List.of(), List.of(), 0),
             new SourceList(mapVersion, TITLE.id(), 0, List.of(assignment)),
             null,
             null));

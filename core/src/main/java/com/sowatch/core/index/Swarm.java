@@ -41,6 +41,7 @@ public final class Swarm {
 
   private long @Nullable [] sampleKeys;
   @Nullable Shortages shortages;
+  public @Nullable RelayCandidates relayCandidates;
 
   private final LockstepDetector lockstep = new LockstepDetector();
 

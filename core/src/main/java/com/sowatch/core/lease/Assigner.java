@@ -5,10 +5,11 @@ import com.sowatch.core.Sender;
 import com.sowatch.core.index.Swarm;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.ranking.Ranker;
+import com.sowatch.core.ranking.WindowPlanner;
 import com.sowatch.core.reachability.PairRules;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Demand;
-import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RangeExtension;
 import com.sowatch.protocol.SourceList;
 import com.sowatch.protocol.Ticket;
@@ -20,16 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which leases a viewer keeps, replaces and gains, and writes them as a list. */
 public final class Assigner {
-  /** How much better a new source must score to replace a working one. */
-  private static final float SWITCH_MARGIN = 0.1f;
-
-  /** The same between two refreshes, where a switch costs an extra list. */
+  /** How much better a new source must score between two refreshes, where it costs a list. */
   private static final float UPGRADE_MARGIN = 0.4f;
 
-  /** Bounds the slots that one viewer can tie up, across its restarts too. */
-  private static final int MAX_LEASES_PER_VIEWER = 2 * Limits.MAX_HELD_LEASE_COUNT;
-
   private final Ranker ranker;
+  private final WindowPlanner windows;
   private final LeaseLedger ledger;
   private final ClaimBroker claims;
   private final Authenticator authenticator;
@@ -38,6 +34,7 @@ public final class Assigner {
       Ranker ranker, LeaseLedger ledger, ClaimBroker claims, Authenticator authenticator) {
     this.claims = claims;
     this.ranker = ranker;
+    windows = ranker.getWindowPlanner();
     this.ledger = ledger;
     this.authenticator = authenticator;
   }
@@ -48,10 +45,20 @@ public final class Assigner {
    */
   public @Nullable List<RangeExtension> extendLeases(Member viewer, Demand demand, long nowMs) {
     List<RangeExtension> extensions = new ArrayList<>(demand.slotCount());
+    List<Lease> listed = new ArrayList<>(demand.slotCount());
     for (Lease lease : viewer.account.leases) {
       if (lease.isOfCurrentIncarnation() && !lease.isRetired) {
+        ledger.completeNarrowing(lease, nowMs);
+        if (isEarly(lease, demand)
+            && isUsable(lease)
+            && !ClaimBroker.isRerankingDue(lease, nowMs)) {
+          continue;
+        }
         // A lease from this very exchange means that its reply was lost.
         if (lease.source.isServer
+            || lease.role == Lease.Role.BRIDGE
+            || lease.role == Lease.Role.EARLY
+            || (lease.role == Lease.Role.PREFETCH && !LeadPolicy.isFetchingAhead(lease, windows))
             || !isUsable(lease)
             || ClaimBroker.isRerankingDue(lease, nowMs)
             || lease.grantedSequence == viewer.session.lastSequence) {
@@ -63,88 +70,118 @@ public final class Assigner {
           return null;
         }
         extensions.add(new RangeExtension(lease.id, endPiece));
+        listed.add(lease);
       }
     }
-    return extensions.size() == demand.slotCount() ? extensions : null;
+    boolean isSufficient =
+        windows.countPieces(listed) >= windows.getNeededCount()
+            && windows.findGap(listed, false) == null;
+    return isSufficient && listed.size() <= demand.getMaxListSize() ? extensions : null;
   }
 
   /**
    * Returns the leases for a new list, granting new ones as needed. The result is empty if no
    * source is available.
    *
-   * @param isReranking whether working sources may be replaced by better ones; costly ones always
-   *     may be
+   * @param purpose a heartbeat replaces a working source only if it is costly
    */
   public List<Lease> selectLeases(
-      Member viewer, Demand demand, Swarm swarm, boolean isReranking, long nowMs) {
-    List<Lease> selected = new ArrayList<>(demand.slotCount());
+      Member viewer, Demand demand, Swarm swarm, Purpose purpose, long nowMs) {
+    List<Lease> held = new ArrayList<>(demand.slotCount());
+    Lease early = null;
     for (Lease lease : viewer.account.leases) {
-      if (lease.isOfCurrentIncarnation()
-          && isUsable(lease)
-          && !viewer.isAvoiding(lease.source, nowMs)
-          && ranker.findEndPiece(lease.source) >= demand.getEndPiece()) {
-        selected.add(lease);
+      // Otherwise the viewer's own lease would be in the way of the slot that it needs now.
+      if (!lease.window.isWhole()
+          && lease.isOfCurrentIncarnation()
+          && (demand.cadence() == null
+              || (purpose == Purpose.REPAIR && lease.chargedWindow.isWhole()))) {
+        ledger.widenLease(lease, nowMs);
+      }
+      if (!lease.isOfCurrentIncarnation()
+          || !isUsable(lease)
+          || viewer.isAvoiding(lease.source, nowMs)) {
+        continue;
+      }
+      if (isEarly(lease, demand)) {
+        early = lease.isRetired ? early : lease;
+      } else if (ranker.findEndPiece(lease.source) >= demand.getEndPiece()) {
+        ledger.completeNarrowing(lease, nowMs);
+        held.add(lease);
       }
     }
-    if (selected.size() > 1) {
-      selected.sort(Comparator.comparingDouble(lease -> ranker.scoreSource(lease.source)));
-      selected.subList(Math.min(selected.size(), demand.slotCount()), selected.size()).clear();
+    if (held.size() > 1) {
+      held.sort(
+          Comparator.<Lease>comparingDouble(lease -> ranker.scoreSource(lease.source))
+              .thenComparing(lease -> lease.role));
     }
-    for (int i = selected.size() - 1; i >= 0 && !demand.isUrgent(); i--) {
-      Lease lease = selected.get(i);
-      if ((isReranking
-              || lease.source.isServer
-              || ranker.scoreSource(lease.source) > Ranker.COSTLY_SCORE
-              || ClaimBroker.isRerankingDue(lease, nowMs))
-          && lease.grantedSequence < viewer.session.lastSequence
-          && viewer.account.leases.length < MAX_LEASES_PER_VIEWER) {
-        selected.set(i, improveLease(lease, isReranking, nowMs));
-      }
+    var selector = new LeaseSelector(ranker, ledger, claims, viewer, demand, purpose, held, nowMs);
+    selector.selectForPlayback();
+    List<Lease> selected = selector.getSelected();
+    if (!demand.isUrgent()) {
+      recordShortage(viewer, demand, swarm, selected, nowMs);
     }
-    while (selected.size() < demand.slotCount()
-        && viewer.account.leases.length < MAX_LEASES_PER_VIEWER) {
-      Member source = demand.isUrgent() ? ranker.findServer(Float.POSITIVE_INFINITY) : null;
-      source = source == null ? ranker.findSource(Float.POSITIVE_INFINITY) : source;
-      if (source == null) {
-        break;
+    if (!selected.isEmpty()) {
+      selector.selectBridges();
+      if (ClaimBroker.isLeading(viewer, nowMs)) {
+        selected.getFirst().leadMs = LeadPolicy.LEADER_LEAD_MS;
+      } else if (selected.getFirst().source.isServer) {
+        selected.getFirst().leadMs = Assignment.DEFAULT_LEAD_MS;
       }
-      selected.add(grantLease(source, viewer, nowMs));
-    }
-    if (!demand.isUrgent() && (selected.isEmpty() || selected.getLast().source.isServer)) {
-      if (!selected.isEmpty()
-          && swarm.trySendAhead(demand.firstPiece(), viewer.supply.budget, nowMs)) {
-        ClaimBroker.sendAhead(viewer, nowMs);
-      }
-      ranker.recordShortage(true);
-    } else if (!demand.isUrgent()
-        && ranker.scoreSource(selected.getLast().source) > Ranker.COSTLY_SCORE) {
-      ranker.recordShortage(false);
+      selector.selectForEarlyFetch(early);
+      selector.selectForPrefetch();
     }
     return selected;
   }
 
+  private void recordShortage(
+      Member viewer, Demand demand, Swarm swarm, List<Lease> selected, long nowMs) {
+    if (selected.isEmpty() || selected.getLast().source.isServer) {
+      if (!selected.isEmpty()
+          && swarm.trySendAhead(demand.firstPiece(), viewer.supply.budget.getMaxCount(), nowMs)) {
+        ClaimBroker.sendAhead(viewer, nowMs);
+      }
+      ranker.recordShortage(true);
+    } else if (ranker.scoreSource(selected.getLast().source) > Ranker.COSTLY_SCORE) {
+      ranker.recordShortage(false);
+    }
+  }
+
   /** Returns whether the viewer's last list already names exactly {@code selected}, all servers. */
-  public static boolean isUnchanged(Member viewer, List<Lease> selected) {
+  public boolean isUnchanged(Member viewer, List<Lease> selected, long nowMs) {
     for (Lease lease : viewer.account.leases) {
       boolean isListed = !lease.isRetired && lease.grantedSequence < viewer.session.lastSequence;
       if (lease.isOfCurrentIncarnation()
-          && selected.contains(lease) != (isListed && lease.source.isServer)) {
+          && (selected.contains(lease)
+              ? !isListed || !lease.source.isServer || !lease.isTicketCurrent
+              : isListed)) {
         return false;
       }
     }
-    return true;
+    return !ClaimBroker.isLeading(viewer, nowMs);
   }
 
   /** Renews {@code selected}, retires the viewer's other leases, and returns the list. */
   public SourceList issueList(
       Member viewer, Demand demand, List<Lease> selected, long mapVersion, long nowMs) {
     for (Lease lease : viewer.account.leases) {
-      LeaseLedger.setRetired(lease, true);
+      LeaseLedger.setRetired(lease, !selected.contains(lease));
+    }
+    int maxCostTier = 0;
+    for (Lease lease : selected) {
+      maxCostTier =
+          Math.max(maxCostTier, lease.role == Lease.Role.PLAYBACK ? findCostTier(lease) : 0);
     }
     List<Assignment> assignments = new ArrayList<>(selected.size());
     for (Lease lease : selected) {
       LeaseLedger.renewLease(lease, nowMs);
       Member source = lease.source;
+      int firstPiece = lease.role == Lease.Role.EARLY ? lease.firstPiece : demand.firstPiece();
+      int leadMs =
+          LeadPolicy.getListedLeadMs(
+              lease,
+              ranker.isCostly(source),
+              findCostTier(lease) < maxCostTier,
+              demand.slotCount());
       long expiryMs = nowMs + source.supply.clockOffsetMs + Timing.LEASE_MS;
       Ticket ticket =
           new Ticket(
@@ -153,15 +190,20 @@ public final class Assigner {
               demand.titleId(),
               source.session.incarnation,
               expiryMs,
+              lease.window,
               0,
               0);
       Sender sender = source.getSender();
       assignments.add(
           PairRules.createAssignment(
-              viewer,
-              source,
-              ranker.findEndPiece(source),
-              authenticator.signTicket(sender, ticket)));
+                  viewer,
+                  source,
+                  source.findEndPiece(demand.titleId(), firstPiece),
+                  authenticator.signTicket(sender, ticket))
+              .withSchedule(
+                  lease.window.isWhole() ? 0 : windows.getTransferMs(source),
+                  leadMs / 1_000,
+                  firstPiece - demand.firstPiece()));
     }
     return new SourceList(mapVersion, demand.titleId(), demand.firstPiece(), assignments);
   }
@@ -180,42 +222,20 @@ public final class Assigner {
     return false;
   }
 
-  /** Returns a new lease on a better source; or else {@code lease}, after trying to claim one. */
-  private Lease improveLease(Lease lease, boolean isReranking, long nowMs) {
-    Member source = lease.source;
-    float score = ranker.scoreSource(source);
-    Member alternative;
-    if (source.isServer) {
-      alternative =
-          isReranking ? ranker.findSource(score) : ranker.findPeer(Float.POSITIVE_INFINITY);
-    } else {
-      // A viewer with a near server can yield its peer to one whose servers are all distant.
-      alternative = ranker.findSource(Float.POSITIVE_INFINITY);
-    }
-    float loss =
-        alternative == null || alternative == source
-            ? Float.POSITIVE_INFINITY
-            : ranker.scoreSource(alternative) - score;
-    if (alternative != null && loss < ClaimBroker.getBid(lease, nowMs) - SWITCH_MARGIN) {
-      return grantLease(alternative, lease.viewer, nowMs);
-    }
-    if (!source.isServer) {
-      claims.setPrice(lease, loss, nowMs);
-    }
-    claims.placeClaim(lease.viewer, score, nowMs);
-    return lease;
+  /** Returns 0 for a near peer, 1 for a distant one and 2 for a server. */
+  private int findCostTier(Lease lease) {
+    return lease.source.isServer ? 2 : ranker.isCostly(lease.source) ? 1 : 0;
   }
 
-  private Lease grantLease(Member source, Member viewer, long nowMs) {
-    ClaimBroker.withdrawClaim(viewer);
-    source.supply.recentDemand++;
-    Lease lease = ledger.grantLease(source, viewer, nowMs);
-    lease.isCostly = ranker.scoreSource(source) > Ranker.COSTLY_SCORE;
-    return lease;
+  /** Once the demand has reached its pieces, the lease is an ordinary one. */
+  private static boolean isEarly(Lease lease, Demand demand) {
+    return lease.role == Lease.Role.EARLY && lease.firstPiece > demand.firstPiece();
   }
 
   private boolean isUsable(Lease lease) {
-    return ranker.isRenewable(lease.source) && LeaseLedger.isRenewable(lease);
+    return ranker.isRenewable(lease.source)
+        && LeaseLedger.isRenewable(lease)
+        && windows.countPieces(lease) > 0;
   }
 
   /** A viewer with a buffer waits for a source that is just ahead, as in a flash crowd. */

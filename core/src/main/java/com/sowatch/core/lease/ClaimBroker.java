@@ -3,7 +3,6 @@ package com.sowatch.core.lease;
 import com.sowatch.core.index.SwarmRegistry;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.ranking.Ranker;
-import com.sowatch.protocol.Hashing;
 
 /**
  * Lets a viewer with a costly source claim a busy peer from a viewer that has a choice.
@@ -13,28 +12,11 @@ import com.sowatch.protocol.Hashing;
  * would lose by moving. A viewer that gains more than that places a claim. Nothing is revoked: the
  * occupant moves at its next heartbeat if it still can, and the slot is then kept for the claimant.
  *
- * <p>If the occupant would lose too much, the peer becomes contended instead: its viewers fill
- * their buffers at the slots' full rate and then release them, so that they take turns. Claims are
- * advice, so they are not logged. See journal/turn-taking.md.
+ * <p>Claims are advice, so they are not logged.
  */
 public final class ClaimBroker {
   /** A claim moves two viewers, so it must gain more than a plain switch. */
   private static final float CLAIM_MARGIN = 0.25f;
-
-  /** What taking turns costs in wasted buffers and extra lists. It caps every lease's price. */
-  private static final float TURN_TAKING_PRICE = 0.25f;
-
-  /** Waiting viewers that ask within this time of each other contend for different peers. */
-  private static final int CONTENTION_SPACING_MS = 3_000;
-
-  /**
-   * Taking turns ends the contention that caused it, so it outlasts the evidence: by this long, and
-   * up to as long again, so that peers that became contended together do not stop together.
-   */
-  private static final int CONTENTION_DURATION_MS = 200_000;
-
-  /** The same for a distant viewer, whose buffer wastes costly bytes at a seek. */
-  private static final int COSTLY_CONTENTION_DURATION_MS = 40_000;
 
   /** The occupant moves, then confirms it, then the claimant asks: three heartbeats. */
   private static final int CLAIM_DURATION_MS = 14_000;
@@ -70,11 +52,9 @@ public final class ClaimBroker {
     return getBid(lease, nowMs) > 0 || (ownClaim != null && ownClaim.lease().isReleased);
   }
 
-  /** Returns the price of a slot on a busy peer, by a claim or by taking turns. */
-  public static float getSlotPrice(Member peer, long nowMs) {
-    return nowMs < peer.claims.contendedAtMs + CONTENTION_SPACING_MS
-        ? peer.claims.claimPrice
-        : Math.min(peer.claims.claimPrice, TURN_TAKING_PRICE);
+  /** Returns what the occupant that could move most cheaply from a busy peer would lose. */
+  public static float getSlotPrice(Member peer) {
+    return peer.claims.claimPrice;
   }
 
   /** See {@link com.sowatch.core.index.Swarm#trySendAhead}. */
@@ -82,17 +62,21 @@ public final class ClaimBroker {
     viewer.claims.leadingUntilMs = nowMs + LEADING_DURATION_MS;
   }
 
-  /** Returns whether others are waiting for a slot that {@code viewer} has, or for its pieces. */
-  public static boolean isSourceContended(Member viewer, long nowMs) {
-    if (nowMs < viewer.claims.leadingUntilMs) {
-      return true;
-    }
+  /** Returns whether others are waiting for the viewer's pieces. */
+  static boolean isLeading(Member viewer, long nowMs) {
+    return nowMs < viewer.claims.leadingUntilMs;
+  }
+
+  /**
+   * Returns whether the viewer takes part in a claim, which a long heartbeat interval would delay.
+   */
+  public static boolean hasActiveClaim(Member viewer, long nowMs) {
     for (Lease lease : viewer.account.leases) {
-      if (isContended(lease, nowMs) || getBid(lease, nowMs) > 0) {
+      if (getBid(lease, nowMs) > 0) {
         return true;
       }
     }
-    return false;
+    return viewer.claims.ownClaim != null && viewer.claims.ownClaim.isActive(nowMs);
   }
 
   /**
@@ -130,26 +114,11 @@ public final class ClaimBroker {
       return;
     }
     float bid = score - ranker.scoreSource(peer);
-    if (bid - peer.claims.claimPrice <= CLAIM_MARGIN) {
-      peer.claims.contendedAtMs = nowMs;
-    } else {
+    if (bid - peer.claims.claimPrice > CLAIM_MARGIN) {
       peer.claims.claim =
           new Claim(viewer, peer.claims.claimableLease, bid, nowMs + CLAIM_DURATION_MS);
       viewer.claims.ownClaim = peer.claims.claim;
       swarms.updateIndexes(peer, nowMs);
-    }
-  }
-
-  /**
-   * A peer that lets its leases be renewed but not replaced needs a slot for another shard, so its
-   * viewers take turns with that shard's.
-   */
-  public static void detectRecalledSlot(Member source, long nowMs) {
-    int leaseCount = source.account.leaseCount;
-    if (!source.isServer
-        && source.supply.budget < leaseCount
-        && leaseCount <= source.supply.leaseLimit) {
-      source.claims.contendedAtMs = nowMs;
     }
   }
 
@@ -158,12 +127,6 @@ public final class ClaimBroker {
     if (viewer.claims.ownClaim != null) {
       endClaim(viewer.claims.ownClaim);
     }
-  }
-
-  private static boolean isContended(Lease lease, long nowMs) {
-    int durationMs = lease.isCostly ? COSTLY_CONTENTION_DURATION_MS : CONTENTION_DURATION_MS;
-    int jitterMs = Math.floorMod(Hashing.mixBits(lease.source.peerId), durationMs);
-    return nowMs < lease.source.claims.contendedAtMs + durationMs + jitterMs;
   }
 
   @SuppressWarnings("ReferenceEquality")

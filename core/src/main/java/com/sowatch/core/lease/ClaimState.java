@@ -13,9 +13,6 @@ public final class ClaimState {
   float claimPrice;
   public ClaimBroker.@Nullable Claim claim;
 
-  /** When a viewer last wanted the peer and could neither have nor claim a slot. */
-  public long contendedAtMs = Member.NEVER;
-
   public ClaimBroker.@Nullable Claim ownClaim;
 
   /** Until then, the viewer keeps a deep buffer so that others can follow it. */

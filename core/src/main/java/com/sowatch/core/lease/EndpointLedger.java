@@ -5,6 +5,7 @@ import com.sowatch.core.table.RecordWriter;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Hashing;
+import com.sowatch.protocol.SlotTime;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -39,7 +40,7 @@ public final class EndpointLedger {
     }
     SharedEndpoint shared = source.account.sharedEndpoint;
     if (shared != null
-        && (source.supply.leaseLimit >= shared.leaseLimit
+        && (!shared.leaseLimit.exceeds(source.supply.leaseLimit)
             || shared.leaseLimitSourceId == source.peerId)) {
       shared.leaseLimit = source.supply.leaseLimit;
       shared.leaseLimitSourceId = source.peerId;
@@ -54,10 +55,10 @@ public final class EndpointLedger {
       return;
     }
     account.sharedEndpoint = null;
-    shared.leaseCount -= account.leaseCount;
-    shared.retiredLeaseCount -= account.retiredLeaseCount;
+    shared.leased = shared.leased.minus(account.leased);
+    shared.retired = shared.retired.minus(account.retired);
     if (shared.leaseLimitSourceId == source.peerId) {
-      shared.leaseLimit = 0;
+      shared.leaseLimit = SlotTime.NONE;
     }
     if (--shared.sourceCount == 0) {
       sharedByKey.remove(account.endpointKey);
@@ -90,8 +91,8 @@ public final class EndpointLedger {
   private static void addToShared(Member source, SharedEndpoint shared) {
     source.account.sharedEndpoint = shared;
     shared.sourceCount++;
-    shared.leaseCount += source.account.leaseCount;
-    shared.retiredLeaseCount += source.account.retiredLeaseCount;
+    shared.leased = shared.leased.plus(source.account.leased);
+    shared.retired = shared.retired.plus(source.account.retired);
   }
 
   /** Never 0. The role is part of the key, so a peer cannot take a server's slots. */

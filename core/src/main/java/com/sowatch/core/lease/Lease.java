@@ -1,9 +1,24 @@
 package com.sowatch.core.lease;
 
 import com.sowatch.core.member.Member;
+import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.LeaseWindow;
 
-/** One slot of {@code source}, charged until {@code viewer} gives it up or it expires. */
+/**
+ * One slot of {@code source} in a window, charged until {@code viewer} gives it up or it expires.
+ */
 public final class Lease {
+  /** Why the latest list named a lease. */
+  enum Role {
+    PLAYBACK,
+    /** It supplies the pieces that are due before a better lease's window opens. */
+    BRIDGE,
+    /** It adds capacity to fill a deep buffer. */
+    PREFETCH,
+    /** It is for the pieces from {@link #firstPiece} on, out of order. */
+    EARLY
+  }
+
   public final long id;
   public final Member source;
   final Member viewer;
@@ -22,10 +37,31 @@ public final class Lease {
   /** An inherited lease is charged at once, but its expiry is scheduled later. */
   boolean isScheduled;
 
-  /** Whether the source was costly when this leader granted the lease. */
-  boolean isCostly;
+  /** The window of the latest ticket. */
+  public LeaseWindow window;
 
-  Lease(long id, Member source, Member viewer, long viewerIncarnation, long grantedSequence) {
+  /** Contains {@link #window}, and the window of every ticket that may not have expired. */
+  LeaseWindow chargedWindow;
+
+  /** When the last ticket that is wider than {@link #window} has expired. */
+  long narrowingEndMs;
+
+  /** Whether a list has carried {@link #window}. */
+  boolean isTicketCurrent = true;
+
+  int firstPiece;
+  Role role = Role.PLAYBACK;
+  int leadMs = Assignment.DEFAULT_LEAD_MS;
+
+  Lease(
+      long id,
+      Member source,
+      Member viewer,
+      long viewerIncarnation,
+      long grantedSequence,
+      LeaseWindow window) {
+    this.window = window;
+    chargedWindow = window;
     this.id = id;
     this.source = source;
     this.viewer = viewer;

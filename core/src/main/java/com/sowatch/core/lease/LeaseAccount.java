@@ -1,6 +1,8 @@
 package com.sowatch.core.lease;
 
 import com.sowatch.core.member.Member;
+import com.sowatch.protocol.LeaseWindow;
+import com.sowatch.protocol.SlotTime;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +13,10 @@ public final class LeaseAccount {
 
   // As a source.
   public int leaseCount;
-  int retiredLeaseCount;
+  public SlotTime leased = SlotTime.NONE;
+
+  /** The part of {@link #leased} that is not being renewed. */
+  SlotTime retired = SlotTime.NONE;
 
   // Set by EndpointLedger.
   long endpointKey;
@@ -29,8 +34,8 @@ public final class LeaseAccount {
   public long lastReleasedSourceId = Member.NEVER;
 
   /** Returns the leases on this source and on any other that names the same endpoint. */
-  public int getEndpointLeaseCount() {
-    return sharedEndpoint == null ? leaseCount : sharedEndpoint.leaseCount;
+  public SlotTime getEndpointLeasedTime() {
+    return sharedEndpoint == null ? leased : sharedEndpoint.leased;
   }
 
   /** Returns the viewer's lease with the highest id, or null if it has none. */
@@ -54,12 +59,24 @@ public final class LeaseAccount {
     System.arraycopy(previousIds, 0, expiredViewerIds, 1, expiredViewerIds.length - 1);
   }
 
-  void addLeaseCounts(int leaseDelta, int retiredDelta) {
-    leaseCount += leaseDelta;
-    retiredLeaseCount += retiredDelta;
+  /** Adds a window to the leased time, or removes it. */
+  void chargeWindow(LeaseWindow window, boolean isAdded) {
+    leaseCount += isAdded ? 1 : -1;
+    leased = change(leased, window, isAdded);
     if (sharedEndpoint != null) {
-      sharedEndpoint.leaseCount += leaseDelta;
-      sharedEndpoint.retiredLeaseCount += retiredDelta;
+      sharedEndpoint.leased = change(sharedEndpoint.leased, window, isAdded);
     }
+  }
+
+  /** The same for the retired time. */
+  void retireWindow(LeaseWindow window, boolean isAdded) {
+    retired = change(retired, window, isAdded);
+    if (sharedEndpoint != null) {
+      sharedEndpoint.retired = change(sharedEndpoint.retired, window, isAdded);
+    }
+  }
+
+  private static SlotTime change(SlotTime time, LeaseWindow window, boolean isAdded) {
+    return isAdded ? time.plusCells(window.getCells()) : time.minusCells(window.getCells());
   }
 }

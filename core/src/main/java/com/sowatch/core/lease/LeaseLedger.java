@@ -8,6 +8,8 @@ import com.sowatch.core.member.MemberRegistry;
 import com.sowatch.core.table.RecordWriter;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.HeldLease;
+import com.sowatch.protocol.LeaseWindow;
+import com.sowatch.protocol.SlotTime;
 import com.sowatch.protocol.Timing;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -23,6 +25,9 @@ public final class LeaseLedger {
   public static final int CHARGED_MS = Timing.LEASE_MS + Timing.DRIFT_MARGIN_MS;
   private static final int MAX_EXPIRIES_PER_TICK = 2_000;
   private static final int RECORD_BYTES = 32;
+
+  /** They end the record of a lease with a window. A reader that ignores them charges more. */
+  private static final int WINDOW_BYTES = 2;
 
   private final RecordWriter writer;
   private final SwarmRegistry swarms;
@@ -62,7 +67,16 @@ public final class LeaseLedger {
   public static void loadLease(LoggedMembers members, long id, ByteBuffer value) {
     Member source = members.getOrAddMember(value.getLong());
     Member viewer = members.getOrAddMember(value.getLong());
-    attachLease(new Lease(id, source, viewer, value.getLong(), value.getLong()));
+    attachLease(
+        new Lease(
+            id,
+            source,
+            viewer,
+            value.getLong(),
+            value.getLong(),
+            value.remaining() >= WINDOW_BYTES
+                ? new LeaseWindow(value.get(), value.get())
+                : LeaseWindow.WHOLE));
   }
 
   /** Reverses {@link #loadLease}. */
@@ -94,15 +108,11 @@ public final class LeaseLedger {
     return leaseCount;
   }
 
-  Lease grantLease(Member source, Member viewer, long nowMs) {
-    if (source.account.leaseCount >= source.supply.budget) {
+  Lease grantLease(Member source, Member viewer, LeaseWindow window, long nowMs) {
+    if ((window.getCells() & ~source.findFreeCells()) != 0) {
       throw new IllegalStateException(
-          "source "
-              + source.peerId
-              + " has "
-              + source.account.leaseCount
-              + " leases and budget "
-              + source.supply.budget);
+          "source %d has leases %s and budget %s, which leave no room for %s"
+              .formatted(source.peerId, source.account.leased, source.supply.budget, window));
     }
     idCounter = (idCounter + 1) & ((1L << 35) - 1);
     Lease lease =
@@ -111,13 +121,9 @@ public final class LeaseLedger {
             source,
             viewer,
             viewer.session.incarnation,
-            viewer.session.lastSequence);
-    writer
-        .putRecord(ShardTable.Kind.LEASE, lease.id, RECORD_BYTES)
-        .putLong(source.peerId)
-        .putLong(viewer.peerId)
-        .putLong(lease.viewerIncarnation)
-        .putLong(lease.grantedSequence);
+            viewer.session.lastSequence,
+            window);
+    logLease(lease);
     attachLease(lease);
     leaseCount++;
     renewLease(lease, nowMs);
@@ -126,28 +132,89 @@ public final class LeaseLedger {
     return lease;
   }
 
+  private void logLease(Lease lease) {
+    LeaseWindow window = lease.chargedWindow;
+    ByteBuffer record =
+        writer
+            .putRecord(
+                ShardTable.Kind.LEASE,
+                lease.id,
+                RECORD_BYTES + (window.isWhole() ? 0 : WINDOW_BYTES))
+            .putLong(lease.source.peerId)
+            .putLong(lease.viewer.peerId)
+            .putLong(lease.viewerIncarnation)
+            .putLong(lease.grantedSequence);
+    if (!window.isWhole()) {
+      record.put((byte) window.firstCell()).put((byte) window.cellCount());
+    }
+  }
+
+  /**
+   * Issues later tickets for {@code window}, a part of the lease's. The rest stays charged until
+   * the earlier tickets have expired, since the viewer may never get the new one.
+   */
+  void narrowLease(Lease lease, LeaseWindow window, long nowMs) {
+    if (window.cellCount() < lease.window.cellCount()) {
+      lease.window = window;
+      lease.isTicketCurrent = false;
+      lease.narrowingEndMs = lease.isScheduled ? lease.expiryMs : nowMs + CHARGED_MS;
+    }
+  }
+
+  /** Makes the lease a whole slot, if the rest of that is free or still charged to it. */
+  void widenLease(Lease lease, long nowMs) {
+    Member source = lease.source;
+    if ((source.findFreeCells() | lease.chargedWindow.getCells()) == -1L && !lease.isRetired) {
+      lease.window = LeaseWindow.WHOLE;
+      lease.isTicketCurrent = false;
+      chargeIssuedWindow(lease, nowMs);
+    }
+  }
+
+  /** Frees the part of a narrowed lease that no ticket covers any longer. */
+  void completeNarrowing(Lease lease, long nowMs) {
+    if (lease.window.cellCount() < lease.chargedWindow.cellCount()
+        && nowMs >= lease.narrowingEndMs
+        && !lease.isRetired) {
+      chargeIssuedWindow(lease, nowMs);
+    }
+  }
+
+  private void chargeIssuedWindow(Lease lease, long nowMs) {
+    lease.source.account.chargeWindow(lease.chargedWindow, false);
+    lease.chargedWindow = lease.window;
+    lease.source.account.chargeWindow(lease.chargedWindow, true);
+    logLease(lease);
+    swarms.updateIndexes(lease.source, nowMs);
+  }
+
   /** Returns whether renewing would keep the source within its lease limit. */
   static boolean isRenewable(Lease lease) {
-    Member source = lease.source;
-    SharedEndpoint shared = source.account.sharedEndpoint;
-    if (shared != null
-        && shared.leaseCount - (lease.isRetired ? 0 : shared.retiredLeaseCount)
-            > Math.max(shared.leaseLimit, source.supply.leaseLimit)) {
-      return false;
-    }
-    return source.account.leaseCount - (lease.isRetired ? 0 : source.account.retiredLeaseCount)
-        <= source.supply.leaseLimit;
+    LeaseAccount account = lease.source.account;
+    SlotTime limit = lease.source.supply.leaseLimit;
+    SharedEndpoint shared = account.sharedEndpoint;
+    return isWithinLimit(lease, account.leased, account.retired, limit)
+        && (shared == null
+            || isWithinLimit(lease, shared.leased, shared.retired, limit.max(shared.leaseLimit)));
+  }
+
+  private static boolean isWithinLimit(
+      Lease lease, SlotTime leased, SlotTime retired, SlotTime limit) {
+    long cells = lease.chargedWindow.getCells();
+    return (leased.findCellsAbove(limit) & cells) == 0
+        || (!lease.isRetired && (leased.minus(retired).findCellsAbove(limit) & cells) == 0);
   }
 
   static void renewLease(Lease lease, long nowMs) {
     setRetired(lease, false);
     lease.expiryMs = nowMs + CHARGED_MS;
+    lease.isTicketCurrent = true;
   }
 
   public static void setRetired(Lease lease, boolean isRetired) {
     if (lease.isRetired != isRetired) {
       lease.isRetired = isRetired;
-      lease.source.account.addLeaseCounts(0, isRetired ? 1 : -1);
+      lease.source.account.retireWindow(lease.chargedWindow, isRetired);
     }
   }
 
@@ -219,7 +286,7 @@ public final class LeaseLedger {
     Member viewer = lease.viewer;
     viewer.account.leases = Arrays.copyOf(viewer.account.leases, viewer.account.leases.length + 1);
     viewer.account.leases[viewer.account.leases.length - 1] = lease;
-    lease.source.account.addLeaseCounts(1, 0);
+    lease.source.account.chargeWindow(lease.chargedWindow, true);
   }
 
   /** Replaces the viewer's array, so a caller may be iterating over the old one. */
@@ -232,6 +299,6 @@ public final class LeaseLedger {
       }
     }
     lease.viewer.account.leases = remainingCount == 0 ? LeaseAccount.NO_LEASES : remaining;
-    lease.source.account.addLeaseCounts(-1, 0);
+    lease.source.account.chargeWindow(lease.chargedWindow, false);
   }
 }

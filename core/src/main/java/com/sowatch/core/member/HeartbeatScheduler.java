@@ -53,8 +53,7 @@ public final class HeartbeatScheduler {
       return viewer.account.leases.length == 0 ? IDLE_INTERVAL_MS : 0;
     }
     if (viewer.account.leases.length != demand.slotCount()
-        || (viewer.claims.ownClaim != null && viewer.claims.ownClaim.isActive(nowMs))
-        || ClaimBroker.isSourceContended(viewer, nowMs)) {
+        || ClaimBroker.hasActiveClaim(viewer, nowMs)) {
       return 0;
     }
     long idleMs = IDLE_INTERVAL_MS;

@@ -5,6 +5,7 @@ import com.sowatch.core.index.IndexState;
 import com.sowatch.core.index.Location;
 import com.sowatch.core.lease.ClaimState;
 import com.sowatch.core.lease.LeaseAccount;
+import com.sowatch.core.ranking.WindowPlanner;
 import com.sowatch.core.reachability.PathState;
 import com.sowatch.core.reputation.AccuserHistory;
 import com.sowatch.core.reputation.AvoidedSources;
@@ -12,6 +13,7 @@ import com.sowatch.core.reputation.Reputation;
 import com.sowatch.core.retention.CacheState;
 import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Limits;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ public final class Member {
   public final IndexState index = new IndexState();
   public final ClaimState claims = new ClaimState();
   public final CacheState cache = new CacheState();
+  public final Playback playback = new Playback();
   public boolean isServer;
 
   /** That of the address that the member sends from. */
@@ -90,8 +93,13 @@ public final class Member {
   /** A peer that has been backed off gets one lease until a transfer succeeds. */
   public boolean hasFreeSlot() {
     boolean isOnProbation = !isServer && reputation != null && reputation.isOnProbation();
-    return account.getEndpointLeaseCount()
-        < (isOnProbation ? Math.min(1, supply.budget) : supply.budget);
+    return !(isOnProbation && account.getEndpointLeasedTime().getMaxCount() > 0)
+        && WindowPlanner.findRuns(findFreeCells(), supply.minWindowCellCount) != 0;
+  }
+
+  /** Returns the cells in which the budget allows another lease. */
+  public long findFreeCells() {
+    return supply.budget.findCellsAbove(account.getEndpointLeasedTime());
   }
 
   public boolean isClaimable(long nowMs) {
@@ -107,7 +115,7 @@ public final class Member {
     return claims.claim != null
         && claims.claim.isActive(nowMs)
         && claims.claim.claimant() != viewer
-        && account.leaseCount + 1 >= supply.budget;
+        && supply.budget.countCells() - account.leased.countCells() <= LeaseWindow.CELLS_PER_FRAME;
   }
 
   /** Returns the exclusive end of the reported pieces from {@code piece} on. */

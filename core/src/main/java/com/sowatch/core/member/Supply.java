@@ -1,6 +1,7 @@
 package com.sowatch.core.member;
 
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.SlotTime;
 import org.jspecify.annotations.Nullable;
 
 /** What a source offered this leader in its latest exchange with a fresh echo. */
@@ -15,8 +16,15 @@ public final class Supply {
   /** A dual-stack server's endpoint in the family that it does not send from. */
   public @Nullable Endpoint alternateEndpoint;
 
-  public int budget;
-  public int leaseLimit;
+  public SlotTime budget = SlotTime.NONE;
+  public SlotTime leaseLimit = SlotTime.NONE;
+
+  /** 0 if the source takes only leases of whole slots. */
+  public int slotKilobitsPerSecond;
+
+  /** The cells that one piece took in the latest lease. A shorter run does not count as free. */
+  public int minWindowCellCount = 1;
+
   public int loadPercent;
 
   /** The source's clock minus the leader's, too low by the delay of the last exchange. */

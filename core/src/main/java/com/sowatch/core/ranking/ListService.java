@@ -8,6 +8,7 @@ import com.sowatch.core.lease.Lease;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.table.RecordWriter;
 import com.sowatch.core.table.ShardTable;
+import com.sowatch.protocol.Cadence;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RangeExtension;
@@ -86,6 +87,11 @@ public final class ListService {
     if (!withdrawnTitleIds.isEmpty() && withdrawnTitleIds.contains(demand.titleId())) {
       return Answer.refuse(RefusalReason.TITLE_WITHDRAWN, WITHDRAWN_RETRY_MS);
     }
+    Cadence cadence = demand.cadence();
+    if (cadence != null && !demand.isUrgent() && purpose != Purpose.REPAIR) {
+      viewer.playback.originMs =
+          nowMs + cadence.startMs() - (long) demand.firstPiece() * cadence.intervalMs();
+    }
     ranker.beginRequest(viewer, demand, swarm, nowMs);
     boolean isHeartbeat = !purpose.isListRequest();
     List<RangeExtension> extensions =
@@ -105,8 +111,8 @@ public final class ListService {
           ? Answer.NONE
           : Answer.refuse(RefusalReason.DEFERRED, (int) Math.min(2_000, warmUpEndMs - nowMs));
     }
-    List<Lease> selected = assigner.selectLeases(viewer, demand, swarm, !isHeartbeat, nowMs);
-    if (isHeartbeat && (selected.isEmpty() || Assigner.isUnchanged(viewer, selected))) {
+    List<Lease> selected = assigner.selectLeases(viewer, demand, swarm, purpose, nowMs);
+    if (isHeartbeat && (selected.isEmpty() || assigner.isUnchanged(viewer, selected, nowMs))) {
       return Answer.NONE;
     }
     if (selected.isEmpty()) {

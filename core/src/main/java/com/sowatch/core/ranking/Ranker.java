@@ -5,6 +5,7 @@ import com.sowatch.alto.Topology;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.index.HolderIndex;
 import com.sowatch.core.index.Locator;
+import com.sowatch.core.index.RelayCandidates;
 import com.sowatch.core.index.ServerIndex;
 import com.sowatch.core.index.Swarm;
 import com.sowatch.core.index.SwarmRegistry;
@@ -16,6 +17,7 @@ import com.sowatch.protocol.Reachability;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class Ranker implements HolderIndex.Visitor {
   /** A source above this score is far from the viewer: one in another ISP costs about 1. */
   public static final float COSTLY_SCORE = 0.7f;
+
+  /** No near peer that is idle scores more, whatever it holds and whatever its class. */
+  public static final float DISTANT_SCORE = 1;
 
   /** A distant viewer leaves a peer's last slot, if it can, to one who is near that peer. */
   private static final float LAST_SLOT_PRICE = 0.3f;
@@ -61,6 +66,7 @@ public final class Ranker implements HolderIndex.Visitor {
   private final ServerIndex servers;
   private final SwarmRegistry swarms;
   private final List<Member> staleHolders = new ArrayList<>();
+  private final WindowPlanner windows = new WindowPlanner();
   private ShardPolicy policy = ShardPolicy.DEFAULT;
 
   // The request being ranked. Fields, so that a search allocates nothing.
@@ -70,6 +76,7 @@ public final class Ranker implements HolderIndex.Visitor {
   private Topology topology;
   private CostScale costScale;
   private long nowMs;
+  private @Nullable Member skippedPeer;
   private @Nullable Member bestPeer;
   private float bestScore;
   private Reachability viewerClass = Reachability.UNKNOWN;
@@ -101,6 +108,43 @@ public final class Ranker implements HolderIndex.Visitor {
     topology = locator.getTopology();
     costScale = topology.getCostScale();
     locator.locateMember(viewer);
+    windows.beginRequest(demand, nowMs);
+  }
+
+  /** Ranks for other pieces of the same title from now on. */
+  public void setDemand(Demand newDemand) {
+    demand = newDemand;
+    windows.beginRequest(demand, nowMs);
+  }
+
+  /** Returns whether {@code source} is a server or a distant peer, whatever it holds. */
+  public boolean isCostly(Member source) {
+    return source.isServer || scoreGroup(locator.locateMember(source)) > COSTLY_SCORE;
+  }
+
+  /** Returns a viewer that lacks a near source, and that this viewer could be one for. */
+  public @Nullable Member findRelayTarget(Predicate<Member> isSuitable) {
+    return swarm.relayCandidates == null || isServerOnly(viewer) || isExcluded(viewer)
+        ? null
+        : swarm.relayCandidates.findViewer(
+            locator.findIspName(viewer),
+            target ->
+                !target.record.hasRecord
+                    && isSuitable.test(target)
+                    && !isCostly(target)
+                    && viewer.isReachableFrom(target.family)
+                    && !target.isAvoiding(viewer, nowMs)
+                    && pairRules.canConnect(target, viewer, nowMs));
+  }
+
+  /** Searches find only sources that have the window which this planner seeks. */
+  public WindowPlanner getWindowPlanner() {
+    return windows;
+  }
+
+  /** Returns what the shortcomings of the source's best free window add to its score. */
+  public float priceWindow(Member source) {
+    return windows.priceWindow(source);
   }
 
   /** Returns whether the viewer may keep a lease on {@code source}, whatever it holds. */
@@ -108,7 +152,8 @@ public final class Ranker implements HolderIndex.Visitor {
     return isAllowed(source) && (source.isServer || pairRules.canStayConnected(viewer, source));
   }
 
-  private boolean isEligible(Member source) {
+  /** Returns whether the viewer may get a new lease on {@code source}, whatever it holds. */
+  public boolean isEligible(Member source) {
     return isAllowed(source) && (source.isServer || pairRules.canConnect(viewer, source, nowMs));
   }
 
@@ -134,6 +179,13 @@ public final class Ranker implements HolderIndex.Visitor {
   public void recordShortage(boolean hasNoPeer) {
     swarm.recordShortage(
         viewer.peerId, locator.findIspName(viewer), demand.firstPiece(), hasNoPeer, nowMs);
+    viewer.playback.shortageMs = nowMs;
+    if (!viewer.record.hasRecord && demand.cadence() != null) {
+      if (swarm.relayCandidates == null) {
+        swarm.relayCandidates = new RelayCandidates();
+      }
+      swarm.relayCandidates.addViewer(viewer, locator.findIspName(viewer));
+    }
   }
 
   public int findEndPiece(Member source) {
@@ -164,6 +216,14 @@ public final class Ranker implements HolderIndex.Visitor {
     }
     Member server = findServer(bestScore);
     return server == null ? peer : server;
+  }
+
+  /** Returns the best source with a free slot, apart from {@code peer}. */
+  public @Nullable Member findOtherSource(Member peer) {
+    skippedPeer = peer;
+    Member source = findSource(Float.POSITIVE_INFINITY);
+    skippedPeer = null;
+    return source;
   }
 
   public @Nullable Member findPeer(float scoreLimit) {
@@ -234,7 +294,8 @@ public final class Ranker implements HolderIndex.Visitor {
           && peer.hasFreeSlot()
           && isEligible(peer)
           && !peer.isKeptFrom(viewer, nowMs)
-          && scoreSource(peer) < bestScore) {
+          && scoreSource(peer) < bestScore
+          && windows.findWindow(peer) != null) {
         bestPeer = peer;
         bestScore = scoreSource(peer);
       }
@@ -280,9 +341,15 @@ public final class Ranker implements HolderIndex.Visitor {
             ? holder.isClaimable(nowMs)
             : holder.hasFreeSlot())) {
       staleHolders.add(holder);
-    } else if (score < bestScore && isEligible(holder) && !holder.isKeptFrom(viewer, nowMs)) {
-      bestPeer = holder;
-      bestScore = score;
+    } else if (score < bestScore
+        && holder != skippedPeer
+        && isEligible(holder)
+        && !holder.isKeptFrom(viewer, nowMs)) {
+      score += holder.index.isIndexedAsClaimable ? 0 : windows.priceWindow(holder);
+      if (score < bestScore) {
+        bestPeer = holder;
+        bestScore = score;
+      }
     }
     return bestScore < Float.POSITIVE_INFINITY;
   }
@@ -347,7 +414,8 @@ public final class Ranker implements HolderIndex.Visitor {
       if (score < lowestScore
           && server.hasFreeSlot()
           && isEligible(server)
-          && findEndPiece(server) > demand.firstPiece()) {
+          && findEndPiece(server) > demand.firstPiece()
+          && windows.findWindow(server) != null) {
         best = server;
         lowestScore = score;
       }
@@ -367,9 +435,11 @@ public final class Ranker implements HolderIndex.Visitor {
   /** Returns the price of taking one of {@code holder}'s slots, at a range's {@code score}. */
   private float scoreSlot(Member holder, float score) {
     if (holder.index.isIndexedAsClaimable) {
-      return ClaimBroker.getSlotPrice(holder, nowMs);
+      return ClaimBroker.getSlotPrice(holder);
     }
-    boolean isLastSlot = holder.account.leaseCount + 1 >= holder.supply.budget;
+    boolean isLastSlot =
+        holder.supply.budget.countCells() - holder.account.leased.countCells()
+            < 2 * windows.countWantedCells(holder);
     return UTILIZATION_WEIGHT * computeUtilization(holder)
         + (score > COSTLY_SCORE && isLastSlot ? LAST_SLOT_PRICE : 0);
   }
@@ -397,7 +467,8 @@ public final class Ranker implements HolderIndex.Visitor {
   }
 
   private static float computeUtilization(Member source) {
-    return (float) source.account.leaseCount / Math.max(1, source.supply.budget);
+    return (float) source.account.leased.countCells()
+        / Math.max(1, source.supply.budget.countCells());
   }
 
   private static float scoreLoad(Member source) {

@@ -49,7 +49,7 @@ public final class RankingInspector {
                     ranker.getCost(source),
                     ranker.scoreSource(source),
                     ranker.findEndPiece(source),
-                    Math.max(0, source.supply.budget - source.account.leaseCount),
+                    source.supply.budget.minus(source.account.leased).getMaxCount(),
                     source.supply.loadPercent,
                     source.path.reachability))
             .toList();

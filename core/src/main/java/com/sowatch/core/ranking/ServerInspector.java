@@ -32,8 +32,8 @@ public final class ServerInspector {
                 locator.getTopology().getGroupName(locator.locateMember(server)),
                 server.isListable(nowMs),
                 ranker.isExcluded(server),
-                server.supply.budget,
-                server.account.leaseCount,
+                server.supply.budget.getMaxCount(),
+                server.account.leased.getMaxCount(),
                 server.record.titles == null ? 0 : server.record.titles.countTitles()))
         .toList();
   }

@@ -72,7 +72,7 @@ public final class NoticeIssuer {
         || source.path.sourceNoticeMs >= nowMs + SOURCE_BURST_MS) {
       return false;
     }
-    int slotCount = Math.clamp(source.supply.leaseLimit, 1, MAX_COUNTED_SLOTS);
+    int slotCount = Math.clamp(source.supply.leaseLimit.getMaxCount(), 1, MAX_COUNTED_SLOTS);
     viewer.path.viewerNoticeMs = Math.max(viewer.path.viewerNoticeMs, nowMs) + VIEWER_SPACING_MS;
     source.path.sourceNoticeMs =
         Math.max(source.path.sourceNoticeMs, nowMs) + SOURCE_SPACING_MS / slotCount;

@@ -3,6 +3,7 @@ package com.sowatch.lab.baseline;
 import com.sowatch.client.logic.Path;
 import com.sowatch.client.logic.Source;
 import com.sowatch.client.logic.SourceSelector;
+import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.RangeSet;
@@ -30,6 +31,8 @@ final class ListSelector implements SourceSelector {
 
   /** With more local peers, one is likely to stay, so a deep buffer would only waste bytes. */
   private static final int MAX_BUFFERING_LOCAL_COUNT = 2;
+
+  private static final int DEEP_LEAD_MS = 60_000;
 
   /** Paths to this many further holders are opened beside the one that a piece waits for. */
   private static final int SPARE_PATH_COUNT = 2;
@@ -139,8 +142,10 @@ final class ListSelector implements SourceSelector {
 
   /** Fills the deep buffer from scarce local holders, which may soon leave. */
   @Override
-  public boolean isSourceContended() {
-    return isFetchingLocally && localCount <= MAX_BUFFERING_LOCAL_COUNT;
+  public int getLeadMs() {
+    return isFetchingLocally && localCount <= MAX_BUFFERING_LOCAL_COUNT
+        ? DEEP_LEAD_MS
+        : Assignment.DEFAULT_LEAD_MS;
   }
 
   private boolean canServe(Listing peer, int piece) {
@@ -158,7 +163,8 @@ final class ListSelector implements SourceSelector {
   }
 
   @Override
-  public @Nullable Source acquireSource(int titleId, int piece, Urgency urgency, long nowMs) {
+  public @Nullable Source acquireSource(
+      int titleId, int piece, Urgency urgency, long startMs, long nowMs) {
     if (peers == null) {
       return null;
     }

@@ -5,10 +5,12 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.HoldingsUpdate;
+import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Timing;
 import com.sowatch.source.TrackerTransport;
 import java.util.List;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * and checks its uploads and the durability of its holdings.
  */
 public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecorder {
+  /** An end is exclusive, and a drifting clock converts to within a millisecond. */
+  private static final int CLOCK_ROUNDING_MS = 2;
+
   /** A client whose clock is slow accepts a reply for a little longer. */
   private static final int REPLY_TIMEOUT_MS = Timing.REPLY_TIMEOUT_MS * 105 / 100;
 
@@ -149,6 +154,23 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
           "serves piece %d of title %d without a verified copy".formatted(piece, titleId));
     }
     onCapacityChanged(nowMs);
+  }
+
+  /** Checks that an upload sent bytes only in its ticket's window. Both times are the source's. */
+  public final void checkUploadWindow(Ticket ticket, long startMs, long endMs, long nowMs) {
+    long cells = ticket.window().getCells();
+    long lastCell =
+        Math.floorDiv(Math.max(startMs, endMs - CLOCK_ROUNDING_MS), LeaseWindow.CELL_MS);
+    for (long cell = Math.floorDiv(startMs, LeaseWindow.CELL_MS); cell <= lastCell; cell++) {
+      if ((cells >>> Math.floorMod(cell, Long.SIZE) & 1) == 0) {
+        recordViolation(
+            Promise.SLOTS,
+            nowMs,
+            "serves lease %d from %d to %d ms, outside its %s"
+                .formatted(ticket.leaseId(), startMs, endMs, ticket.window()));
+        return;
+      }
+    }
   }
 
   public final void onUploadEnded(long nowMs) {

@@ -6,11 +6,15 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Counts the leases of one source that viewers may still use, against its reported slots. */
+/**
+ * Counts the leases of one source that viewers may still use, against its reported slots. A lease
+ * is usable in the cells of its window, so each cell is counted by itself.
+ */
 final class LeaseCounter {
   /** After a lower report, every earlier budget and lease has expired within this time. */
   private static final int TRANSITION_MS = Timing.BUDGET_RECLAIM_MS;
@@ -20,7 +24,13 @@ final class LeaseCounter {
   private static final int SHARD_ID = 1;
   private static final int FIRST_SENT_MS = 2;
   private static final int GRANTED_MS = 3;
-  private static final int FIELD_COUNT = 4;
+  private static final int CELLS = 4;
+
+  /** The cells of the lease's earlier tickets, and when the last that had others expires. */
+  private static final int FORMER_CELLS = 5;
+
+  private static final int FORMER_EXPIRY_MS = 6;
+  private static final int FIELD_COUNT = 7;
 
   /**
    * Covers a peer, whose arrays are then never replaced. A server's arrays grow with its leases.
@@ -35,6 +45,9 @@ final class LeaseCounter {
   private long[] leaseIds = NO_LEASES;
 
   private int leaseCount;
+
+  /** The most leases in a cell of the latest one, or 0 if they are certainly below the slots. */
+  private int peakCount;
 
   /** Expired leases are removed at this count, or at {@link #slotCount} if that is lower. */
   private int cleanupCount = 1;
@@ -66,7 +79,18 @@ final class LeaseCounter {
 
   /** Adds or renews a lease. Returns a description if that exceeds the slots, else null. */
   @Nullable String addLease(LeaseGranted grant, long nowMs) {
-    removeLease(grant.viewerId(), grant.leaseId());
+    long formerCells = 0;
+    long formerExpiryMs = Long.MIN_VALUE;
+    int previous = findLease(grant.viewerId(), grant.leaseId());
+    if (previous >= 0) {
+      boolean isChanged = getField(previous, CELLS) != grant.cells();
+      formerCells = getUsableCells(previous, nowMs);
+      formerExpiryMs =
+          isChanged
+              ? getField(previous, FIRST_SENT_MS) + Timing.LEASE_MS
+              : getField(previous, FORMER_EXPIRY_MS);
+      removeAt(previous);
+    }
     int limit = getLimit(nowMs);
     if (leaseCount == cleanupCount || leaseCount >= slotCount) {
       // While the viewers' clocks stand still, a tracker rightly expires their leases.
@@ -83,17 +107,25 @@ final class LeaseCounter {
     leases[offset + SHARD_ID] = grant.shardId();
     leases[offset + FIRST_SENT_MS] = grant.firstSentMs();
     leases[offset + GRANTED_MS] = grant.timeMs();
+    leases[offset + CELLS] = grant.cells();
+    leases[offset + FORMER_CELLS] = formerCells;
+    leases[offset + FORMER_EXPIRY_MS] = formerExpiryMs;
     leaseIds[leaseCount++] = grant.leaseId();
-    if (leaseCount > limit) {
-      return "has %d usable leases and %d slots: %s".formatted(leaseCount, limit, describeLeases());
+    peakCount =
+        leaseCount < slotCount
+            ? 0
+            : countConcurrentLeases(grant.cells(), nowMs + grant.clockLagMs(), _ -> true);
+    if (peakCount > limit) {
+      return "has %d usable leases and %d slots: %s".formatted(peakCount, limit, describeLeases());
     }
-    Long sinceMs = leaseCount > slotCount ? acknowledgedMs.get(grant.shardId()) : null;
+    Long sinceMs = peakCount > slotCount ? acknowledgedMs.get(grant.shardId()) : null;
     if (sinceMs != null && grant.firstSentMs() > sinceMs) {
-      long renewedCount =
-          IntStream.range(0, leaseCount)
-              .filter(i -> getField(i, SHARD_ID) == grant.shardId())
-              .filter(i -> getField(i, FIRST_SENT_MS) > sinceMs)
-              .count();
+      int renewedCount =
+          countConcurrentLeases(
+              grant.cells(),
+              Long.MAX_VALUE,
+              i ->
+                  getField(i, SHARD_ID) == grant.shardId() && getField(i, FIRST_SENT_MS) > sinceMs);
       if (renewedCount > slotCount) {
         return "had %d leases renewed by shard %d after it acknowledged %d slots: %s"
             .formatted(renewedCount, grant.shardId(), slotCount, describeLeases());
@@ -102,17 +134,48 @@ final class LeaseCounter {
     return null;
   }
 
+  /** Returns whether the latest lease took the last slot of one of its cells. */
   boolean isSaturated() {
-    return leaseCount == slotCount;
+    return peakCount == slotCount;
+  }
+
+  /** Returns the most leases, of those that {@code isCounted} accepts, in any of {@code cells}. */
+  private int countConcurrentLeases(long cells, long nowMs, IntPredicate isCounted) {
+    int[] counts = new int[Long.SIZE];
+    int wholeCount = 0;
+    int maxCount = 0;
+    for (int i = 0; i < leaseCount; i++) {
+      long shared = isCounted.test(i) ? getUsableCells(i, nowMs) & cells : 0;
+      if (shared == cells) {
+        wholeCount++;
+      } else {
+        for (; shared != 0; shared &= shared - 1) {
+          maxCount = Math.max(maxCount, ++counts[Long.numberOfTrailingZeros(shared)]);
+        }
+      }
+    }
+    return wholeCount + maxCount;
   }
 
   void removeLease(long viewerId, long leaseId) {
+    int index = findLease(viewerId, leaseId);
+    if (index >= 0) {
+      removeAt(index);
+    }
+  }
+
+  private int findLease(long viewerId, long leaseId) {
     for (int i = 0; i < leaseCount; i++) {
       if (leaseIds[i] == leaseId && getField(i, VIEWER_ID) == viewerId) {
-        removeAt(i);
-        return;
+        return i;
       }
     }
+    return -1;
+  }
+
+  private long getUsableCells(int index, long nowMs) {
+    return getField(index, CELLS)
+        | (nowMs < getField(index, FORMER_EXPIRY_MS) ? getField(index, FORMER_CELLS) : 0);
   }
 
   private long getField(int index, int field) {
@@ -150,9 +213,10 @@ final class LeaseCounter {
         .sorted(Comparator.comparingLong(i -> -getField(i, GRANTED_MS)))
         .limit(4)
         .map(i ->
-            "lease %d from shard %d to viewer %d at %d ms"
+            "lease %d of cells %x from shard %d to viewer %d at %d ms"
                 .formatted(
                     leaseIds[i],
+                    getField(i, CELLS),
                     getField(i, SHARD_ID),
                     getField(i, VIEWER_ID),
                     getField(i, GRANTED_MS)))

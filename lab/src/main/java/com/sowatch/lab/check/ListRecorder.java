@@ -212,6 +212,8 @@ final class ListRecorder {
     for (Assignment assignment : list.assignments()) {
       isCovered = isCovered && demand != null && assignment.endPiece() >= demand.getEndPiece();
     }
+    // An assignment for later pieces covers nothing that was asked for.
+    isCovered &= list.assignments().stream().anyMatch(other -> other.skippedPieceCount() == 0);
     if (!isCovered) {
       viewer.recordViolation(
           Promise.LIVE_SOURCE,
@@ -251,7 +253,8 @@ final class ListRecorder {
               leaseId,
               firstSentMs,
               partition.getClockLagMs(),
-              reachability);
+              reachability,
+              assignment.ticket().window().getCells());
       Lease previous = findLease(leaseId);
       // Dropping an outdated renewal leaves the viewer with the lease of its earlier list.
       if (previous == null || !isOutdated) {
@@ -269,7 +272,7 @@ final class ListRecorder {
               viewer.id,
               firstSentMs,
               list.titleId(),
-              list.firstPiece(),
+              list.firstPiece() + assignment.skippedPieceCount(),
               assignment.endPiece()));
     }
   }

@@ -44,7 +44,10 @@ sealed interface Observation {
       int endPiece)
       implements Observation {}
 
-  /** A viewer received a new or renewed lease, at {@code timeMs + clockLagMs} in real time. */
+  /**
+   * A viewer received a new or renewed lease, at {@code timeMs + clockLagMs} in real time. {@code
+   * cells} is the window in its ticket.
+   */
   record LeaseGranted(
       long timeMs,
       long sourceId,
@@ -53,7 +56,8 @@ sealed interface Observation {
       long leaseId,
       long firstSentMs,
       int clockLagMs,
-      Reachability viewerReachability)
+      Reachability viewerReachability,
+      long cells)
       implements Observation {}
 
   /** A viewer sent an exchange that omits the lease. */

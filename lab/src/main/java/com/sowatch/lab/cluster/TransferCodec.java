@@ -7,6 +7,7 @@ import com.sowatch.lab.network.TransferMessage.Packet;
 import com.sowatch.lab.network.TransferMessage.Progress;
 import com.sowatch.lab.network.TransferMessage.Request;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Ticket;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -40,6 +41,7 @@ final class TransferCodec {
               .writeLong(ticket.viewerId())
               .writeInt(ticket.titleId());
           output.writeLong(ticket.sourceIncarnation()).writeLong(ticket.expiryMs());
+          output.writeByte(ticket.window().firstCell()).writeByte(ticket.window().cellCount());
           output.writeLong(ticket.macHigh()).writeLong(ticket.macLow());
         }
       }
@@ -117,6 +119,7 @@ final class TransferCodec {
         input.readInt(),
         input.readLong(),
         input.readLong(),
+        new LeaseWindow(input.readByte(), input.readByte()),
         input.readLong(),
         input.readLong());
   }

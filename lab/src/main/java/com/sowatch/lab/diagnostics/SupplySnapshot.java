@@ -38,6 +38,8 @@ public final class SupplySnapshot {
   /** Includes those that play from their caches, as the denominator of the server share does. */
   int viewerCount;
 
+  public final UplinkCensus uplinks = new UplinkCensus();
+
   private final boolean includesCachedTitles;
 
   public SupplySnapshot(boolean includesCachedTitles) {

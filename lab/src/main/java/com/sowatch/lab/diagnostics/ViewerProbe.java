@@ -18,6 +18,7 @@ public final class ViewerProbe {
   private int titleCohort;
   private int startPiece;
   private int lastFetchedPiece = -1;
+  private boolean isOnServer;
 
   // The latest piece with an attempt that did not complete, and its first such attempt.
   private int failedPiece = -1;
@@ -33,12 +34,18 @@ public final class ViewerProbe {
     titleCohort = diagnostics.cohorts.findTitleCohort(titleId);
     startPiece = piece;
     lastFetchedPiece = -1;
+    isOnServer = false;
     failedPiece = -1;
   }
 
   /** Returns the piece that was accepted last since the join or seek, or -1. */
   public int getLastFetchedPiece() {
     return lastFetchedPiece;
+  }
+
+  /** Returns whether that piece came from a server. */
+  public boolean isOnServer() {
+    return isOnServer;
   }
 
   /** Call once in each interval. */
@@ -97,6 +104,7 @@ public final class ViewerProbe {
 
   public void onPieceAccepted(Transfer transfer, boolean isLate, long nowMs) {
     lastFetchedPiece = transfer.getPiece();
+    isOnServer = transfer.getSource().isServer();
     add(Counter.PIECES, 0, 1, nowMs);
     if (isLate && failedPiece == transfer.getPiece()) {
       add(Counter.LATE_AFTER_FAILURE, failedOutcome.ordinal(), 1, nowMs);

@@ -54,6 +54,11 @@ final class AgentLogic implements ViewerLogic {
   }
 
   @Override
+  public void setSlotRate(long bitsPerSecond) {
+    agent.setSlotRate(bitsPerSecond);
+  }
+
+  @Override
   public void onTrackerMessage(TrackerMessage message, long nowMs) {
     agent.onTrackerMessage(message, nowMs);
   }

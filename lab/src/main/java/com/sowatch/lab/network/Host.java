@@ -85,6 +85,10 @@ abstract sealed class Host extends Alarm implements TrackerTransport
     return clock.toLocalTime(nowMs);
   }
 
+  final long getRunTime(long localMs) {
+    return clock.toRunTime(localMs);
+  }
+
   final void poll(long nowMs) {
     long pollMs = nowMs < suspensionEndMs ? suspensionEndMs : clock.toRunTime(pollLogic(nowMs));
     long nextMs = Math.min(pollMs, getNextActionMs());

@@ -214,7 +214,11 @@ public final class HostGroup {
       Session.Step step = viewer.session.findStep(nowMs);
 
       int turnPiece = step.getPieceAt(nowMs);
-      int bufferedCount = Math.max(0, viewer.probe.getLastFetchedPiece() - turnPiece);
+      // Pieces beyond a missing one were fetched out of order.
+      int missingPiece =
+          viewer.inventory.getReportedPieces(step.title().id()).findNextAbsent(turnPiece);
+      int bufferedCount =
+          Math.max(0, Math.min(viewer.probe.getLastFetchedPiece(), missingPiece) - turnPiece);
       boolean isFetching =
           snapshot.addViewer(
               step.title(),
@@ -223,6 +227,8 @@ public final class HostGroup {
               viewer.inventory,
               world.geography().getRouters().getKind(viewer.peerId),
               viewer.isUsableSource(nowMs) ? viewer.profile.slotCount() : 0);
+      viewer.addToCensus(
+          snapshot.uplinks, step.title(), isFetching ? turnPiece + bufferedCount : -1, nowMs);
       // While it drains that buffer, it has no list that could be from an old map.
       viewer.probe.countViewer(
           isFetching && bufferedCount <= SupplySnapshot.MAX_PREFETCHED_PIECE_COUNT,

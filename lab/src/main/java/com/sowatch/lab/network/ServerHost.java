@@ -42,6 +42,9 @@ final class ServerHost extends Host {
   void configure(BitSet newTitleIds, int newSlotCount, double newUplinkMbit, long nowMs) {
     uplinkMbit = newUplinkMbit;
     uplink.reconfigure(newSlotCount, nowMs);
+    if (agent != null) {
+      agent.setSlotRate(Math.round(uplinkMbit * 1e6 / Math.max(1, newSlotCount)));
+    }
     if (newSlotCount != slotCount) {
       slotCount = newSlotCount;
       recorder.onSlotCountChanged(slotCount, nowMs);

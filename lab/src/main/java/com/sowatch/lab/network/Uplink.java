@@ -5,6 +5,7 @@ import com.sowatch.protocol.Ticket;
 import com.sowatch.source.UploadGate;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A source's uploads: it admits them through the production {@link UploadGate}, and shares its
@@ -16,18 +17,34 @@ final class Uplink extends Alarm {
     final int transferId;
     final int byteCount;
     final Outcome outcome;
+    final @Nullable Ticket ticket;
+    final long startMs;
+
+    /** The end of the latest time at a positive rate. */
+    long sendingEndMs;
+
+    /** When the ticket stops being valid. */
+    long cutoffMs = NEVER;
+
     double maxBytesPerMs;
     double bytesPerMs;
     double sentBytes;
     long updatedMs;
     long endMs = NEVER;
 
-    Upload(TransferMessage.Request request, Outcome outcome) {
+    Upload(TransferMessage.Request request, Outcome outcome, long nowMs) {
+      ticket = request.ticket();
+      startMs = nowMs;
+      sendingEndMs = nowMs;
       viewerId = request.viewerId();
       transferId = request.transferId();
       byteCount = request.byteCount();
       this.outcome = outcome;
       maxBytesPerMs = request.maxBytesPerMs();
+    }
+
+    double getSentBytes(long nowMs) {
+      return Math.min(byteCount, sentBytes + bytesPerMs * (nowMs - updatedMs));
     }
 
     @Override
@@ -39,6 +56,10 @@ final class Uplink extends Alarm {
   private final Host host;
   private final UploadGate gate;
   private final List<Upload> uploads = new ArrayList<>(2);
+
+  /** The bytes of ended uploads, less those that {@link #takeSentBytes} has returned. */
+  private double unreportedBytes;
+
   private double level = Double.POSITIVE_INFINITY;
 
   Uplink(Host host, long incarnation, int slotCount) {
@@ -51,12 +72,23 @@ final class Uplink extends Alarm {
     return gate.getLoadPercent(host.getLocalTime(nowMs));
   }
 
+  /** Returns the bytes that were sent since the previous call. */
+  double takeSentBytes(long nowMs) {
+    double runningBytes = 0;
+    for (Upload upload : uploads) {
+      runningBytes += upload.getSentBytes(nowMs);
+    }
+    double byteCount = unreportedBytes + runningBytes;
+    unreportedBytes = -runningBytes;
+    return byteCount;
+  }
+
   /**
    * Starts an upload of {@code outcome}, which is sound or corrupt bytes, if the gate admits it.
    */
   void admitRequest(TransferMessage.Request request, Outcome outcome, long nowMs) {
     removeFinishedUploads(nowMs);
-    var upload = new Upload(request, outcome);
+    var upload = new Upload(request, outcome, nowMs);
     Ticket ticket = request.ticket();
     UploadGate.Verdict verdict =
         ticket == null
@@ -64,6 +96,9 @@ final class Uplink extends Alarm {
             : gate.admitTicketed(upload, ticket, request.titleId(), host.getLocalTime(nowMs));
     if (verdict == UploadGate.Verdict.ADMITTED) {
       uploads.add(upload);
+      if (ticket != null) {
+        upload.cutoffMs = host.getRunTime(ticket.getUploadEndMs(host.getLocalTime(nowMs)));
+      }
       host.getRecorder().onUploadStarted(request.titleId(), request.piece(), nowMs);
     } else {
       Outcome refusal =
@@ -119,15 +154,25 @@ final class Uplink extends Alarm {
 
   private void removeFinishedUploads(long nowMs) {
     for (int i = uploads.size() - 1; i >= 0; i--) {
-      if (uploads.get(i).endMs <= nowMs) {
-        removeUpload(uploads.get(i), nowMs);
+      Upload upload = uploads.get(i);
+      if (upload.endMs <= Math.min(nowMs, upload.cutoffMs)) {
+        removeUpload(upload, nowMs);
+      } else if (upload.cutoffMs <= nowMs && nowMs >= host.pauseEndMs) {
+        interruptUpload(upload, Outcome.RESET, nowMs);
       }
     }
   }
 
   private void removeUpload(Upload upload, long nowMs) {
     uploads.remove(upload);
+    unreportedBytes += upload.getSentBytes(nowMs);
     gate.releaseSlot(upload);
+    if (upload.ticket != null) {
+      long endMs = upload.bytesPerMs > 0 ? Math.min(nowMs, upload.endMs) : upload.sendingEndMs;
+      host.getRecorder()
+          .checkUploadWindow(
+              upload.ticket, host.getLocalTime(upload.startMs), host.getLocalTime(endMs), nowMs);
+    }
     host.getRecorder().onUploadEnded(nowMs);
   }
 
@@ -157,12 +202,16 @@ final class Uplink extends Alarm {
       if (demand > capacity && uploads.size() > 1) {
         alarmMs = Math.min(alarmMs, upload.endMs);
       }
+      if (upload.cutoffMs < upload.endMs && upload.cutoffMs > nowMs) {
+        alarmMs = Math.min(alarmMs, upload.cutoffMs);
+      }
     }
     setAlarm(host.group.wheel, alarmMs);
   }
 
   private void setRate(Upload upload, Outcome outcome, double bytesPerMs, long nowMs) {
     upload.sentBytes += upload.bytesPerMs * (nowMs - upload.updatedMs);
+    upload.sendingEndMs = upload.bytesPerMs > 0 ? nowMs : upload.sendingEndMs;
     upload.updatedMs = nowMs;
     upload.bytesPerMs = bytesPerMs;
     upload.endMs = FairShare.computeEndMs(nowMs, upload.byteCount - upload.sentBytes, bytesPerMs);

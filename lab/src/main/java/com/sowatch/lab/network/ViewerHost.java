@@ -9,7 +9,9 @@ import com.sowatch.client.logic.ViewerSettings;
 import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.check.ViewerRecorder;
 import com.sowatch.lab.diagnostics.DemandLog;
+import com.sowatch.lab.diagnostics.Diagnostics;
 import com.sowatch.lab.diagnostics.Outcome;
+import com.sowatch.lab.diagnostics.UplinkCensus;
 import com.sowatch.lab.diagnostics.ViewerProbe;
 import com.sowatch.lab.history.StoredCache;
 import com.sowatch.lab.scenario.ViewerEvent.Counterpart;
@@ -30,6 +32,7 @@ import com.sowatch.protocol.Reflection;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Title;
 import com.sowatch.protocol.TrackerMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,6 +99,11 @@ final class ViewerHost extends Host implements ViewerEnvironment {
         group.logicFactory.createLogic(
             new ViewerLogic.Context(group, peerId, settings, start, inventory, this, recorder),
             getLocalTime(nowMs));
+    reportSlotRate();
+  }
+
+  private void reportSlotRate() {
+    logic.setSlotRate(Math.round(profile.uplinkMbit() * 1e6 / Math.max(1, profile.slotCount())));
   }
 
   /** By default, the SDK lets the system choose its port at each start. */
@@ -184,6 +192,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     uplink.reconfigure(profile.slotCount(), nowMs);
     downlink.setCapacity(profile.downlinkMbit(), nowMs);
     inventory.setCapacity(profile.cachePieceCount());
+    reportSlotRate();
     if (haveSlotsChanged) {
       recorder.onSlotCountChanged(profile.slotCount(), nowMs);
       logic.setSlotCount(profile.slotCount(), getLocalTime(nowMs));
@@ -216,6 +225,23 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     super.changeAddress(newAddressIndex, nowMs);
     for (Download download : downlink.getDownloads()) {
       failDownload(download, FailureKind.UNREACHABLE, nowMs);
+    }
+  }
+
+  /** Call once in each interval. {@code piece} is at or before the next one to fetch, or -1. */
+  void addToCensus(UplinkCensus census, Title title, int piece, long nowMs) {
+    if (piece >= 0 && probe.isOnServer()) {
+      census.addWaiter(title, inventory.getReportedPieces(title.id()).findNextAbsent(piece));
+    }
+    double usedRate = uplink.takeSentBytes(nowMs) / Diagnostics.INTERVAL_MS;
+    if (isUsableSource(nowMs)) {
+      census.addUplink(
+          getUplinkBytesPerMs(nowMs),
+          usedRate,
+          inventory,
+          group.world.scenario().viewers().shareCachedTitles()
+              ? inventory.getTitleIds()
+              : List.of(title.id()));
     }
   }
 

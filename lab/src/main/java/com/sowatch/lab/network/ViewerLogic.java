@@ -73,6 +73,8 @@ public interface ViewerLogic {
 
   void setSlotCount(int slotCount, long nowMs);
 
+  default void setSlotRate(long bitsPerSecond) {}
+
   default void onTrackerMessage(TrackerMessage message, long nowMs) {}
 
   default void onPunch(long leaseId, Endpoint origin, long nowMs) {}

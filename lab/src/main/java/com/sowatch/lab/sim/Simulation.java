@@ -11,6 +11,7 @@ import com.sowatch.lab.diagnostics.Diagnostics;
 import com.sowatch.lab.diagnostics.DiagnosticsReport;
 import com.sowatch.lab.diagnostics.SlotMatching;
 import com.sowatch.lab.diagnostics.SupplySnapshot;
+import com.sowatch.lab.diagnostics.UplinkCensus;
 import com.sowatch.lab.network.HostGroup;
 import com.sowatch.lab.network.HostIdentity;
 import com.sowatch.lab.network.HostRuntime;
@@ -50,6 +51,7 @@ public final class Simulation {
   private final TrackerService trackers;
   private final Mailbox<TransferMessage> transfers;
   private final HostGroup[] groups;
+  private final List<ForkJoinTask<UplinkCensus.Use>> uplinkUses = new ArrayList<>();
   private final List<ForkJoinTask<Double>> bounds = new ArrayList<>();
 
   private final class GroupRuntime implements HostRuntime {
@@ -189,6 +191,12 @@ public final class Simulation {
       }
       bounds.add(
           runner.getPool().submit(() -> SlotMatching.computeUnmatchedShare(List.of(snapshots))));
+      uplinkUses.add(
+          runner
+              .getPool()
+              .submit(() ->
+                  UplinkCensus.computeUse(
+                      Arrays.stream(snapshots).map(snapshot -> snapshot.uplinks).toList())));
     }
   }
 
@@ -202,6 +210,13 @@ public final class Simulation {
     Map<String, Object> extras = new LinkedHashMap<>();
     List<Double> boundSeries =
         bounds.stream().map(ForkJoinTask::join).filter(Double::isFinite).toList();
+    UplinkCensus.Use use =
+        uplinkUses.stream()
+            .map(ForkJoinTask::join)
+            .reduce(UplinkCensus.Use.NONE, UplinkCensus.Use::plus);
+    if (use.usedRate() + use.idleRate() > 0) {
+      extras.put("scarce_uplink_use_share", use.usedRate() / (use.usedRate() + use.idleRate()));
+    }
     Measurements measurements = recorder.finish();
     long playedBytes = measurements.getTotal(Metric.PLAYED_BYTES);
     if (!boundSeries.isEmpty() && playedBytes > 0) {

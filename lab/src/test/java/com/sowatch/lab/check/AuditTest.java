@@ -126,7 +126,7 @@ class AuditTest {
             1,
             List.of(),
             List.of(page),
-            false);
+            0);
     server.receiveReply(
         new Reply(0, 7, sent.getLast().sequence(), acknowledgement, null, null, null), nowMs);
   }

@@ -71,10 +71,34 @@ class LeaseCounterTest {
     assertThat(grantLease(2, 1, 48_000)).contains("has 2 usable leases and 1 slots");
   }
 
+  @Test
+  void windowsShareASlotOnlyIfNoCellIsInTwo() {
+    counter.onSlotsReported(1, 0);
+
+    assertThat(grantLease(1, 0, 0x0f, 0)).isNull();
+    assertThat(grantLease(2, 1, 0xf0, 0)).isNull();
+    assertThat(grantLease(3, 0, 0x180, 0)).contains("has 2 usable leases and 1 slots");
+  }
+
+  @Test
+  void narrowedLeaseCountsInItsFormerCellsUntilTheWiderTicketExpires() {
+    counter.onSlotsReported(1, 0);
+    assertThat(grantLease(1, 0, 0xff, 0)).isNull();
+    assertThat(grantLease(1, 0, 0x0f, 10_000)).isNull();
+    assertThat(grantLease(1, 0, 0x0f, 20_000)).isNull();
+
+    assertThat(grantLease(2, 0, 0x10, 29_999)).contains("has 2 usable leases and 1 slots");
+    assertThat(grantLease(3, 0, 0x20, 30_000)).isNull();
+  }
+
   private String grantLease(long leaseId, int shardId, long nowMs) {
+    return grantLease(leaseId, shardId, -1L, nowMs);
+  }
+
+  private String grantLease(long leaseId, int shardId, long cells, long nowMs) {
     return counter.addLease(
         new Observation.LeaseGranted(
-            nowMs, 9, shardId, leaseId, leaseId, nowMs, clockLagMs, Reachability.UNKNOWN),
+            nowMs, 9, shardId, leaseId, leaseId, nowMs, clockLagMs, Reachability.UNKNOWN, cells),
         nowMs);
   }
 }

@@ -15,6 +15,7 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.HeldLease;
+import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
@@ -25,6 +26,7 @@ import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.Usage;
+import java.lang.reflect.InvocationHandler;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -263,6 +265,17 @@ class ScoringTest {
   }
 
   @Test
+  void onlyAnUploadOutsideItsWindowViolatesSlots() {
+    var ticket = new Ticket(1, 1, TITLE.id(), 1, 30_000, new LeaseWindow(62, 4), 0, 0);
+
+    viewer.checkUploadWindow(ticket, -250, 250, 0);
+    viewer.checkUploadWindow(ticket, -251, 250, 0);
+    viewer.checkUploadWindow(ticket, -250, 255, 0);
+
+    assertThat(run.finish().getViolationCount(Promise.SLOTS)).isEqualTo(2);
+  }
+
+  @Test
   void uploadBeyondSlotsOfUnverifiedPieceViolatesSlotsAndHash() {
     viewer.onUploadStarted(TITLE.id(), 0, 0);
 
@@ -302,7 +315,7 @@ class ScoringTest {
         0,
         1,
         exchange.sequence(),
-        new Acknowledgement(new Stamp(1, 0, 0), true, 4_000, 0, 0, 0, List.of(), List.of(), false),
+        new Acknowledgement(new Stamp(1, 0, 0), true, 4_000, 0, 0, 0, List.of(), List.of(), 0),
         new SourceList(mapVersion, TITLE.id(), 0, List.of(assignment)),
         null,
         null);
@@ -335,7 +348,10 @@ class ScoringTest {
             new PieceInventory(1),
             Reflection.newProxy(
                 SourceSelector.class,
-                (_, method, _) -> method.getReturnType() == boolean.class ? false : null),
+                (proxy, method, arguments) ->
+                    method.isDefault()
+                        ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                        : null),
             Reflection.newProxy(
                 TransferEnvironment.class,
                 (_, _, arguments) -> transfers.add((Transfer) arguments[0])));

@@ -38,7 +38,7 @@ class ClientFaultTest {
 
     Measurements actual = runTimeline("[{at: %ds, event: %s}]".formatted(FAULT_SECOND, event));
 
-    assertThat(countFailedTransfers(actual)).isGreaterThan(1.2 * countFailedTransfers(expected));
+    assertThat(countFailedTransfers(actual)).isGreaterThan(1.5 * countFailedTransfers(expected));
     assertRecovery(actual, expected);
   }
 
@@ -57,8 +57,11 @@ class ClientFaultTest {
     assertThat(sumSeconds(actual, Metric.DIRECT_PIECES, 120, 150)).isLessThan(10);
   }
 
+  /**
+   * Every fault breaks transfers at once. Later, drifting clocks break about as many without it.
+   */
   private static double countFailedTransfers(Measurements measurements) {
-    return sumSeconds(measurements, Metric.INCOMPLETE_TRANSFERS, FAULT_SECOND, FAULT_SECOND + 20);
+    return sumSeconds(measurements, Metric.INCOMPLETE_TRANSFERS, FAULT_SECOND, FAULT_SECOND + 5);
   }
 
   private Measurements runTimeline(String timeline) throws IOException {

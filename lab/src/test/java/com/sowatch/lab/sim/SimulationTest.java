@@ -103,7 +103,10 @@ class SimulationTest {
       assertThat(cost).as(policy.getName()).isGreaterThan(previousCost);
       assertThat(report.get("late_share").asDouble()).as(policy.getName()).isLessThan(0.001);
       if (policy == Policy.SOWATCH) {
-        assertThat(report.get("server_share_bound").asDouble()).isBetween(0.01, serverShare);
+        // Early fetching adds holders, and so lowers this policy's own reference.
+        assertThat(report.get("server_share_bound").asDouble()).isBetween(0.005, serverShare);
+      } else if (policy == Policy.VIEWER_RANKED) {
+        assertThat(report.get("server_share_bound").asDouble()).isGreaterThan(0.01);
       }
       assertThat(report.get("delivery_cost_bound").asDouble())
           .as(policy.getName())

@@ -1,17 +1,22 @@
 package com.sowatch.protocol.auth;
 
+import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Ticket;
 import java.nio.ByteBuffer;
 
-/** A ticket as an HTTP header value: base64url of the 52 bytes that a datagram carries. */
+/**
+ * A ticket as an HTTP header value: base64url of its fields, without the window of a whole slot.
+ */
 public final class TicketText {
   private static final int CLAIMS_BYTES = 36;
-  private static final int TICKET_BYTES = CLAIMS_BYTES + 16;
+  private static final int WINDOW_BYTES = 2;
+  private static final int MAC_BYTES = 16;
 
   private TicketText() {}
 
   public static String formatTicket(Ticket ticket) {
-    ByteBuffer buffer = ByteBuffer.allocate(TICKET_BYTES).put(encodeClaims(ticket));
+    byte[] claims = encodeClaims(ticket);
+    ByteBuffer buffer = ByteBuffer.allocate(claims.length + MAC_BYTES).put(claims);
     return TextForm.encodeBytes(buffer.putLong(ticket.macHigh()).putLong(ticket.macLow()).array());
   }
 
@@ -27,18 +32,26 @@ public final class TicketText {
                 buffer.getInt(),
                 buffer.getLong(),
                 buffer.getLong(),
+                buffer.remaining() > MAC_BYTES
+                    ? new LeaseWindow(buffer.get(), buffer.get())
+                    : LeaseWindow.WHOLE,
                 buffer.getLong(),
                 buffer.getLong()));
   }
 
   /** Returns the bytes that the MAC covers. */
   static byte[] encodeClaims(Ticket ticket) {
-    return ByteBuffer.allocate(CLAIMS_BYTES)
-        .putLong(ticket.leaseId())
-        .putLong(ticket.viewerId())
-        .putInt(ticket.titleId())
-        .putLong(ticket.sourceIncarnation())
-        .putLong(ticket.expiryMs())
-        .array();
+    LeaseWindow window = ticket.window();
+    ByteBuffer buffer =
+        ByteBuffer.allocate(CLAIMS_BYTES + (window.isWhole() ? 0 : WINDOW_BYTES))
+            .putLong(ticket.leaseId())
+            .putLong(ticket.viewerId())
+            .putInt(ticket.titleId())
+            .putLong(ticket.sourceIncarnation())
+            .putLong(ticket.expiryMs());
+    if (!window.isWhole()) {
+      buffer.put((byte) window.firstCell()).put((byte) window.cellCount());
+    }
+    return buffer.array();
   }
 }

@@ -21,9 +21,9 @@ public final class Datagrams {
 
   static final byte VERSION = 2;
   private static final int MIN_BYTES = PEER_ID_OFFSET + Long.BYTES + DatagramCipher.OVERHEAD_BYTES;
-  private static final int MIN_REQUEST_BYTES = 120;
-  private static final int REQUEST_BYTES_PER_SLOT = 48;
-  private static final int MIN_AUDIT_BYTES = 320;
+  private static final int MIN_REQUEST_BYTES = 124;
+  private static final int REQUEST_BYTES_PER_ASSIGNMENT = 48;
+  private static final int MIN_AUDIT_BYTES = 324;
 
   private Datagrams() {}
 
@@ -33,7 +33,8 @@ public final class Datagrams {
       return MIN_AUDIT_BYTES;
     }
     Demand demand = exchange.demand();
-    return MIN_REQUEST_BYTES + (demand == null ? 0 : REQUEST_BYTES_PER_SLOT * demand.slotCount());
+    return MIN_REQUEST_BYTES
+        + (demand == null ? 0 : REQUEST_BYTES_PER_ASSIGNMENT * demand.getMaxListSize());
   }
 
   static ByteBuffer startHeader(ByteBuffer header, byte direction) {

@@ -1,6 +1,7 @@
 package com.sowatch.protocol.wire;
 
 import com.sowatch.protocol.Arguments;
+import com.sowatch.protocol.Cadence;
 import com.sowatch.protocol.Connectivity;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
@@ -221,6 +222,9 @@ final class ExchangeFormat {
           .baseSequence(update.baseSequence())
           .sequence(update.sequence())
           .isComplete(Fields.encodeBoolean(update.isComplete()))
+          .budgetCells(offer.budgetCells())
+          .leaseLimitCells(offer.leaseLimitCells())
+          .slotKilobitsPerSecond(offer.slotKilobitsPerSecond())
           .putHoldings(scratch.array(), 0, Fields.encodeHoldings(update.holdings(), scratch));
     }
   }
@@ -243,7 +247,11 @@ final class ExchangeFormat {
             group.baseSequence(),
             group.sequence(),
             Fields.decodeBoolean(group.isComplete()),
-            Fields.decodeHoldings(scratch, length)));
+            Fields.decodeHoldings(scratch, length)),
+        null,
+        group.budgetCells(),
+        group.leaseLimitCells(),
+        group.slotKilobitsPerSecond());
   }
 
   private void encodeDemand(@Nullable Demand demand) {
@@ -258,7 +266,40 @@ final class ExchangeFormat {
           .minMapVersion(demand.minMapVersion())
           .isUrgent(Fields.encodeBoolean(demand.isUrgent()))
           .isFallback(Fields.encodeBoolean(demand.isFallback()));
+      encodeCadence(group, demand.cadence());
     }
+  }
+
+  private static void encodeCadence(
+      ExchangeEncoder.DemandEncoder demand, @Nullable Cadence cadence) {
+    var group = demand.cadenceCount(cadence == null ? 0 : 1);
+    if (cadence != null) {
+      group
+          .next()
+          .pieceBytes(cadence.pieceBytes())
+          .intervalMs(cadence.intervalMs())
+          .startMs(cadence.startMs())
+          .downlinkMs(cadence.downlinkMs())
+          .setupMs(cadence.setupMs())
+          .guardMs(cadence.guardMs())
+          .maxLeadSeconds(cadence.maxLeadSeconds());
+    }
+  }
+
+  private static @Nullable Cadence decodeCadence(ExchangeDecoder.DemandDecoder demand) {
+    var group = demand.cadence();
+    if (!Fields.isPresent("cadence count", group.count())) {
+      return null;
+    }
+    group.next();
+    return new Cadence(
+        group.pieceBytes(),
+        group.intervalMs(),
+        group.startMs(),
+        group.downlinkMs(),
+        group.setupMs(),
+        group.guardMs(),
+        group.maxLeadSeconds());
   }
 
   private @Nullable Demand decodeDemand() {
@@ -274,7 +315,8 @@ final class ExchangeFormat {
         group.slotCount(),
         group.minMapVersion(),
         Fields.decodeBoolean(group.isUrgent()),
-        Fields.decodeBoolean(group.isFallback()));
+        Fields.decodeBoolean(group.isFallback()),
+        decodeCadence(group));
   }
 
   private Usage decodeUsage() {

@@ -5,6 +5,7 @@ import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.CacheAdvice;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Mapping;
 import com.sowatch.protocol.PathKind;
@@ -105,7 +106,7 @@ final class ReplyFormat {
         .holdingsSequence(acknowledgement.holdingsSequence())
         .leaseCount(acknowledgement.leaseCount())
         .demandWeight(acknowledgement.demandWeight())
-        .isSourceContended(Fields.encodeBoolean(acknowledgement.isSourceContended()))
+        .idleCells(acknowledgement.idleCells())
         .returnDelayMs(acknowledgement.returnDelayMs());
     Fields.encodeStamp(group.stamp(), acknowledgement.stamp());
     var extensions = group.extensionsCount(acknowledgement.extensions().size());
@@ -149,7 +150,7 @@ final class ReplyFormat {
         group.demandWeight(),
         extensions,
         Fields.decodeHoldings(scratch, length),
-        Fields.decodeBoolean(group.isSourceContended()),
+        group.idleCells(),
         mapping,
         group.returnDelayMs());
   }
@@ -171,11 +172,17 @@ final class ReplyFormat {
           .sourceId(assignment.sourceId())
           .isServer(Fields.encodeBoolean(assignment.isServer()))
           .endPiece(assignment.endPiece())
+          .transferMs(assignment.transferMs())
+          .leadSeconds(assignment.leadSeconds())
+          .skippedPieceCount(assignment.skippedPieceCount())
           .pathKind(PATH_KINDS.encodeValue(assignment.pathKind()));
       Fields.encodeLocalEndpoint(assignments.localEndpoint(), assignment.localEndpoint());
       Fields.encodeFingerprint(assignments.keyFingerprint(), assignment.keyFingerprint());
       Fields.encodeEndpoint(assignments.endpoint(), assignment.endpoint());
       Ticket ticket = assignment.ticket();
+      assignments
+          .firstCell((short) ticket.window().firstCell())
+          .cellCount((short) ticket.window().cellCount());
       assignments
           .ticket()
           .leaseId(ticket.leaseId())
@@ -209,11 +216,15 @@ final class ReplyFormat {
                   ticket.titleId(),
                   ticket.sourceIncarnation(),
                   ticket.expiryMs(),
+                  new LeaseWindow(assignment.firstCell(), assignment.cellCount()),
                   ticket.macHigh(),
                   ticket.macLow()),
               PATH_KINDS.decodeValue(assignment.pathKind()),
               Fields.decodeLocalEndpoint(assignment.localEndpoint()),
-              Fields.decodeFingerprint(assignment.keyFingerprint())));
+              Fields.decodeFingerprint(assignment.keyFingerprint()),
+              assignment.transferMs(),
+              assignment.leadSeconds(),
+              assignment.skippedPieceCount()));
     }
     return new SourceList(group.mapVersion(), group.titleId(), group.firstPiece(), assignments);
   }

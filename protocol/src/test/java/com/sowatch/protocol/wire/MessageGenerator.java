@@ -3,6 +3,7 @@ package com.sowatch.protocol.wire;
 import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.CacheAdvice;
+import com.sowatch.protocol.Cadence;
 import com.sowatch.protocol.Connectivity;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
@@ -12,6 +13,7 @@ import com.sowatch.protocol.HeldLease;
 import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.HoldingsUpdate;
 import com.sowatch.protocol.KeyFingerprint;
+import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Mapping;
 import com.sowatch.protocol.Offer;
@@ -171,6 +173,7 @@ final class MessageGenerator {
   private Offer generateOffer() {
     int leaseLimit = pickInt(0, Limits.MAX_SLOT_COUNT);
     long sequence = pickLong(0, Long.MAX_VALUE);
+    long leaseLimitCells = random.nextLong();
     return new Offer(
         pickInt(1, 65_535),
         pickInt(0, leaseLimit),
@@ -178,7 +181,11 @@ final class MessageGenerator {
         pickInt(0, 100),
         random.nextLong(),
         new HoldingsUpdate(
-            pickLong(0, sequence), sequence, random.nextBoolean(), generateHoldings()));
+            pickLong(0, sequence), sequence, random.nextBoolean(), generateHoldings()),
+        null,
+        leaseLimitCells & random.nextLong(),
+        leaseLimitCells,
+        pickInt(0, Integer.MAX_VALUE));
   }
 
   private Demand generateDemand() {
@@ -190,7 +197,19 @@ final class MessageGenerator {
         pickInt(1, Limits.MAX_LIST_SIZE),
         pickLong(0, Long.MAX_VALUE),
         random.nextBoolean(),
-        random.nextBoolean());
+        random.nextBoolean(),
+        isPresent() ? generateCadence() : null);
+  }
+
+  private Cadence generateCadence() {
+    return new Cadence(
+        pickInt(1, Integer.MAX_VALUE),
+        pickInt(Cadence.MIN_INTERVAL_MS, Cadence.MAX_START_MS),
+        pickInt(0, Cadence.MAX_START_MS),
+        pickInt(0, 65_535),
+        pickInt(1, 65_535),
+        pickInt(0, 65_535),
+        pickInt(0, Cadence.MAX_START_MS / 1_000));
   }
 
   private Acknowledgement generateAcknowledgement(boolean isAudit, int maxExtensionCount) {
@@ -204,7 +223,7 @@ final class MessageGenerator {
         generateList(
             0, maxExtensionCount, () -> new RangeExtension(random.nextLong(), random.nextInt())),
         isAudit ? generateHoldings() : List.of(),
-        random.nextBoolean(),
+        random.nextLong(),
         isPresent() ? new Mapping(generateEndpoint(), random.nextLong()) : null,
         pickInt(0, 65_535));
   }
@@ -219,16 +238,27 @@ final class MessageGenerator {
 
   private Assignment generateAssignment() {
     long[] values = random.longs(6).toArray();
+    var window = isPresent() ? new LeaseWindow(pickInt(0, 63), pickInt(1, 63)) : LeaseWindow.WHOLE;
     return new Assignment(
         random.nextLong(),
         random.nextBoolean(),
         generateEndpoint(),
         random.nextInt(),
         new Ticket(
-            values[0], values[1], random.nextInt(), values[2], values[3], values[4], values[5]),
+            values[0],
+            values[1],
+            random.nextInt(),
+            values[2],
+            values[3],
+            window,
+            values[4],
+            values[5]),
         pickValue(PathKind.values()),
         generateLocalEndpoint(),
-        generateFingerprint());
+        generateFingerprint(),
+        pickInt(0, LeaseWindow.FRAME_MS),
+        pickInt(0, 65_535),
+        pickInt(0, 65_535));
   }
 
   private Route generateRoute() {

@@ -88,7 +88,7 @@ class TestVectorsTest {
   void replyMatches() throws RejectedException {
     var acknowledgement =
         new Acknowledgement(
-            new Stamp(9, 123_456, -2), false, 4_500, 1, 0, 1, List.of(), List.of(), false);
+            new Stamp(9, 123_456, -2), false, 4_500, 1, 0, 1, List.of(), List.of(), 0);
     var assignment =
         new Assignment(
             2002,

@@ -134,7 +134,8 @@ public final class UploadAdmission {
             ? gate.admitDirect(upload, nowMs)
             : gate.admitTicketed(upload, ticket, titleId, nowMs);
     if (verdict == UploadGate.Verdict.INVALID_TICKET) {
-      throw refuseUnauthorized("ticket has expired, or is for another title or incarnation");
+      throw refuseUnauthorized(
+          "ticket has expired, is outside its window, or is for another title or incarnation");
     }
     if (verdict != UploadGate.Verdict.ADMITTED) {
       busyCount++;
@@ -150,7 +151,7 @@ public final class UploadAdmission {
       return nowMs + Timing.LEASE_MS;
     }
     ticketedCount++;
-    return ticket.expiryMs();
+    return ticket.getUploadEndMs(nowMs);
   }
 
   /** Call once for every admitted upload. */

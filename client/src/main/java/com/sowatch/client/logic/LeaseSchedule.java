@@ -1,0 +1,108 @@
+package com.sowatch.client.logic;
+
+import com.sowatch.protocol.Assignment;
+import com.sowatch.protocol.Cadence;
+import com.sowatch.protocol.LeaseWindow;
+import com.sowatch.protocol.Ticket;
+import com.sowatch.protocol.Timing;
+
+/**
+ * When a viewer can use one lease, on its own clock. The source enforces the window, so a wrong
+ * estimate costs a transfer and never a slot.
+ */
+final class LeaseSchedule {
+  /** What clocks that differ by 4% gain on each other between two lists. */
+  private static final int MAX_CLOCK_ERROR_MS = 800;
+
+  private static final int POSTPONEMENT_STEP_MS = 120;
+
+  private LeaseWindow window = LeaseWindow.WHOLE;
+  private int transferMs;
+  private int leadMs;
+
+  /** The source's clock minus the viewer's, too low by the delays of the offer and the reply. */
+  private long offsetMs;
+
+  /** Whether that is from a reply that was not delayed, and of which process of the source. */
+  private boolean isDated;
+
+  private long incarnation;
+
+  /** The sum of the corrections since then. */
+  private long postponedMs;
+
+  /** Adopts a list that arrived {@code delayMs} after its request. */
+  void update(Assignment assignment, WindowTiming timing, long delayMs, long receivedMs) {
+    Ticket ticket = assignment.ticket();
+    long newOffsetMs = ticket.expiryMs() - Timing.LEASE_MS - receivedMs;
+    boolean isSameClock = isDated && ticket.sourceIncarnation() == incarnation;
+    if (isSameClock && timing.isPrompt(delayMs)) {
+      timing.recordClockError(Math.abs(newOffsetMs - offsetMs - postponedMs));
+    }
+    if (!isSameClock || timing.isPrompt(delayMs)) {
+      offsetMs = newOffsetMs;
+      postponedMs = 0;
+      isDated = timing.isPrompt(delayMs);
+      incarnation = ticket.sourceIncarnation();
+    }
+    window = assignment.ticket().window();
+    transferMs = assignment.transferMs();
+    leadMs = assignment.leadSeconds() * 1_000;
+  }
+
+  int getLeadMs() {
+    return leadMs;
+  }
+
+  /** Returns how long before its turn a piece may be fetched. */
+  int getHorizonMs(WindowTiming timing) {
+    return Math.max(leadMs, timing.getMinLeadMs() + (window.isWhole() ? 0 : LeaseWindow.FRAME_MS));
+  }
+
+  /**
+   * Returns when to try next to fetch the piece whose turn is at {@code turnMs}: now if it is
+   * within the lead, or if the next window would be too late.
+   */
+  long findStartMs(long turnMs, WindowTiming timing, long nowMs) {
+    long leadStartMs = Math.max(nowMs, turnMs - Math.max(leadMs, timing.getMinLeadMs()));
+    if (window.isWhole()) {
+      return leadStartMs;
+    }
+    if (timing.isLinkSlow()) {
+      return Long.MAX_VALUE;
+    }
+    long openMs = nowMs - window.getAgeMs(nowMs + offsetMs - timing.getMarginMs());
+    long nextOpenMs = openMs + LeaseWindow.FRAME_MS;
+    long lastStartMs = openMs + window.getDurationMs() - timing.getGuardMs() - transferMs;
+    if (nowMs > lastStartMs + timing.getStartSlackMs()) {
+      return nextOpenMs;
+    }
+    if (turnMs - timing.getMinLeadMs() + Cadence.START_TOLERANCE_MS < nextOpenMs) {
+      return nowMs;
+    }
+    return leadStartMs <= Math.max(nowMs, lastStartMs) ? leadStartMs : nextOpenMs;
+  }
+
+  /**
+   * Moves the estimate of the window later, if a transfer that was refused may have come before it.
+   * Returns whether it has.
+   */
+  boolean tryPostpone(long startedMs, WindowTiming timing, long nowMs) {
+    int ageMs = window.getAgeMs(startedMs + offsetMs - timing.getMarginMs());
+    if (window.isWhole() || ageMs > 2 * POSTPONEMENT_STEP_MS || postponedMs >= MAX_CLOCK_ERROR_MS) {
+      return false;
+    }
+    long shiftMs = ageMs + nowMs - startedMs + POSTPONEMENT_STEP_MS;
+    offsetMs -= shiftMs;
+    postponedMs += shiftMs;
+    timing.recordClockError(2 * postponedMs);
+    return true;
+  }
+
+  /** Returns whether the source may have ended a transfer because the window closed. */
+  boolean isNearEnd(long startedMs, long nowMs) {
+    return !window.isWhole()
+        && window.getAgeMs(startedMs + offsetMs) + nowMs - startedMs + MAX_CLOCK_ERROR_MS
+            >= window.getDurationMs();
+  }
+}
