@@ -11,13 +11,13 @@ public final class RetentionModel {
   public static final int BLOCK_PIECE_COUNT = 32;
 
   /** Each other copy that is online now multiplies the chance of a later miss by this much. */
-  private static final double MISS_FACTOR = 0.4;
+  private static final double MISS_FACTOR = 0.25;
 
   /** A server usually lies outside the ISP of a rare title's viewer, and then costs twice. */
   private static final double SERVER_SURCHARGE = 0.8;
 
   /** The value of saving one fetch an hour. */
-  private static final int UNIT_VALUE = 160;
+  static final int UNIT_VALUE = 160;
 
   private static final double[] MISS_SHARES = new double[64];
 

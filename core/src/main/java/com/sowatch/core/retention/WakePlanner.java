@@ -7,6 +7,7 @@ import com.sowatch.core.member.Member;
 import com.sowatch.core.ranking.Ranker;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Timing;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,8 +19,8 @@ final class WakePlanner {
   /** How long a woken peer waits for a lease. */
   private static final int NEEDED_MS = 30_000;
 
-  /** With this few pieces left at its near source, a viewer needs the next one. */
-  private static final int LOOKAHEAD_PIECE_COUNT = 6;
+  /** With this little left at its near source, a viewer needs the next one. */
+  private static final int LOOKAHEAD_MS = 24_000;
 
   /** The pieces that a viewer fetches elsewhere while a peer wakes. */
   private static final int WAKE_PIECE_COUNT = 2;
@@ -91,17 +92,19 @@ final class WakePlanner {
 
   /** Returns the first piece for which the viewer lacks a near source, or -1 if it is not soon. */
   private int findUncoveredPiece(Member viewer, Demand demand) {
+    int intervalMs =
+        demand.cadence() == null ? Timing.PIECE_DEADLINE_MS : demand.cadence().intervalMs();
     int piece = -1;
     for (Lease lease : viewer.account.leases) {
       if (lease.isRetired || !ranker.isRenewable(lease.source)) {
         continue;
       }
       Member source = lease.source;
-      if (source.isServer || ranker.scoreSource(source) > Ranker.COSTLY_SCORE) {
+      if (ranker.isCostly(source)) {
         return demand.firstPiece() + WAKE_PIECE_COUNT;
       }
       int endPiece = ranker.findEndPiece(source);
-      if (endPiece - demand.firstPiece() <= LOOKAHEAD_PIECE_COUNT
+      if (endPiece - demand.firstPiece() <= Math.ceilDiv(LOOKAHEAD_MS, intervalMs)
           && !isGrowing(source, demand.titleId(), endPiece)) {
         piece = endPiece;
       }
