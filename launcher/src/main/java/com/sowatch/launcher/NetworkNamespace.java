@@ -28,6 +28,8 @@ public final class NetworkNamespace {
       """
       cd /proc/sys/net/ipv4
       echo 1 >ip_forward
+      # Early demultiplexing makes the kernel drop a packet for a local socket that it forwards.
+      echo 0 >ip_early_demux
       for scope in all default; do
         echo 0 >conf/$scope/rp_filter
         echo 1 >conf/$scope/accept_local

@@ -82,17 +82,18 @@ final class IspNetwork {
     for (Arrivals.Arrival arrival : topology.listArrivals(isp)) {
       long peerId = arrival.plan().peerId();
       RouterKind kind = topology.geography.getRouters().getKind(peerId);
-      if (kind != RouterKind.OPEN) {
+      if (kind != RouterKind.OPEN && !routersByPeerId.containsKey(peerId)) {
         routersByPeerId.put(peerId, homes.addRouter(kind, topology.getAddress(peerId)));
       }
     }
   }
 
+  /** Drops on arrival, because a local sender would get an error for a drop on departure. */
   private void dropFailedPairs(int isp) throws IOException, InterruptedException {
     List<String> pairs = new ArrayList<>();
-    for (Arrivals.Arrival sender : topology.listArrivals(isp)) {
+    for (Arrivals.Arrival sender : topology.listArrivals()) {
       long senderId = sender.plan().peerId();
-      for (Arrivals.Arrival recipient : topology.listArrivals()) {
+      for (Arrivals.Arrival recipient : topology.listArrivals(isp)) {
         long recipientId = recipient.plan().peerId();
         if (topology.geography.getRouters().isFailedPair(senderId, recipientId)) {
           pairs.add(topology.formatAddress(senderId) + " . " + topology.formatAddress(recipientId));
@@ -103,9 +104,9 @@ final class IspNetwork {
       NetworkNamespace.runWithInput(
           """
           table ip failed_pairs {
-            chain postrouting {
-              type filter hook postrouting priority filter
-              oifname "%s" ip saddr . ip daddr { %s } drop
+            chain prerouting {
+              type filter hook prerouting priority filter
+              iifname "%s" ip saddr . ip daddr { %s } drop
             }
           }
           """
