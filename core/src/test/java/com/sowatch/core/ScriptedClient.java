@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class ScriptedClient {
   record FixedSender(long getPeerId, Role getRole, Endpoint getAddress) implements Sender {}
 
-  private record RoutedSender(
+  record RoutedSender(
       long getPeerId, Role getRole, Endpoint getAddress, @Nullable Endpoint getOrigin)
       implements Sender {}
 

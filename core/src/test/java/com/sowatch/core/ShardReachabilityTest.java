@@ -17,6 +17,7 @@ import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Role;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -117,6 +118,18 @@ class ShardReachabilityTest {
     viewer.sender = ownSender;
     assertThat(viewer.requestList(Purpose.HEARTBEAT, 0).acknowledgement().mapping()).isNull();
     assertThat(fixture.notices).hasSize(1);
+  }
+
+  @Test
+  void noNoticeGoesToTheForgedOriginOfAnAttestedSource() {
+    ScriptedClient peer = addPeer(0, INDEPENDENT_MAPPING, 1);
+    peer.sender =
+        new ScriptedClient.RoutedSender(
+            peer.peerId, Role.VIEWER, peer.sender.getAddress(), Endpoint.parse("203.0.113.9:53"));
+    peer.sendHeartbeat();
+
+    assertThat(requestAssignment(addViewer(0, OPEN)).sourceId()).isEqualTo(peer.peerId);
+    assertThat(fixture.notices).isEmpty();
   }
 
   @Test

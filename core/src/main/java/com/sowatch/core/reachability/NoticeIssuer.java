@@ -43,6 +43,7 @@ public final class NoticeIssuer {
           && lease.isOfCurrentIncarnation()
           && !lease.isRetired
           && source.isListable(nowMs)
+          && source.path.isOriginAddressProved
           && rules.needsNotice(viewer, source)
           && tryChargeNotice(viewer, source, nowMs)) {
         var notice =

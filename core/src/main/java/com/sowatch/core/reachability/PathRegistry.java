@@ -53,6 +53,7 @@ public final class PathRegistry {
     path.isTcpOnly = origin == null || path.reported == Reachability.UDP_BLOCKED;
     setClass(member, connectivity == null ? Reachability.UNKNOWN : inferClass(member, origin));
     path.isOriginProved = false;
+    path.isOriginAddressProved = false;
     if (origin == null) {
       return null;
     }
@@ -67,6 +68,9 @@ public final class PathRegistry {
     }
     boolean isEchoed = report.mappingCookie() == path.mappingCookie;
     path.isOriginProved = isEchoed && isEchoFresh;
+    // A stamp is bound to the address that the token attests, if there is one.
+    path.isOriginAddressProved =
+        isEchoFresh && (isEchoed || origin.hasSameAddress(sender.getAddress()));
     return isEchoed
         ? null
         : new Mapping(sender.getAddress().withPort(origin.port()), path.mappingCookie);

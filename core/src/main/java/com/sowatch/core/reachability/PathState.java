@@ -29,6 +29,9 @@ public final class PathState {
   /** Whether the latest exchange showed that the member receives at that origin. */
   boolean isOriginProved;
 
+  /** Whether it showed at least that the member receives at that address. */
+  boolean isOriginAddressProved;
+
   @Nullable Endpoint localEndpoint;
   @Nullable KeyFingerprint keyFingerprint;
 
