@@ -374,7 +374,8 @@ public final class Shard {
             && member.session.lastSequence == exchange.sequence();
     long elapsedMs = nowMs - member.session.lastExchangeMs;
     updateSession(member, sender, exchange, stamp);
-    Mapping mapping = paths.updateMember(member, sender, exchange.connectivity(), isEchoFresh);
+    Mapping mapping =
+        paths.updateMember(member, sender, exchange.connectivity(), isEchoFresh, nowMs);
     int intervalMs = scheduler.chooseIntervalMs(member, routing.directory().getShardCount());
     member.supply.listableUntilMs = Member.NEVER;
     member.session.lastEchoedStampMs = Math.max(member.session.lastEchoedStampMs, echoMs);

@@ -261,6 +261,28 @@ class ShardReachabilityTest {
     assertThat(requestAssignment(viewer).sourceId()).isEqualTo(fourth.peerId);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "NO_PATH, true, true",
+    "NO_PATH, false, true",
+    "UNREACHABLE, true, true",
+    "UNREACHABLE, false, true",
+    "CORRUPT, true, false"
+  })
+  void changedMappingExcusesAFailedPath(
+      FailureKind kind, boolean hasSourceMoved, boolean isExcused) {
+    ScriptedClient peer = addPeer(0, INDEPENDENT_MAPPING, 1);
+    ScriptedClient viewer = addViewer(0, INDEPENDENT_MAPPING);
+    requestAssignment(viewer);
+
+    (hasSourceMoved ? peer : viewer).setOriginPort(41_000);
+    viewer.reportFailure(peer.peerId, kind, 0);
+    fixture.advanceTime(4_000);
+
+    assertThat(getSourceIds(viewer.requestList(Purpose.REFRESH, 0)))
+        .containsExactly(isExcused ? peer.peerId : server.peerId);
+  }
+
   @Test
   void sourceIsBackedOffOnlyByThreeFailuresInARow() {
     ScriptedClient peer = addPeer(0, INDEPENDENT_MAPPING, 4);

@@ -31,6 +31,7 @@ final class ConnectivityReporter implements TrackerTransport {
   private @Nullable KeyFingerprint keyFingerprint;
   private @Nullable Endpoint localEndpoint;
   private boolean hasUdpTransfers = true;
+  private boolean isTranslated;
   private boolean isReportDue;
 
   ConnectivityReporter(ViewerEnvironment environment, PathTable paths, long incarnation) {
@@ -53,6 +54,9 @@ final class ConnectivityReporter implements TrackerTransport {
 
   @Override
   public void send(Endpoint tracker, Exchange exchange) {
+    if (cookies.isEmpty() && localEndpoint == null) {
+      readLocalEndpoint();
+    }
     var connectivity =
         new Connectivity(
             getReachability(),
@@ -74,10 +78,8 @@ final class ConnectivityReporter implements TrackerTransport {
     if (cookies.size() > MAX_COOKIE_COUNT) {
       cookies.remove(MAX_COOKIE_COUNT);
     }
-    Endpoint local = environment.getLocalEndpoint();
-    boolean isTranslated =
-        local != null && Connectivity.isLocalEndpoint(local) && !local.equals(mapping.endpoint());
-    localEndpoint = isTranslated ? local : null;
+    readLocalEndpoint();
+    isTranslated = localEndpoint != null && !localEndpoint.equals(mapping.endpoint());
     return classifier.onMapping(mapping.endpoint(), paceMs, nowMs);
   }
 
@@ -89,7 +91,7 @@ final class ConnectivityReporter implements TrackerTransport {
     isReportDue |=
         current != previous
             && (current == Reachability.DEPENDENT_MAPPING
-                || (current == Reachability.INDEPENDENT_MAPPING && localEndpoint == null));
+                || (current == Reachability.INDEPENDENT_MAPPING && !isTranslated));
   }
 
   /** Returns whether the shards should be told something now, and not in the next heartbeat. */
@@ -101,6 +103,11 @@ final class ConnectivityReporter implements TrackerTransport {
 
   long poll(TrackerDirectory directory, long nowMs) {
     return classifier.poll(directory, nowMs);
+  }
+
+  private void readLocalEndpoint() {
+    Endpoint local = environment.getLocalEndpoint();
+    localEndpoint = local != null && Connectivity.isLocalEndpoint(local) ? local : null;
   }
 
   /** For a new shard, the newest cookie is right unless the mapping is dependent. */

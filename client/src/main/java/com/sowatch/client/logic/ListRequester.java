@@ -131,6 +131,9 @@ final class ListRequester implements TrackerClient.Delegate {
       isListRefused = false;
       listNotBeforeMs = Long.MIN_VALUE;
       membership.joinTitle(newTitle == null ? -1 : newTitle.id(), nowMs);
+    } else if (membership.getPrimary() != null && isJoined) {
+      // A seek's first piece needs no list, but the next one does.
+      membership.getPrimary().requestExchange(nowMs);
     }
   }
 
@@ -292,11 +295,13 @@ final class ListRequester implements TrackerClient.Delegate {
             && title != null
             && demand.titleId() == title.id();
     Acknowledgement acknowledgement = reply.acknowledgement();
+    boolean isConnecting = reply.list() != null;
     leaseTable.paths.setTrackerRoundTrip(nowMs - firstSentMs);
     if (acknowledgement != null) {
       leaseTable.applyAcknowledgement(link.getShardId(), exchange, acknowledgement, firstSentMs);
       if (connectivity.onAcknowledged(link.getShardId(), acknowledgement, reply.paceMs(), nowMs)) {
         leaseTable.reopenIdlePaths(nowMs);
+        isConnecting = true;
       }
     }
     if (reply.cacheAdvice() != null) {
@@ -306,10 +311,12 @@ final class ListRequester implements TrackerClient.Delegate {
       applyAnswer(link, exchange, firstSentMs, reply, nowMs);
     }
     // The shard sends no notice until the viewer has echoed its stamp and its mapping.
-    if (acknowledgement != null
-        && (acknowledgement.mapping() != null || !acknowledgement.isEchoFresh())
-        && leaseTable.paths.needsRendezvous()) {
-      link.requestExchange(nowMs);
+    if (acknowledgement != null && isCurrent && leaseTable.paths.needsRendezvous()) {
+      boolean isUnproved = acknowledgement.mapping() != null || !acknowledgement.isEchoFresh();
+      leaseTable.paths.setNoticesWithheld(isUnproved, nowMs);
+      if (isUnproved && isConnecting) {
+        link.requestExchange(nowMs);
+      }
     }
     if (reply.acknowledgement() != null && link == membership.getPrimary()) {
       detectRecovery(exchange, reply, nowMs);

@@ -58,6 +58,11 @@ public final class PathTable {
     connectors.forEach(connector -> connector.onPunch(leaseId, origin, nowMs));
   }
 
+  /** Sets whether the shard sends no notice, because the viewer's endpoint is not proved yet. */
+  public void setNoticesWithheld(boolean areWithheld, long nowMs) {
+    connectors.forEach(connector -> connector.setNoticeWithheld(areWithheld, nowMs));
+  }
+
   public void onPathOpened(Path path) {
     connectors.forEach(connector -> connector.onPathOpened(path));
   }

@@ -21,6 +21,7 @@ public final class PeerConnector {
   }
 
   private static final int LOCAL_TIMEOUT_MS = 500;
+  private static final int WITHHELD_TIMEOUT_MS = 3_000;
 
   /** Covers a lost handshake packet. */
   private static final int DIAL_TIMEOUT_MS = 2_000;
@@ -31,6 +32,7 @@ public final class PeerConnector {
   private @Nullable Path path;
   private @Nullable Endpoint punchOrigin;
   private boolean wasOpen;
+  private boolean isNoticeWithheld;
 
   /** The time for an exchange, a notice and the source's first two punches. */
   private int rendezvousMs;
@@ -61,12 +63,15 @@ public final class PeerConnector {
 
   /** Returns what to report once the connector has failed. */
   public FailureKind getFailure() {
+    if (isNoticeWithheld) {
+      return FailureKind.SUSPECTED;
+    }
     return wasOpen ? FailureKind.UNREACHABLE : FailureKind.NO_PATH;
   }
 
   /** Returns whether a notice to the source could help. */
   boolean needsRendezvous() {
-    return isOpening() && state != State.DIALING_LOCALLY && assignment.pathKind() != PathKind.TCP;
+    return isOpening() && assignment.pathKind() != PathKind.TCP;
   }
 
   /** Returns whether {@code other} names the same process at the same endpoint. */
@@ -91,6 +96,7 @@ public final class PeerConnector {
     closePath();
     punchOrigin = null;
     wasOpen = false;
+    isNoticeWithheld = false;
     rendezvousMs = 2 * trackerRoundTripMs + 350;
     if (assignment.pathKind() == PathKind.RENDEZVOUS) {
       environment.sendPunch(assignment.endpoint(), assignment.ticket().leaseId(), true);
@@ -115,6 +121,18 @@ public final class PeerConnector {
     if (state == State.AWAITING_PUNCH
         || (state == State.DIALING && !origin.equals(assignment.endpoint()))) {
       connectPublicly(nowMs);
+    }
+  }
+
+  /** The waits count from the notice: a handshake that precedes it may close the source's port. */
+  void setNoticeWithheld(boolean isWithheld, long nowMs) {
+    if (isWithheld != isNoticeWithheld
+        && isOpening()
+        && assignment.pathKind() == PathKind.RENDEZVOUS) {
+      isNoticeWithheld = isWithheld;
+      if (state == State.AWAITING_PUNCH) {
+        connectPublicly(nowMs);
+      }
     }
   }
 
@@ -154,14 +172,14 @@ public final class PeerConnector {
   }
 
   private void advanceState(long nowMs) {
-    switch (state) {
-      case DIALING_LOCALLY -> connectPublicly(nowMs);
+    if (state == State.DIALING_LOCALLY) {
+      connectPublicly(nowMs);
+    } else if (state == State.AWAITING_PUNCH && !isNoticeWithheld) {
       // The hop-limited punch does not pass a second NAT, but a handshake does.
-      case AWAITING_PUNCH -> dial(assignment.endpoint(), State.DIALING, nowMs + rendezvousMs);
-      default -> {
-        closePath();
-        setState(State.FAILED, Long.MAX_VALUE);
-      }
+      dial(assignment.endpoint(), State.DIALING, nowMs + rendezvousMs);
+    } else {
+      closePath();
+      setState(State.FAILED, Long.MAX_VALUE);
     }
   }
 
@@ -172,7 +190,9 @@ public final class PeerConnector {
     }
     if (assignment.pathKind() == PathKind.RENDEZVOUS) {
       closePath();
-      setState(State.AWAITING_PUNCH, nowMs + 2L * rendezvousMs);
+      setState(
+          State.AWAITING_PUNCH,
+          nowMs + (isNoticeWithheld ? WITHHELD_TIMEOUT_MS : 2L * rendezvousMs));
     } else {
       dial(assignment.endpoint(), State.DIALING, nowMs + rendezvousMs + DIAL_TIMEOUT_MS);
     }
@@ -193,6 +213,7 @@ public final class PeerConnector {
   private void setState(State newState, long newTimeoutMs) {
     state = newState;
     wasOpen |= newState == State.OPEN;
+    isNoticeWithheld &= !wasOpen;
     timeoutMs = newTimeoutMs;
     reminderMs = Long.MAX_VALUE;
   }

@@ -12,7 +12,7 @@ public final class PunchScheduler {
   /**
    * The first delay lets the viewer, whose list left with the notice, open its own router first.
    */
-  private static final int[] PUNCH_DELAYS_MS = {60, 210, 510};
+  private static final int[] PUNCH_DELAYS_MS = {100, 250, 550};
 
   /**
    * A tracker's estimate of this clock is late by one exchange's delay, and early only by drift.

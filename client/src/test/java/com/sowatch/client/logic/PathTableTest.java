@@ -68,6 +68,18 @@ class PathTableTest {
   }
 
   @Test
+  void withoutANoticeItNeverDialsAndAccusesNoPair() {
+    PeerConnector connector = retainConnector(PathKind.RENDEZVOUS, null);
+    table.setNoticesWithheld(true, 0);
+
+    table.poll(table.poll(table.poll(0)));
+
+    assertThat(connector.hasFailed()).isTrue();
+    assertThat(connector.getFailure()).isEqualTo(FailureKind.SUSPECTED);
+    assertThat(environment.dialedPaths).isEmpty();
+  }
+
+  @Test
   void neighbourBehindACarriersNatIsReachedPubliclyAfterTheLocalDial() {
     retainConnector(PathKind.RENDEZVOUS, LOCAL);
     table.onPunch(LEASE_ID, SOURCE, 100);

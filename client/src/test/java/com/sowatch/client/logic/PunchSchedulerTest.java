@@ -21,7 +21,7 @@ class PunchSchedulerTest {
     for (long nowMs = 0; nowMs < 60_000; nowMs += 10) {
       scheduler.onNotice(notice, 1, nowMs);
       scheduler.poll(nowMs);
-      assertThat(environment.punches.isEmpty()).isEqualTo(nowMs < 60);
+      assertThat(environment.punches.isEmpty()).isEqualTo(nowMs < 100);
     }
 
     assertThat(environment.punches)

@@ -131,6 +131,7 @@ public final class Member {
   }
 
   public boolean isAvoiding(Member source, long nowMs) {
-    return avoidedSources != null && avoidedSources.containsSource(source, nowMs);
+    return avoidedSources != null
+        && avoidedSources.containsSource(source, path.findPathResetMs(source.path), nowMs);
   }
 }

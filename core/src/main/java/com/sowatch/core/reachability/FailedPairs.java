@@ -17,6 +17,9 @@ public final class FailedPairs {
   /** A viewer with more failures in a row is probably their cause. */
   private static final int MAX_VIEWER_FAILURE_COUNT = 3;
 
+  /** An attempt that a change of mapping interrupted has been reported by then. */
+  public static final int MAX_ATTEMPT_MS = 4_000;
+
   private static final int OPEN_SOURCES_ONLY_MS = 120_000;
 
   private final long[] addressKeys = new long[CAPACITY];
@@ -30,7 +33,8 @@ public final class FailedPairs {
 
   /** Records that no path opened, and returns whether that counts against {@code source}. */
   public static boolean recordFailure(Member viewer, Member source, long nowMs) {
-    if (hasFailed(viewer, source, nowMs)) {
+    if (hasFailed(viewer, source, nowMs)
+        || viewer.path.findPathResetMs(source.path) >= nowMs - MAX_ATTEMPT_MS) {
       return false;
     }
     FailedPairs pairs = source.path.failedPairs;

@@ -44,11 +44,15 @@ public final class PathRegistry {
    * @return the mapping to tell the member, or null if it has echoed that one
    */
   public @Nullable Mapping updateMember(
-      Member member, Sender sender, @Nullable Connectivity connectivity, boolean isEchoFresh) {
+      Member member,
+      Sender sender,
+      @Nullable Connectivity connectivity,
+      boolean isEchoFresh,
+      long nowMs) {
     PathState path = member.path;
     Connectivity report = connectivity == null ? Connectivity.NONE : connectivity;
     Endpoint origin = connectivity == null || member.isServer ? null : sender.getOrigin();
-    updateDetails(member, computeAddressKey(sender.getAddress()), report);
+    updateDetails(member, computeAddressKey(sender.getAddress()), report, origin);
     path.reported = report.reachability();
     path.isTcpOnly = origin == null || path.reported == Reachability.UDP_BLOCKED;
     setClass(member, connectivity == null ? Reachability.UNKNOWN : inferClass(member, origin));
@@ -60,6 +64,10 @@ public final class PathRegistry {
     if (origin.port() != path.originPort
         || origin.addressLow() != path.originLow
         || origin.addressHigh() != path.originHigh) {
+      if (path.originPort >= 0) {
+        path.originChangedMs = nowMs;
+        path.failedPairs = null;
+      }
       path.originHigh = origin.addressHigh();
       path.originLow = origin.addressLow();
       path.originPort = origin.port();
@@ -125,9 +133,12 @@ public final class PathRegistry {
     addCount(path, 1);
   }
 
-  private void updateDetails(Member member, long addressKey, Connectivity report) {
+  private void updateDetails(
+      Member member, long addressKey, Connectivity report, @Nullable Endpoint origin) {
     PathState path = member.path;
-    Endpoint local = member.isServer ? null : report.localEndpoint();
+    // A tracker in the same private network sees the local endpoint itself.
+    Endpoint local =
+        origin == null || origin.equals(report.localEndpoint()) ? null : report.localEndpoint();
     KeyFingerprint key = report.keyFingerprint();
     long detailsHash =
         (local == null ? 0 : local.addressLow() << Character.SIZE | local.port())

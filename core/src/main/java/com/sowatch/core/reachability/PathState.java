@@ -26,6 +26,9 @@ public final class PathState {
   int originPort = -1;
   long mappingCookie;
 
+  /** When this leader last saw that origin change. */
+  long originChangedMs = Member.NEVER;
+
   /** Whether the latest exchange showed that the member receives at that origin. */
   boolean isOriginProved;
 
@@ -57,6 +60,11 @@ public final class PathState {
   /** Returns the next member behind the same public address, or null. The members form a ring. */
   public @Nullable Member getNextNeighbour() {
     return nextNeighbour;
+  }
+
+  /** Returns when the mapping of either end last changed, which ended any path between them. */
+  public long findPathResetMs(PathState other) {
+    return Math.max(originChangedMs, other.originChangedMs);
   }
 
   /** Returns the class by which sources are chosen for it. */

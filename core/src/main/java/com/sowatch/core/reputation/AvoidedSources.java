@@ -2,6 +2,7 @@ package com.sowatch.core.reputation;
 
 import com.sowatch.core.index.ServerIndex;
 import com.sowatch.core.member.Member;
+import com.sowatch.core.reachability.FailedPairs;
 import com.sowatch.protocol.FailureKind;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,12 @@ public final class AvoidedSources {
   /** A slow peer is usually just busy for a moment, and may be the only one nearby. */
   private static final int SLOW_PEER_DURATION_MS = 30_000;
 
-  private record Failure(long sourceId, ServerIndex.@Nullable Site site, long untilMs) {}
+  /** An idle path that a change of mapping has ended is noticed within this time. */
+  private static final int IDLE_PATH_FAILURE_MS = 15_000;
+
+  /** A change of either end's mapping from {@code excusedFromMs} on explains the failure. */
+  private record Failure(
+      long sourceId, ServerIndex.@Nullable Site site, long untilMs, long excusedFromMs) {}
 
   private final ArrayDeque<Failure> failures = new ArrayDeque<>(CAPACITY);
 
@@ -26,12 +32,21 @@ public final class AvoidedSources {
         (kind == FailureKind.SLOW && !source.isServer) || kind == FailureKind.SUSPECTED
             ? SLOW_PEER_DURATION_MS
             : DURATION_MS;
-    failures.add(new Failure(source.peerId, source.index.site, nowMs + durationMs));
+    long excusedFromMs =
+        switch (kind) {
+          case CORRUPT, REFUSED -> Long.MAX_VALUE;
+          case NO_PATH -> nowMs - FailedPairs.MAX_ATTEMPT_MS;
+          case UNREACHABLE, SLOW, SUSPECTED ->
+              source.isServer ? Long.MAX_VALUE : nowMs - IDLE_PATH_FAILURE_MS;
+        };
+    failures.add(new Failure(source.peerId, source.index.site, nowMs + durationMs, excusedFromMs));
   }
 
-  public boolean containsSource(Member source, long nowMs) {
+  public boolean containsSource(Member source, long pathResetMs, long nowMs) {
     for (Failure failure : failures) {
-      if (failure.sourceId() == source.peerId && nowMs < failure.untilMs()) {
+      if (failure.sourceId() == source.peerId
+          && pathResetMs < failure.excusedFromMs()
+          && nowMs < failure.untilMs()) {
         return true;
       }
     }

@@ -72,13 +72,15 @@ class TicketAndPassTest {
   }
 
   @Test
-  void cookieDependsOnPeerAddressAndKeyRingButNotPort() {
+  void cookieDependsOnPeerEndpointAndKeyRing() {
     CookieGenerator cookies = new CookieGenerator(ring);
     Endpoint address = Endpoint.fromIpv4(1, 80);
 
     assertThat(cookies.computeCookie(1, address))
-        .isEqualTo(new CookieGenerator(ring).computeCookie(1, address.withPort(81)))
+        .isEqualTo(new CookieGenerator(ring).computeCookie(1, address))
         .isNotIn(
+            cookies.computeCookie(1, address.withPort(81)),
+            cookies.computeCookie(1, address.withPort(0)),
             cookies.computeCookie(2, address),
             cookies.computeCookie(1, Endpoint.fromIpv4(2, 80)),
             new CookieGenerator(KeyRing.generate()).computeCookie(1, address));

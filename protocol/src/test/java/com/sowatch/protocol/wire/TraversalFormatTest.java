@@ -11,13 +11,11 @@ import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Reflection;
 import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Role;
-import com.sowatch.protocol.auth.CookieGenerator;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectedException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,16 +62,6 @@ class TraversalFormatTest {
 
     assertThat(client.openMessage(source.sessionKey(), datagram)).isEqualTo(notice);
     assertThat(Punches.isPunch(datagram)).isFalse();
-  }
-
-  @Test
-  void cookieBindsThePort() {
-    var cookies = new CookieGenerator(ring);
-
-    assertThat(
-            List.of(0, 1, 2).stream()
-                .map(port -> cookies.computeCookie(1, ENDPOINT.withPort(port))))
-        .doesNotHaveDuplicates();
   }
 
   @ParameterizedTest
