@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,14 +38,19 @@ final class ServingPort {
     void onReadComplete();
   }
 
+  /**
+   * Two more ports on the address of a serving socket, for the tests of RFC 5780.
+   *
+   * @param alternate the mapping test's second destination, if the cluster has no other
+   * @param unsolicited sends the filter test's reflection. No client sends to it
+   */
+  record ProbeSockets(UdpSocket alternate, UdpSocket unsolicited) {}
+
   private final EventLoop loop;
   final UdpSocket mainSocket;
 
-  /** The second destination of the mapping test, for a cluster with one datagram endpoint. */
-  final UdpSocket alternateSocket;
-
-  /** Sends the filter test's reflection. No client sends to it, so no router expects it. */
-  final UdpSocket unsolicitedSocket;
+  /** By a serving socket, and by its alternate. */
+  private final Map<UdpSocket, ProbeSockets> probeSockets = new ConcurrentHashMap<>();
 
   /** Used only by the caller of {@link #bindAddresses}. */
   private final Map<InetAddress, UdpSocket> socketsByAddress = new HashMap<>();
@@ -62,13 +68,12 @@ final class ServingPort {
       // Only after the bind, so that a second process on this port still fails to start.
       mainSocket.allowAddressReuse();
     }
-    var anyPort = new InetSocketAddress(address.getAddress(), 0);
-    alternateSocket = UdpSocket.bind(loop, anyPort, UdpSocket.Capacity.SMALL);
-    unsolicitedSocket = UdpSocket.bind(loop, anyPort, UdpSocket.Capacity.SMALL);
-    loop.execute(() -> {
-      addSocket(mainSocket);
-      addSocket(alternateSocket);
-    });
+    startServing(mainSocket);
+  }
+
+  /** Returns null if {@code socket} has been closed. May be called from any thread. */
+  @Nullable ProbeSockets findProbeSockets(UdpSocket socket) {
+    return probeSockets.get(socket);
   }
 
   InetSocketAddress getLocalAddress() {
@@ -88,8 +93,7 @@ final class ServingPort {
     for (InetAddress address : Set.copyOf(socketsByAddress.keySet())) {
       if (!addresses.contains(address)) {
         UdpSocket socket = requireNonNull(socketsByAddress.remove(address));
-        loop.execute(() -> removeSocket(socket));
-        socket.close();
+        stopServing(socket);
       }
     }
     for (InetAddress address : addresses) {
@@ -98,12 +102,34 @@ final class ServingPort {
           var local = new InetSocketAddress(address, getLocalAddress().getPort());
           UdpSocket socket = UdpSocket.bindShared(loop, local, UdpSocket.Capacity.LARGE);
           socketsByAddress.put(address, socket);
-          loop.execute(() -> addSocket(socket));
+          startServing(socket);
         }
       } catch (IOException e) {
         // A public address behind NAT is not local, and a new IPv6 address is tentative at first.
         LOGGER.debug("Skipping an address: {}", e.getMessage());
       }
+    }
+  }
+
+  private void startServing(UdpSocket socket) throws IOException {
+    loop.execute(() -> addSocket(socket));
+    var anyPort = new InetSocketAddress(socket.getLocalAddress().getAddress(), 0);
+    var others =
+        new ProbeSockets(
+            UdpSocket.bind(loop, anyPort, UdpSocket.Capacity.SMALL),
+            UdpSocket.bind(loop, anyPort, UdpSocket.Capacity.SMALL));
+    probeSockets.put(socket, others);
+    probeSockets.put(others.alternate(), others);
+    loop.execute(() -> addSocket(others.alternate()));
+  }
+
+  private void stopServing(UdpSocket socket) {
+    loop.execute(() -> removeSocket(socket));
+    socket.close();
+    ProbeSockets others = probeSockets.remove(socket);
+    if (others != null && !socket.equals(others.alternate())) {
+      stopServing(others.alternate());
+      others.unsolicited().close();
     }
   }
 
@@ -127,10 +153,11 @@ final class ServingPort {
   // Called on the loop.
 
   void flush() {
-    unsolicitedSocket.flush();
+
     for (UdpSocket socket : sockets) {
       socket.flush();
     }
+    probeSockets.values().forEach(each -> each.unsolicited().flush());
   }
 
   void setReading(boolean isNowReading) {

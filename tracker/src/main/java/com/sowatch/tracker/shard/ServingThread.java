@@ -202,16 +202,20 @@ final class ServingThread implements Scheduler, ClientTransport<Request> {
       case AuthorizedExchange request -> handleExchange(request, received);
       case AuthenticProbe request -> {
         node.metrics.probeCount.increment();
-        if (request.probe().isFilterTest()) {
-          sendReflection(request, origin, port.unsolicitedSocket);
+        ServingPort.ProbeSockets others = port.findProbeSockets(received.socket());
+        if (others != null) {
+          if (request.probe().isFilterTest()) {
+            sendReflection(request, origin, others.unsolicited(), others);
+          }
+          sendReflection(request, origin, received.socket(), others);
         }
-        sendReflection(request, origin, received.socket());
       }
     }
   }
 
   /** Answers as a STUN server of RFC 5780 does, without a shard. */
-  private void sendReflection(AuthenticProbe request, Endpoint origin, UdpSocket socket) {
+  private void sendReflection(
+      AuthenticProbe request, Endpoint origin, UdpSocket socket, ServingPort.ProbeSockets others) {
     Credential credential = request.credential();
     Token token = credential.token();
     Endpoint observed =
@@ -220,8 +224,8 @@ final class ServingThread implements Scheduler, ClientTransport<Request> {
         new Reflection(
             request.probe().id(),
             observed,
-            socket.equals(port.unsolicitedSocket),
-            port.alternateSocket.getLocalAddress().getPort());
+            socket.equals(others.unsolicited()),
+            others.alternate().getLocalAddress().getPort());
     ByteBuffer sealed = codec.sealReflection(token.peerId(), credential.sessionKey(), reflection);
     responses.add(new Response(copyDatagram(sealed), origin, socket));
   }
