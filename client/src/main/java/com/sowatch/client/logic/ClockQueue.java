@@ -152,6 +152,7 @@ final class ClockQueue extends JobQueue {
 
   private PieceJob addJob(int piece, long nowMs) {
     PieceJob job = new PieceJob(piece, getTurnMs(piece), nowMs);
+    job.isStartPiece = piece == anchorPiece && job.turnMs == nowMs;
     jobs.add(job);
     jobs.sort(PIECE_ORDER);
     return job;

@@ -167,6 +167,7 @@ final class LeaseTable implements SourceSelector {
   private boolean isBlockedPieceCritical;
 
   private int discardCount;
+  private boolean isStartDirect = true;
   private long missedSourceId = Long.MIN_VALUE;
 
   /** When, in the current poll, a lease first becomes usable for a piece that it was refused. */
@@ -266,6 +267,15 @@ final class LeaseTable implements SourceSelector {
     requestSources();
     dropLeases(lease -> lease == missed);
     return true;
+  }
+
+  @Override
+  public boolean isStartDirect() {
+    return isStartDirect;
+  }
+
+  void setStartDirect(boolean newIsStartDirect) {
+    isStartDirect = newIsStartDirect;
   }
 
   @Override

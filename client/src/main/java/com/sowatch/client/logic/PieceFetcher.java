@@ -334,7 +334,10 @@ public final class PieceFetcher {
     if (isDue) {
       urgency = isCritical ? SourceSelector.Urgency.CRITICAL : SourceSelector.Urgency.DUE;
     }
-    Source source = acquireSource(title, job, urgency, nowMs);
+    Source source =
+        job.isStartPiece && selector.isStartDirect() ? directServers.selectServer(nowMs) : null;
+    job.isStartPiece = false;
+    source = source == null ? acquireSource(title, job, urgency, nowMs) : source;
     if (source == null) {
       if (!isDue) {
         return nowMs < prefetchMs ? prefetchMs : job.turnMs - DUE_MS;

@@ -23,6 +23,9 @@ final class PieceJob {
 
   int attemptCount;
 
+  /** Playback starts or resumes with this piece, after a join or a seek. */
+  boolean isStartPiece;
+
   /** Since when the job has needed a source; {@link Long#MAX_VALUE} if it needs none. */
   long waitingSinceMs;
 

@@ -76,7 +76,7 @@ final class ReadStreams {
     return streams.stream().filter(stream -> !stream.isSuspended).toList();
   }
 
-  private @Nullable ReadStream findStream(long position) {
+  @Nullable ReadStream findStream(long position) {
     Track track = findTrack(position);
     ReadStream nearest = null;
     for (ReadStream stream : streams) {

@@ -47,6 +47,11 @@ final class ReaderQueue extends JobQueue {
   /** The same for a rendition, whose peak packagers keep within twice its mean. */
   private static final int RENDITION_PEAK_FACTOR = 2;
 
+  /** A start needs a piece of two tracks. A reader that keeps jumping must still use peers. */
+  private static final int START_SPACING_MS = 10_000;
+
+  private static final int START_BURST_MS = START_SPACING_MS;
+
   private final ReadStreams streams;
   private final MemoryCache memory;
   private final ObjLongConsumer<PieceJob> transferCanceller;
@@ -59,6 +64,7 @@ final class ReaderQueue extends JobQueue {
   private int slotCount = 1;
   private int starvedSlotCount;
   private long updatedMs;
+  private long nextStartMs = Long.MIN_VALUE;
   private int steadyIntervalMs;
 
   /** Prefetches may overlap beyond the slots, because the windows of two leases may. */
@@ -90,10 +96,15 @@ final class ReaderQueue extends JobQueue {
 
   /** A reader is blocked at {@code position}, whose piece is not held. */
   void awaitPiece(long position, long nowMs) {
+    boolean isNewStream = streams.findStream(position) == null;
     ReadStream stream = recordRead(position, nowMs);
     stream.recordWait(nowMs);
     PieceJob job = findJob(stream.piece);
     job = job == null ? addJob(stream.piece, nowMs, nowMs) : job;
+    if (isNewStream && job.transfer == null && nextStartMs <= nowMs + START_BURST_MS) {
+      job.isStartPiece = true;
+      nextStartMs = Math.max(nextStartMs, nowMs) + START_SPACING_MS;
+    }
     job.turnMs = Math.min(job.turnMs, nowMs);
     job.neededMs = Math.min(job.neededMs, nowMs);
   }

@@ -49,6 +49,14 @@ public interface SourceSelector {
     return false;
   }
 
+  /**
+   * Returns whether the first piece after a join or a seek is to come from a descriptor's server. A
+   * list and a new path take several round trips, and a peer's uplink then takes a second or more.
+   */
+  default boolean isStartDirect() {
+    return false;
+  }
+
   /** The fetcher needs more slots than the last list was asked for. */
   default void requestSources() {}
 

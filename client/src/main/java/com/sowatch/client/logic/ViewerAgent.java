@@ -182,6 +182,11 @@ public final class ViewerAgent {
     connectivity.setKeyFingerprint(fingerprint);
   }
 
+  /** See {@link SourceSelector#isStartDirect}, which is true by default. */
+  public void setStartDirect(boolean isStartDirect) {
+    leaseTable.setStartDirect(isStartDirect);
+  }
+
   /** Makes the viewer fetch over TCP only, and upload nothing. */
   public void disableUdpTransfers() {
     connectivity.disableUdpTransfers();

@@ -108,6 +108,8 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
   final List<Transfer> startedTransfers = new ArrayList<>();
   final List<Transfer> acceptedTransfers = new ArrayList<>();
   final List<Integer> evictedPieces = new ArrayList<>();
+  final Set<Long> unreachableSourceIds = new HashSet<>();
+  final List<Long> dialedSourceIds = new ArrayList<>();
   ViewerAgent agent;
   int firstByteDelayMs;
   int downlinkBytesPerMs = Integer.MAX_VALUE;
@@ -203,6 +205,12 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
   @Override
   public Role getRole() {
     return Role.VIEWER;
+  }
+
+  @Override
+  public boolean openPath(Path path) {
+    dialedSourceIds.add(path.getSourceId());
+    return !unreachableSourceIds.contains(path.getSourceId());
   }
 
   @Override
@@ -317,6 +325,8 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
             this,
             cluster.random,
             cluster.nowMs);
+    // Most tests put a fault into the first transfer, and must know its source.
+    newAgent.setStartDirect(false);
     newAgent.applyDescriptor(cluster.directory, List.copyOf(cluster.servers));
     return newAgent;
   }
