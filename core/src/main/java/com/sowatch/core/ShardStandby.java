@@ -38,7 +38,7 @@ public final class ShardStandby implements ShardTable.Listener {
   public void onRecordStored(ShardTable.Kind kind, long key, ByteBuffer value) {
     switch (kind) {
       case SOURCE -> members.putSource(key, value);
-      case LEASE -> LeaseLedger.loadLease(members, key, value); // A lease is written only once.
+      case LEASE -> LeaseLedger.loadLease(members, key, value);
       default -> {} // The few other records are read when the term starts.
     }
   }

@@ -63,10 +63,18 @@ public final class LeaseLedger {
         });
   }
 
-  /** Charges a lease of the table to its members. {@link #scheduleInheritedLeases} ends it. */
+  /**
+   * Charges a lease of the table to its members, in place of its earlier record. {@link
+   * #scheduleInheritedLeases} ends it.
+   */
   public static void loadLease(LoggedMembers members, long id, ByteBuffer value) {
     Member source = members.getOrAddMember(value.getLong());
     Member viewer = members.getOrAddMember(value.getLong());
+    for (Lease lease : viewer.account.leases) {
+      if (lease.id == id) {
+        detachLease(lease);
+      }
+    }
     attachLease(
         new Lease(
             id,
