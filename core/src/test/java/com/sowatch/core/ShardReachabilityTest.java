@@ -230,6 +230,20 @@ class ShardReachabilityTest {
   }
 
   @Test
+  void httpsViewerLosesAnUnclassifiedSourceThatTurnsOutFiltered() {
+    ScriptedClient peer = addPeer(0, Reachability.UNKNOWN, 1);
+    ScriptedClient viewer = fixture.addViewer(0);
+    viewer.setReachability(Reachability.UNKNOWN);
+    viewer.turnToHttps();
+    assertThat(requestAssignment(viewer).sourceId()).isEqualTo(peer.peerId);
+
+    peer.setReachability(INDEPENDENT_MAPPING);
+    peer.sendHeartbeat();
+
+    assertThat(getSourceIds(viewer.requestList(Purpose.REFRESH, 0))).containsExactly(server.peerId);
+  }
+
+  @Test
   void turnToHttpsKeepsLeasesAndGrantsNoRendezvous() {
     ScriptedClient peer = addPeer(0, INDEPENDENT_MAPPING, 2);
     ScriptedClient viewer = addViewer(0, INDEPENDENT_MAPPING);

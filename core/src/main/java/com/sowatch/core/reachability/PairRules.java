@@ -49,8 +49,16 @@ public final class PairRules {
    * trackers' datagrams causes for every peer at once.
    */
   public boolean canStayConnected(Member viewer, Member source) {
-    return canPair(viewer.path.reported, source.path.reported)
-        || isBehindSameRouter(viewer, source);
+    // A member that has never classified itself has no such path.
+    Reachability viewerClass =
+        viewer.path.reported == Reachability.UNKNOWN && viewer.path.isTcpOnly
+            ? Reachability.UDP_BLOCKED
+            : viewer.path.reported;
+    Reachability sourceClass =
+        source.path.reported == Reachability.UNKNOWN
+            ? source.path.reachability
+            : source.path.reported;
+    return canPair(viewerClass, sourceClass) || isBehindSameRouter(viewer, source);
   }
 
   /** Returns what a source's class adds to its score: the loss to the viewers that need it more. */
