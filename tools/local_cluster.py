@@ -40,7 +40,7 @@ class LocalCluster:
         while ready_text not in log.read_text():
             if process.poll() is not None:
                 raise RuntimeError(f"{name} has exited: {log.read_text()}")
-            time.sleep(0.1)
+            time.sleep(0.01)
         return process
 
 
