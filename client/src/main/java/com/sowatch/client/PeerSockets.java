@@ -2,6 +2,7 @@ package com.sowatch.client;
 
 import com.sowatch.protocol.Connectivity;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.wire.Punches;
 import com.sowatch.source.net.TcpListener;
 import com.sowatch.source.net.UdpSocket;
 import io.netty.channel.EventLoop;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 record PeerSockets(EventLoop eventLoop, UdpSocket udp, @Nullable TcpListener tcp)
     implements AutoCloseable {
   private static final int MAX_BIND_ATTEMPTS = 32;
+
+  /** Leaves the viewer's own router, and expires at the next one. */
+  private static final int HOP_LIMITED_TTL = 2;
 
   static PeerSockets bind(EventLoop eventLoop, InetSocketAddress address, boolean isSource)
       throws IOException {
@@ -41,6 +46,15 @@ record PeerSockets(EventLoop eventLoop, UdpSocket udp, @Nullable TcpListener tcp
 
   int getPort() {
     return udp.getLocalAddress().getPort();
+  }
+
+  void sendPunch(Endpoint target, long leaseId, boolean isHopLimited) {
+    ByteBuffer punch = Punches.encodePunch(leaseId);
+    if (isHopLimited) {
+      udp.sendWithTtl(punch, target.toSocketAddress(), HOP_LIMITED_TTL);
+    } else if (udp.write(punch, target.toSocketAddress())) {
+      udp.flush();
+    }
   }
 
   /** Returns the private endpoint from which {@code tracker} is reached, if there is one. */

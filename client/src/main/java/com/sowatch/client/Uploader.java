@@ -24,6 +24,12 @@ import org.slf4j.LoggerFactory;
 final class Uploader {
   private static final Logger LOGGER = LoggerFactory.getLogger(Uploader.class);
 
+  /** The certificate costs a second of CPU and holds up class loading, so the player goes first. */
+  private static final int SERVING_DELAY_MS = 250;
+
+  /** A viewer that plays from its cache accepts no first piece. */
+  private static final int MAX_SERVING_DELAY_MS = 2_000;
+
   private record Heartbeat(Endpoint tracker, long sequence, long sentMs, boolean wasUploading) {}
 
   private final PeerNetwork network;
@@ -58,11 +64,26 @@ final class Uploader {
     uplink = new UplinkMonitor(maxSlotCount * ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND);
   }
 
-  /**
-   * Makes the certificate on another thread, then accepts connections and offers slots. That takes
-   * about a second of CPU, so call it when the first piece has arrived. Later calls do nothing.
-   */
-  void startServing() {
+  void onTitleJoined() {
+    scheduleServing(MAX_SERVING_DELAY_MS);
+  }
+
+  void onPieceAccepted() {
+    scheduleServing(SERVING_DELAY_MS);
+  }
+
+  private void scheduleServing(int delayMs) {
+    if (!isStarted) {
+      var unused =
+          network
+              .sockets()
+              .eventLoop()
+              .schedule(this::startServing, delayMs, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Makes the certificate on another thread, then accepts connections and offers slots. */
+  private void startServing() {
     TcpListener listener = network.sockets().tcp();
     if (isStarted || listener == null) {
       return;

@@ -102,6 +102,8 @@ public final class Viewer implements AutoCloseable {
     closeTitle();
     var title =
         new OpenTitle(session, grant, session.loadManifest(descriptor), options.readTimeout);
+    // The first exchange says whether the viewer has QUIC, which has usually loaded by now.
+    network.quic().join();
     session.joinTitle(title, buildSettings(), start, network.identity().join().getFingerprint());
     openTitle = title;
     grant.startRenewals(() -> session.applyGrant(title), title::close);

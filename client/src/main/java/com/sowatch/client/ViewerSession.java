@@ -25,7 +25,6 @@ import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.protocol.content.Track;
-import com.sowatch.protocol.wire.Punches;
 import com.sowatch.source.TrackerTransport;
 import com.sowatch.source.http.PieceServer;
 import com.sowatch.source.http.PieceStore;
@@ -40,7 +39,6 @@ import com.sowatch.source.storage.StoredPiece;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.util.Arrays;
 import java.util.List;
@@ -49,7 +47,6 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,12 +58,6 @@ import org.slf4j.LoggerFactory;
 final class ViewerSession
     implements ViewerEnvironment, PieceTransfers.Receiver, PieceStore, ReplyListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewerSession.class);
-
-  /** Leaves the viewer's own router, and expires at the next one. */
-  private static final int HOP_LIMITED_TTL = 2;
-
-  /** A viewer that plays from its cache has no first piece after which to start serving. */
-  private static final int MAX_SERVING_DELAY_MS = 2_000;
 
   private record Playing(OpenTitle title, ReadScheduler reads) {}
 
@@ -192,9 +183,10 @@ final class ViewerSession
             new ViewerAgent(settings, start, descriptor.trackers(), inventory, this, random, nowMs);
         agent.setLoadPercent(loadPercent);
         agent.setKeyFingerprint(fingerprint);
-        var unused = quic.thenAccept(this::reportQuicAvailability);
-        var unusedTimer =
-            eventLoop.schedule(uploader::startServing, MAX_SERVING_DELAY_MS, TimeUnit.MILLISECONDS);
+        if (quic.join().isEmpty()) {
+          agent.disableUdpTransfers();
+        }
+        uploader.onTitleJoined();
       }
       useGrant(title.getGrant(), nowMs);
       firstTitleSequence = highestSentSequence + 1;
@@ -370,12 +362,7 @@ final class ViewerSession
 
   @Override
   public void sendPunch(Endpoint target, long leaseId, boolean isHopLimited) {
-    ByteBuffer punch = Punches.encodePunch(leaseId);
-    if (isHopLimited) {
-      sockets.udp().sendWithTtl(punch, target.toSocketAddress(), HOP_LIMITED_TTL);
-    } else if (sockets.udp().write(punch, target.toSocketAddress())) {
-      sockets.udp().flush();
-    }
+    sockets.sendPunch(target, leaseId, isHopLimited);
   }
 
   @Override
@@ -468,7 +455,7 @@ final class ViewerSession
 
   @Override
   public void onPieceAccepted(Transfer transfer, boolean isLate) {
-    uploader.startServing();
+    uploader.onPieceAccepted();
     options.interceptor.onPieceAccepted(transfer);
     listener.onPieceAccepted(transfer.getTitle().id(), transfer.getPiece(), isLate);
     byte[] bytes = PieceTransfers.getDownload(transfer).getBytes();
@@ -537,12 +524,6 @@ final class ViewerSession
 
   private void offerSlots(int slotCount) {
     driver.postEvent(nowMs -> getAgent().setSlotCount(slotCount, nowMs));
-  }
-
-  private void reportQuicAvailability(Optional<QuicSocket> socket) {
-    if (socket.isEmpty()) {
-      driver.postEvent(ignored -> getAgent().disableUdpTransfers());
-    }
   }
 
   private ViewerAgent getAgent() {

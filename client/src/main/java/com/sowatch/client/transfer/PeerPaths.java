@@ -32,7 +32,7 @@ public final class PeerPaths {
   /**
    * The callbacks may run within {@link #openPath}, but never after {@link #closePath}.
    *
-   * @param quic completes on {@code eventLoop}; empty on a platform without QUIC
+   * @param quic complete before the first path is opened; empty on a platform without QUIC
    */
   public PeerPaths(
       EventLoop eventLoop,
@@ -48,16 +48,6 @@ public final class PeerPaths {
   }
 
   public void openPath(Path path) {
-    if (!path.isTcp() && !quic.isDone()) {
-      handshakes.put(path, eventLoop.newPromise());
-      var unused =
-          quic.thenRun(() -> {
-            if (handshakes.containsKey(path)) {
-              openPath(path);
-            }
-          });
-      return;
-    }
     KeyFingerprint fingerprint = path.getKeyFingerprint();
     Future<?> handshake;
     if (fingerprint == null) {
@@ -108,12 +98,7 @@ public final class PeerPaths {
   private void onHandshakeEnded(Path path, Future<?> handshake) {
     boolean isAwaited = handshakes.remove(path) != null;
     if (handshake.getNow() instanceof QuicChannel channel) {
-      var connection = new QuicConnection(channel);
-      if (!isAwaited) {
-        connection.close();
-        return;
-      }
-      connections.put(path, connection);
+      connections.put(path, new QuicConnection(channel));
       var unused =
           channel
               .closeFuture()

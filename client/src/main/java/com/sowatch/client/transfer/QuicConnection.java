@@ -69,7 +69,7 @@ final class QuicConnection {
     }
   }
 
-  void close() {
+  private void close() {
     var unused = channel.close();
   }
 

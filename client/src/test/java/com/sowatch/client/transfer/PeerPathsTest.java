@@ -1,6 +1,7 @@
 package com.sowatch.client.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.client.logic.Path;
@@ -13,6 +14,8 @@ import com.sowatch.source.tls.SourceIdentity;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Random;
@@ -145,6 +148,26 @@ class PeerPathsTest {
 
     assertThat(fetch.awaitFailure()).isEqualTo(FailureKind.UNREACHABLE);
     await().until(() -> viewer.failedPaths.contains(path));
+  }
+
+  @Test
+  void closingAPathEndsItsHandshake() throws IOException {
+    try (var silent = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      var endpoint = Endpoint.fromAddress(silent.getLocalAddress(), silent.getLocalPort());
+
+      viewer.closePath(viewer.startOpening(endpoint, source.getFingerprint(), false));
+
+      // A marker after the last packet so far. The library would repeat its first after 1 s.
+      silent.send(new DatagramPacket(new byte[1], 1, endpoint.toSocketAddress()));
+      var packet = new DatagramPacket(new byte[2], 2);
+      do {
+        packet.setLength(2);
+        silent.receive(packet);
+      } while (packet.getLength() != 1);
+      silent.setSoTimeout(1_500);
+      assertThatThrownBy(() -> silent.receive(packet)).isInstanceOf(SocketTimeoutException.class);
+    }
+    assertThat(viewer.failedPaths).isEmpty();
   }
 
   @Test

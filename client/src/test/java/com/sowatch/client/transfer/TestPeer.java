@@ -129,6 +129,10 @@ final class TestPeer implements PieceStore, AutoCloseable {
     return path;
   }
 
+  void closePath(Path path) {
+    runOnLoop(() -> paths.closePath(path));
+  }
+
   Fetch startFetch(Path path, String authorization, int offset) {
     var failure = new CompletableFuture<FailureKind>();
     var download =

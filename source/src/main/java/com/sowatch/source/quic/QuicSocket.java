@@ -19,6 +19,7 @@ import io.netty.handler.codec.quic.QuicConnectionAddress;
 import io.netty.handler.codec.quic.QuicSslContext;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.concurrent.TimeUnit;
@@ -83,18 +84,34 @@ public final class QuicSocket {
   public Future<QuicChannel> connect(Endpoint source, KeyFingerprint fingerprint) {
     ByteBuffer id =
         ByteBuffer.allocate(CONNECTION_ID_BYTES).putInt(clientIdPrefix).putLong(RANDOM.nextLong());
-    return QuicChannel.newBootstrap(channel)
-        .attr(FINGERPRINT, fingerprint)
-        .handler(
-            new ChannelInitializer<Channel>() {
-              @Override
-              protected void initChannel(Channel connection) {
-                connection.pipeline().addLast(new Http3ClientConnectionHandler(), new ErrorLog());
-              }
-            })
-        .localConnectionAddress(new QuicConnectionAddress(id.array()))
-        .remoteAddress(source.toSocketAddress())
-        .connect();
+    // Cancelling Netty's own future would leave the handshake running.
+    Promise<QuicChannel> result = channel.eventLoop().newPromise();
+    Future<QuicChannel> handshake =
+        QuicChannel.newBootstrap(channel)
+            .attr(FINGERPRINT, fingerprint)
+            .handler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel connection) {
+                    connection
+                        .pipeline()
+                        .addLast(new Http3ClientConnectionHandler(), new ErrorLog());
+                    var unused =
+                        result.addListener(ignored -> closeIfCancelled(result, connection));
+                  }
+                })
+            .localConnectionAddress(new QuicConnectionAddress(id.array()))
+            .remoteAddress(source.toSocketAddress())
+            .connect();
+    var unused =
+        handshake.addListener(ignored -> {
+          if (handshake.isSuccess()) {
+            result.trySuccess(handshake.getNow());
+          } else {
+            result.tryFailure(handshake.cause());
+          }
+        });
+    return result;
   }
 
   /**
@@ -134,6 +151,12 @@ public final class QuicSocket {
             .build();
     channel.pipeline().addAfter(channel.pipeline().context(serverInlet).name(), null, serverCodec);
     serverInlet.isOpen = true;
+  }
+
+  private static void closeIfCancelled(Future<?> result, Channel connection) {
+    if (result.isCancelled()) {
+      var unused = connection.close();
+    }
   }
 
   private static <B extends QuicCodecBuilder<B>> B configureCodec(B builder) {
