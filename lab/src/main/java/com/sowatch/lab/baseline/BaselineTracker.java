@@ -3,13 +3,12 @@ package com.sowatch.lab.baseline;
 import com.sowatch.alto.Topology;
 import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.lab.workload.World;
-import com.sowatch.protocol.Reachability;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,81 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BaselineTracker {
   private static final int LIST_SIZE = 50;
-  private static final int SILENCE_MS = 6_000;
+  private static final int SWEEP_INTERVAL_MS = 30_000;
 
   /** Above this size, walking locations in order of cost is faster than scanning the swarm. */
   private static final int MAX_SCANNED_SWARM_SIZE = 1_000;
-
-  private static final class Member {
-    final long id;
-    Listing listing;
-    Reachability reachability = Reachability.UNKNOWN;
-    long heardMs;
-    int endPiece;
-    int index;
-
-    Member(Listing listing) {
-      this.listing = listing;
-      id = listing.sourceId();
-    }
-  }
-
-  private static final class Swarm {
-    final List<Member> members = new ArrayList<>();
-    final Long2ObjectHashMap<Member> membersById = new Long2ObjectHashMap<>();
-    final Int2ObjectHashMap<List<Member>> membersByLocation = new Int2ObjectHashMap<>();
-    long sweptMs;
-
-    void updateMember(Listing listing, long nowMs) {
-      Member member = membersById.get(listing.sourceId());
-      if (listing.pieces().isEmpty()) {
-        if (member != null) {
-          removeMember(member);
-        }
-        return;
-      }
-      if (member == null) {
-        member = new Member(listing);
-        member.index = members.size();
-        members.add(member);
-        membersById.put(listing.sourceId(), member);
-        getNeighbours(member).add(member);
-      }
-      member.listing = listing;
-      member.reachability = listing.reachability();
-      member.heardMs = nowMs;
-      member.endPiece = listing.pieces().getEnd(listing.pieces().getRangeCount() - 1);
-    }
-
-    void removeSilentMembers(long nowMs) {
-      sweptMs = nowMs;
-      for (int i = members.size() - 1; i >= 0; i--) {
-        if (nowMs - members.get(i).heardMs > SILENCE_MS) {
-          removeMember(members.get(i));
-        }
-      }
-    }
-
-    void swapMembers(int firstIndex, int secondIndex) {
-      Member first = members.get(firstIndex);
-      Member second = members.set(secondIndex, first);
-      members.set(firstIndex, second);
-      first.index = secondIndex;
-      second.index = firstIndex;
-    }
-
-    private void removeMember(Member member) {
-      swapMembers(member.index, members.size() - 1);
-      members.removeLast();
-      membersById.remove(member.listing.sourceId());
-      getNeighbours(member).remove(member);
-    }
-
-    private List<Member> getNeighbours(Member member) {
-      return membersByLocation.computeIfAbsent(
-          PeerIds.getLocation(member.listing.sourceId()), (int _) -> new ArrayList<>(1));
-    }
-  }
 
   private final World world;
   private final Policy policy;
@@ -109,65 +37,73 @@ public final class BaselineTracker {
   }
 
   /** Returns the list and the live kept peers, or null if neither was asked for. */
-  public @Nullable List<Listing> handleAnnouncement(Announcement announcement, long nowMs) {
-    Swarm swarm = swarms.computeIfAbsent(announcement.titleId(), (int _) -> new Swarm());
-    swarm.updateMember(announcement.listing(), nowMs);
-    if (announcement.firstPiece() < 0 && announcement.keptIds().isEmpty()) {
+  public @Nullable List<Listing> handleAnnouncement(Announcement request, long nowMs) {
+    Swarm swarm = swarms.get(request.titleId());
+    if (swarm == null) {
+      swarm = new Swarm(policy == Policy.NEAREST);
+      swarms.put(request.titleId(), swarm);
+    }
+    swarm.updateMember(request.listing(), getIsp(request), request.expiryMs(), random);
+    if (request.firstPiece() < 0 && request.keptIds().isEmpty()) {
       return null;
     }
     List<Listing> answer = new ArrayList<>(LIST_SIZE / 2);
-    if (announcement.firstPiece() >= 0) {
-      if (nowMs - swarm.sweptMs > 5 * SILENCE_MS) {
-        swarm.removeSilentMembers(nowMs);
+    if (request.firstPiece() >= 0) {
+      if (nowMs - swarm.sweptMs > SWEEP_INTERVAL_MS) {
+        swarm.removeExpiredMembers(nowMs);
       }
-      answer.addAll(
-          policy == Policy.NEAREST
-              ? findNearestHolders(swarm, announcement, nowMs)
-              : sampleMembers(swarm, announcement, nowMs));
+      if (policy == Policy.NEAREST) {
+        answer.addAll(findNearestHolders(swarm, request, nowMs));
+      } else {
+        sampleMembers(swarm, request, answer, nowMs);
+      }
     }
-    for (int i = 0; i < announcement.keptIds().size(); i++) {
-      Member member = swarm.membersById.get(announcement.keptIds().getLong(i));
-      if (member != null && isListable(member, announcement, nowMs)) {
-        answer.add(member.listing);
+    for (int i = 0; i < request.keptIds().size(); i++) {
+      int index = swarm.findIndex(request.keptIds().getLong(i));
+      if (index >= 0 && isListable(swarm, index, request, nowMs)) {
+        answer.add(swarm.getListing(index));
       }
     }
     return answer;
   }
 
-  /**
-   * A partial Fisher-Yates shuffle. To save time, it omits the drawn members that the viewer keeps,
-   * or would discard for holding no later piece.
-   */
-  private List<Listing> sampleMembers(Swarm swarm, Announcement request, long nowMs) {
-    List<Listing> list = new ArrayList<>(LIST_SIZE);
-    int drawnCount = 0;
-    for (int i = 0; i < swarm.members.size() && drawnCount < LIST_SIZE; i++) {
-      swarm.swapMembers(i, random.nextInt(i, swarm.members.size()));
-      Member member = swarm.members.get(i);
-      if (isListable(member, request, nowMs)) {
+  /** To save time, it omits the drawn members that the viewer keeps, or would discard. */
+  private void sampleMembers(Swarm swarm, Announcement request, List<Listing> list, long nowMs) {
+    int size = swarm.getSize();
+    int ownIndex = swarm.findIndex(request.listing().sourceId());
+    int viewerIsp = getIsp(request);
+    int endPiece =
+        BaselineViewer.findEndPiece(world.titles().getTitle(request.titleId()), request.firstPiece());
+    int index = size == 0 ? 0 : random.nextInt(size);
+    for (int i = 0, drawnCount = 0; i < size && drawnCount < LIST_SIZE; i++) {
+      index = index + 1 == size ? 0 : index + 1;
+      if (index != ownIndex && isListable(swarm, index, request, nowMs)) {
         drawnCount++;
-        if (member.endPiece > request.firstPiece() && !request.keptIds().containsLong(member.id)) {
-          list.add(member.listing);
+        int usefulEnd = swarm.getIsp(index) == viewerIsp ? Integer.MAX_VALUE : endPiece;
+        if (swarm.mayHoldPieces(index, request.firstPiece(), usefulEnd)
+            && !request.keptIds().containsLong(swarm.getListing(index).sourceId())) {
+          list.add(swarm.getListing(index));
         }
       }
     }
-    return list;
   }
 
   private List<Listing> findNearestHolders(Swarm swarm, Announcement request, long nowMs) {
     Topology map = world.getMap(nowMs);
     int viewerLocation = PeerIds.getLocation(request.listing().sourceId());
     List<Listing> holders = new ArrayList<>(LIST_SIZE);
-    if (swarm.members.size() <= MAX_SCANNED_SWARM_SIZE) {
-      addHolders(swarm.members, request, holders, Integer.MAX_VALUE, nowMs);
+    if (swarm.getSize() <= MAX_SCANNED_SWARM_SIZE) {
+      for (int index = 0; index < swarm.getSize(); index++) {
+        addIfHolder(swarm, index, request, holders, nowMs);
+      }
       List<Listing> ranked = rankListings(holders, map, viewerLocation);
       return ranked.subList(0, Math.min(LIST_SIZE, ranked.size()));
     }
     char[] order = locationOrders.getOrder(map, viewerLocation);
     for (int i = 0; i < order.length && holders.size() < LIST_SIZE; i++) {
-      List<Member> members = swarm.membersByLocation.get(order[i]);
-      if (members != null) {
-        addHolders(members, request, holders, LIST_SIZE, nowMs);
+      LongArrayList ids = swarm.findIdsAt(order[i]);
+      for (int j = 0; ids != null && j < ids.size() && holders.size() < LIST_SIZE; j++) {
+        addIfHolder(swarm, swarm.findIndex(ids.getLong(j)), request, holders, nowMs);
       }
     }
     return holders;
@@ -188,20 +124,23 @@ public final class BaselineTracker {
     return ranked;
   }
 
-  private static void addHolders(
-      List<Member> members, Announcement request, List<Listing> holders, int maxCount, long nowMs) {
-    for (int i = 0; i < members.size() && holders.size() < maxCount; i++) {
-      Member member = members.get(i);
-      if (isListable(member, request, nowMs)
-          && member.listing.pieces().contains(request.firstPiece())) {
-        holders.add(member.listing);
+  private static void addIfHolder(
+      Swarm swarm, int index, Announcement request, List<Listing> holders, long nowMs) {
+    int piece = request.firstPiece();
+    if (isListable(swarm, index, request, nowMs) && swarm.mayHoldPieces(index, piece, piece + 1)) {
+      Listing peer = swarm.getListing(index);
+      if (peer.sourceId() != request.listing().sourceId() && peer.pieces().contains(piece)) {
+        holders.add(peer);
       }
     }
   }
 
-  private static boolean isListable(Member member, Announcement request, long nowMs) {
-    return nowMs - member.heardMs <= SILENCE_MS
-        && member.id != request.listing().sourceId()
-        && request.listing().reachability().canFetchFrom(member.reachability);
+  private static boolean isListable(Swarm swarm, int index, Announcement request, long nowMs) {
+    return swarm.isLive(index, nowMs)
+        && request.listing().reachability().canFetchFrom(swarm.getReachability(index));
+  }
+
+  private int getIsp(Announcement request) {
+    return world.geography().getIsp(PeerIds.getLocation(request.listing().sourceId()));
   }
 }

@@ -1,18 +1,22 @@
 package com.sowatch.lab.baseline;
 
+import org.agrona.collections.IntArrayList;
 import com.sowatch.alto.Topology;
 import com.sowatch.client.logic.Path;
 import com.sowatch.client.logic.PieceFetcher;
 import com.sowatch.client.logic.PieceInventory;
 import com.sowatch.client.logic.Transfer;
+import com.sowatch.lab.history.TitleValues;
 import com.sowatch.lab.network.ViewerLogic;
 import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.RendezvousNotice;
+import com.sowatch.protocol.RetentionValue;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Title;
@@ -29,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BaselineViewer implements ViewerLogic, PieceInventory.Listener {
   private static final int HEARTBEAT_MS = 4_500;
+  private static final int SILENCE_MS = 6_000;
 
   /** With fewer local holders, a sticky viewer asks for a list with every announcement. */
   private static final int MIN_LOCAL_HOLDER_COUNT = 3;
@@ -40,31 +45,43 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
 
   private final World world;
   private final Policy policy;
+  private final @Nullable TitleValues titleValues;
   private final Context context;
   private final Consumer<Announcement> tracker;
   private final PeerPaths paths;
   private final ListSelector selector;
   private final PieceFetcher fetcher;
   private final @Nullable StickyPeers stickyPeers;
-  private List<Integer> sharedTitleIds = List.of();
+
+  /** The titles other than the playing one whose announcement is out of date. */
+  private final IntArrayList changedTitleIds = new IntArrayList(0, IntArrayList.DEFAULT_NULL_VALUE);
+
+  /** What the latest heartbeat announced. */
+  private @Nullable Listing listing;
+
+  private long listingExpiryMs;
   private Title title = new Title(0, 1, 1, 1);
   private int slotCount;
 
   /** The first piece that was missing at the latest announcement. */
   private int nextPiece;
 
+  private long announcedMs;
   private long heartbeatMs;
   private long refreshMs;
+  private long descriptorRefreshMs;
   private long playedRunTimeMs;
 
   public BaselineViewer(
       World world,
       Policy policy,
+      @Nullable TitleValues titleValues,
       Context context,
       Consumer<Announcement> tracker,
       BiConsumer<Listing, RendezvousNotice> rendezvous) {
     this.world = world;
     this.policy = policy;
+    this.titleValues = titleValues;
     this.context = context;
     this.tracker = tracker;
     paths =
@@ -95,13 +112,13 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
       return;
     }
     int firstPiece = request.firstPiece() >= 0 ? request.firstPiece() : nextPiece;
-    // Only the holders of a piece that is due before the next list are worth keeping.
-    int endPiece = firstPiece + 2 + Timing.LEASE_MS / title.pieceDurationMs();
+    int endPiece = findEndPiece(title, firstPiece);
     Topology map = world.getMap(runTimeMs);
     if (stickyPeers != null) {
       List<Listing> peers =
-          stickyPeers.mergePeers(request, list, firstPiece, endPiece, map, selector::isAvoided);
+          stickyPeers.mergePeers(request, list, firstPiece, endPiece, map, selector::isAvoided, paths::hasPath);
       selector.setPeers(peers, stickyPeers.countLocalPeers(), request.firstPiece() >= 0);
+      selector.planEarlyFetch(title, firstPiece, context.inventory().getReportedPieces(title.id()), announcedMs);
       return;
     }
     List<Listing> holders =
@@ -127,8 +144,9 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
       if (stickyPeers != null) {
         stickyPeers.clear();
       }
-      sharedTitleIds =
-          context.settings().sharesCachedTitles() ? context.inventory().getTitleIds() : List.of();
+      listing = null;
+      putRetentionValue(title.id());
+      context.inventory().getTitleIds().forEach(this::putRetentionValue);
     }
     fetcher.play(title, piece, nowMs);
     nextPiece = piece;
@@ -147,6 +165,7 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
   @Override
   public void setSlotCount(int newSlotCount, long nowMs) {
     slotCount = newSlotCount;
+    listing = null;
     heartbeatMs = nowMs;
   }
 
@@ -197,22 +216,46 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
   }
 
   @Override
-  public void onReportedPiecesChanged(int titleId) {}
+  public void onReportedPiecesChanged(int titleId) {
+    if (titleId != title.id() && !changedTitleIds.containsInt(titleId)) {
+      changedTitleIds.addInt(titleId);
+    }
+  }
+
+  @Override
+  public void onCrash() {
+    context.inventory().getTitleIds().forEach(this::onReportedPiecesChanged);
+    announceCachedTitles(listingExpiryMs);
+  }
 
   @Override
   public void onPieceEvicted(int titleId, int piece) {
     context.environment().onPieceEvicted(titleId, piece);
   }
 
+  private void putRetentionValue(int titleId) {
+    if (titleValues != null) {
+      int value = titleValues.computeValue(context.peerId(), titleId, titleId == title.id());
+      context
+          .inventory()
+          .putRetentionValue(new RetentionValue(titleId, 0, Limits.MAX_PIECE_COUNT, value));
+    }
+  }
+
   private void sendHeartbeat(long nowMs) {
     int firstPiece = -1;
-    nextPiece = Math.max(nextPiece, fetcher.findNextPiece(Long.MAX_VALUE));
+    announcedMs = nowMs;
+    int piece = fetcher.findNextPiece(Long.MAX_VALUE);
+    nextPiece = selector.isEarlyPiece(piece) ? nextPiece : Math.max(nextPiece, piece);
     boolean isEager =
         stickyPeers != null && selector.countLocalHolders(nextPiece) < MIN_LOCAL_HOLDER_COUNT;
     if (nowMs >= refreshMs || selector.needsList() || isEager) {
       refreshMs = nowMs + Timing.REFRESH_MS;
       firstPiece =
           stickyPeers != null ? nextPiece : fetcher.findNextPiece(nowMs + Timing.REFRESH_MS);
+    }
+    if (nowMs >= descriptorRefreshMs || selector.needsList()) {
+      descriptorRefreshMs = nowMs + Timing.REFRESH_MS;
       applyDescriptor(
           world
               .servers()
@@ -222,24 +265,46 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
                   Long.hashCode(context.start().incarnation()),
                   context.group().getNowMs()));
     }
-    if (policy != Policy.SERVERS_ONLY) {
-      paths.refreshMapping(nowMs);
-      announceTitle(
-          title.id(), firstPiece, stickyPeers == null ? NO_IDS : stickyPeers.listKeptIds());
-      for (int titleId : sharedTitleIds) {
-        if (titleId != title.id()) {
-          announceTitle(titleId, -1, NO_IDS);
-        }
-      }
+    if (policy == Policy.SERVERS_ONLY) {
+      return;
     }
+    paths.refreshMapping(nowMs);
+    long runTimeMs = context.group().getNowMs();
+    Listing previous = listing;
+    listing = createListing(title.id());
+    listingExpiryMs = runTimeMs + SILENCE_MS;
+    LongArrayList keptIds = stickyPeers == null ? NO_IDS : stickyPeers.listKeptIds();
+    tracker.accept(
+        new Announcement(title.id(), listing, firstPiece, keptIds, runTimeMs, listingExpiryMs));
+    if (previous == null
+        || previous.reachability() != listing.reachability()
+        || !previous.endpoint().equals(listing.endpoint())) {
+      context.inventory().getTitleIds().forEach(this::onReportedPiecesChanged);
+    }
+    announceCachedTitles(Long.MAX_VALUE);
   }
 
-  private void announceTitle(int titleId, int firstPiece, LongArrayList keptIds) {
-    RangeSet pieces =
-        slotCount == 0 ? RangeSet.EMPTY : context.inventory().getReportedPieces(titleId);
-    var listing = paths.createListing(pieces);
-    tracker.accept(
-        new Announcement(titleId, listing, firstPiece, keptIds, context.group().getNowMs()));
+  private void announceCachedTitles(long expiryMs) {
+    boolean isSharing = context.settings().sharesCachedTitles() && policy != Policy.SERVERS_ONLY;
+    for (int i = 0; isSharing && i < changedTitleIds.size(); i++) {
+      int titleId = changedTitleIds.getInt(i);
+      if (titleId != title.id()) {
+        long runTimeMs = context.group().getNowMs();
+        tracker.accept(
+            new Announcement(titleId, createListing(titleId), -1, NO_IDS, runTimeMs, expiryMs));
+      }
+    }
+    changedTitleIds.clear();
+  }
+
+  private Listing createListing(int titleId) {
+    return paths.createListing(
+        slotCount == 0 ? RangeSet.EMPTY : context.inventory().getReportedPieces(titleId));
+  }
+
+  /** Only the holders of a piece that is due before the next list are worth keeping. */
+  static int findEndPiece(Title title, int firstPiece) {
+    return firstPiece + 2 + Timing.LEASE_MS / title.pieceDurationMs();
   }
 
   private int getLocation() {

@@ -1,5 +1,6 @@
 package com.sowatch.lab.baseline;
 
+import com.sowatch.protocol.Title;
 import com.sowatch.client.logic.Path;
 import com.sowatch.client.logic.Source;
 import com.sowatch.client.logic.SourceSelector;
@@ -34,8 +35,17 @@ final class ListSelector implements SourceSelector {
 
   private static final int DEEP_LEAD_MS = 60_000;
 
+  /** How far ahead a piece is fetched out of order from a local peer. */
+  private static final int EARLY_LEAD_MS = 600_000;
+
+  /** Nearer pieces are fetched in order. */
+  private static final int MIN_EARLY_DISTANCE = 4;
+
+  /** A refusal starts a piece's deadline, so early fetching pauses for this long after one. */
+  private static final int REFUSAL_PAUSE_MS = 20_000;
+
   /** Paths to this many further holders are opened beside the one that a piece waits for. */
-  private static final int SPARE_PATH_COUNT = 2;
+  private static final int SPARE_PATH_COUNT = 1;
 
   private record ConnectedPeer(long sourceId, Path path) implements Source {
     @Override
@@ -90,6 +100,14 @@ final class ListSelector implements SourceSelector {
   /** Whether the latest piece that needed a source had a local holder. */
   private boolean isFetchingLocally;
 
+  private long pauseEndMs = Long.MIN_VALUE;
+  private boolean isPaused;
+
+  /** The piece to fetch out of order, or -1. */
+  private int earlyPiece = -1;
+
+  private boolean isEarlyPieceStarted;
+
   ListSelector(Policy policy, PeerPaths paths) {
     this.paths = paths;
     usesPeers = policy != Policy.SERVERS_ONLY;
@@ -107,6 +125,8 @@ final class ListSelector implements SourceSelector {
     searches.clear();
     localCount = 0;
     isFetchingLocally = false;
+    earlyPiece = -1;
+    isEarlyPieceStarted = false;
   }
 
   /**
@@ -143,9 +163,41 @@ final class ListSelector implements SourceSelector {
   /** Fills the deep buffer from scarce local holders, which may soon leave. */
   @Override
   public int getLeadMs() {
-    return isFetchingLocally && localCount <= MAX_BUFFERING_LOCAL_COUNT
+    return isFetchingLocally && !isPaused && localCount <= MAX_BUFFERING_LOCAL_COUNT
         ? DEEP_LEAD_MS
         : Assignment.DEFAULT_LEAD_MS;
+  }
+
+  /** If no local peer holds {@code nextPiece}, chooses the first later piece that one holds. */
+  void planEarlyFetch(Title title, int nextPiece, RangeSet held, long nowMs) {
+    isPaused = nowMs < pauseEndMs;
+    if (isEarlyPieceStarted) {
+      return;
+    }
+    earlyPiece = -1;
+    int endPiece = nextPiece + EARLY_LEAD_MS / title.pieceDurationMs();
+    if (peers == null || isPaused || countLocalHolders(nextPiece) > 0) {
+      return;
+    }
+    for (int i = 0; i < localCount; i++) {
+      RangeSet pieces = peers.get(i).pieces();
+      for (int range = 0; range < pieces.getRangeCount(); range++) {
+        int piece = held.findNextAbsent(Math.max(nextPiece + MIN_EARLY_DISTANCE, pieces.getStart(range)));
+        if (piece < Math.min(endPiece, pieces.getEnd(range)) && !isAvoided(peers.get(i))) {
+          earlyPiece = piece;
+          endPiece = piece;
+        }
+      }
+    }
+  }
+
+  @Override
+  public int findEarlyPiece() {
+    return isEarlyPieceStarted ? -1 : earlyPiece;
+  }
+
+  boolean isEarlyPiece(int piece) {
+    return isEarlyPieceStarted && piece == earlyPiece;
   }
 
   private boolean canServe(Listing peer, int piece) {
@@ -170,7 +222,9 @@ final class ListSelector implements SourceSelector {
     }
     boolean isDue = urgency == Urgency.DUE || urgency == Urgency.CRITICAL;
     boolean hasLocalHolder = countLocalHolders(piece) > 0;
-    isFetchingLocally = hasLocalHolder || (isFetchingLocally && urgency == Urgency.SPECULATIVE);
+    if (piece != earlyPiece) {
+      isFetchingLocally = hasLocalHolder || (isFetchingLocally && urgency == Urgency.SPECULATIVE);
+    }
     Search search = findSearch(piece);
     // Until the piece is due, a local holder may still appear.
     if ((isSticky && !hasLocalHolder && !isDue) || nowMs < search.retryMs) {
@@ -187,12 +241,13 @@ final class ListSelector implements SourceSelector {
       }
       int index = search.position++ % peers.size();
       Listing peer = peers.get(index);
-      if (!canServe(peer, piece)) {
+      if (!canServe(peer, piece) || (isSticky && !isDue && index >= localCount)) {
         continue;
       }
       Path path = paths.acquirePath(peer, nowMs);
       if (path != null) {
         search.startMs = Math.min(search.startMs, nowMs);
+        isEarlyPieceStarted |= piece == earlyPiece;
         return new ConnectedPeer(peer.sourceId(), path);
       }
       peers.stream()
@@ -222,7 +277,9 @@ final class ListSelector implements SourceSelector {
   public void discardSource(Source source, @Nullable FailureKind failure, long nowMs) {
     if (source.isServer()) {
       serverIndex++;
-    } else if (failure != FailureKind.REFUSED) {
+    } else if (failure == FailureKind.REFUSED) {
+      pauseEndMs = nowMs + REFUSAL_PAUSE_MS;
+    } else {
       if (avoidedIds.size() == MAX_AVOIDED_COUNT) {
         avoidedIds.removeAt(0);
       }
@@ -234,6 +291,10 @@ final class ListSelector implements SourceSelector {
   /** Forgets the search for a piece that has arrived. */
   void endSearch(int piece) {
     searches.removeIf(search -> search.piece == piece);
+    if (piece == earlyPiece) {
+      earlyPiece = -1;
+      isEarlyPieceStarted = false;
+    }
   }
 
   private Search findSearch(int piece) {

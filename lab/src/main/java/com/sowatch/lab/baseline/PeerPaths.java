@@ -34,7 +34,7 @@ public final class PeerPaths {
   private static final TrackerDirectory DIRECTORY =
       new TrackerDirectory(1, List.of(List.of(TRACKER, TRACKER.withPort(7_001))));
 
-  private static final int MAX_PATH_COUNT = 12;
+  private static final int MAX_PATH_COUNT = 6;
   private static final int MAX_FAILED_COUNT = 32;
   private static final int IDLE_TIMEOUT_MS = 60_000;
 
@@ -132,6 +132,10 @@ public final class PeerPaths {
   boolean isAboutToOpen(long peerId, long nowMs) {
     Entry entry = findEntry(peerId);
     return entry != null && nowMs < entry.waitEndMs;
+  }
+
+  boolean hasPath(long peerId) {
+    return findEntry(peerId) != null;
   }
 
   void closePath(long peerId) {

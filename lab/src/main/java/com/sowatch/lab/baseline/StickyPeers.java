@@ -1,5 +1,6 @@
 package com.sowatch.lab.baseline;
 
+import java.util.function.LongPredicate;
 import com.sowatch.alto.Topology;
 import com.sowatch.lab.workload.Geography;
 import com.sowatch.lab.workload.PeerIds;
@@ -24,6 +25,9 @@ final class StickyPeers {
 
   /** Leaves open peers to the viewers that can use no others. */
   private static final float OPEN_SCORE = 1;
+
+  /** A new path costs a rendezvous and may fail. */
+  private static final float NEW_PATH_SCORE = 0.15f;
 
   private final Geography geography;
   private final int location;
@@ -59,7 +63,7 @@ final class StickyPeers {
       int firstPiece,
       int endPiece,
       Topology map,
-      Predicate<Listing> isAvoided) {
+      Predicate<Listing> isAvoided, LongPredicate hasPath) {
     List<Listing> candidates = new ArrayList<>(answer);
     // Without a new list, the rest of the previous one stays. A kept peer that is missing has left.
     for (int i = 0; request.firstPiece() < 0 && i < peers.size(); i++) {
@@ -79,6 +83,7 @@ final class StickyPeers {
         int lead = peer.pieces().findNextAbsent(firstPiece) - firstPiece;
         float score =
             map.getCostScale().scaleCost(cost)
+                + (hasPath.test(peer.sourceId()) ? 0 : NEW_PATH_SCORE)
                 + (isDue ? LEAD_WEIGHT * lead / (lead + HALF_WEIGHT_LEAD) : NOT_DUE_SCORE)
                 + (peer.reachability() == Reachability.OPEN ? OPEN_SCORE : 0);
         // The sign bit sorts local peers first.

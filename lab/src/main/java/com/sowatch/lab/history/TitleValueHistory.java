@@ -23,7 +23,7 @@ public final class TitleValueHistory implements CacheHistory {
   }
 
   public static CacheHistory createOldestFirst(World world) {
-    return new TitleValueHistory(world, (_, _) -> 0);
+    return new TitleValueHistory(world, (_, _, _) -> 0);
   }
 
   @Override
@@ -53,7 +53,7 @@ public final class TitleValueHistory implements CacheHistory {
       excessCount += held.end() - held.start();
     }
     while (excessCount > 0) {
-      int index = findLeastValuedIndex(peerId, cache.subList(0, recentIndex));
+      int index = findLeastValuedIndex(peerId, run.titleId(), cache.subList(0, recentIndex));
       Session.Run held = cache.get(index);
       if (held.end() - held.start() <= excessCount) {
         cache.remove(index);
@@ -80,11 +80,12 @@ public final class TitleValueHistory implements CacheHistory {
     }
   }
 
-  private int findLeastValuedIndex(long peerId, List<Session.Run> cache) {
+  private int findLeastValuedIndex(long peerId, int playedTitleId, List<Session.Run> cache) {
     int leastIndex = 0;
     int leastValue = Integer.MAX_VALUE;
     for (int i = 0; i < cache.size(); i++) {
-      int value = titleValues.computeValue(peerId, cache.get(i).titleId());
+      int titleId = cache.get(i).titleId();
+      int value = titleValues.computeValue(peerId, titleId, titleId == playedTitleId);
       if (value < leastValue) {
         leastValue = value;
         leastIndex = i;

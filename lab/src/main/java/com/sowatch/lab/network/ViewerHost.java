@@ -141,6 +141,8 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     if (withNotice) {
       logic.leave(getLocalTime(nowMs));
       pollLogic(nowMs);
+    } else {
+      logic.onCrash();
     }
     downlink.getDownloads().forEach(download -> endDownload(download, null, nowMs));
     terminate(withNotice, nowMs);

@@ -71,6 +71,9 @@ public interface ViewerLogic {
 
   void leave(long nowMs);
 
+  /** The process ends without notice. A real one would not be called. */
+  default void onCrash() {}
+
   void setSlotCount(int slotCount, long nowMs);
 
   default void setSlotRate(long bitsPerSecond) {}

@@ -7,6 +7,10 @@ import com.sowatch.lab.baseline.Listing;
 import com.sowatch.lab.baseline.LocationOrders;
 import com.sowatch.lab.baseline.PeerPaths;
 import com.sowatch.lab.baseline.Policy;
+import com.sowatch.lab.baseline.PopularityValues;
+import com.sowatch.lab.history.CacheHistory;
+import com.sowatch.lab.history.TitleValueHistory;
+import com.sowatch.lab.history.TitleValues;
 import com.sowatch.lab.network.HostGroup;
 import com.sowatch.lab.network.HostIdentity;
 import com.sowatch.lab.network.ViewerLogic;
@@ -17,6 +21,7 @@ import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.TrackerMessage;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Connects baseline viewers to baseline trackers. Tracker and datagram faults do not apply. */
 final class BaselineService implements TrackerService {
@@ -24,6 +29,7 @@ final class BaselineService implements TrackerService {
 
   private final World world;
   private final Policy policy;
+  private final @Nullable TitleValues titleValues;
   private final int groupCount;
   private final List<BaselineTracker> trackers;
   private final Mailbox<Announcement> announcements;
@@ -35,6 +41,10 @@ final class BaselineService implements TrackerService {
   BaselineService(World world, Policy policy, int groupCount) {
     this.world = world;
     this.policy = policy;
+    titleValues =
+        policy == Policy.VIEWER_RANKED_STICKY
+            ? new PopularityValues(world)
+            : null;
     this.groupCount = groupCount;
     var orders = new LocationOrders();
     trackers =
@@ -56,6 +66,7 @@ final class BaselineService implements TrackerService {
         return new BaselineViewer(
             world,
             policy,
+            titleValues,
             context,
             announcement ->
                 announcements.send(
@@ -73,6 +84,13 @@ final class BaselineService implements TrackerService {
       @Override
       public boolean usesShards() {
         return false;
+      }
+
+      @Override
+      public CacheHistory getCacheHistory(World world) {
+        return titleValues == null
+            ? TitleValueHistory.createOldestFirst(world)
+            : new TitleValueHistory(world, titleValues);
       }
     };
   }
