@@ -70,7 +70,8 @@ public final class PieceInventory {
   /** The starts of the pinned ranges, which divide the cache evenly. */
   private int[] pinnedStartPieces = new int[1];
 
-  // The reported pieces of the title that changed last, which almost every lookup is for.
+  // The reported pieces of the playing title, or else the last changed one. Most lookups are for
+  // it.
   private int recentTitleId = -1;
   private RangeSet recentPieces = RangeSet.EMPTY;
 
@@ -364,17 +365,27 @@ public final class PieceInventory {
   }
 
   private void setReportedPieces(int titleId, RangeSet pieces) {
-    if (titleId != recentTitleId && otherPieces != null) {
-      otherPieces.remove(titleId);
+    if (titleId != recentTitleId && (recentTitleId < 0 || recentTitleId != pinnedTitleId)) {
+      putOtherPieces(recentTitleId, recentPieces);
+      putOtherPieces(titleId, RangeSet.EMPTY);
+      recentTitleId = titleId;
     }
-    if (titleId != recentTitleId && !recentPieces.isEmpty()) {
-      otherPieces = Objects.requireNonNullElseGet(otherPieces, HashMap::new);
-      otherPieces.put(recentTitleId, recentPieces);
+    if (titleId == recentTitleId) {
+      recentPieces = pieces;
+    } else {
+      putOtherPieces(titleId, pieces);
     }
-    recentTitleId = titleId;
-    recentPieces = pieces;
     if (listener != null) {
       listener.onReportedPiecesChanged(titleId);
+    }
+  }
+
+  private void putOtherPieces(int titleId, RangeSet pieces) {
+    if (!pieces.isEmpty()) {
+      otherPieces = Objects.requireNonNullElseGet(otherPieces, HashMap::new);
+      otherPieces.put(titleId, pieces);
+    } else if (otherPieces != null) {
+      otherPieces.remove(titleId);
     }
   }
 }

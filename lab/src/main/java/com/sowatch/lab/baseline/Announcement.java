@@ -13,4 +13,9 @@ import org.agrona.collections.LongArrayList;
  *     announced only when it changes and when its heartbeats would have stopped
  */
 public record Announcement(
-    int titleId, Listing listing, int firstPiece, LongArrayList keptIds, long sentMs, long expiryMs) {}
+    int titleId,
+    Listing listing,
+    int firstPiece,
+    LongArrayList keptIds,
+    long sentMs,
+    long expiryMs) {}

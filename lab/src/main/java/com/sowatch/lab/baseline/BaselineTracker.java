@@ -73,7 +73,8 @@ public final class BaselineTracker {
     int ownIndex = swarm.findIndex(request.listing().sourceId());
     int viewerIsp = getIsp(request);
     int endPiece =
-        BaselineViewer.findEndPiece(world.titles().getTitle(request.titleId()), request.firstPiece());
+        BaselineViewer.findEndPiece(
+            world.titles().getTitle(request.titleId()), request.firstPiece());
     int index = size == 0 ? 0 : random.nextInt(size);
     for (int i = 0, drawnCount = 0; i < size && drawnCount < LIST_SIZE; i++) {
       index = index + 1 == size ? 0 : index + 1;
@@ -81,7 +82,7 @@ public final class BaselineTracker {
         drawnCount++;
         int usefulEnd = swarm.getIsp(index) == viewerIsp ? Integer.MAX_VALUE : endPiece;
         if (swarm.mayHoldPieces(index, request.firstPiece(), usefulEnd)
-            && !request.keptIds().containsLong(swarm.getListing(index).sourceId())) {
+            && !request.keptIds().containsLong(swarm.getId(index))) {
           list.add(swarm.getListing(index));
         }
       }

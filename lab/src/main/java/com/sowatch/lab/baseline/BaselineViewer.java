@@ -1,12 +1,13 @@
 package com.sowatch.lab.baseline;
 
-import org.agrona.collections.IntArrayList;
 import com.sowatch.alto.Topology;
 import com.sowatch.client.logic.Path;
 import com.sowatch.client.logic.PieceFetcher;
 import com.sowatch.client.logic.PieceInventory;
 import com.sowatch.client.logic.Transfer;
 import com.sowatch.lab.history.TitleValues;
+import com.sowatch.lab.memory.Prefetcher;
+import com.sowatch.lab.network.HostPrefetcher;
 import com.sowatch.lab.network.ViewerLogic;
 import com.sowatch.lab.workload.PeerIds;
 import com.sowatch.lab.workload.World;
@@ -24,6 +25,7 @@ import com.sowatch.protocol.TrackerMessage;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,17 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
   private static final int CONNECT_MS = 500;
 
   private static final LongArrayList NO_IDS = new LongArrayList();
+
+  private static final Prefetcher.Node OBJECT_GRAPH =
+      HostPrefetcher.defineViewerGraph(
+          BaselineViewer.class,
+          """
+          logic.context logic.title logic.changedTitleIds logic.listing logic.stickyPeers
+          logic.fetcher.monitor.latency logic.fetcher.queue.jobs logic.fetcher.downlink
+          logic.fetcher.silenceMonitor logic.selector.searches logic.selector.avoidedIds
+          logic.selector.peers.*.pieces logic.paths.entries.*.connector logic.paths.failedIds
+          logic.paths.classifier logic.paths.punches logic.paths.table
+          """);
 
   private final World world;
   private final Policy policy;
@@ -116,9 +129,11 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
     Topology map = world.getMap(runTimeMs);
     if (stickyPeers != null) {
       List<Listing> peers =
-          stickyPeers.mergePeers(request, list, firstPiece, endPiece, map, selector::isAvoided, paths::hasPath);
+          stickyPeers.mergePeers(
+              request, list, firstPiece, endPiece, map, selector::isAvoided, paths::hasPath);
       selector.setPeers(peers, stickyPeers.countLocalPeers(), request.firstPiece() >= 0);
-      selector.planEarlyFetch(title, firstPiece, context.inventory().getReportedPieces(title.id()), announcedMs);
+      selector.planEarlyFetch(
+          title, firstPiece, context.inventory().getReportedPieces(title.id()), announcedMs);
       return;
     }
     List<Listing> holders =
@@ -129,6 +144,11 @@ public final class BaselineViewer implements ViewerLogic, PieceInventory.Listene
             : holders,
         0,
         true);
+  }
+
+  @Override
+  public Prefetcher.Node getObjectGraph() {
+    return OBJECT_GRAPH;
   }
 
   @Override

@@ -1,6 +1,5 @@
 package com.sowatch.lab.baseline;
 
-import com.sowatch.protocol.Title;
 import com.sowatch.client.logic.Path;
 import com.sowatch.client.logic.Source;
 import com.sowatch.client.logic.SourceSelector;
@@ -10,6 +9,7 @@ import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.ServerAddress;
+import com.sowatch.protocol.Title;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.LongArrayList;
@@ -182,7 +182,8 @@ final class ListSelector implements SourceSelector {
     for (int i = 0; i < localCount; i++) {
       RangeSet pieces = peers.get(i).pieces();
       for (int range = 0; range < pieces.getRangeCount(); range++) {
-        int piece = held.findNextAbsent(Math.max(nextPiece + MIN_EARLY_DISTANCE, pieces.getStart(range)));
+        int piece =
+            held.findNextAbsent(Math.max(nextPiece + MIN_EARLY_DISTANCE, pieces.getStart(range)));
         if (piece < Math.min(endPiece, pieces.getEnd(range)) && !isAvoided(peers.get(i))) {
           earlyPiece = piece;
           endPiece = piece;

@@ -13,7 +13,8 @@ import java.util.stream.IntStream;
 /**
  * The sticky baseline's eviction by popularity. A device knows each title's true share of views and
  * its own ISP's share of viewers, but not who holds what. Hot titles are in enough caches and cold
- * ones are seldom needed, so the value peaks between them. journal/sticky-baseline.md has the tuning.
+ * ones are seldom needed, so the value peaks between them. journal/sticky-baseline.md has the
+ * tuning.
  */
 public final class PopularityValues implements TitleValues {
   private static final int PEAK_VALUE = 170;
@@ -25,7 +26,9 @@ public final class PopularityValues implements TitleValues {
   private static final double HOT_SLOPE = 6;
   private static final double COLD_SLOPE = 8;
 
-  /** A random list names the viewers of a hot title, so they must keep enough of it to be useful. */
+  /**
+   * A random list names the viewers of a hot title, so they must keep enough of it to be useful.
+   */
   private static final int PLAYING_BONUS = 40;
 
   /** Gumbel quantiles, which make devices prefer different titles. */
@@ -49,7 +52,8 @@ public final class PopularityValues implements TitleValues {
         Arrays.stream(
                 SyntheticNetwork.computeIspShares(
                     network.isps(), network.largestIspShare(), network.ispZipf()))
-            .map(share -> computeLog2(share * world.scenario().getViewerCount() / PEAK_VIEWER_COUNT))
+            .map(
+                share -> computeLog2(share * world.scenario().getViewerCount() / PEAK_VIEWER_COUNT))
             .toArray();
   }
 
@@ -63,7 +67,8 @@ public final class PopularityValues implements TitleValues {
         PEAK_VALUE
             - (doublingCount > 0 ? HOT_SLOPE : -COLD_SLOPE) * doublingCount
             + (isPlaying ? PLAYING_BONUS : 0)
-            + NOISE[Math.floorMod(Hashing.mixBits(Hashing.mixBits(peerId) + titleId), NOISE.length)];
+            + NOISE[
+                Math.floorMod(Hashing.mixBits(Hashing.mixBits(peerId) + titleId), NOISE.length)];
     return Math.clamp(Math.round(value), RetentionValue.MIN_VALUE, RetentionValue.MAX_VALUE);
   }
 

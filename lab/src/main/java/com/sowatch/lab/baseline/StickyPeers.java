@@ -1,6 +1,5 @@
 package com.sowatch.lab.baseline;
 
-import java.util.function.LongPredicate;
 import com.sowatch.alto.Topology;
 import com.sowatch.lab.workload.Geography;
 import com.sowatch.lab.workload.PeerIds;
@@ -8,6 +7,7 @@ import com.sowatch.protocol.Reachability;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.agrona.collections.LongArrayList;
 
@@ -63,7 +63,8 @@ final class StickyPeers {
       int firstPiece,
       int endPiece,
       Topology map,
-      Predicate<Listing> isAvoided, LongPredicate hasPath) {
+      Predicate<Listing> isAvoided,
+      LongPredicate hasPath) {
     List<Listing> candidates = new ArrayList<>(answer);
     // Without a new list, the rest of the previous one stays. A kept peer that is missing has left.
     for (int i = 0; request.firstPiece() < 0 && i < peers.size(); i++) {
@@ -72,17 +73,23 @@ final class StickyPeers {
       }
     }
     long[] keys = new long[candidates.size()];
+    // In this loop without branches, the cache misses of all candidates overlap.
+    float[] costs = new float[keys.length];
+    int[] rangeCounts = new int[keys.length];
+    for (int i = 0; i < keys.length; i++) {
+      rangeCounts[i] = candidates.get(i).pieces().getRangeCount();
+      costs[i] = map.getCost(PeerIds.getLocation(candidates.get(i).sourceId()), location);
+    }
     int count = 0;
     for (int i = 0; i < keys.length; i++) {
       Listing peer = candidates.get(i);
       boolean isLocal = isInIsp(peer);
-      boolean isDue = peer.holdsAnyPiece(firstPiece, endPiece);
+      boolean isDue = rangeCounts[i] > 0 && peer.holdsAnyPiece(firstPiece, endPiece);
       if ((isDue || (isLocal && peer.holdsAnyPiece(firstPiece, Integer.MAX_VALUE)))
           && !isAvoided.test(peer)) {
-        float cost = map.getCost(PeerIds.getLocation(peer.sourceId()), location);
         int lead = peer.pieces().findNextAbsent(firstPiece) - firstPiece;
         float score =
-            map.getCostScale().scaleCost(cost)
+            map.getCostScale().scaleCost(costs[i])
                 + (hasPath.test(peer.sourceId()) ? 0 : NEW_PATH_SCORE)
                 + (isDue ? LEAD_WEIGHT * lead / (lead + HALF_WEIGHT_LEAD) : NOT_DUE_SCORE)
                 + (peer.reachability() == Reachability.OPEN ? OPEN_SCORE : 0);

@@ -27,6 +27,7 @@ final class Swarm {
   private static final int FIELD_COUNT = 4;
 
   private final List<Listing> listings = new ArrayList<>();
+  private final LongArrayList ids = new LongArrayList();
   private final Long2LongHashMap indexesById = new Long2LongHashMap(-1);
   private final @Nullable Int2ObjectHashMap<LongArrayList> idsByLocation;
   private int[] records = new int[FIELD_COUNT];
@@ -80,6 +81,10 @@ final class Swarm {
     return idsByLocation == null ? null : idsByLocation.get(location);
   }
 
+  long getId(int index) {
+    return ids.getLong(index);
+  }
+
   Listing getListing(int index) {
     return listings.get(index);
   }
@@ -108,8 +113,10 @@ final class Swarm {
       records = Arrays.copyOf(records, 2 * records.length);
     }
     listings.add(listing);
+    ids.addLong(listing.sourceId());
     int index = random.nextInt(getSize());
     moveMember(index, lastIndex);
+    ids.setLong(index, listing.sourceId());
     indexesById.put(listing.sourceId(), index);
     if (idsByLocation != null) {
       idsByLocation
@@ -120,9 +127,10 @@ final class Swarm {
   }
 
   private void removeMember(int index) {
-    long peerId = listings.get(index).sourceId();
+    long peerId = getId(index);
     moveMember(getSize() - 1, index);
     listings.removeLast();
+    ids.popLong();
     indexesById.remove(peerId);
     LongArrayList neighbourIds = findIdsAt(PeerIds.getLocation(peerId));
     if (neighbourIds != null) {
@@ -132,7 +140,8 @@ final class Swarm {
 
   private void moveMember(int fromIndex, int toIndex) {
     listings.set(toIndex, listings.get(fromIndex));
-    indexesById.put(listings.get(toIndex).sourceId(), toIndex);
+    ids.setLong(toIndex, getId(fromIndex));
+    indexesById.put(getId(toIndex), toIndex);
     System.arraycopy(records, fromIndex * FIELD_COUNT, records, toIndex * FIELD_COUNT, FIELD_COUNT);
   }
 }

@@ -51,6 +51,22 @@ public final class HostGroup {
     }
   }
 
+  record LogicCall(HostGroup group, long peerId, Consumer<ViewerLogic> call)
+      implements TimerWheel.Task {
+    @Override
+    public void run(long nowMs) {
+      if (group.hosts.findHost(peerId) instanceof ViewerHost viewer) {
+        if (nowMs < viewer.pauseEndMs) {
+          group.wheel.schedule(viewer.pauseEndMs, this);
+        } else {
+          call.accept(viewer.logic);
+          viewer.poll(nowMs);
+          HostPrefetcher.updateFootprint(viewer);
+        }
+      }
+    }
+  }
+
   final World world;
   final int index;
   final int groupCount;
@@ -168,13 +184,7 @@ public final class HostGroup {
 
   /** Schedules a call to a viewer's logic, and then a poll. */
   public void deliverToLogic(long peerId, long arrivalMs, Consumer<ViewerLogic> call) {
-    scheduleForHost(
-        peerId,
-        arrivalMs,
-        (host, nowMs) -> {
-          call.accept(((ViewerHost) host).logic);
-          host.poll(nowMs);
-        });
+    wheel.schedule(arrivalMs, new LogicCall(this, peerId, call));
   }
 
   /** Opens a host's router for a baseline's tracker. Returns the mapping, or null without UDP. */

@@ -11,29 +11,31 @@ import org.jspecify.annotations.Nullable;
  * is still cached at its next event. Those that outlive a piece are listed in its footprint, which
  * is loaded without following references. A missing or needless path costs only time.
  */
-final class HostPrefetcher {
+public final class HostPrefetcher {
   static final int FOOTPRINT_LENGTH = 77;
 
   /** A simulation's groups share threads, and the prefetcher's own state must stay cached. */
   private static final ThreadLocal<HostPrefetcher> INSTANCES =
       ThreadLocal.withInitial(HostPrefetcher::new);
 
-  private static final Prefetcher.Node VIEWER_GRAPH =
-      new Prefetcher(Map.of(ViewerLogic.class, AgentLogic.class))
-          .defineGraph(
-              ViewerHost.class,
-              """
-              identity.address clock downlink.downloads probe profile
-              inventory.reportedRuns.* inventory.expiringKeys inventory.listener
-              logic.agent.fetcher.monitor.latency
-              logic.agent.fetcher.queue.jobs logic.agent.fetcher.downlink
-              logic.agent.requester.membership logic.agent.client.allocator.shares
-              logic.agent.client.links.*.holdings.changes.* logic.agent.client.links.*.share
-              logic.agent.client.links.*.schedule.budget logic.agent.client.links.*.search
-              logic.agent.leaseTable.leases.*.assignment.ticket
-              recorder.links.records.* recorder.cache.ranges recorder.playback.fetches.records.*
-              recorder.lists.leases.records.*
-              """);
+  private static final String HOST_PATHS =
+      """
+      identity.address clock downlink.downloads probe profile inventory.reportedRuns.*
+      inventory.expiringKeys inventory.listener recorder.cache.ranges
+      recorder.playback.fetches.records.* inventory.recentPieces
+      """;
+
+  static final Prefetcher.Node AGENT_GRAPH =
+      defineViewerGraph(
+          AgentLogic.class,
+          """
+          logic.agent.fetcher.monitor.latency logic.agent.fetcher.queue.jobs
+          logic.agent.fetcher.downlink logic.agent.requester.membership
+          logic.agent.client.allocator.shares logic.agent.client.links.*.holdings.changes.*
+          logic.agent.client.links.*.share logic.agent.client.links.*.schedule.budget
+          logic.agent.client.links.*.search logic.agent.leaseTable.leases.*.assignment.ticket
+          recorder.links.records.* recorder.lists.leases.records.*
+          """);
 
   private final Prefetcher prefetcher = new Prefetcher();
   private final List<Object> viewers = new ArrayList<>();
@@ -44,9 +46,22 @@ final class HostPrefetcher {
   private final Prefetcher.Node requests =
       prefetcher.defineGraph(TransferMessage.Request.class, "ticket");
 
+  private final Prefetcher.Node sources =
+      prefetcher.defineGraph(
+          ViewerHost.class,
+          "uplink.uploads.* inventory.recentPieces profile identity.address clock");
+
+  private HostPrefetcher() {}
+
+  /** Returns the graph of a viewer whose logic adds {@code paths}, which start at its host. */
+  public static Prefetcher.Node defineViewerGraph(Class<? extends ViewerLogic> type, String paths) {
+    return new Prefetcher(Map.of(ViewerLogic.class, type))
+        .defineGraph(ViewerHost.class, HOST_PATHS + paths);
+  }
+
   /** Call after the viewer's shards or leases may have changed. */
   static void updateFootprint(ViewerHost viewer) {
-    VIEWER_GRAPH.recordFootprint(viewer, viewer.footprint);
+    viewer.logic.getObjectGraph().recordFootprint(viewer, viewer.footprint);
   }
 
   /** See {@link TimerWheel.Lookahead}. */
@@ -72,11 +87,14 @@ final class HostPrefetcher {
   private void addRoots(Object task, long timeMs) {
     if (task instanceof HostGroup.ReplyDelivery delivery) {
       addViewer(delivery.group().hosts.findBySerial(delivery.peerId()));
+    } else if (task instanceof HostGroup.LogicCall call) {
+      addViewer(call.group().hosts.findBySerial(call.peerId()));
     } else if (task instanceof HostGroup.MessageDelivery delivery) {
       if (delivery.isProgress()) {
         downloadingViewers.addObject(delivery.group().hosts.findBySerial(delivery.peerId()));
       } else {
         requests.addObject(delivery.message());
+        sources.addObject(delivery.group().hosts.findBySerial(delivery.peerId()));
       }
     } else if (task instanceof ViewerHost viewer && viewer.isSetTo(timeMs)) {
       addViewer(viewer);

@@ -10,6 +10,7 @@ import com.sowatch.lab.check.ViewerRecorder;
 import com.sowatch.lab.history.CacheHistory;
 import com.sowatch.lab.history.GuidedHistory;
 import com.sowatch.lab.history.TitleValueHistory;
+import com.sowatch.lab.memory.Prefetcher;
 import com.sowatch.lab.workload.World;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
@@ -73,6 +74,11 @@ public interface ViewerLogic {
 
   /** The process ends without notice. A real one would not be called. */
   default void onCrash() {}
+
+  /** See {@link HostPrefetcher#defineViewerGraph}. */
+  default Prefetcher.Node getObjectGraph() {
+    return HostPrefetcher.AGENT_GRAPH;
+  }
 
   void setSlotCount(int slotCount, long nowMs);
 

@@ -41,10 +41,7 @@ final class BaselineService implements TrackerService {
   BaselineService(World world, Policy policy, int groupCount) {
     this.world = world;
     this.policy = policy;
-    titleValues =
-        policy == Policy.VIEWER_RANKED_STICKY
-            ? new PopularityValues(world)
-            : null;
+    titleValues = policy == Policy.VIEWER_RANKED_STICKY ? new PopularityValues(world) : null;
     this.groupCount = groupCount;
     var orders = new LocationOrders();
     trackers =
