@@ -137,14 +137,14 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/Directory'}}}
         default: {$ref: '#/components/responses/Error'}
-  /v1/join-shares:
+  /v1/join-rates:
     get:
-      summary: By overloaded shard, the share of descriptors that may have no join delay.
+      summary: By shard, how many descriptors a second may have no join delay.
       x-access: account
       responses:
         '200':
           description: OK
-          content: {application/json: {schema: {type: object, properties: {shares_by_shard_id: {type: object, additionalProperties: {type: number}}}}}}
+          content: {application/json: {schema: {type: object, properties: {rates_by_shard_id: {type: object, additionalProperties: {type: number}}}}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/titles:
     get:

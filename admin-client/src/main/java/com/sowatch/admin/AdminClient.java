@@ -132,8 +132,8 @@ public final class AdminClient implements AutoCloseable {
     return getJson("/v1/directory", TrackerDirectory.class);
   }
 
-  public JoinShares getJoinShares() throws IOException {
-    return getJson("/v1/join-shares", JoinShares.class);
+  public JoinRates getJoinRates() throws IOException {
+    return getJson("/v1/join-rates", JoinRates.class);
   }
 
   public ClusterStatus getStatus() throws IOException {

@@ -68,7 +68,7 @@ public final class Shard {
   /** By then, every live source has reached a new leader. */
   private static final int WARM_UP_MS =
       HeartbeatScheduler.computeOverdueMs(
-          HeartbeatScheduler.VIEWER_INTERVAL_MS + HeartbeatScheduler.JITTER_MS);
+          HeartbeatScheduler.VIEWER_INTERVAL_MS, HeartbeatScheduler.MAX_SOURCE_DELAY_MS);
 
   /** A longer gap between calls means that the process was paused. */
   private static final int PAUSE_THRESHOLD_MS = 1_000;
@@ -377,13 +377,14 @@ public final class Shard {
     Mapping mapping =
         paths.updateMember(member, sender, exchange.connectivity(), isEchoFresh, nowMs);
     int intervalMs = scheduler.chooseIntervalMs(member, routing.directory().getShardCount());
+    int dueMs = Math.max(intervalMs, paceMs);
+    int returnDelayMs = scheduler.chooseReturnDelayMs(member, exchange.offer() != null, dueMs);
     member.supply.listableUntilMs = Member.NEVER;
     member.session.lastEchoedStampMs = Math.max(member.session.lastEchoedStampMs, echoMs);
     if (exchange.offer() != null) {
       members.applyUpdate(member, exchange.offer().update());
       if (isEchoFresh) {
-        member.supply.overdueMs =
-            nowMs + HeartbeatScheduler.computeOverdueMs(Math.max(intervalMs, paceMs));
+        member.supply.overdueMs = nowMs + HeartbeatScheduler.computeOverdueMs(dueMs, returnDelayMs);
         long stampExpiryMs = echoMs + Timing.STAMP_VALIDITY_MS;
         // Lost heartbeats must not leave a shard without servers. An overdue one is ranked last.
         long listableUntilMs =
@@ -425,7 +426,8 @@ public final class Shard {
             answer.extensions(),
             List.of(),
             ~member.account.leased.findCellsAbove(leaseCount - 1),
-            mapping);
+            mapping,
+            returnDelayMs);
     Route route =
         redirect == null && exchange.routingVersion() < routing.directory().routingVersion()
             ? routing.directory().getRoute(shardId)

@@ -2,6 +2,7 @@ package com.sowatch.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.Purpose;
@@ -22,8 +23,11 @@ class ShardLivenessTest {
     ScriptedClient viewer = fixture.addViewer(0);
     viewer.requestList(Purpose.JOIN, 5);
     fixture.sources.remove(peer);
+    Acknowledgement last = peer.sendHeartbeat().acknowledgement();
+    int returnMs = last.intervalMs() + last.returnDelayMs();
 
-    fixture.advanceTime(7_900);
+    assertThat(returnMs).isLessThan(Timing.STAMP_VALIDITY_MS - 2_000);
+    fixture.advanceTime(returnMs);
     assertThat(viewer.requestList(Purpose.HEARTBEAT, 6).acknowledgement().extensions()).hasSize(1);
     fixture.advanceTime(1_000);
     assertThat(ScriptedClient.getSourceIds(viewer.requestList(Purpose.HEARTBEAT, 6)))

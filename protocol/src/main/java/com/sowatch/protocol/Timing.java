@@ -30,6 +30,12 @@ public final class Timing {
    */
   public static final int REPLY_TIMEOUT_MS = 3_000;
 
+  /** A pace up to this long does not delay a viewer that has no source for a due piece. */
+  public static final int MAX_SHORT_PACE_MS = 6_000;
+
+  /** An acknowledgement's {@code returnDelayMs} gives this many times to return. */
+  public static final int RETURN_TIME_COUNT = 2;
+
   /** A shard keeps the holdings of a silent source for at least this long. */
   public static final int HOLDINGS_RETENTION_MS = 330_000;
 

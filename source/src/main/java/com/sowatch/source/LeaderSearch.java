@@ -8,13 +8,24 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the tracker for a link's next datagram. While the leader is silent, every second datagram
- * goes to an alternate: first the successor that the route names, then the other replicas, and then
- * any tracker, because every replica of a stale route may be gone.
+ * Chooses the tracker for a link's next datagram. While the leader is silent, some datagrams go to
+ * an alternate: first the successor that the route names, then the other replicas, and then any
+ * tracker, because every replica of a stale route may be gone.
  */
 final class LeaderSearch {
   /** After a timeout under a live leader, the path or the leader is probably dropping datagrams. */
   private static final int LOSS_MEMORY_COUNT = 8;
+
+  /** A server repeats quickly, and must reach an overloaded leader. It asks that this often. */
+  private static final int SERVER_LEADER_ATTEMPT_COUNT = 4;
+
+  private final boolean isServer;
+
+  /**
+   * Up to this many timeouts, the leader gets two attempts for each alternate. It is random, or at
+   * the end of an outage all links could be asking the leader together.
+   */
+  private final int earlyTimeoutCount;
 
   private Route route;
   private Endpoint leader;
@@ -29,10 +40,18 @@ final class LeaderSearch {
   private int alternateIndex;
   private int timeoutCount;
 
+  /** The timeouts at the leader since an alternate was asked. */
+  private int leaderTimeoutCount;
+
+  /** Whether the alternates are asked in a row, up to the last replica. */
+  private boolean isSweeping;
+
   /** For this many more answers, a first timeout is taken for a lost datagram. */
   private int lossyAnswerCount;
 
-  LeaderSearch(Route route) {
+  LeaderSearch(Route route, boolean isServer, RandomGenerator random) {
+    earlyTimeoutCount = random.nextInt(4, 8);
+    this.isServer = isServer;
     this.route = route;
     leader = route.replicas().get(0);
     target = leader;
@@ -53,27 +72,39 @@ final class LeaderSearch {
     return isAskingAlternate && lossyAnswerCount == 0;
   }
 
-  boolean isSuccessorUntried() {
-    return !hasAskedAlternate;
+  /** Asks the leader next, and then each other replica. */
+  void startSweep() {
+    isSweeping = true;
+    isAskingAlternate = false;
+    alternateIndex = 0;
+  }
+
+  /** Returns whether the route names another leader than the presumed one. */
+  boolean isLeaderOutdated() {
+    return !route.replicas().get(0).equals(leader);
   }
 
   Endpoint selectTarget(TrackerDirectory directory, RandomGenerator random) {
     target = leader;
     if (isAskingAlternate) {
-      List<Endpoint> alternates =
-          route.replicas().stream().filter(replica -> !replica.equals(leader)).toList();
+      List<Endpoint> alternates = listAlternates(route.replicas());
       int index = alternateIndex % (alternates.size() + 1);
       if (index == alternates.size()) {
         int shardCount = directory.getShardCount();
         int otherShardId = route.shardId() + 1 + random.nextInt(Math.max(1, shardCount - 1));
-        alternates = directory.shardReplicas().get(otherShardId % shardCount);
-        index = random.nextInt(alternates.size());
+        alternates = listAlternates(directory.shardReplicas().get(otherShardId % shardCount));
+        index = random.nextInt(Math.max(1, alternates.size()));
       }
-      target = alternates.get(index);
+      target = alternates.isEmpty() ? leader : alternates.get(index);
       silentAlternate = target;
       hasAskedAlternate = true;
+      leaderTimeoutCount = 0;
     }
     return target;
+  }
+
+  private List<Endpoint> listAlternates(List<Endpoint> replicas) {
+    return replicas.stream().filter(replica -> !replica.equals(leader)).toList();
   }
 
   /** Returns whether the latest target has already missed a datagram as the presumed leader. */
@@ -81,17 +112,25 @@ final class LeaderSearch {
     return target.equals(silentLeader);
   }
 
-  void onTimeout() {
+  /** {@code isPaced} makes loss the likelier cause. */
+  void onTimeout(boolean isPaced) {
     silentLeader = target.equals(leader) ? leader : silentLeader;
     timeoutCount++;
-    // Once the successor has been asked, a source's last attempts within its stamp's validity
-    // follow.
-    boolean isLastChance = timeoutCount <= 3 && hasAskedAlternate && !isAskingAlternate;
-    if ((timeoutCount == 1 && lossyAnswerCount > 0) || isLastChance) {
-      return;
+    if (isAskingAlternate) {
+      alternateIndex++;
+      isSweeping &= alternateIndex < route.replicas().size() - 1;
+      isAskingAlternate = isSweeping;
+    } else {
+      leaderTimeoutCount++;
+      isAskingAlternate = isSweeping || leaderTimeoutCount >= countLeaderAttempts(isPaced);
     }
-    alternateIndex += isAskingAlternate ? 1 : 0;
-    isAskingAlternate = !isAskingAlternate;
+  }
+
+  private int countLeaderAttempts(boolean isPaced) {
+    if (!hasAskedAlternate) {
+      return isPaced || lossyAnswerCount > 0 ? 2 : 1;
+    }
+    return isServer ? SERVER_LEADER_ATTEMPT_COUNT : timeoutCount <= earlyTimeoutCount ? 2 : 1;
   }
 
   /**
@@ -105,6 +144,7 @@ final class LeaderSearch {
       return false;
     }
     alternateIndex = hint.equals(leader) ? alternateIndex : 0;
+    isSweeping = false;
     leader = hint;
     isAskingAlternate = false;
     return true;
@@ -129,6 +169,8 @@ final class LeaderSearch {
             ? LOSS_MEMORY_COUNT
             : Math.max(0, lossyAnswerCount - 1);
     timeoutCount = 0;
+    leaderTimeoutCount = 0;
+    isSweeping = false;
     hasAskedAlternate = false;
     silentLeader = null;
     leader = target;

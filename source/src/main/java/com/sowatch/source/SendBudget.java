@@ -15,21 +15,24 @@ final class SendBudget {
   /** A path counts as lossy after two isolated losses within this many answers. */
   private static final int LOSS_SCORE = 16;
 
+  /** More failures in a row are no isolated loss. */
+  private static final int MAX_ISOLATED_FAILURE_COUNT = 3;
+
   private final int capacity;
-  private final int refillCount;
+  private final boolean isServer;
   private int tokenCount;
   private int lossScore;
-  private boolean hasFailed;
+  private int failureCount;
   private long unansweredSinceMs = Long.MAX_VALUE;
 
-  private SendBudget(int capacity, int refillCount) {
+  private SendBudget(int capacity, boolean isServer) {
     this.capacity = capacity;
-    this.refillCount = refillCount;
+    this.isServer = isServer;
     tokenCount = capacity;
   }
 
   static SendBudget createForViewer() {
-    return new SendBudget(5, 1);
+    return new SendBudget(5, false);
   }
 
   /**
@@ -37,11 +40,19 @@ final class SendBudget {
    * they repeat their heartbeats through the loss that viewers cause.
    */
   static SendBudget createForServer(int shardCount) {
-    return new SendBudget(16 + shardCount, 16 + shardCount);
+    return new SendBudget(16 + shardCount, true);
+  }
+
+  boolean isServer() {
+    return isServer;
   }
 
   boolean hasToken() {
     return tokenCount > 0;
+  }
+
+  boolean isPathLossy() {
+    return lossScore > LOSS_SCORE;
   }
 
   void takeToken() {
@@ -57,15 +68,15 @@ final class SendBudget {
     return nowMs - Math.min(unansweredSinceMs, nowMs);
   }
 
-  void onAnswered(long nowMs) {
-    boolean isIsolatedLoss = hasFailed && getSilenceMs(nowMs) < 2 * OUTAGE_SILENCE_MS;
+  void onAnswered() {
+    boolean isIsolatedLoss = failureCount > 0 && failureCount <= MAX_ISOLATED_FAILURE_COUNT;
     lossScore = Numbers.clamp(lossScore + (isIsolatedLoss ? LOSS_SCORE : -1), 0, 4 * LOSS_SCORE);
-    hasFailed = false;
+    failureCount = 0;
     unansweredSinceMs = Long.MAX_VALUE;
   }
 
   void onAcknowledged() {
-    tokenCount = Math.min(capacity, tokenCount + refillCount);
+    tokenCount = isServer ? capacity : Math.min(capacity, tokenCount + 1);
   }
 
   /**
@@ -73,8 +84,8 @@ final class SendBudget {
    * would otherwise spend when its leases end, or when the trackers return.
    */
   void onFailure(long nowMs) {
-    hasFailed = true;
-    int outageMs = lossScore > LOSS_SCORE ? Timing.STAMP_VALIDITY_MS : OUTAGE_SILENCE_MS;
+    failureCount++;
+    int outageMs = isServer || isPathLossy() ? Timing.STAMP_VALIDITY_MS : OUTAGE_SILENCE_MS;
     tokenCount = getSilenceMs(nowMs) >= outageMs ? 0 : tokenCount;
   }
 }

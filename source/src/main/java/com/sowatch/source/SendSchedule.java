@@ -1,5 +1,6 @@
 package com.sowatch.source;
 
+import com.sowatch.protocol.Acknowledgement;
 import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Timing;
 import java.util.random.RandomGenerator;
@@ -7,7 +8,8 @@ import java.util.random.RandomGenerator;
 /**
  * Decides when a link sends. A <em>scheduled</em> datagram is free: it is a heartbeat, or takes the
  * place of one that got no acknowledgement. An <em>early</em> one takes a token from the {@link
- * SendBudget}.
+ * SendBudget}. A <em>round</em> is a datagram and its quick repetitions. After an unanswered one,
+ * the link waits for its {@link ReturnTimes}.
  */
 final class SendSchedule {
   static final long NEVER = Long.MAX_VALUE;
@@ -18,27 +20,34 @@ final class SendSchedule {
   /** A viewer may be waiting for a list, so its first retransmission comes earlier. */
   private static final int MIN_LIST_TIMEOUT_MS = 100;
 
-  /**
-   * Gives a source four attempts before its stamp expires, and raises the load of an outage by less
-   * than a third.
-   */
+  /** A round ends after this long, so that its last reply is not too late. */
+  private static final int ROUND_MS = 2_500;
+
+  /** The attempts of a round if a tracker has shown that there is no outage. */
+  private static final int MAX_ATTEMPT_COUNT = 4;
+
+  /** Without a time to return, this raises the load of an outage by less than a third. */
   private static final int RETRY_SPACING_MS = 3_200;
 
   /** The mean spacing of datagrams to a shard that has failed for as long as a stamp lasts. */
   private static final int BACKOFF_SPACING_MS = 6_000;
 
   private final SendBudget budget;
+  private final ReturnTimes returnTimes = new ReturnTimes();
   private int intervalMs = Timing.PIECE_DEADLINE_MS;
   private int paceMs;
   private int smoothedRoundTripMs;
   private long scheduledMs;
   private long requestedMs = NEVER;
   private long notBeforeMs = Long.MIN_VALUE;
+  private long paceEndMs = Long.MIN_VALUE;
   private long timeoutMs = NEVER;
   private long lastSentMs;
+  private long answeredMs;
 
-  /** When the shard expects the next exchange, by its last acknowledgement. */
+  // By the last acknowledgement: when the shard expects the next exchange, and its first return.
   private long heartbeatDueMs = Long.MIN_VALUE;
+  private long firstReturnMs = Long.MIN_VALUE;
 
   // Since a leader last answered.
   private long unansweredSinceMs = NEVER;
@@ -46,6 +55,12 @@ final class SendSchedule {
   private boolean hasHint;
   private boolean isProbing;
 
+  // The latest round.
+  private long roundStartMs;
+  private int attemptCount;
+  private int returnNumber;
+
+  private boolean isSourceMissing;
   private boolean isLastDatagramLost;
   private boolean isHalfRate;
 
@@ -56,8 +71,52 @@ final class SendSchedule {
 
   /** Returns when the next datagram is due, given the tokens that there are now. */
   long getSendMs() {
-    return Math.max(
-        notBeforeMs, budget.hasToken() ? Math.min(requestedMs, scheduledMs) : scheduledMs);
+    boolean isAwaitingReturn = returnTimes.getNextMs() != NEVER && isAfterRound(requestedMs);
+    // After a single lost datagram the leader may be dead, and its successor has not been asked.
+    boolean isSingleLoss = returnNumber == 0 && attemptCount == 1;
+    boolean canReturnEarly =
+        isSourceMissing && (isSingleLoss || (budget.isPathLossy() && !isPaced()));
+    boolean isAllowed =
+        (budget.hasToken() || isAttemptFree(requestedMs)) && (canReturnEarly || !isAwaitingReturn);
+    long earlyMs = isAllowed ? requestedMs : NEVER;
+    if (!isSourceMissing || paceMs > Timing.MAX_SHORT_PACE_MS) {
+      earlyMs = Math.max(earlyMs, paceEndMs);
+    }
+    return Math.max(notBeforeMs, Math.min(earlyMs, Math.max(scheduledMs, paceEndMs)));
+  }
+
+  private boolean isAfterRound(long timeMs) {
+    return unansweredSinceMs != NEVER && timeMs > roundStartMs + ROUND_MS;
+  }
+
+  private boolean isAttemptFree(long timeMs) {
+    // A first return asks the leader and its successor, and a third replica to save a stamp.
+    long stampEndMs = answeredMs + Timing.STAMP_VALIDITY_MS;
+    boolean isLastChance = roundStartMs < stampEndMs && returnTimes.getNextMs() > stampEndMs;
+    int silentCount = returnNumber > 1 ? 1 : isLastChance ? 3 : 2;
+    int freeCount = isPaced() || hasHint ? MAX_ATTEMPT_COUNT : silentCount;
+    return returnNumber > 0 && attemptCount < freeCount && !isAfterRound(timeMs);
+  }
+
+  /**
+   * Returns whether to repeat an unanswered datagram at {@code timeMs}, if the budget allows it.
+   *
+   * @param usualAttemptCount what the exchange's deadline is worth if nothing is known of the cause
+   */
+  boolean isRepetitionUseful(int usualAttemptCount, long timeMs) {
+    boolean isLoss = budget.isPathLossy() || (hasHint && hasTimedOut && returnNumber == 0);
+    // Under a pace, more attempts would multiply the loss that a small excess causes.
+    int maxCount = isPaced() ? 2 : Math.max(usualAttemptCount, isLoss ? MAX_ATTEMPT_COUNT : 1);
+    return (attemptCount < maxCount && !isUnreachable(timeMs)) || isAttemptFree(timeMs);
+  }
+
+  boolean isPaced() {
+    return paceMs > 0;
+  }
+
+  /** Returns whether the latest datagram began the round at the first time to return. */
+  boolean hasJustReturned() {
+    return returnNumber == 1 && attemptCount == 1;
   }
 
   /** Returns when the latest datagram counts as lost. */
@@ -65,8 +124,13 @@ final class SendSchedule {
     return timeoutMs;
   }
 
-  long getHeartbeatDueMs() {
-    return heartbeatDueMs;
+  void setTimeoutMs(long newTimeoutMs) {
+    timeoutMs = newTimeoutMs;
+  }
+
+  /** Returns until when the echo advances: for a source, long enough to survive a second loss. */
+  long getEchoLimitMs(boolean isSource) {
+    return isSource ? firstReturnMs : heartbeatDueMs;
   }
 
   long getUnansweredSinceMs() {
@@ -94,6 +158,11 @@ final class SendSchedule {
     requestedMs = Math.min(requestedMs, timeMs);
   }
 
+  /** Lets the requested datagram precede a time to return, or the end of a short pace. */
+  void onSourceMissing() {
+    isSourceMissing = true;
+  }
+
   /** Moves the heartbeat to now if most of its interval has passed. */
   void advanceHeartbeat(long nowMs) {
     if (unansweredSinceMs == NEVER && !isHalfRate && nowMs >= scheduledMs - intervalMs / 3) {
@@ -106,6 +175,7 @@ final class SendSchedule {
     if (!hasTimedOut) {
       scheduledMs = nowMs;
       notBeforeMs = Long.MIN_VALUE;
+      paceEndMs = Long.MIN_VALUE;
     }
   }
 
@@ -118,6 +188,7 @@ final class SendSchedule {
   /** Until a leader answers, sends at half the rate of a backoff. */
   void startProbing() {
     isProbing = true;
+    returnTimes.clearTimes();
     if (unansweredSinceMs != NEVER) {
       scheduledMs = Math.max(scheduledMs, lastSentMs + 2 * BACKOFF_SPACING_MS);
       requestedMs = NEVER;
@@ -139,20 +210,37 @@ final class SendSchedule {
     requestedMs = requestedMs > nowMs ? requestedMs : NEVER;
   }
 
-  void onSent(int replyTimeoutMs, RandomGenerator random, long nowMs) {
+  void onSent(RandomGenerator random, long nowMs) {
+    boolean isEarly = nowMs < Math.max(scheduledMs, paceEndMs);
+    if (isEarly && !isAttemptFree(nowMs)) {
+      budget.takeToken();
+    }
+    if (!isEarly || unansweredSinceMs == NEVER || isAfterRound(nowMs)) {
+      startRound(nowMs);
+    }
+    attemptCount++;
     unansweredSinceMs = Math.min(unansweredSinceMs, nowMs);
     budget.onSent(nowMs);
     int spacingMs = drawSpacingMs(random, nowMs);
-    long previousMs = nowMs;
-    if (nowMs < scheduledMs) {
-      budget.takeToken();
-      // Without any reply, an early datagram takes the place of the next scheduled one.
-      previousMs = isLastDatagramLost ? Math.min(scheduledMs, nowMs + spacingMs) : nowMs;
-    }
-    scheduledMs = previousMs + spacingMs;
+    // Without any reply, a datagram that takes a token replaces the next scheduled one.
+    boolean isReplacing = isEarly && isLastDatagramLost && returnNumber == 0;
+    long previousMs = isReplacing ? Math.min(scheduledMs, nowMs + spacingMs) : nowMs;
+    scheduledMs =
+        returnTimes.getNextMs() == NEVER ? previousMs + spacingMs : returnTimes.getNextMs();
+    isSourceMissing = false;
+    paceEndMs = Long.MIN_VALUE;
     requestedMs = NEVER;
     lastSentMs = nowMs;
-    timeoutMs = nowMs + replyTimeoutMs;
+  }
+
+  private void startRound(long nowMs) {
+    returnNumber = unansweredSinceMs == NEVER ? 0 : returnTimes.takeNext();
+    hasHint &= returnNumber == 0;
+    roundStartMs = nowMs;
+    attemptCount = 0;
+    if (returnTimes.getNextMs() < nowMs + ROUND_MS) {
+      returnTimes.clearTimes(); // The process was paused, or a refusal delayed the exchange.
+    }
   }
 
   private int drawSpacingMs(RandomGenerator random, long nowMs) {
@@ -161,7 +249,7 @@ final class SendSchedule {
         intervalMs >= BACKOFF_SPACING_MS
             ? BACKOFF_SPACING_MS
             : Math.min(intervalMs * 3 / 4, RETRY_SPACING_MS);
-    if (isProbing || isBackedOff(nowMs)) {
+    if (isProbing || returnNumber > 0 || isBackedOff(nowMs)) {
       int meanMs = isProbing ? 2 * BACKOFF_SPACING_MS : Math.min(2 * spacingMs, BACKOFF_SPACING_MS);
       spacingMs = random.nextInt(meanMs * 3 / 4, meanMs * 5 / 4);
     }
@@ -196,9 +284,19 @@ final class SendSchedule {
     hasHint |= hasLeader;
     timeoutMs = NEVER;
     isLastDatagramLost = false;
-    if (!isProbing) {
-      scheduledMs = Math.min(scheduledMs, lastSentMs + Math.max(intervalMs, paceMs));
+    // A return time is for silence. A shard that has moved or has no leader needs a search.
+    if (canWait || !hasLeader || (returnNumber == 0 && !budget.hasToken())) {
+      returnTimes.clearTimes();
     }
+    if (!isProbing && returnTimes.getNextMs() == NEVER && !isUnreachable(nowMs)) {
+      int spacingMs = canWait ? Math.min(intervalMs * 3 / 4, RETRY_SPACING_MS) : intervalMs;
+      scheduledMs = Math.min(scheduledMs, lastSentMs + Math.max(spacingMs, paceMs));
+    }
+  }
+
+  /** The round's attempts so far went to trackers that do not lead. */
+  void onLeaderChanged() {
+    attemptCount = hasHint ? attemptCount : 1;
   }
 
   /** Sends nothing for {@code durationMs}. */
@@ -211,7 +309,7 @@ final class SendSchedule {
     // The cap keeps a failover from inflating the estimate, yet lets it grow to fit a long path.
     int sampleMs = (int) Math.min(nowMs - firstSentMs, 2L * getReplyTimeoutMs(false));
     smoothedRoundTripMs += (sampleMs - smoothedRoundTripMs) / (smoothedRoundTripMs == 0 ? 1 : 4);
-    budget.onAnswered(nowMs);
+    budget.onAnswered();
     unansweredSinceMs = NEVER;
     timeoutMs = NEVER;
     hasTimedOut = false;
@@ -219,15 +317,21 @@ final class SendSchedule {
     isProbing = false;
     isLastDatagramLost = false;
     requestedMs = NEVER;
+    answeredMs = nowMs;
     paceMs = newPaceMs;
-    notBeforeMs = nowMs + paceMs;
+    paceEndMs = nowMs + paceMs;
+    notBeforeMs = Long.MIN_VALUE;
+    returnTimes.clearTimes();
+    returnNumber = 0;
     scheduledMs = firstSentMs + intervalMs;
   }
 
-  void onAcknowledged(long firstSentMs, int newIntervalMs, boolean isRefused) {
-    intervalMs = isHalfRate ? 2 * newIntervalMs : newIntervalMs;
+  void onAcknowledged(long firstSentMs, Acknowledgement acknowledgement, boolean isRefused) {
+    intervalMs = (isHalfRate ? 2 : 1) * acknowledgement.intervalMs();
     scheduledMs = firstSentMs + intervalMs;
-    heartbeatDueMs = Math.max(scheduledMs, notBeforeMs);
+    heartbeatDueMs = Math.max(scheduledMs, paceEndMs);
+    firstReturnMs = heartbeatDueMs + acknowledgement.returnDelayMs();
+    returnTimes.setTimes(heartbeatDueMs, acknowledgement.returnDelayMs());
     if (!isRefused) {
       budget.onAcknowledged();
     }

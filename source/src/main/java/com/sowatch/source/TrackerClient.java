@@ -220,18 +220,15 @@ public final class TrackerClient {
   }
 
   /**
-   * Repeats early only what a deadline depends on: a request for a missing source, and the
-   * heartbeat of a server whose registration can still be saved. A refresh is repeated until the
-   * successor has been asked. Any other exchange waits for the link's schedule.
+   * Repeats early what a deadline depends on: a request for a missing source, and the heartbeat of
+   * a server. A refresh goes to the leader, its successor and the leader again. Repeating every
+   * heartbeat would double the load of an outage.
    */
   private void repeatIfUrgent(TrackerLink link, long timeMs) {
     Purpose purpose = link.pendingExchange == null ? null : link.pendingExchange.purpose();
-    boolean isUrgent =
-        purpose == Purpose.JOIN
-            || purpose == Purpose.REPAIR
-            || (purpose == Purpose.REFRESH && link.search.isSuccessorUntried())
-            || isServer;
-    if (isUrgent && !link.schedule.isUnreachable(timeMs)) {
+    boolean isUrgent = isServer || purpose == Purpose.JOIN || purpose == Purpose.REPAIR;
+    int attemptCount = isUrgent ? Integer.MAX_VALUE : purpose == Purpose.REFRESH ? 3 : 1;
+    if (link.schedule.isRepetitionUseful(attemptCount, timeMs)) {
       link.schedule.requestSend(timeMs);
     }
   }
@@ -275,8 +272,7 @@ public final class TrackerClient {
     long firstSentMs = link.firstSentMs;
     link.onAnswered(reply, nowMs);
     if (reply.acknowledgement() != null) {
-      link.schedule.onAcknowledged(
-          firstSentMs, reply.acknowledgement().intervalMs(), refusal != null);
+      link.schedule.onAcknowledged(firstSentMs, reply.acknowledgement(), refusal != null);
       onAcknowledged(link, exchange, reply.acknowledgement(), nowMs);
     } else if (refusal != null) {
       onRefused(link, exchange, refusal, nowMs);
@@ -355,13 +351,18 @@ public final class TrackerClient {
       schedule.skipSend(nowMs);
       return;
     }
-    schedule.onSent(
-        schedule.getReplyTimeoutMs(exchange.purpose().isListRequest())
-            + (link.search.isElectionPossible() ? ELECTION_MS : 0),
-        random,
-        nowMs);
+    int replyTimeoutMs = schedule.getReplyTimeoutMs(exchange.purpose().isListRequest());
+    schedule.onSent(random, nowMs);
+    if (schedule.hasJustReturned()) {
+      link.search.startSweep();
+    }
+    schedule.setTimeoutMs(
+        nowMs + replyTimeoutMs + (link.search.isElectionPossible() ? ELECTION_MS : 0));
     Endpoint target = link.search.selectTarget(directory, random);
-    transport.send(target, exchange.withRetry(link.search.isRetryingLeader()));
+    // Trackers take a list request's retry for current loss, unless its echo is old.
+    boolean isLossPast =
+        isSource && schedule.hasJustReturned() && exchange.purpose().isListRequest();
+    transport.send(target, exchange.withRetry(link.search.isRetryingLeader() && !isLossPast));
   }
 
   private @Nullable Exchange buildExchange(TrackerLink link, long nowMs) {
@@ -373,7 +374,7 @@ public final class TrackerClient {
                 incarnation,
                 ++lastSequence,
                 request.purpose(),
-                link.buildEcho(nowMs),
+                link.buildEcho(isSource, nowMs),
                 link.search.getRoute().routingVersion(),
                 isSource ? buildOffer(link, nowMs) : null,
                 request.demand(),

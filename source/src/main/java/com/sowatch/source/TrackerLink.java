@@ -67,7 +67,7 @@ public final class TrackerLink {
     shardId = route.shardId();
     this.holdings = holdings;
     this.share = share;
-    search = new LeaderSearch(route);
+    search = new LeaderSearch(route, budget.isServer(), random);
     schedule = new SendSchedule(budget, nowMs);
     dormancy = new Dormancy(schedule, share, random);
     outageThreshold = random.nextInt(MIN_OUTAGE_EVIDENCE, 2 * MIN_OUTAGE_EVIDENCE + 1);
@@ -145,6 +145,12 @@ public final class TrackerLink {
     schedule.requestSend(nowMs);
   }
 
+  /** As {@link #requestExchange}, for a viewer that has no source for a due piece. */
+  public void requestSource(long nowMs) {
+    requestExchange(nowMs);
+    schedule.onSourceMissing();
+  }
+
   /**
    * Sends the next heartbeat now if most of its interval has passed. Called when a piece completes,
    * this locks heartbeats to piece completions, so that new pieces are reported without delay.
@@ -184,7 +190,7 @@ public final class TrackerLink {
    */
   void onTimeout(long lastReplyMs, long nowMs) {
     outageEvidence += lastReplyMs > schedule.getUnansweredSinceMs() ? 1 : 0;
-    search.onTimeout();
+    search.onTimeout(schedule.isPaced());
     schedule.onTimeout(nowMs);
     dormancy.onFailure(nowMs);
   }
@@ -197,6 +203,9 @@ public final class TrackerLink {
       schedule.pause(refusal.retryAfterMs(), nowMs);
       dormancy.onFailure(nowMs);
     } else {
+      if (search.isLeaderOutdated()) {
+        schedule.onLeaderChanged();
+      }
       schedule.onRedirected(search.followHint(), canWait, refusal.retryAfterMs(), nowMs);
     }
   }
@@ -216,14 +225,14 @@ public final class TrackerLink {
 
   /**
    * Returns the stamp, advanced by the time for which it was held, so that the leader gets a lower
-   * bound on when the echo was sent. The advance stops when the heartbeat is due, so that the slots
+   * bound on when the echo was sent. The advance stops when the link is overdue, so that the slots
    * of a shard that no longer answers can be reclaimed.
    */
-  Stamp buildEcho(long nowMs) {
+  Stamp buildEcho(boolean isSource, long nowMs) {
     if (!hasStamp()) {
       return Stamp.NONE;
     }
-    long echoedMs = Math.max(stampReceivedMs, Math.min(nowMs, schedule.getHeartbeatDueMs()));
+    long echoedMs = Math.max(stampReceivedMs, Math.min(nowMs, schedule.getEchoLimitMs(isSource)));
     share.onStamp(echoedMs);
     long heldMs = Timing.discountDrift(echoedMs - stampReceivedMs);
     return new Stamp(stampTerm, stampTimeMs + heldMs, stampCookie);

@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import com.sowatch.protocol.Acknowledgement;
-import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Purpose;
@@ -14,48 +12,11 @@ import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Route;
-import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Timing;
-import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.Usage;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Random;
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class TrackerClientTest {
-  private static final List<Endpoint> REPLICAS =
-      List.of(Endpoint.fromIpv4(1, 1), Endpoint.fromIpv4(2, 1), Endpoint.fromIpv4(3, 1));
-  private static final TrackerDirectory DIRECTORY = new TrackerDirectory(1, List.of(REPLICAS));
-  private static final int INTERVAL_MS = 4_000;
-  private static final TrackerClient.Request REPAIR =
-      new TrackerClient.Request(
-          Purpose.REPAIR, new Demand(1, 0, 1, 1, 0, false, false), Usage.NONE);
-
-  private record Datagram(Endpoint target, Exchange exchange) {}
-
-  private final class RecordingDelegate implements TrackerClient.Delegate {
-    @Override
-    public TrackerClient.Request buildRequest(TrackerLink requestLink, long timeMs) {
-      return request;
-    }
-
-    @Override
-    public void onReply(
-        TrackerLink replyLink, Exchange exchange, long firstSentMs, Reply reply, long timeMs) {
-      acceptedReplyCount++;
-    }
-  }
-
-  private final List<Datagram> sent = new ArrayList<>();
-  private final TrackerClient client = createClient(8_000, 2);
-  private final TrackerLink link = client.openLink(DIRECTORY.getRoute(0), 0);
-  private TrackerClient.Request request = TrackerClient.Request.HEARTBEAT;
-  private int acceptedReplyCount;
-  private long nowMs;
-
+class TrackerClientTest extends TrackerClientFixture {
   @Test
   void firstExchangeHasSequenceOne() {
     runFor(0);
@@ -64,7 +25,7 @@ class TrackerClientTest {
   }
 
   @Test
-  void repeatsRefreshOnceAtSuccessorAndThenWaits() {
+  void repeatsRefreshAtSuccessorAndLeaderAndThenWaits() {
     registerLink();
     sent.clear();
     request = new TrackerClient.Request(Purpose.REFRESH, REPAIR.demand(), Usage.NONE);
@@ -72,8 +33,8 @@ class TrackerClientTest {
 
     runFor(INTERVAL_MS);
 
-    assertThat(sent).extracting(Datagram::target).isEqualTo(REPLICAS.subList(0, 2));
-    assertThat(getLastExchange()).isEqualTo(sent.getFirst().exchange());
+    assertThat(listTargetIndexes()).containsExactly(0, 1, 0);
+    assertThat(getLastExchange()).isEqualTo(sent.getFirst().exchange().withRetry(true));
   }
 
   @Test
@@ -83,7 +44,7 @@ class TrackerClientTest {
 
     runWithHints(2_500, target -> target.equals(leader) ? null : leader);
 
-    assertThat(sent).hasSize(3);
+    assertThat(listTargetIndexes()).containsExactly(0, 1, 0, 0);
   }
 
   @Test
@@ -168,7 +129,7 @@ class TrackerClientTest {
     deliverReply(createAcknowledgement(getLastExchange(), 0).withPace(12_000));
     sent.clear();
     request = REPAIR;
-    link.requestExchange(nowMs);
+    link.requestSource(nowMs);
     link.advanceHeartbeat(nowMs);
 
     runFor(11_999);
@@ -457,83 +418,5 @@ class TrackerClientTest {
     assertThatIllegalArgumentException().isThrownBy(() -> portless.setSlotCount(1, 0));
 
     assertThat(portless.getSlotCount()).isZero();
-  }
-
-  private TrackerClient createClient(int port, int slotCount) {
-    return new TrackerClient(
-        7,
-        port,
-        slotCount,
-        false,
-        DIRECTORY,
-        (target, exchange) -> sent.add(new Datagram(target, exchange)),
-        new RecordingDelegate(),
-        new Random(1),
-        0);
-  }
-
-  private void registerLink() {
-    link.putHolding(1, RangeSet.of(0, 5));
-    runFor(0);
-    deliverReply(createAcknowledgement(getLastExchange(), 0));
-    deliverReply(createAcknowledgement(getLastExchange(), 0));
-  }
-
-  private Reply createAcknowledgement(Exchange exchange, int leaseCount) {
-    var acknowledgement =
-        new Acknowledgement(
-            new Stamp(1, nowMs, 0),
-            exchange.echo().term() == 1,
-            INTERVAL_MS,
-            requireNonNull(exchange.offer()).update().sequence(),
-            leaseCount,
-            1,
-            List.of(),
-            List.of(),
-            0);
-    return new Reply(
-        0, exchange.incarnation(), exchange.sequence(), acknowledgement, null, null, null);
-  }
-
-  /** Also clears the record of sent datagrams. */
-  private void refuseLastExchange(RefusalReason reason, int retryAfterMs) {
-    Exchange exchange = getLastExchange();
-    sent.clear();
-    deliverReply(Reply.refuse(exchange, new Refusal(reason, retryAfterMs), null));
-  }
-
-  /** Each target refuses with the hint that {@code hints} gives it, or is silent for null. */
-  private void runWithHints(long durationMs, UnaryOperator<Endpoint> hints) {
-    int answeredCount = 0;
-    while (nowMs < durationMs) {
-      runFor(1);
-      if (answeredCount < sent.size()) {
-        answeredCount = sent.size();
-        Endpoint hint = hints.apply(sent.getLast().target());
-        if (hint != null) {
-          var replicas = Stream.concat(Stream.of(hint), REPLICAS.stream()).distinct().toList();
-          var refusal = new Refusal(RefusalReason.NOT_LEADER, 150);
-          deliverReply(Reply.refuse(getLastExchange(), refusal, new Route(0, 1, 1, replicas)));
-        }
-      }
-    }
-  }
-
-  private void deliverReply(Reply reply) {
-    client.onReply(reply, nowMs);
-    runFor(0);
-  }
-
-  private Exchange getLastExchange() {
-    return sent.getLast().exchange();
-  }
-
-  private void runFor(long durationMs) {
-    long endMs = nowMs + durationMs;
-    for (long nextMs = client.poll(nowMs); nextMs <= endMs; nextMs = client.poll(nowMs)) {
-      assertThat(nextMs).as("next poll time").isGreaterThan(nowMs);
-      nowMs = nextMs;
-    }
-    nowMs = endMs;
   }
 }

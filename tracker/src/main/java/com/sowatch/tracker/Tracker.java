@@ -16,7 +16,7 @@ import com.sowatch.tracker.admin.CatalogueRoutes;
 import com.sowatch.tracker.admin.ClusterRoutes;
 import com.sowatch.tracker.admin.CredentialRoutes;
 import com.sowatch.tracker.admin.FleetMonitor;
-import com.sowatch.tracker.admin.JoinShareRoutes;
+import com.sowatch.tracker.admin.JoinRateRoutes;
 import com.sowatch.tracker.admin.MonitoringRoutes;
 import com.sowatch.tracker.admin.NodeWarnings;
 import com.sowatch.tracker.admin.PolicyRoutes;
@@ -142,7 +142,7 @@ public final class Tracker implements AutoCloseable {
                 new AdminAuthenticator(keys::getKeyRing, admin.altoClientTrustFile())));
     new TitleRoutes(plane, dataPlane, maps::getTopology).addRoutes(http);
     new CatalogueRoutes(plane.getStore(), keys::getKeyRing, isRestart).addRoutes(http);
-    JoinShareRoutes.addRoutes(http, plane, dataPlane);
+    JoinRateRoutes.addRoutes(http, plane, dataPlane);
     CredentialRoutes.addRoutes(http, keys::getKeyRing);
     FleetMonitor fleet = addPart(new FleetMonitor(plane, dataPlane));
     var warnings = new NodeWarnings(plane, config.shardCount(), readCertificateExpiries());

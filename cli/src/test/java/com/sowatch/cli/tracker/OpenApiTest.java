@@ -312,7 +312,7 @@ class OpenApiTest {
         "GET /v1/status",
         "GET /v1/servers",
         "GET /v1/trackers",
-        "GET /v1/join-shares",
+        "GET /v1/join-rates",
         "GET /v1/traffic",
         "GET /v1/directory");
     callRoute("PUT /v1/nodes/1/state", "{'state':'active'}");

@@ -174,7 +174,7 @@ final class ListRequester implements TrackerClient.Delegate {
               isNewNeed || isListRefused ? nowMs : requestedMs + REPAIR_SPACING_MS);
       if (isNewNeed || !isListRequestPending) {
         if (nowMs >= requestMs) {
-          primary.requestExchange(nowMs);
+          primary.requestSource(nowMs);
         } else {
           nextMs = Math.min(nextMs, requestMs);
         }
@@ -319,7 +319,7 @@ final class ListRequester implements TrackerClient.Delegate {
       }
     }
     if (reply.acknowledgement() != null && link == membership.getPrimary()) {
-      detectRecovery(exchange, reply, nowMs);
+      detectRecovery(reply, nowMs);
     }
     if (reply.acknowledgement() != null && membership.onAcknowledged(link, nowMs)) {
       onMoved();
@@ -330,12 +330,8 @@ final class ListRequester implements TrackerClient.Delegate {
    * After an outage every viewer is matched at once, before most peers are back, and only refreshes
    * improve that. They add no datagram, and their random end spreads the later ones.
    */
-  private void detectRecovery(Exchange exchange, Reply reply, long nowMs) {
-    // Once its leases have expired, a viewer between two pieces gets its list for a heartbeat.
-    boolean isFirstList = reply.list() != null && acknowledgedMs < nowMs - Timing.LEASE_MS;
-    if ((exchange.purpose() == Purpose.REPAIR || isFirstList)
-        && reply.paceMs() == 0
-        && acknowledgedMs < nowMs - Timing.STAMP_VALIDITY_MS) {
+  private void detectRecovery(Reply reply, long nowMs) {
+    if (reply.paceMs() == 0 && acknowledgedMs < nowMs - Timing.STAMP_VALIDITY_MS) {
       recoveryEndMs = nowMs + Timing.REFRESH_MS / 2 + random.nextInt(Timing.REFRESH_MS);
     }
     acknowledgedMs = nowMs;
@@ -353,6 +349,10 @@ final class ListRequester implements TrackerClient.Delegate {
     if (reply.refusal() != null && exchange.purpose().isListRequest()) {
       listNotBeforeMs = nowMs + reply.refusal().retryAfterMs();
       isListRefused = true;
+      if (!isJoined && reply.refusal().reason() == RefusalReason.OVERLOADED) {
+        // The next attempt passes the account service, which spares the tracker most of them.
+        delayJoin(reply.refusal().retryAfterMs(), nowMs);
+      }
     }
     if (title != null
         && reply.refusal() != null

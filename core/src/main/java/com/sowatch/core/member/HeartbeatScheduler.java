@@ -19,6 +19,14 @@ public final class HeartbeatScheduler {
   /** Within a stamp's validity, so that a viewer that becomes a source has a fresh echo. */
   public static final int IDLE_INTERVAL_MS = 13_000;
 
+  // The earlier return delay of a source and of another viewer, and the step to the later one.
+  private static final int SOURCE_RETURN_DELAY_MS = 3_800;
+  private static final int VIEWER_RETURN_DELAY_MS = 11_000;
+  private static final int RETURN_SPREAD_MS = 4_200;
+
+  /** By then, a source has returned after one lost heartbeat. */
+  public static final int MAX_SOURCE_DELAY_MS = SOURCE_RETURN_DELAY_MS + RETURN_SPREAD_MS;
+
   /** With fewer pieces to spare at its source, a viewer needs the next range extension. */
   private static final int IDLE_SPARE_PIECE_COUNT = 5;
 
@@ -31,11 +39,26 @@ public final class HeartbeatScheduler {
   }
 
   /**
-   * Returns the silence after which a source is overdue: one lost heartbeat, which the source
-   * repeats after three quarters of {@code intervalMs}, does not suffice.
+   * Returns the {@code returnDelayMs} of an acknowledgement. If a sudden overload drops two thirds
+   * of all heartbeats, their senders return in the following intervals, evenly and sources first.
+   * See journal/return-times.md.
+   *
+   * @param dueMs the time until the next exchange
    */
-  public static int computeOverdueMs(int intervalMs) {
-    return intervalMs + intervalMs * 3 / 4 + 2 * JITTER_MS;
+  public int chooseReturnDelayMs(Member member, boolean isSource, int dueMs) {
+    if (member.isServer) {
+      return 0;
+    }
+    int delayMs = isSource ? SOURCE_RETURN_DELAY_MS : VIEWER_RETURN_DELAY_MS;
+    // A source that can stay listed through one loss does.
+    boolean isStampShort =
+        isSource && dueMs > VIEWER_INTERVAL_MS + JITTER_MS && dueMs < 2 * VIEWER_INTERVAL_MS;
+    return isStampShort || random.nextBoolean() ? delayMs : delayMs + RETURN_SPREAD_MS;
+  }
+
+  /** Returns the silence after which a source is overdue: one lost heartbeat does not suffice. */
+  public static int computeOverdueMs(int dueMs, int returnDelayMs) {
+    return dueMs + (returnDelayMs == 0 ? dueMs * 3 / 4 : returnDelayMs) + 2 * JITTER_MS;
   }
 
   /** A server talks to every shard, so its interval grows with their number. */

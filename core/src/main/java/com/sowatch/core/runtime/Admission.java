@@ -3,10 +3,11 @@ package com.sowatch.core.runtime;
 /**
  * What overload control currently tells clients.
  *
- * @param paceMs the time for which a viewer must send nothing after a reply; 0 without overload
+ * @param paceMs the {@link com.sowatch.protocol.Reply#paceMs} for viewers; 0 without overload
  * @param joinAllowance how many joins a thread may handle in its next cycle; it refuses others
- * @param joinShare the probability with which a descriptor lets a viewer send its join
+ * @param joinsPerSecond the rate of descriptors that may let their viewers join at once
+ * @param utilization the load over the capacity; under a pace, about the demand over it
  */
-public record Admission(int paceMs, int joinAllowance, double joinShare) {
-  public static final Admission OPEN = new Admission(0, Integer.MAX_VALUE, 1);
+public record Admission(int paceMs, int joinAllowance, double joinsPerSecond, double utilization) {
+  static final Admission OPEN = new Admission(0, Integer.MAX_VALUE, Pacer.MIN_JOINS_PER_SECOND, 0);
 }

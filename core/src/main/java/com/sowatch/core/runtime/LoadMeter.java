@@ -24,6 +24,7 @@ final class LoadMeter {
   private long recordedMs;
   private boolean hasBacklog;
   private long backlogMs;
+  private int backlogHandledCount;
 
   LoadMeter(IntConsumer busyListener, long nowMs) {
     this.busyListener = busyListener;
@@ -59,12 +60,14 @@ final class LoadMeter {
   /** Notes that a request has been handled, valid or not. */
   void recordHandling() {
     handledCount++;
+    backlogHandledCount += hasBacklog ? 1 : 0;
   }
 
   /** Notes that no datagram waits any longer. */
   void endBacklog() {
     hasBacklog = false;
     backlogMs = 0;
+    backlogHandledCount = 0;
   }
 
   double getUtilization() {
@@ -77,6 +80,10 @@ final class LoadMeter {
 
   /** Returns the busy time for each request, which may be 0. */
   double getRequestCostMs() {
+    // The averages would take seconds to show that the thread has suddenly become slow.
+    if (backlogMs > MAX_STEP_MS && backlogMs < 3 * TIME_CONSTANT_MS) {
+      return (double) backlogMs / Math.max(MIN_REQUEST_COUNT, backlogHandledCount);
+    }
     return utilization * TIME_CONSTANT_MS / Math.max(MIN_REQUEST_COUNT, handledCount);
   }
 

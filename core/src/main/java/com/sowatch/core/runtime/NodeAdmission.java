@@ -7,7 +7,6 @@ final class NodeAdmission {
   private final PacketLimitEstimator estimator;
   private final Pacer pacer;
   private double fixedLimit = Double.POSITIVE_INFINITY;
-  private Admission admission = Admission.OPEN;
 
   NodeAdmission(long nowMs) {
     estimator = new PacketLimitEstimator(nowMs);
@@ -23,15 +22,8 @@ final class NodeAdmission {
   }
 
   synchronized Admission addSample(TrafficSample sample, long nowMs) {
-    estimator.addSample(sample, admission, nowMs);
-    double lossShare = estimator.getLossShare();
-    if (estimator.areJoinsLost()) {
-      pacer.recordJoinLoss();
-    } else if (lossShare > PacketLimitEstimator.OVERLOAD_LOSS) {
-      pacer.recordMemberLoss(lossShare);
-    }
+    estimator.addSample(sample, nowMs);
     double limit = Math.min(fixedLimit, estimator.getLimit());
-    admission = pacer.addSample(sample, 1_000 / limit * (1 + lossShare / 2), nowMs);
-    return admission;
+    return pacer.addSample(sample, limit, estimator.isSaturated(), nowMs);
   }
 }

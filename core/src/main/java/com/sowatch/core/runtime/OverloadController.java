@@ -2,11 +2,11 @@ package com.sowatch.core.runtime;
 
 import com.sowatch.core.Sender;
 import com.sowatch.protocol.Exchange;
-import com.sowatch.protocol.Hashing;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Role;
+import com.sowatch.protocol.Timing;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +15,16 @@ import org.jspecify.annotations.Nullable;
  * in each cycle, so an exchange costs only counting. Confined to the thread.
  */
 public final class OverloadController {
+  /** A thread is saturated once its backlog has left about this much work undone. */
+  private static final int SATURATION_MS = 200;
+
+  /** Unlike a policer, a thread that is nearly always busy delays its replies. */
+  private static final int USABLE_BUSY_MS_PER_SECOND = 980;
+
   private final LoadMeter meter;
   private final NodeAdmission node;
   private final Pacer pacer;
-
-  /** By hash, the peers whose retries have counted, each mixed with its second. */
-  private final long[] retrierKeys = new long[1 << 12];
+  private final LossSampler lossSampler = new LossSampler();
 
   private TrafficSample sample = new TrafficSample();
   private volatile Admission admission = Admission.OPEN;
@@ -49,17 +53,20 @@ public final class OverloadController {
     return admission;
   }
 
+  /** Returns the {@link ThreadLoad#utilization}. */
+  double getUtilization() {
+    return Math.max(meter.getUtilization(), admission.utilization());
+  }
+
   /** Call for each authenticated exchange, also for one of a shard that is led elsewhere. */
   void recordExchange() {
     sample.exchangeCount++;
   }
 
   /** Call for an exchange of a shard that this thread leads. Other retries were lost elsewhere. */
-  void recordLoss(long peerId, Exchange exchange, long nowMs) {
-    if (exchange.isRetry() && tryAddRetrier(peerId, nowMs)) {
-      sample.retryCount++;
-      sample.retriedJoinCount += exchange.purpose() == Purpose.JOIN ? 1 : 0;
-    }
+  void recordLoss(long peerId, Role role, Exchange exchange, long nowMs) {
+    sample.serverExchangeCount += role == Role.SERVER ? 1 : 0;
+    lossSampler.sampleExchange(peerId, role == Role.SERVER, exchange, sample, nowMs);
   }
 
   /** Returns the refusal of an exchange that must be shed, or null. Only joins and audits are. */
@@ -67,17 +74,12 @@ public final class OverloadController {
     if (purpose != Purpose.JOIN && purpose != Purpose.AUDIT) {
       return null;
     }
-    Admission current = admission;
-    if (sample.admittedJoinCount < current.joinAllowance()) {
+    if (sample.admittedJoinCount < admission.joinAllowance()) {
       sample.admittedJoinCount++;
       return null;
     }
     sample.refusedJoinCount++;
-    // The retries of refused viewers pass no descriptor, so the join share has to slow them here.
-    double retryMs = createRefusal(purpose, random).retryAfterMs() / current.joinShare();
-    return new Refusal(
-        RefusalReason.OVERLOADED,
-        (int) Math.min(retryMs, random.nextDouble(0.5, 1) * Pacer.MAX_PACE_MS));
+    return createRefusal(purpose, random);
   }
 
   /** Every list may need a server, so servers are never paced. */
@@ -86,15 +88,14 @@ public final class OverloadController {
   }
 
   void updateAdmission(long nowMs) {
-    // The senders of the datagrams that the thread has not reached will need a time too.
-    double costMs = meter.getRequestCostMs() * (1 + meter.getUnhandledShare());
-    Admission own = pacer.addSample(sample, costMs, nowMs);
-    if (meter.getUtilization() > 1 - 2 * Pacer.RESERVE) {
-      retriesExplainedUntilMs = nowMs + own.paceMs() + PacketLimitEstimator.WINDOW_MS;
+    boolean isSaturated = meter.getBacklogMs() * meter.getUnhandledShare() > SATURATION_MS;
+    double capacity = USABLE_BUSY_MS_PER_SECOND / meter.getRequestCostMs();
+    Admission own = pacer.addSample(sample, capacity, isSaturated, nowMs);
+    if (meter.getBacklogMs() > SATURATION_MS) {
+      retriesExplainedUntilMs = nowMs + Timing.REPLY_TIMEOUT_MS;
     }
     if (nowMs < retriesExplainedUntilMs) {
       sample.retryCount = 0;
-      sample.retriedJoinCount = 0;
     }
     Admission shared = node.addSample(sample, nowMs);
     // A cycle is itself limited by the processor, whose cost per request is unreliable when cold.
@@ -102,16 +103,8 @@ public final class OverloadController {
         new Admission(
             Math.max(own.paceMs(), shared.paceMs()),
             own.joinAllowance() == 0 ? 0 : shared.joinAllowance(),
-            Math.min(own.joinShare(), shared.joinShare()));
+            Math.min(own.joinsPerSecond(), shared.joinsPerSecond()),
+            Math.max(shared.utilization(), own.paceMs() > 0 ? own.utilization() : 0));
     sample = new TrafficSample();
-  }
-
-  /** A peer counts about once a second, so that one lossy or lying client cannot set a limit. */
-  private boolean tryAddRetrier(long peerId, long nowMs) {
-    long hash = Hashing.mixBits(peerId);
-    int index = (int) hash & (retrierKeys.length - 1);
-    long previousKey = retrierKeys[index];
-    retrierKeys[index] = hash + nowMs / 1_000;
-    return retrierKeys[index] != previousKey;
   }
 }

@@ -1,36 +1,56 @@
 package com.sowatch.core.runtime;
 
+import com.sowatch.core.member.HeartbeatScheduler;
 import com.sowatch.protocol.Timing;
 
 /**
- * Keeps the load of one resource below its capacity, with virtual queues. Each is measured in the
- * time that the resource would need to empty it. See journal/pacing.md.
+ * Keeps the load of one resource below its capacity. See journal/pacing.md.
  *
- * <p>A refusal costs most of an answer, so members are never refused. Each reply instead tells its
- * viewer to return when the queue of all exchanges has drained. That spaces the returns evenly at
- * the target rate, whatever the number of viewers, and costs no datagram.
+ * <p>A refusal costs most of an answer, so members are never refused. A virtual queue holds every
+ * exchange, and each reply tells its viewer to return when that has drained. This spaces the
+ * returns evenly at the target rate, whatever the number of viewers, and costs no datagram.
  */
 final class Pacer {
-  /** Members get all but this share of the capacity, and joins stop at twice this reserve. */
-  static final double RESERVE = 0.05;
+  /** The join rate of an idle resource. */
+  static final int MIN_JOINS_PER_SECOND = 50;
 
-  static final int MAX_PACE_MS = 60_000;
+  /** A shorter pace would delay no heartbeat. */
+  private static final int MIN_PACE_MS = Timing.PIECE_DEADLINE_MS - 500;
 
-  /** A queue up to this long is a burst, and has no effect. */
-  private static final int BURST_MS = 1_000;
+  private static final int MAX_PACE_MS = 60_000;
 
-  /** Joins are admitted by the load of about this time. It also bounds the queue of refusals. */
-  private static final double WINDOW_MS = 2.0 * BURST_MS;
+  // Shares of the capacity.
+  private static final double MEMBER_LOAD = 0.975;
+  private static final double JOIN_LOAD = 0.9;
+
+  /** Under a short pace, viewers that leave are replaced at up to this share of the capacity. */
+  private static final double REPLACEMENT_LOAD = 0.02;
+
+  /** Joins may add this share of the load, so that an unknown limit is approached slowly. */
+  private static final double JOIN_GROWTH = 0.2;
 
   /** A join also stands for its heartbeats, which arrive only seconds later. */
   private static final int JOIN_WEIGHT = 2;
 
-  /** The join share while the queue of refusals is full. */
-  private static final double MIN_JOIN_SHARE = 0.0025;
+  /** While the resource is saturated, the queue grows by this much in each round of the viewers. */
+  private static final int BACKOFF_MS = 700;
 
-  private double memberQueueMs;
-  private double refusalQueueMs;
-  private double recentExchangeCount;
+  /** A queue up to this long is a burst, and has no effect. */
+  private static final int BURST_MS = 1_000;
+
+  private static final int LOAD_WINDOW_MS = 2_000;
+  private static final int DEMAND_WINDOW_MS = 10_000;
+
+  private final MovingRate load = new MovingRate(LOAD_WINDOW_MS);
+  private final MovingRate serverRate = new MovingRate(DEMAND_WINDOW_MS);
+  private final MovingRate viewerRate = new MovingRate(DEMAND_WINDOW_MS);
+  private final MovingRate joinRate = new MovingRate(DEMAND_WINDOW_MS);
+
+  /** The viewers' exchanges a second before the current saturation. */
+  private double viewerDemand;
+
+  private double queueMs;
+  private double replacementCount;
   private long updatedMs;
 
   Pacer(long nowMs) {
@@ -38,47 +58,58 @@ final class Pacer {
   }
 
   /**
-   * Reserves time for the members that cannot get through. The queue alone grows only by what
-   * arrives, which is never much more than the capacity.
-   */
-  void recordMemberLoss(double lossShare) {
-    double roundMs = Timing.PIECE_DEADLINE_MS / Math.max(1 - lossShare, 0.25);
-    memberQueueMs = Math.max(memberQueueMs, BURST_MS + roundMs);
-  }
-
-  /** Stops nearly all joins at their descriptors. Each that is lost stays, and retries. */
-  void recordJoinLoss() {
-    refusalQueueMs = WINDOW_MS;
-  }
-
-  /**
-   * Adds {@code sample} to the queues.
+   * Adds {@code sample} to the queue.
    *
-   * @param costMs the inverse of the capacity
+   * @param capacity in exchanges a second; may be infinite
+   * @param isSaturated whether more exchanges are sent than {@code sample} shows
    */
-  Admission addSample(TrafficSample sample, double costMs, long nowMs) {
+  Admission addSample(TrafficSample sample, double capacity, boolean isSaturated, long nowMs) {
     long elapsedMs = Math.max(0, nowMs - updatedMs);
     updatedMs += elapsedMs;
+    serverRate.addEvents(sample.serverExchangeCount, elapsedMs);
+    viewerRate.addEvents(sample.exchangeCount - sample.serverExchangeCount, elapsedMs);
+    joinRate.addEvents(sample.admittedJoinCount, elapsedMs);
+    load.addEvents(sample.exchangeCount + (JOIN_WEIGHT - 1) * sample.admittedJoinCount, elapsedMs);
 
     // A pace does not slow the first joins of new viewers, so they take at most half from members.
     int memberCount = sample.exchangeCount - sample.refusedJoinCount;
     int pacedCount = memberCount + Math.min(sample.refusedJoinCount, Math.max(1, memberCount));
-    memberQueueMs += pacedCount * costMs / (1 - RESERVE) - elapsedMs;
-    memberQueueMs = Math.clamp(memberQueueMs, 0, BURST_MS + MAX_PACE_MS);
-    int paceMs = (int) Math.max(0, memberQueueMs - BURST_MS);
-
+    queueMs += 1_000 * pacedCount / (MEMBER_LOAD * capacity) - elapsedMs;
+    if (isSaturated) {
+      // Only the capacity arrives, so the queue alone would take minutes to hold every viewer.
+      queueMs = Math.max(queueMs, BURST_MS + computeRoundMs(capacity));
+      queueMs += BACKOFF_MS * elapsedMs / Math.max(Timing.PIECE_DEADLINE_MS, queueMs - BURST_MS);
+    } else {
+      viewerDemand = viewerRate.getPerSecond();
+    }
+    queueMs = Double.isInfinite(capacity) ? 0 : Math.clamp(queueMs, 0, BURST_MS + MAX_PACE_MS);
+    int paceMs = (int) Math.max(0, queueMs - BURST_MS);
+    double pacedUtilization = Math.max(1, (double) paceMs / Timing.PIECE_DEADLINE_MS);
+    if (paceMs > Timing.MAX_SHORT_PACE_MS) {
+      return new Admission(paceMs, 0, 0, pacedUtilization);
+    }
+    if (paceMs > 0) {
+      double rate = REPLACEMENT_LOAD * capacity;
+      replacementCount += rate * elapsedMs / 1_000 - sample.admittedJoinCount;
+      replacementCount = Math.min(replacementCount, 1 + rate);
+      int allowance = (int) Math.max(0, replacementCount);
+      return new Admission(paceMs < MIN_PACE_MS ? 0 : paceMs, allowance, rate, pacedUtilization);
+    }
     // An average, because a queue would let the number of members overshoot before it had filled.
-    recentExchangeCount *= Math.exp(-elapsedMs / WINDOW_MS);
-    recentExchangeCount += sample.exchangeCount + (JOIN_WEIGHT - 1) * sample.admittedJoinCount;
-    double spareShare =
-        paceMs > 0 ? 0 : Math.max(0, 1 - 2 * RESERVE - recentExchangeCount * costMs / WINDOW_MS);
-    int joinAllowance =
-        spareShare == 0 ? 0 : (int) Math.ceil(spareShare * WINDOW_MS / (JOIN_WEIGHT * costMs));
-
-    // Refusals may use half of the reserve. With the resource idle, the share doubles each second.
-    refusalQueueMs += sample.refusedJoinCount * costMs - (RESERVE / 2 + spareShare / 4) * elapsedMs;
-    refusalQueueMs = Math.clamp(refusalQueueMs, 0, WINDOW_MS);
+    double spareRate = Math.max(0, JOIN_LOAD * capacity - load.getPerSecond()) / JOIN_WEIGHT;
+    double growthRate = Math.max(JOIN_GROWTH * load.getPerSecond(), 1.5 * joinRate.getPerSecond());
     return new Admission(
-        paceMs, joinAllowance, Math.pow(MIN_JOIN_SHARE, refusalQueueMs / WINDOW_MS));
+        0,
+        (int) Math.ceil(spareRate * LOAD_WINDOW_MS / 1_000),
+        Math.min(spareRate, Math.max(MIN_JOINS_PER_SECOND, growthRate)),
+        load.getPerSecond() / capacity);
+  }
+
+  /** Returns the time to answer every viewer once. An excess would idle the resource later. */
+  private double computeRoundMs(double capacity) {
+    double viewerCapacity =
+        Math.max(capacity / 2, MEMBER_LOAD * capacity - serverRate.getPerSecond());
+    double excessLoad = Math.clamp(viewerDemand / viewerCapacity, 1.05, 4) - 1;
+    return Timing.PIECE_DEADLINE_MS + excessLoad * HeartbeatScheduler.VIEWER_INTERVAL_MS;
   }
 }

@@ -1,50 +1,55 @@
 package com.sowatch.core.runtime;
 
-import static com.sowatch.core.runtime.Pacer.RESERVE;
-
-import java.util.Arrays;
-
 /**
  * Estimates a limit on the datagrams that reach a tracker. The process cannot see those that are
- * dropped, but their senders mark their next ones as retries. While many are marked, the received
- * rate is the limit. See journal/pacing.md.
+ * dropped, but their senders repeat the urgent ones at once, marked as retries. See
+ * journal/return-times.md.
+ *
+ * <p>A limit holds the received rate constant while it drops datagrams. So that rate is the
+ * estimate until the loss proves to have another cause: it ends before any pace has acted, it
+ * continues at a lower rate, or a higher rate passes.
  */
 final class PacketLimitEstimator {
-  /** Loss counts once it has lasted this long, because clients report an outage after its end. */
-  static final int WINDOW_MS = 8_000;
+  private static final int PERIOD_MS = 250;
 
-  /** Loss that rises this far above its usual level starts a measurement. */
-  static final double OVERLOAD_LOSS = 0.15;
+  /** No network has a lower limit, and fewer datagrams a second are too few to measure one. */
+  private static final int MIN_LIMIT = 60;
 
-  private static final int PERIOD_MS = 500;
-  private static final int PERIOD_COUNT = WINDOW_MS / PERIOD_MS;
+  /** The time that the averages take to follow a change. No pace acts this soon. */
+  private static final int SETTLING_MS = 2_500;
 
-  /** The estimate grows by this share in the time that clients take to report an overshoot. */
-  private static final double PROBE_GROWTH = RESERVE / 2;
+  /** Loss this soon after a silence is that of an outage, or of the clients that return from it. */
+  private static final int OUTAGE_RECOVERY_MS = 8_000;
 
-  /** A period with fewer exchanges is silent. */
-  private static final int MIN_SAMPLE_COUNT = 30;
+  /** Stopping the joins can end a loss at once, so a brief loss that recurs this soon counts. */
+  private static final int DISMISSAL_SPACING_MS = 20_000;
 
-  // By period, the newest first.
-  private final double[] rates = new double[PERIOD_COUNT];
-  private final double[] retryShares = new double[PERIOD_COUNT];
+  /** Two rates, or two shares of loss, differ if they are this far apart. */
+  private static final double TOLERANCE = 0.1;
 
+  /** Without loss, the estimate grows by this share, then by twice as much, and so on. */
+  private static final double FIRST_GROWTH = 0.025;
+
+  private static final int MIN_GROWTH_STEP_MS = 5_000;
+  private static final int MAX_GROWTH_STEP_MS = 50_000;
+
+  private final LossDetector detector = new LossDetector();
+  private final MovingRate received = new MovingRate(SETTLING_MS / 4.0);
   private TrafficSample period = new TrafficSample();
   private long periodStartMs;
   private long silentMs = Long.MIN_VALUE / 2;
 
-  /** The loss that has other causes than this tracker's load. */
-  private double usualLoss;
-
-  /** The mean loss at the latest measurement, until the loss ends. */
-  private double measuredLoss;
-
-  private long measuredMs = Long.MIN_VALUE / 2;
   private double measuredLimit = Double.POSITIVE_INFINITY;
-  private double probedLimit = Double.POSITIVE_INFINITY;
-  private boolean isFromJoins;
-  private double lossShare;
-  private boolean areJoinsLost;
+  private double measuredLoss;
+  private double growthStepCount;
+
+  // The time with loss: of the measurement, then at the measured rate, and at a lower rate.
+  private long measuredMs;
+  private double confirmedMs;
+  private long lowRateMs;
+
+  private long highRateMs;
+  private long nextDismissalMs = Long.MIN_VALUE;
 
   PacketLimitEstimator(long nowMs) {
     periodStartMs = nowMs;
@@ -52,109 +57,85 @@ final class PacketLimitEstimator {
 
   /** Returns datagrams a second, or infinity. */
   double getLimit() {
-    return probedLimit;
+    return measuredLimit * (1 + FIRST_GROWTH * (StrictMath.pow(2, growthStepCount) - 1));
   }
 
-  /** Returns the share of members' datagrams that the limit drops. */
-  double getLossShare() {
-    return lossShare;
+  /** Returns whether the limit is dropping datagrams now. */
+  boolean isSaturated() {
+    return detector.isLossElevated() && Double.isFinite(measuredLimit);
   }
 
-  /** Returns whether lost joins are a large share of the load. */
-  boolean areJoinsLost() {
-    return areJoinsLost;
-  }
-
-  /** {@code admission} is what the estimate has led to so far. */
-  void addSample(TrafficSample sample, Admission admission, long nowMs) {
+  void addSample(TrafficSample sample, long nowMs) {
     period.exchangeCount += sample.exchangeCount;
+    period.urgentCount += sample.urgentCount;
     period.retryCount += sample.retryCount;
-    period.retriedJoinCount += sample.retriedJoinCount;
-    if (nowMs - periodStartMs < PERIOD_MS) {
+    long elapsedMs = nowMs - periodStartMs;
+    if (elapsedMs < PERIOD_MS) {
       return;
     }
-    int count = period.exchangeCount;
-    if (count < MIN_SAMPLE_COUNT || nowMs - periodStartMs > 4 * PERIOD_MS) {
+    double rate = received.getPerSecond();
+    if (rate < MIN_LIMIT || period.exchangeCount <= TOLERANCE * rate * elapsedMs / 1_000) {
       silentMs = nowMs;
     }
-    insertValue(rates, 1_000.0 * count / (nowMs - periodStartMs));
-    // The retries that follow a silence report an outage, and can take two windows to arrive.
-    boolean isAfterSilence = nowMs - silentMs < WINDOW_MS;
-    insertValue(retryShares, isAfterSilence ? 0 : (double) period.retryCount / count);
-    // A join has no history, so its retry reports loss that is happening now. In a storm, any
-    // rise of the loss does.
-    boolean wereJoinsLost = areJoinsLost;
-    areJoinsLost =
-        !isAfterSilence
-            && (period.retriedJoinCount > OVERLOAD_LOSS * count
-                || (admission.joinShare() < 1
-                    && admission.paceMs() == 0
-                    && period.retryCount > (usualLoss + RESERVE + 1 / Math.sqrt(count)) * count));
+    int retryCount = nowMs - silentMs < OUTAGE_RECOVERY_MS ? 0 : period.retryCount;
+    received.addEvents(period.exchangeCount, elapsedMs);
+    detector.addPeriod(period.urgentCount, retryCount, elapsedMs);
     period = new TrafficSample();
     periodStartMs = nowMs;
-
-    double loss = Arrays.stream(retryShares).min().orElseThrow();
-    usualLoss = Math.min(loss, usualLoss + PROBE_GROWTH / 100);
-    if (areJoinsLost) {
-      // A limit lets a short burst pass, so a short mean would overstate it.
-      double meanRate = computeMean(rates, 0, PERIOD_COUNT / 2);
-      setLimit(wereJoinsLost ? Math.max(measuredLimit, meanRate) : meanRate);
-      isFromJoins = true;
+    if (detector.isLossCertain()) {
+      recordLoss(received.getPerSecond(), elapsedMs);
     } else {
-      updateLimit(loss, admission.paceMs(), nowMs);
-    }
-    lossShare = isAtLimit(computeMean(rates, 0, 2)) ? loss - usualLoss : 0;
-  }
-
-  private void updateLimit(double loss, int paceMs, long nowMs) {
-    double rate = computeMean(rates, 0, PERIOD_COUNT);
-    double earlierLoss = computeMean(retryShares, PERIOD_COUNT / 2, PERIOD_COUNT);
-    double laterLoss = computeMean(retryShares, 0, PERIOD_COUNT / 2);
-    double meanLoss = (earlierLoss + laterLoss) / 2;
-    boolean isHeavy = loss - usualLoss > OVERLOAD_LOSS;
-    measuredLoss = meanLoss - usualLoss > OVERLOAD_LOSS ? measuredLoss : 0;
-    double samplingError = 1 / Math.sqrt(rate * WINDOW_MS / 1_000);
-    if (rate > (1 + RESERVE) * measuredLimit) {
-      // A storm's short measurement may be a little low, and without a limit it would flood in.
-      setLimit(isFromJoins ? rate : Double.POSITIVE_INFINITY);
-    } else if (isAtLimit(rate) && loss - usualLoss > Math.max(RESERVE / 5, samplingError)) {
-      probedLimit = measuredLimit;
-    } else if (!isHeavy
-        // The retries after an outage become fewer as each client gets through.
-        || laterLoss < (1 - OVERLOAD_LOSS) * earlierLoss
-        // Paced clients report a loss only when they return.
-        || nowMs - measuredMs < paceMs + WINDOW_MS) {
-      // A false limit is near the demand and leads to a short pace. With a long one, a probe is
-      // unlikely to succeed, and each datagram that it loses leaves a viewer without an answer.
-      double growth = paceMs > WINDOW_MS ? PROBE_GROWTH / 4 : PROBE_GROWTH;
-      probedLimit *= 1 + growth * PERIOD_MS / (paceMs + WINDOW_MS);
-    } else if (Math.abs(meanLoss - measuredLoss) < measuredLoss / 4) {
-      // Less load has not changed the loss, so the load is not its cause.
-      usualLoss = loss;
-      setLimit(Double.POSITIVE_INFINITY);
-    } else {
-      measuredLoss = meanLoss;
-      measuredMs = nowMs;
-      setLimit(rate);
+      recordAbsenceOfLoss(received.getPerSecond(), elapsedMs, nowMs);
     }
   }
 
-  private boolean isAtLimit(double rate) {
-    return rate >= (1 - RESERVE / 2) * measuredLimit;
+  private void recordLoss(double rate, long elapsedMs) {
+    growthStepCount = 0;
+    highRateMs = 0;
+    if (measuredMs < SETTLING_MS) {
+      measuredMs += elapsedMs;
+      measuredLimit = rate;
+      measuredLoss = detector.getLoss();
+      lowRateMs = 0;
+      return;
+    }
+    // 1 at the measured rate, and -1 at a rate that differs from it.
+    double agreement = Math.min(2, 1 + 2 * (rate / measuredLimit - 1) / TOLERANCE);
+    confirmedMs = Math.max(0, confirmedMs + agreement * elapsedMs);
+    lowRateMs = Math.max(0, lowRateMs + (agreement < -1 ? elapsedMs : -elapsedMs));
+    if (agreement >= -1) {
+      measuredLimit += Math.max(0, rate - measuredLimit) * elapsedMs / (2 * SETTLING_MS);
+      measuredLoss = detector.getLoss();
+    } else if (lowRateMs >= SETTLING_MS) {
+      // With more loss than before, the limit has fallen, and the next period measures it again.
+      if (detector.isLossAbove(measuredLoss + TOLERANCE)) {
+        measuredMs = 0;
+      } else {
+        detector.acceptLoss();
+        forgetLimit();
+      }
+    }
   }
 
-  private void setLimit(double limit) {
-    measuredLimit = limit;
-    probedLimit = limit;
-    isFromJoins = false;
+  private void recordAbsenceOfLoss(double rate, long elapsedMs, long nowMs) {
+    // A confirmed limit is unlikely to go, and each probe beyond it loses datagrams.
+    growthStepCount +=
+        elapsedMs / Math.min(MIN_GROWTH_STEP_MS + 2 * confirmedMs, MAX_GROWTH_STEP_MS);
+    boolean isRateHigh = rate > (1 + TOLERANCE) * measuredLimit;
+    highRateMs = Math.max(0, highRateMs + (isRateHigh ? elapsedMs : -elapsedMs));
+    boolean wasLossBrief = measuredMs > 0 && measuredMs < SETTLING_MS && !detector.isLossElevated();
+    if (highRateMs >= SETTLING_MS) {
+      forgetLimit();
+    } else if (wasLossBrief && nowMs >= nextDismissalMs) {
+      nextDismissalMs = nowMs + DISMISSAL_SPACING_MS;
+      forgetLimit();
+    }
   }
 
-  private static void insertValue(double[] values, double value) {
-    System.arraycopy(values, 0, values, 1, values.length - 1);
-    values[0] = value;
-  }
-
-  private static double computeMean(double[] values, int start, int end) {
-    return Arrays.stream(values, start, end).average().orElseThrow();
+  private void forgetLimit() {
+    measuredLimit = Double.POSITIVE_INFINITY;
+    measuredMs = 0;
+    confirmedMs = 0;
+    highRateMs = 0;
   }
 }

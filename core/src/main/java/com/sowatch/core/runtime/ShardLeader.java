@@ -32,6 +32,9 @@ public final class ShardLeader {
   /** More retries than this mean that the replies do not arrive. */
   private static final double MAX_RETRY_SHARE = 0.9;
 
+  /** Late or lost replies count once they have lasted this long. */
+  private static final int MAX_UNHEALTHY_MS = 8_000;
+
   private record PendingBatch(Batch batch, long proposedMs, int shardCount) {}
 
   final int shardId;
@@ -109,7 +112,7 @@ public final class ShardLeader {
     }
     exchangeCount = 0;
     retryCount = 0;
-    return nowMs - healthyMs < PacketLimitEstimator.WINDOW_MS ? count : 0;
+    return nowMs - healthyMs < MAX_UNHEALTHY_MS ? count : 0;
   }
 
   void prefetchMembers(long[] peerIds, int count) {

@@ -10,7 +10,6 @@ import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.Reply;
-import com.sowatch.protocol.Timing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -313,7 +312,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
       return node.refuseAsNonLeader(exchange);
     }
     leader.countExchange(exchange);
-    overload.recordLoss(sender.getPeerId(), exchange, nowMs);
+    overload.recordLoss(sender.getPeerId(), sender.getRole(), exchange, nowMs);
     // Every join of a split title comes to its home shard first. A redirect costs as much as a
     // refusal and adds no member, so it is not shed.
     Reply redirect = leader.redirectJoin(sender, exchange);
@@ -378,12 +377,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
           leader.shardId, 1_000.0 * leader.takeExchangeCount(nowMs) / (nowMs - loadPublishedMs));
     }
     meter.recordIdleTime(nowMs);
-    int paceMs = overload.getAdmission().paceMs();
-    double utilization =
-        paceMs == 0
-            ? meter.getUtilization()
-            : Math.max(1, (double) paceMs / Timing.PIECE_DEADLINE_MS);
-    load = new ThreadLoad(utilization, Map.copyOf(rates));
+    load = new ThreadLoad(overload.getUtilization(), Map.copyOf(rates));
     loadPublishedMs = nowMs;
   }
 }

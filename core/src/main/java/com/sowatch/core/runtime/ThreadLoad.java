@@ -5,8 +5,8 @@ import java.util.Map;
 /**
  * About the last second of one serving thread.
  *
- * @param utilization the share of wall time in which it had work; while clients are paced, about
- *     their demand over the capacity, which is at least 1
+ * @param utilization the share of wall time in which it had work, or of its tracker's limit in use;
+ *     while clients are paced, about their demand over the capacity, which is at least 1
  * @param exchangesPerSecondByShardId of the shards that it leads, refused exchanges included
  */
 public record ThreadLoad(double utilization, Map<Integer, Double> exchangesPerSecondByShardId) {

@@ -3,11 +3,13 @@ package com.sowatch.core.runtime;
 /** Counts the exchanges of one thread since its last cycle. */
 final class TrafficSample {
   int exchangeCount;
+  int serverExchangeCount;
   int admittedJoinCount;
   int refusedJoinCount;
 
-  /** Exchanges that follow a lost datagram, and the joins among them. */
-  int retryCount;
+  /** Exchanges of the kinds that senders repeat within a second, which sample the loss. */
+  int urgentCount;
 
-  int retriedJoinCount;
+  /** The part of {@link #urgentCount} that repeats a datagram that never arrived. */
+  int retryCount;
 }

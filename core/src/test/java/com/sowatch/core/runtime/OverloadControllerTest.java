@@ -7,58 +7,61 @@ import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Usage;
 import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 
-/** 200 joins a second arrive, each marked as a retry. */
+/** 200 repairs a second arrive, each marked as a retry. */
 class OverloadControllerTest {
-  private static final Exchange RETRIED_JOIN =
-      new Exchange(
-              0,
-              1,
-              1,
-              Purpose.JOIN,
-              Stamp.NONE,
-              1,
-              null,
-              new Demand(1, 0, 1, 1, 0, false, false),
-              Usage.NONE,
-              0)
-          .withRetry(true);
-
   private final LoadMeter meter = new LoadMeter(_ -> {}, 0);
   private final NodeAdmission node = new NodeAdmission(0);
   private final OverloadController controller = new OverloadController(meter, node, 0);
+  private int echoAgeMs = 300;
 
   @Test
-  void retriesOfManyPeersLowerTheJoinShare() {
-    runJoins(index -> index, 0);
+  void retriesOfManyPeersStartAPace() {
+    runRetries(index -> index, 0);
 
-    assertThat(node.addSample(new TrafficSample(), 20_000).joinShare()).isLessThan(0.01);
+    assertThat(controller.getAdmission().paceMs()).isGreaterThan(4_000);
   }
 
   @Test
   void retriesOfOnePeerChangeNothing() {
-    runJoins(_ -> 7, 0);
+    runRetries(_ -> 7, 0);
 
-    assertThat(controller.getAdmission()).isEqualTo(new Admission(0, Integer.MAX_VALUE, 1));
+    assertNoPacketLimit();
+  }
+
+  @Test
+  void retriesOfPastLossChangeNothing() {
+    echoAgeMs = 3_800;
+
+    runRetries(index -> index, 0);
+
+    assertNoPacketLimit();
+  }
+
+  @Test
+  void retriesOfExchangesThatArrivedChangeNothing() {
+    runRetries(index -> index % 500, 0);
+
+    assertNoPacketLimit();
   }
 
   @Test
   void retriesAtSaturatedProcessorSetNoPacketLimit() {
-    runJoins(index -> index, 5);
+    runRetries(index -> index, 5);
 
     assertThat(controller.getAdmission().joinAllowance()).isZero();
-    assertThat(node.addSample(new TrafficSample(), 20_000).joinAllowance())
-        .isEqualTo(Integer.MAX_VALUE);
+    assertNoPacketLimit();
   }
 
   @Test
   void saturatedProcessorRefusesOnlyJoinsAndAuditsWithRetryTime() {
-    runJoins(index -> index, 5);
+    runRetries(index -> index, 5);
     var random = new SplittableRandom(1);
 
     assertThat(Purpose.values())
@@ -66,20 +69,29 @@ class OverloadControllerTest {
         .containsExactly(Purpose.JOIN, Purpose.AUDIT);
     Refusal refusal = controller.findRefusal(Purpose.JOIN, random);
     assertThat(refusal.reason()).isEqualTo(RefusalReason.OVERLOADED);
-    assertThat(refusal.retryAfterMs()).isBetween(10_000, Pacer.MAX_PACE_MS);
+    assertThat(refusal.retryAfterMs()).isBetween(2_000, 6_000);
   }
 
-  private void runJoins(LongUnaryOperator peerIds, int costMs) {
-    var random = new SplittableRandom(1);
+  private void assertNoPacketLimit() {
+    assertThat(node.addSample(new TrafficSample(), 20_000).joinAllowance())
+        .isEqualTo(Integer.MAX_VALUE);
+  }
+
+  /** With a {@code costMs}, the thread never empties its queue. */
+  private void runRetries(LongUnaryOperator peerIds, int costMs) {
+    var demand = new Demand(1, 0, 1, 1, 0, false, false);
     for (long nowMs = 0; nowMs < 20_000; nowMs += 5) {
-      meter.recordIdleTime(nowMs);
+      meter.recordReceipt(nowMs);
       meter.recordHandling();
       meter.recordBusyTime(nowMs + costMs);
-      controller.recordExchange();
-      if (nowMs >= 5_000) {
-        controller.recordLoss(peerIds.applyAsLong(nowMs), RETRIED_JOIN, nowMs);
+      if (costMs == 0) {
+        meter.endBacklog();
       }
-      controller.findRefusal(Purpose.JOIN, random);
+      controller.recordExchange();
+      var echo = new Stamp(1, nowMs - echoAgeMs, 0);
+      var repair = new Exchange(0, 1, 1, Purpose.REPAIR, echo, 1, null, demand, Usage.NONE, 0);
+      controller.recordLoss(
+          peerIds.applyAsLong(nowMs), Role.VIEWER, repair.withRetry(nowMs >= 5_000), nowMs);
       controller.updateAdmission(nowMs);
     }
   }

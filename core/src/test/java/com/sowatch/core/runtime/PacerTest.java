@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -19,6 +20,7 @@ class PacerTest {
   private final Pacer pacer = new Pacer(0);
   private final int[] dueCounts = new int[400 * CYCLES_PER_SECOND];
   private Admission admission = Admission.OPEN;
+  private double capacity = 1_000;
   private int cycle;
   private int maxPaceMs;
   private int admittedCount;
@@ -32,7 +34,7 @@ class PacerTest {
 
     assertThat(maxPaceMs).isZero();
     assertThat(refusedCount).isZero();
-    assertThat(admission.joinShare()).isOne();
+    assertThat(admission.joinsPerSecond()).isPositive();
   }
 
   @Test
@@ -51,11 +53,43 @@ class PacerTest {
     addMembers((int) (load * MEMBER_CAPACITY));
     runSeconds(30, 0);
 
-    for (int second = 0; second < 30; second++) {
-      assertThat(runSeconds(1, 0)).isBetween(900, 1_000);
+    for (int second = 0; second < 30; second += 2) {
+      assertThat(runSeconds(2, 0)).isBetween(1_880, 2_000);
     }
-    assertThat((double) admission.paceMs()).isCloseTo(load * INTERVAL_MS / 0.95, within(300.0));
-    assertThat(admission.joinAllowance()).isZero();
+    assertThat((double) admission.paceMs()).isCloseTo(load * INTERVAL_MS / 0.975, within(300.0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1.1, 20", "1.5, 0", "3, 0"})
+  void onlyAShortPaceAdmitsAFewJoins(double load, int joinsPerSecond) {
+    addMembers((int) (load * MEMBER_CAPACITY));
+    runSeconds(60, 0);
+
+    runSeconds(5, 1);
+
+    assertThat(admission.joinsPerSecond()).isEqualTo(joinsPerSecond);
+    assertThat(admittedCount).isBetween(5 * joinsPerSecond, 6 * joinsPerSecond + 1);
+  }
+
+  @Test
+  void saturationPacesForAWholeRoundAtOnce() {
+    addMembers(3 * MEMBER_CAPACITY);
+    capacity = Double.POSITIVE_INFINITY;
+    runSeconds(60, 0);
+
+    admission = pacer.addSample(new TrafficSample(), 1_000, true, (long) cycle * CYCLE_MS);
+
+    assertThat(admission.paceMs()).isBetween(12_000, 14_000);
+  }
+
+  @Test
+  void unknownCapacityAllowsJoinsAFifthOfTheLoad() {
+    addMembers(MEMBER_CAPACITY);
+    capacity = Double.POSITIVE_INFINITY;
+
+    runSeconds(20, 0);
+
+    assertThat(admission.joinsPerSecond()).isCloseTo(200, within(2.0));
   }
 
   @Test
@@ -66,7 +100,7 @@ class PacerTest {
 
     assertThat(admittedCount).isBetween(1, MEMBER_CAPACITY * 4 / 10);
     assertThat(maxPaceMs).isLessThan(10_000);
-    assertThat(admission.joinShare()).isLessThan(0.01);
+    assertThat(admission.joinsPerSecond()).isLessThanOrEqualTo(20);
   }
 
   @Test
@@ -86,7 +120,7 @@ class PacerTest {
 
     assertThat(admission.paceMs()).isZero();
     assertThat(admission.joinAllowance()).isPositive();
-    assertThat(admission.joinShare()).isOne();
+    assertThat(admission.joinsPerSecond()).isPositive();
   }
 
   private void addMembers(int count) {
@@ -95,7 +129,7 @@ class PacerTest {
     }
   }
 
-  /** Returns the number of exchanges of members. The joins ignore the join share. */
+  /** Returns the number of exchanges of members. The joins ignore the join rate. */
   private int runSeconds(int secondCount, int joinsPerCycle) {
     int memberExchangeCount = 0;
     for (int end = cycle + secondCount * CYCLES_PER_SECOND; cycle < end; cycle++) {
@@ -105,7 +139,7 @@ class PacerTest {
       sample.refusedJoinCount = joinsPerCycle - sample.admittedJoinCount;
       dueCounts[cycle + Math.max(INTERVAL_MS, admission.paceMs()) / CYCLE_MS] +=
           dueCounts[cycle] + sample.admittedJoinCount;
-      admission = pacer.addSample(sample, 1, (cycle + 1L) * CYCLE_MS);
+      admission = pacer.addSample(sample, capacity, false, (cycle + 1L) * CYCLE_MS);
       maxPaceMs = Math.max(maxPaceMs, admission.paceMs());
       admittedCount += sample.admittedJoinCount;
       refusedCount += sample.refusedJoinCount;

@@ -2,125 +2,159 @@ package com.sowatch.core.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
+/** A quarter of the exchanges are urgent. */
 class PacketLimitEstimatorTest {
   private final PacketLimitEstimator estimator = new PacketLimitEstimator(0);
   private long nowMs;
 
+  @BeforeEach
+  void startWithoutLoss() {
+    runFor(10, 1_000, 0);
+  }
+
+  @Test
+  void lossAtAlmostIdleTrackerSetsNoLimit() {
+    runFor(10, 48, 0);
+
+    runFor(100, 48, 0.7);
+
+    assertThat(estimator.getLimit()).isInfinite();
+  }
+
+  @Test
+  void lossSetsLimitWithinHalfASecond() {
+    runFor(20, 3_000, 0);
+
+    runFor(0.5, 1_000, 0.4);
+
+    assertThat(estimator.isSaturated()).isTrue();
+    assertThat(estimator.getLimit()).isLessThan(2_000);
+  }
+
   @Test
   void lastingLossMakesTheReceivedRateTheLimit() {
-    runSeconds(10, 1_000, 0.5, 0);
+    runFor(20, 3_000, 0);
 
-    assertThat(estimator.getLimit()).isEqualTo(1_000);
-    assertThat(estimator.getLossShare()).isBetween(0.49, 0.5);
-  }
-
-  @Test
-  void retriesAfterAnOutageSetNoLimit() {
-    runSeconds(20, 1_000, 0, 0);
-    nowMs += 10_000;
-    runSeconds(6, 1_300, 1, 0);
-    runSeconds(20, 1_000, 0, 0);
-
-    assertThat(estimator.getLimit()).isInfinite();
-  }
-
-  @Test
-  void retriedJoinsSetTheLimitAtOnce() {
-    runSeconds(20, 700, 0, 0);
-    var sample = new TrafficSample();
-    sample.exchangeCount = 500;
-    sample.retryCount = 200;
-    sample.retriedJoinCount = 200;
-
-    for (int period = 1; period <= 8; period++) {
-      estimator.addSample(sample, Admission.OPEN, nowMs + 500L * period);
-      assertThat(estimator.areJoinsLost()).isTrue();
-    }
-
-    assertThat(estimator.getLimit()).isEqualTo(1_000);
-  }
-
-  @Test
-  void lossThatPacingDoesNotEndIsIgnored() {
-    runSeconds(10, 1_000, 0.3, 0);
-
-    runSeconds(12, 950, 0.3, 2_000);
-    assertThat(estimator.getLimit()).isInfinite();
-
-    runSeconds(100, 1_000, 0.3, 0);
-    assertThat(estimator.getLimit()).isInfinite();
-  }
-
-  @Test
-  void oldLossThatPacedClientsReportKeepsTheLimit() {
-    runSeconds(10, 1_000, 0.6, 0);
-
-    runSeconds(20, 700, 0.3, 15_000);
+    runFor(10, 1_000, 0.4);
 
     assertThat(estimator.getLimit()).isBetween(1_000.0, 1_050.0);
   }
 
   @Test
+  void lightLossSetsNoLimit() {
+    runFor(100, 4_000, 0.03);
+
+    assertThat(estimator.getLimit()).isInfinite();
+  }
+
+  @Test
+  void lossThatEndsBeforeAnyPaceActsLeavesNoLimit() {
+    runFor(20, 1_000, 0);
+    runFor(1, 800, 0.3);
+
+    runFor(1, 1_000, 0);
+
+    assertThat(estimator.getLimit()).isInfinite();
+  }
+
+  @Test
+  void retriesAfterAnOutageSetNoLimit() {
+    runFor(20, 1_000, 0);
+    runFor(2, 0, 0);
+
+    runFor(2, 1_300, 0.5);
+
+    assertThat(estimator.getLimit()).isInfinite();
+  }
+
+  @Test
+  void lossThatContinuesAtLowerRateIsIgnored() {
+    runFor(10, 1_000, 0.3);
+
+    runFor(5, 800, 0.3);
+    assertThat(estimator.getLimit()).isInfinite();
+
+    runFor(100, 1_000, 0.3);
+    assertThat(estimator.getLimit()).isInfinite();
+  }
+
+  @Test
+  void ignoredLossIsTestedAgain() {
+    runFor(10, 1_000, 0.3);
+    runFor(5, 800, 0.3);
+
+    runFor(600, 1_000, 0.3);
+
+    assertThat(estimator.isSaturated()).isTrue();
+  }
+
+  @Test
+  void shortDipAndTheBurstAfterItKeepTheLimit() {
+    runFor(20, 1_000, 0.3);
+
+    runFor(1.5, 700, 0.1);
+    runFor(0.25, 1_800, 0);
+    runFor(5, 970, 0);
+
+    assertThat(estimator.getLimit()).isBetween(980.0, 1_020.0);
+  }
+
+  @Test
   void limitThatFallsIsMeasuredAgain() {
-    runSeconds(10, 1_000, 0.3, 0);
+    runFor(10, 1_000, 0.2);
 
-    runSeconds(20, 500, 0.6, 5_000);
+    runFor(10, 500, 0.5);
 
-    assertThat(estimator.getLimit()).isEqualTo(500);
+    assertThat(estimator.getLimit()).isBetween(495.0, 505.0);
   }
 
   @Test
-  void estimateFollowsLimitThatHasGone() {
-    runSeconds(10, 1_000, 0.5, 0);
+  void unconfirmedLimitEndsWithinHalfAMinute() {
+    runFor(3, 1_000, 0.4);
+    runFor(4, 930, 0.4);
 
-    for (int second = 0; second < 120 && estimator.getLimit() < 3_000; second++) {
-      runSeconds(1, (int) (0.95 * estimator.getLimit()), 0, 5_000);
-    }
-
-    assertThat(estimator.getLimit()).isGreaterThan(3_000);
+    assertThat(probeUntilLimitEnds()).isBetween(10, 30);
   }
 
   @Test
-  void longPaceSlowsTheProbeButDoesNotEndIt() {
-    runSeconds(10, 1_000, 0.5, 0);
+  void confirmedLimitIsProbedSlowlyButEnds() {
+    runFor(40, 1_000, 0.4);
 
-    runSeconds(120, 950, 0, 13_000);
-    assertThat(estimator.getLimit()).isLessThan(1_050);
+    runFor(60, 975, 0);
 
-    for (int second = 0; second < 300 && Double.isFinite(estimator.getLimit()); second++) {
-      runSeconds(1, (int) (0.95 * estimator.getLimit()), 0, 13_000);
-    }
-    assertThat(estimator.getLimit()).isInfinite();
+    assertThat(estimator.getLimit()).isLessThan(1_040);
+    assertThat(probeUntilLimitEnds()).isLessThan(90);
   }
 
   @Test
-  void rateAboveTheLimitDisprovesIt() {
-    runSeconds(10, 1_000, 0.4, 0);
+  void higherRateDisprovesTheLimit() {
+    runFor(20, 1_000, 0.4);
 
-    runSeconds(5, 1_200, 0.4, 6_000);
+    runFor(4, 1_200, 0);
 
     assertThat(estimator.getLimit()).isInfinite();
   }
 
-  @Test
-  void longDeclineOfRetriesSetsNoLimit() {
-    runSeconds(20, 1_000, 0, 0);
-    for (double loss = 1; loss > 0; loss -= 0.08) {
-      runSeconds(1, 1_200, loss, 0);
+  /** Sends what the estimate allows without loss, and returns for how many seconds. */
+  private int probeUntilLimitEnds() {
+    int secondCount = 0;
+    for (; secondCount < 600 && Double.isFinite(estimator.getLimit()); secondCount++) {
+      runFor(1, (int) (0.975 * estimator.getLimit()), 0);
     }
-
-    assertThat(estimator.getLimit()).isInfinite();
+    return secondCount;
   }
 
-  private void runSeconds(int secondCount, int exchangesPerSecond, double loss, int paceMs) {
-    for (int i = 0; i < 2 * secondCount; i++) {
+  private void runFor(double seconds, int exchangesPerSecond, double loss) {
+    for (int i = 0; i < 4 * seconds; i++) {
       var sample = new TrafficSample();
-      sample.exchangeCount = exchangesPerSecond / 2;
-      sample.retryCount = (int) (loss * sample.exchangeCount);
-      nowMs += 500;
-      estimator.addSample(sample, new Admission(paceMs, 0, 1), nowMs);
+      sample.exchangeCount = exchangesPerSecond / 4;
+      sample.urgentCount = sample.exchangeCount / 4;
+      sample.retryCount = (int) (loss * sample.urgentCount);
+      nowMs += 250;
+      estimator.addSample(sample, nowMs);
     }
   }
 }

@@ -8,6 +8,10 @@ import com.sowatch.protocol.Timing;
 /**
  * Measures how explicit overload is. A link needs an answer from its first datagram after a
  * leader's reply until the next such reply, however often it repeats or replaces its exchange.
+ *
+ * <p>A need without a reply is postponed, not unanswered, if the link's last acknowledgement gave a
+ * time to return that is more than 3 s away, and the link sends nothing from then until that time.
+ * Its return is a new need.
  */
 final class AnswerChecker {
   private static final int MAX_WAIT_MS = 3_000;
@@ -19,7 +23,23 @@ final class AnswerChecker {
   }
 
   void onExchangeSent(ShardLink link, long nowMs) {
+    if (link.returnCount > 0 && link.needStartMs < nowMs - MAX_WAIT_MS) {
+      long driftMs = (link.returnMs - link.answeredMs) / 25;
+      endUnansweredNeed(link, nowMs >= link.returnMs - driftMs);
+      link.needStartMs = nowMs;
+      link.returnMs += link.returnDelayMs;
+      link.returnCount--;
+    }
     link.needStartMs = Math.min(link.needStartMs, nowMs);
+    link.silenceStartMs = Math.min(link.silenceStartMs, nowMs);
+  }
+
+  private void endUnansweredNeed(ShardLink link, boolean hasWaited) {
+    boolean isPostponed =
+        hasWaited && link.returnCount > 0 && link.returnMs > link.needStartMs + MAX_WAIT_MS;
+    measurements.add(Metric.ANSWER_NEEDS, link.needStartMs, 1);
+    measurements.add(
+        isPostponed ? Metric.POSTPONED_NEEDS : Metric.UNANSWERED_NEEDS, link.needStartMs, 1);
   }
 
   /** Call for a leader's timely reply to the link's latest exchange. */
@@ -31,12 +51,16 @@ final class AnswerChecker {
     }
     // A source that returns later than it was told to has left the shard in between.
     link.unacknowledgedMs +=
-        Math.min(link.needStartMs - link.answeredMs, link.returnDelayMs) + waitMs;
+        Math.min(link.silenceStartMs - link.answeredMs, link.intervalMs)
+            + nowMs
+            - link.silenceStartMs;
+    link.silenceStartMs = Long.MAX_VALUE;
+    link.returnCount = 0;
     link.needStartMs = Long.MAX_VALUE;
     link.answeredMs = nowMs;
     Acknowledgement acknowledgement = reply.acknowledgement();
     if (acknowledgement == null) {
-      link.returnDelayMs = Math.max(reply.paceMs(), link.returnDelayMs);
+      link.intervalMs = Math.max(reply.paceMs(), link.intervalMs);
       return;
     }
     measurements.add(Metric.TIMELY_ACKNOWLEDGEMENTS, nowMs, 1);
@@ -45,13 +69,18 @@ final class AnswerChecker {
     }
     link.isOffering = exchange.offer() != null;
     link.unacknowledgedMs = 0;
-    link.returnDelayMs = Math.max(reply.paceMs(), acknowledgement.intervalMs());
+    link.intervalMs = Math.max(reply.paceMs(), acknowledgement.intervalMs());
+    link.returnDelayMs = acknowledgement.returnDelayMs();
+    link.returnCount = link.returnDelayMs == 0 ? 0 : Timing.RETURN_TIME_COUNT;
+    link.returnMs =
+        Math.max(nowMs + reply.paceMs(), link.firstSentMs + acknowledgement.intervalMs())
+            + link.returnDelayMs;
   }
 
   /** A client that leaves after a short wait, as with a leave notice, has needed nothing. */
   void onClosed(ShardLink link, long nowMs) {
     if (link.needStartMs < nowMs - MAX_WAIT_MS) {
-      countNeed(link.needStartMs, nowMs - link.needStartMs);
+      endUnansweredNeed(link, true);
     }
   }
 

@@ -62,8 +62,10 @@ public enum Metric {
   PACED_REPLIES,
   /** Waits for a leader's reply, in the second in which they began; see {@link AnswerChecker}. */
   ANSWER_NEEDS,
-  /** The part of {@link #ANSWER_NEEDS} that took more than 3 s. */
+  /** The part of {@link #ANSWER_NEEDS} that had no reply within 3 s, and no time to return. */
   UNANSWERED_NEEDS,
+  /** The part that had no reply within 3 s, and then waited for an earlier reply's return time. */
+  POSTPONED_NEEDS,
   /** The time for which peers kept offering slots to a shard. */
   PEER_MS,
   /**

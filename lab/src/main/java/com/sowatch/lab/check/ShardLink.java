@@ -30,8 +30,12 @@ final class ShardLink {
 
   // The state of the AnswerChecker.
   long needStartMs = Long.MAX_VALUE;
+  long silenceStartMs = Long.MAX_VALUE;
   long answeredMs;
+  int intervalMs;
+  long returnMs;
   int returnDelayMs;
+  int returnCount;
   long unacknowledgedMs;
   boolean isOffering;
 

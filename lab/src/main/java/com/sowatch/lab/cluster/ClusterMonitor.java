@@ -1,7 +1,7 @@
 package com.sowatch.lab.cluster;
 
 import com.sowatch.admin.ClusterStatus;
-import com.sowatch.admin.JoinShareCache;
+import com.sowatch.admin.JoinRateCache;
 import com.sowatch.lab.check.Measurements;
 import com.sowatch.lab.check.RecorderSettings;
 import com.sowatch.protocol.Endpoint;
@@ -32,12 +32,12 @@ final class ClusterMonitor {
   ClusterMonitor(TrackerFleet fleet, RunState state) throws IOException {
     this.fleet = fleet;
     this.state = state;
-    state.joinShares =
-        new JoinShareCache(
-                fleet.getAdminClient()::getJoinShares,
+    state.joinRates =
+        new JoinRateCache(
+                fleet.getAdminClient()::getJoinRates,
                 Thread::startVirtualThread,
                 MonotonicClock::readMs)
-            ::getShares;
+            ::getRates;
     status = fleet.getAdminClient().getStatus();
     nodes =
         status.nodes().stream().sorted(Comparator.comparingInt(ClusterStatus.Node::id)).toList();

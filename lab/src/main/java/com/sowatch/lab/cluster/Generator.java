@@ -2,7 +2,7 @@ package com.sowatch.lab.cluster;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
-import com.sowatch.admin.JoinShares;
+import com.sowatch.admin.JoinRates;
 import com.sowatch.lab.check.Measurements;
 import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.check.PartitionRecorder;
@@ -150,8 +150,8 @@ final class Generator implements HostRuntime, AutoCloseable {
   }
 
   @Override
-  public JoinShares getJoinShares() {
-    return state.joinShares.get();
+  public JoinRates getJoinRates() {
+    return state.joinRates.get();
   }
 
   @Override

@@ -1,6 +1,6 @@
 package com.sowatch.lab.cluster;
 
-import com.sowatch.admin.JoinShares;
+import com.sowatch.admin.JoinRates;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.TrackerDirectory;
 import java.util.Locale;
@@ -25,7 +25,7 @@ final class RunState {
   final Queue<String> appliedEvents = new ConcurrentLinkedQueue<>();
   final ShardGaps shardGaps = new ShardGaps();
   volatile TrackerDirectory directory;
-  volatile Supplier<JoinShares> joinShares = () -> JoinShares.OPEN;
+  volatile Supplier<JoinRates> joinRates = () -> JoinRates.OPEN;
 
   RunState(TrackerDirectory directory) {
     this.directory = directory;

@@ -12,8 +12,8 @@ import java.util.function.Function;
  * the same multiple of its own steady load. Thread-safe.
  */
 final class TrackerPolicer {
-  private static final class Link {
-    final PacketLimiter limiter = new PacketLimiter();
+  private final class Link {
+    final PacketLimiter limiter = new PacketLimiter(scenario);
     long steadyCount;
   }
 
@@ -33,9 +33,8 @@ final class TrackerPolicer {
 
   /** Returns false if the datagram that is sent to {@code tracker} now is dropped. */
   boolean tryPassPacket(Endpoint tracker, long nowMs) {
-    Double limit = scenario.trackers().packetLimit();
     long periodMs = scenario.getSteadyLoadPeriodMs();
-    if (limit == null || nowMs < scenario.getWarmUpMs() - periodMs) {
+    if (scenario.trackers().packetLimit() == null || nowMs < scenario.getWarmUpMs() - periodMs) {
       return true;
     }
     synchronized (this) {
@@ -44,14 +43,11 @@ final class TrackerPolicer {
           linksByEndpoint.computeIfAbsent(
               tracker,
               _ -> linksByTracker.computeIfAbsent(trackerNames.apply(tracker), _ -> new Link()));
-      long elapsedMs = latestMs - scenario.getWarmUpMs();
-      if (elapsedMs < 0) {
+      if (latestMs < scenario.getWarmUpMs()) {
         maxSteadyCount = Math.max(maxSteadyCount, ++link.steadyCount);
         return true;
       }
-      double steadyRate = 1e3 * maxSteadyCount / periodMs;
-      return link.limiter.tryPassPacket(
-          steadyRate * scenario.trackers().applyLimitRamp(limit, elapsedMs), latestMs);
+      return link.limiter.tryPassPacket(1e3 * maxSteadyCount / periodMs, latestMs);
     }
   }
 }

@@ -1,6 +1,7 @@
 package com.sowatch.lab.network;
 
-import com.sowatch.admin.JoinShares;
+import com.sowatch.admin.JoinLimiter;
+import com.sowatch.admin.JoinRates;
 import com.sowatch.lab.check.PartitionRecorder;
 import com.sowatch.lab.diagnostics.DemandLog;
 import com.sowatch.lab.diagnostics.Diagnostics;
@@ -86,6 +87,7 @@ public final class HostGroup {
   final RandomGenerator random;
 
   private final DatagramReplayer replayer;
+  private final JoinLimiter joinLimiter;
   private @Nullable DemandLog demandLog;
   private int nextTransferId;
   private long exchangeCount;
@@ -101,6 +103,7 @@ public final class HostGroup {
     this.world = world;
     this.index = index;
     this.groupCount = groupCount;
+    joinLimiter = new JoinLimiter(1.0 / groupCount);
     this.runtime = runtime;
     this.recorder = recorder;
     this.logicFactory = logicFactory;
@@ -291,11 +294,13 @@ public final class HostGroup {
 
   /** Returns the join delay of a descriptor for a viewer that has not joined the title. */
   int drawJoinDelayMs(int titleId, long nowMs) {
-    JoinShares shares = runtime.getJoinShares();
-    int delayMs =
-        shares.sharesByShardId().isEmpty()
-            ? 0
-            : shares.drawJoinDelayMs(runtime.getDirectory().findShard(titleId, 0), random);
+    JoinRates rates = runtime.getJoinRates();
+    // The initial viewers stand for those that joined over the previous hour.
+    if (rates.ratesByShardId().isEmpty() || nowMs < world.scenario().getWarmUpMs()) {
+      return 0;
+    }
+    int shardId = runtime.getDirectory().findShard(titleId, 0);
+    int delayMs = joinLimiter.drawJoinDelayMs(rates, shardId, random, nowMs);
     if (delayMs > 0) {
       recorder.recordJoinDelay(nowMs);
     }

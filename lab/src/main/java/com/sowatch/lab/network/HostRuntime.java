@@ -1,6 +1,6 @@
 package com.sowatch.lab.network;
 
-import com.sowatch.admin.JoinShares;
+import com.sowatch.admin.JoinRates;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Probe;
@@ -12,8 +12,8 @@ public interface HostRuntime {
   TrackerDirectory getDirectory();
 
   /** Returns what the account service knows now about overloaded shards. */
-  default JoinShares getJoinShares() {
-    return JoinShares.OPEN;
+  default JoinRates getJoinRates() {
+    return JoinRates.OPEN;
   }
 
   /** Sends an exchange. The runtime applies the delay and the faults of datagrams. */

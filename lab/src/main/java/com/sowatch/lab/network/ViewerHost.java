@@ -122,6 +122,10 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     if (step.title().id() != titleId) {
       titleId = step.title().id();
       isJoined = false;
+      // The viewers of an event ignore the join rate, which is the harder case for trackers.
+      if (isResident) {
+        logic.delayJoin(group.drawJoinDelayMs(titleId, nowMs), getLocalTime(nowMs));
+      }
       logic.applyDescriptor(
           group
               .world

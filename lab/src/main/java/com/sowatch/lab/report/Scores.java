@@ -57,6 +57,7 @@ final class Scores {
         measurements.getTotal(Metric.TRANSFERS));
     long needCount = measurements.getTotal(Metric.ANSWER_NEEDS);
     putShare(report, "unanswered_share", measurements.getTotal(Metric.UNANSWERED_NEEDS), needCount);
+    putShare(report, "postponed_share", measurements.getTotal(Metric.POSTPONED_NEEDS), needCount);
     putShare(
         report,
         "expired_peer_share",

@@ -9,7 +9,7 @@ final class CapacityLimits {
   private final Trackers settings;
   private final double exchangeCostMs;
   private final long startMs;
-  private final PacketLimiter packetLimiter = new PacketLimiter();
+  private final PacketLimiter packetLimiter;
 
   // The steady exchanges a second of the busiest tracker and thread; 0 during the warm-up.
   private double trackerRate;
@@ -19,6 +19,7 @@ final class CapacityLimits {
     settings = scenario.trackers();
     exchangeCostMs = settings.timing().exchangeMicroseconds() / 1_000;
     startMs = scenario.getWarmUpMs();
+    packetLimiter = new PacketLimiter(scenario);
   }
 
   void setSteadyRates(double newTrackerRate, double newThreadRate) {
@@ -35,9 +36,6 @@ final class CapacityLimits {
 
   /** Returns false if the network drops a datagram that arrives now. */
   boolean tryPassPacket(long nowMs) {
-    return settings.packetLimit() == null
-        || trackerRate == 0
-        || packetLimiter.tryPassPacket(
-            trackerRate * settings.applyLimitRamp(settings.packetLimit(), nowMs - startMs), nowMs);
+    return packetLimiter.tryPassPacket(trackerRate, nowMs);
   }
 }

@@ -18,9 +18,6 @@ final class RecoveryCheck {
   /** A share of the needs for an answer, well above what the network of a fault schedule loses. */
   private static final double MAX_OVERLOAD_SHARE = 0.1;
 
-  /** No demand excuses more silence than this. */
-  private static final double MAX_UNANSWERED_SHARE = 0.3;
-
   /** Closer to the limit, chance decides whether a tracker paces. */
   private static final double MAX_LOAD = 0.85;
 
@@ -30,15 +27,17 @@ final class RecoveryCheck {
    * Returns a description of the lasting overload, if there is one.
    *
    * @param reference runs the same timeline without its faults. A crowd or a loss of servers can
-   *     raise the demand to the capacity for good, which is no effect of a fault
+   *     raise the demand to the capacity for good, which is no effect of a fault. That excuses a
+   *     pace, but no lost exchanges
    */
   static List<String> findOverloads(
       Trackers trackers, Measurements run, Supplier<RunResult> reference) {
-    double unansweredShare = computeShare(run, Metric.UNANSWERED_NEEDS, FINAL_SECONDS);
+    double unansweredShare =
+        computeShare(run, Metric.UNANSWERED_NEEDS, FINAL_SECONDS)
+            + computeShare(run, Metric.POSTPONED_NEEDS, FINAL_SECONDS);
     double pacedShare = computeShare(run, Metric.PACED_REPLIES, FINAL_SECONDS);
-    if (Math.max(unansweredShare, pacedShare) <= MAX_OVERLOAD_SHARE
-        || (unansweredShare <= MAX_UNANSWERED_SHARE
-            && isDemandTooHigh(trackers, reference.get()))) {
+    if (unansweredShare <= MAX_OVERLOAD_SHARE
+        && (pacedShare <= MAX_OVERLOAD_SHARE || isDemandTooHigh(trackers, reference.get()))) {
       return List.of();
     }
     return List.of(

@@ -1,6 +1,6 @@
 package com.sowatch.lab.sim;
 
-import com.sowatch.admin.JoinShares;
+import com.sowatch.admin.JoinRates;
 import com.sowatch.lab.baseline.Policy;
 import com.sowatch.lab.check.Measurements;
 import com.sowatch.lab.check.Metric;
@@ -67,8 +67,8 @@ public final class Simulation {
     }
 
     @Override
-    public JoinShares getJoinShares() {
-      return trackers.getJoinShares();
+    public JoinRates getJoinRates() {
+      return trackers.getJoinRates();
     }
 
     @Override

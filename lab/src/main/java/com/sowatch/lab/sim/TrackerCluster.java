@@ -1,6 +1,6 @@
 package com.sowatch.lab.sim;
 
-import com.sowatch.admin.JoinShares;
+import com.sowatch.admin.JoinRates;
 import com.sowatch.core.retention.WakeRequest;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.lab.network.DatagramModel;
@@ -32,7 +32,7 @@ final class TrackerCluster implements TrackerService {
   private static final int BUSIEST_PERIOD_MS = 5_000;
 
   /** The tracker's cache and the account service's together. */
-  private static final int JOIN_SHARE_PERIOD_MS = 500;
+  private static final int JOIN_RATE_PERIOD_MS = 500;
 
   private final Scenario scenario;
   private final List<TrackerNode> nodes = new ArrayList<>();
@@ -46,7 +46,7 @@ final class TrackerCluster implements TrackerService {
   private final ControlPlane control;
   private final LoadHistory history;
   private List<Integer> previousTargets = List.of();
-  private JoinShares joinShares = JoinShares.OPEN;
+  private JoinRates joinRates = JoinRates.OPEN;
 
   /** Creates the trackers. {@code faultListener} gets the time of each tracker event. */
   TrackerCluster(World world, int groupCount, LongConsumer faultListener) {
@@ -126,9 +126,9 @@ final class TrackerCluster implements TrackerService {
       control.runRound(nowMs);
       history.recordSecond(control.getRouting(), nowMs);
     }
-    if (nowMs % JOIN_SHARE_PERIOD_MS == 0) {
+    if (nowMs % JOIN_RATE_PERIOD_MS == 0) {
       relayWakeRequests(nowMs);
-      joinShares = collectJoinShares(nowMs);
+      joinRates = collectJoinRates(nowMs);
     }
     wheel.runUntil(nowMs + 1);
     for (ReplicaGroup shard : shards) {
@@ -165,8 +165,8 @@ final class TrackerCluster implements TrackerService {
   }
 
   @Override
-  public JoinShares getJoinShares() {
-    return joinShares;
+  public JoinRates getJoinRates() {
+    return joinRates;
   }
 
   @Override
@@ -238,17 +238,15 @@ final class TrackerCluster implements TrackerService {
     }
   }
 
-  private JoinShares collectJoinShares(long nowMs) {
-    Map<Integer, Double> shares = new HashMap<>();
+  private JoinRates collectJoinRates(long nowMs) {
+    Map<Integer, Double> rates = new HashMap<>();
     for (int shardId = 0; shardId < shards.size(); shardId++) {
       Leadership leader = shards.get(shardId).findCommittingLeader(nowMs);
-      double share =
-          leader == null ? 1 : leader.node.getThread(shardId).runtime.getAdmission().joinShare();
-      if (share < 1) {
-        shares.put(shardId, share);
+      if (leader != null) {
+        rates.put(shardId, leader.node.getThread(shardId).runtime.getAdmission().joinsPerSecond());
       }
     }
-    return new JoinShares(shares);
+    return new JoinRates(rates);
   }
 
   private void startLimits() {

@@ -1,6 +1,6 @@
 package com.sowatch.lab.sim;
 
-import com.sowatch.admin.JoinShares;
+import com.sowatch.admin.JoinRates;
 import com.sowatch.lab.network.HostGroup;
 import com.sowatch.lab.network.HostIdentity;
 import com.sowatch.lab.network.ViewerLogic;
@@ -28,8 +28,8 @@ interface TrackerService {
     throw new UnsupportedOperationException("the policy has no shards");
   }
 
-  default JoinShares getJoinShares() {
-    return JoinShares.OPEN;
+  default JoinRates getJoinRates() {
+    return JoinRates.OPEN;
   }
 
   /** Takes an exchange on its host group's thread. */

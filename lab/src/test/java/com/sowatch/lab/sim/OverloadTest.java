@@ -34,14 +34,18 @@ class OverloadTest {
 
   @TempDir Path directory;
 
-  /** Reaching every viewer once takes 13 s at this load, so the start cannot be explicit. */
   @ParameterizedTest
   @ValueSource(strings = {"cpu_limit", "packet_limit"})
-  void membersAtThreeTimesCapacityGetTimesToReturn(String limit) throws IOException {
+  void membersAtThreeTimesCapacityHaveTimesToReturnFromTheStart(String limit) throws IOException {
     Measurements run = runScenario(limit + ": 0.333", "");
 
-    assertThat(sumSeries(run, Metric.UNANSWERED_NEEDS, 50, 100))
+    assertThat(run.getTotal(Metric.UNANSWERED_NEEDS))
+        .isLessThan(run.getTotal(Metric.ANSWER_NEEDS) / 100);
+    // Once the pace has reached every viewer, the times for lost exchanges are hardly used.
+    assertThat(countLateReplies(run, 50))
         .isLessThan(sumSeries(run, Metric.ANSWER_NEEDS, 50, 100) / 100);
+    assertThat(sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 10, 100) / 90.0)
+        .isGreaterThan(0.9 * sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 0, 10) / 10);
     assertThat(sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 50, 100) / 50.0)
         .isGreaterThan(0.9 * sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 10, 20) / 10);
     assertThat(run.getTotal(Metric.SERVER_EXPIRIES)).isZero();
@@ -52,8 +56,7 @@ class OverloadTest {
     // The limit is a multiple of the mean of three trackers, of which one has all the load.
     Measurements run = runScenario("admission_limit: 1", "");
 
-    assertThat(run.getTotal(Metric.UNANSWERED_NEEDS))
-        .isLessThan(run.getTotal(Metric.ANSWER_NEEDS) / 100);
+    assertThat(countLateReplies(run, 0)).isLessThan(run.getTotal(Metric.ANSWER_NEEDS) / 100);
     assertThat(sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 30, 100) / 70.0)
         .isGreaterThan(0.9 * sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 20, 30) / 10)
         .isLessThan(run.getSeries(Metric.TIMELY_ACKNOWLEDGEMENTS)[0] / 2.0);
@@ -67,8 +70,8 @@ class OverloadTest {
         runScenario(
             limit + ": 1.43", "{at: 10s, event: join_storm, duration: 90s, offered_load: 4.3}");
 
-    assertThat(sumSeries(run, Metric.UNANSWERED_NEEDS, 15, 100))
-        .isLessThan(sumSeries(run, Metric.ANSWER_NEEDS, 15, 100) / 100);
+    assertThat(countLateReplies(run, 10))
+        .isLessThan(sumSeries(run, Metric.ANSWER_NEEDS, 10, 100) / 100);
     for (int second = 10; second < 100; second += 10) {
       assertThat(sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, second, second + 10))
           .isGreaterThan(sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 0, 10) * 9 / 10);
@@ -77,9 +80,9 @@ class OverloadTest {
     if (limit.equals("cpu_limit")) {
       assertThat(run.getTotal(Metric.PEER_EXPIRIES)).isZero();
     } else {
-      // The joins of the first second or two precede any delay, and displace datagrams at random.
-      assertThat(sumSeries(run, Metric.EXPIRED_PEER_MS, 40, 100))
-          .isLessThan(sumSeries(run, Metric.PEER_MS, 40, 100) / 1_000);
+      // The limit shows only by dropping datagrams, and a peer can lose all of its attempts.
+      assertThat(run.getTotal(Metric.EXPIRED_PEER_MS))
+          .isLessThan(run.getTotal(Metric.PEER_MS) / 1_000);
     }
   }
 
@@ -115,6 +118,12 @@ class OverloadTest {
             .measurements();
     assertThat(measurements.getViolationExamples()).isEmpty();
     return measurements;
+  }
+
+  /** Returns the needs from {@code startSecond} on that had no reply within 3 s. */
+  private static long countLateReplies(Measurements run, int startSecond) {
+    return sumSeries(run, Metric.UNANSWERED_NEEDS, startSecond, 100)
+        + sumSeries(run, Metric.POSTPONED_NEEDS, startSecond, 100);
   }
 
   private static long sumSeries(Measurements run, Metric metric, int startSecond, int endSecond) {

@@ -2,7 +2,8 @@ package com.sowatch.server.account;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
-import com.sowatch.admin.JoinShareCache;
+import com.sowatch.admin.JoinLimiter;
+import com.sowatch.admin.JoinRateCache;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TrackerDiscovery;
@@ -60,7 +61,8 @@ public final class AccountService implements AutoCloseable {
   private final ViewerAuthenticator authenticator;
   private final CatalogueFollower catalogue;
   private final LocationCache locations;
-  private final JoinShareCache joinShares;
+  private final JoinRateCache joinRates;
+  private final JoinLimiter joinLimiter = new JoinLimiter(1);
   private final TrustedProxies proxies;
   private final HttpService http;
   private final SecureRandom random = new SecureRandom();
@@ -76,9 +78,8 @@ public final class AccountService implements AutoCloseable {
     authenticator = new ViewerAuthenticator(keys::readValue, admin);
     catalogue = resources.push(new CatalogueFollower(admin, null));
     catalogue.startPolling(Duration.ZERO);
-    joinShares =
-        new JoinShareCache(
-            admin::getJoinShares, Thread::startVirtualThread, MonotonicClock::readMs);
+    joinRates =
+        new JoinRateCache(admin::getJoinRates, Thread::startVirtualThread, MonotonicClock::readMs);
     locations = resources.push(new LocationCache(admin, MonotonicClock::readMs));
     http =
         resources.push(
@@ -195,11 +196,11 @@ public final class AccountService implements AutoCloseable {
                 .toList(),
             location.servers(),
             pass.toText(),
-            joinShares
-                .getShares()
-                .drawJoinDelayMs(
-                    location.directory().findShard(entry.title().id(), 0),
-                    ThreadLocalRandom.current()));
+            joinLimiter.drawJoinDelayMs(
+                joinRates.getRates(),
+                location.directory().findShard(entry.title().id(), 0),
+                ThreadLocalRandom.current(),
+                MonotonicClock.readMs()));
     sendSecret(call, descriptor.selectFamily(parseFamily(call, address)).toJson());
   }
 

@@ -165,11 +165,11 @@ public final class DataPlane implements AutoCloseable {
         .toList();
   }
 
-  /** Returns, by shard, the join shares below 1 of the shards that this node leads. */
-  public Map<Integer, Double> getJoinShares() {
+  /** Returns, by shard, the joins a second that the shards that this node leads accept. */
+  public Map<Integer, Double> getJoinRates() {
     return getLedShardIds().stream()
-        .map(shardId -> Map.entry(shardId, getThread(shardId).runtime.getAdmission().joinShare()))
-        .filter(entry -> entry.getValue() < 1)
+        .map(shardId ->
+            Map.entry(shardId, getThread(shardId).runtime.getAdmission().joinsPerSecond()))
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 

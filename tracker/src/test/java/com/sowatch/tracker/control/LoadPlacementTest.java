@@ -76,6 +76,15 @@ class LoadPlacementTest extends ModelCluster {
   }
 
   @Test
+  void shardDoesNotMoveFromOneOverloadToAMilderOne() {
+    startCluster(3, 3);
+    shardUtilization = 1.1;
+    slowdowns.put(1, 3.0);
+
+    assertThat(runCluster(120)).isEmpty();
+  }
+
+  @Test
   void busyShardDoesNotMoveToIdleNodeOfUnknownSpeed() {
     shardUtilization = 0.5;
     startCluster(3, 2);

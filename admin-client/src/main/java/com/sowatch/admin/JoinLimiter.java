@@ -1,0 +1,57 @@
+package com.sowatch.admin;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** Applies {@link JoinRates} to descriptors, with a token bucket for each shard. Thread-safe. */
+public final class JoinLimiter {
+  private static final int MIN_DELAY_MS = 5_000;
+  private static final int MAX_DELAY_MS = 60_000;
+
+  /** At a low rate, viewers that arrive together by chance are not delayed. */
+  private static final int MIN_BURST_COUNT = 8;
+
+  private static final class Bucket {
+    /** The joins that have passed, less those that the rate has allowed since. */
+    double admittedCount;
+
+    /** The joins that were delayed in about the last second. */
+    double delayedCount;
+
+    long updatedMs;
+  }
+
+  private final Map<Integer, Bucket> bucketsByShardId = new HashMap<>();
+  private final double rateShare;
+
+  /** {@code rateShare} is this limiter's part of each rate: 1 if it sees every descriptor. */
+  public JoinLimiter(double rateShare) {
+    this.rateShare = rateShare;
+  }
+
+  /**
+   * Returns the {@code joinDelayMs} of one descriptor for a title whose home is {@code shardId}.
+   */
+  public synchronized int drawJoinDelayMs(
+      JoinRates rates, int shardId, RandomGenerator random, long nowMs) {
+    Double shardRate = rates.ratesByShardId().get(shardId);
+    if (shardRate == null) {
+      return 0;
+    }
+    double rate = rateShare * shardRate;
+    Bucket bucket = bucketsByShardId.computeIfAbsent(shardId, id -> new Bucket());
+    double elapsedSeconds = Math.max(0, nowMs - bucket.updatedMs) / 1e3;
+    bucket.updatedMs = nowMs;
+    bucket.admittedCount = Math.max(0, bucket.admittedCount - rate * elapsedSeconds);
+    bucket.delayedCount *= StrictMath.exp(-elapsedSeconds);
+    if (rate > 0 && bucket.admittedCount + 1 <= Math.max(MIN_BURST_COUNT, rate / 2)) {
+      bucket.admittedCount++;
+      return 0;
+    }
+    bucket.delayedCount++;
+    // The more viewers wait, the less often each asks the account service.
+    double maxDelayMs = MIN_DELAY_MS * (2 + Math.sqrt(bucket.delayedCount / rate));
+    return random.nextInt(MIN_DELAY_MS, (int) Math.min(maxDelayMs, MAX_DELAY_MS));
+  }
+}

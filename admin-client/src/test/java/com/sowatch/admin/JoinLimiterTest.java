@@ -1,0 +1,42 @@
+package com.sowatch.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class JoinLimiterTest {
+  private static final JoinRates RATES = new JoinRates(Map.of(3, 200.0, 4, 0.0));
+
+  private final JoinLimiter limiter = new JoinLimiter(1);
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void stormIsDelayedFromItsFirstSecond() {
+    List<Integer> delaysMs = drawDelaysMs(3, 1);
+
+    assertThat(delaysMs).filteredOn(delayMs -> delayMs == 0).hasSizeBetween(290, 300);
+    assertThat(delaysMs)
+        .allMatch(delayMs -> delayMs == 0 || (delayMs >= 5_000 && delayMs < 20_000));
+  }
+
+  @Test
+  void joinsBelowTheRateAndToOtherShardsAreNotDelayed() {
+    assertThat(drawDelaysMs(3, 6)).containsOnly(0);
+    assertThat(drawDelaysMs(2, 1)).containsOnly(0);
+  }
+
+  @Test
+  void rateOfZeroDelaysEveryJoinByUpToAMinute() {
+    assertThat(drawDelaysMs(4, 1)).allMatch(delayMs -> delayMs >= 5_000 && delayMs < 60_000);
+  }
+
+  private List<Integer> drawDelaysMs(int shardId, int gapMs) {
+    return LongStream.range(0, 1_000)
+        .mapToObj(index -> limiter.drawJoinDelayMs(RATES, shardId, random, index * gapMs))
+        .toList();
+  }
+}

@@ -1,0 +1,63 @@
+package com.sowatch.lab.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.protocol.Acknowledgement;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Stamp;
+import com.sowatch.protocol.Usage;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * An acknowledgement at 0 s has an interval of 4 s. Of the later datagrams, only the last arrives.
+ */
+class AnswerCheckerTest {
+  private final RunRecorder run = new RunRecorder(new RecorderSettings(0, 100_000, 30, 0, null), 1);
+  private final ViewerRecorder viewer = run.getPartition(0).addViewer(1, 0, true, (_, _) -> {}, 0);
+  private long sequence;
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "a repetition is answered in time, 8000, 4000 6900,               0, 0",
+    "no time to return,                   0, 4000 7200,               0, 1",
+    "waits for its time,               8000, 4000 4300 12000,         1, 0",
+    "sends before its time,            8000, 4000 11000,              0, 1",
+    "waits for both times,             8000, 4000 12000 20000,        2, 0",
+    "has used both times,              8000, 4000 12000 20000 28000,  2, 1",
+    "its time expires within 3 s,      2900, 4000 7100,               0, 1"
+  })
+  void needIsPostponedOnlyWhileTheClientObeysAReturnTime(
+      String description, int returnDelayMs, String sendTimes, int postponed, int unanswered) {
+    receiveAcknowledgement(sendHeartbeat(0), returnDelayMs);
+    long sentMs = 0;
+    for (String time : sendTimes.split(" ", -1)) {
+      sentMs = sendHeartbeat(Long.parseLong(time));
+    }
+    receiveAcknowledgement(sentMs, returnDelayMs);
+
+    Measurements measurements = run.finish();
+    assertThat(measurements.getTotal(Metric.POSTPONED_NEEDS)).as(description).isEqualTo(postponed);
+    assertThat(measurements.getTotal(Metric.UNANSWERED_NEEDS)).isEqualTo(unanswered);
+  }
+
+  private long sendHeartbeat(long nowMs) {
+    sequence++;
+    viewer.sendExchange(
+        Endpoint.fromIpv4(1, 1),
+        new Exchange(0, 7, sequence, Purpose.HEARTBEAT, Stamp.NONE, 1, null, null, Usage.NONE, 0),
+        nowMs);
+    return nowMs;
+  }
+
+  private void receiveAcknowledgement(long sentMs, int returnDelayMs) {
+    var acknowledgement =
+        new Acknowledgement(
+            new Stamp(1, 0, 0), true, 4_000, 0, 0, 0, List.of(), List.of(), 0, null, returnDelayMs);
+    viewer.receiveReply(new Reply(0, 7, sequence, acknowledgement, null, null, null), sentMs + 20);
+  }
+}
