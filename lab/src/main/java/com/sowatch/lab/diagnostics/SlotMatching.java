@@ -3,14 +3,14 @@ package com.sowatch.lab.diagnostics;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.IntArrayQueue;
 
 /**
  * An exact maximum matching of viewers' next pieces to the slots of peers that hold them.
  *
  * <p>With demands sorted by router, title and piece, each range of a source is a few intervals of
  * demands, so the graph's edges are never listed. Matching intervals in order of their end is
- * optimal if every source has one interval. Augmenting paths (Pothen and Fan's depth-first phases)
- * do the rest.
+ * optimal if every source has one interval. Augmenting paths do the rest.
  */
 public final class SlotMatching {
   private final int demandCount;
@@ -58,6 +58,7 @@ public final class SlotMatching {
     demandCount = demandKeys.length;
     unmatchedCount = demandCount;
     matchedSources = new int[demandCount];
+    Arrays.fill(matchedSources, -1);
     unmatchedDemands = new IndexSet(demandCount);
 
     int sourceCount =
@@ -100,7 +101,7 @@ public final class SlotMatching {
     int previousCount;
     do {
       previousCount = matching.unmatchedCount;
-      matching.runPhase();
+      matching.new Phase().run();
     } while (matching.unmatchedCount < previousCount);
     return (double) matching.unmatchedCount
         / snapshots.stream().mapToInt(snapshot -> snapshot.viewerCount).sum();
@@ -126,49 +127,83 @@ public final class SlotMatching {
     }
   }
 
-  /** Finds disjoint augmenting paths. If it finds none, the matching is maximum. */
-  private void runPhase() {
-    var unvisitedDemands = new IndexSet(demandCount);
-    var path = new IntArrayList();
-    for (int root = 0; root < freeSlotCounts.length; root++) {
-      while (freeSlotCounts[root] > 0 && augmentFrom(root, unvisitedDemands, path)) {
-        freeSlotCounts[root]--;
+  /**
+   * A search for disjoint augmenting paths. If it finds none, the matching is maximum. A tree grows
+   * from each source with a free slot, and sources take turns to add one demand: a depth-first or a
+   * plain breadth-first search lets one tree take a whole hot title, and then finds few paths.
+   */
+  private final class Phase {
+    private static final int UNVISITED = -2;
+    private static final int ROOT = -1;
+
+    private final IndexSet unvisitedDemands = new IndexSet(demandCount);
+    private final IntArrayQueue queue = new IntArrayQueue();
+    private final int[] nextIntervals = firstIntervals.clone();
+
+    /** By source, the demand that it would give up, and the source that would take it. */
+    private final int[] parentDemands = new int[freeSlotCounts.length];
+
+    private final int[] parentSources = new int[freeSlotCounts.length];
+
+    void run() {
+      Arrays.fill(parentDemands, UNVISITED);
+      for (int source = 0; source < freeSlotCounts.length; source++) {
+        if (freeSlotCounts[source] > 0) {
+          visitSource(source, ROOT, ROOT);
+        }
+      }
+      while (!queue.isEmpty()) {
+        growTree(queue.pollInt());
       }
     }
-  }
 
-  /** {@code path} holds the demands that the search would take from their current sources. */
-  private boolean augmentFrom(int root, IndexSet unvisitedDemands, IntArrayList path) {
-    path.clear();
-    while (true) {
-      int source = path.isEmpty() ? root : matchedSources[path.getInt(path.size() - 1)];
-      int demand = findDemand(source, unmatchedDemands);
-      if (demand >= 0) {
+    private void growTree(int source) {
+      for (; nextIntervals[source] < firstIntervals[source + 1]; nextIntervals[source]++) {
+        int interval = nextIntervals[source];
+        for (int demand = unvisitedDemands.findNext(intervalStarts[interval]);
+            demand < intervalEnds[interval];
+            demand = unvisitedDemands.findNext(demand)) {
+          unvisitedDemands.remove(demand);
+          int child = matchedSources[demand];
+          if (child >= 0 && parentDemands[child] == UNVISITED) {
+            visitSource(child, demand, source);
+            queue.addInt(source);
+            return;
+          }
+        }
+      }
+    }
+
+    private void visitSource(int source, int parentDemand, int parentSource) {
+      parentDemands[source] = parentDemand;
+      parentSources[source] = parentSource;
+      for (int demand = findUnmatchedDemand(source);
+          demand >= 0 && isPathIntact(source);
+          demand = findUnmatchedDemand(source)) {
         matchDemand(demand, source);
-        unvisitedDemands.remove(demand);
-        for (int i = path.size() - 1; i >= 0; i--) {
-          matchedSources[path.getInt(i)] = i == 0 ? root : matchedSources[path.getInt(i - 1)];
+        int node = source;
+        for (; parentDemands[node] != ROOT; node = parentSources[node]) {
+          matchedSources[parentDemands[node]] = parentSources[node];
         }
-        return true;
+        freeSlotCounts[node]--;
       }
-      demand = findDemand(source, unvisitedDemands);
-      if (demand >= 0) {
-        unvisitedDemands.remove(demand);
-        // A source gains nothing by taking a demand from itself.
-        if (matchedSources[demand] != source) {
-          path.addInt(demand);
+      queue.addInt(source);
+    }
+
+    private boolean isPathIntact(int source) {
+      int node = source;
+      for (; parentDemands[node] != ROOT; node = parentSources[node]) {
+        if (matchedSources[parentDemands[node]] != node) {
+          return false;
         }
-      } else if (path.isEmpty()) {
-        return false;
-      } else {
-        path.popInt();
       }
+      return freeSlotCounts[node] > 0;
     }
   }
 
-  private int findDemand(int source, IndexSet demands) {
+  private int findUnmatchedDemand(int source) {
     for (int interval = firstIntervals[source]; interval < firstIntervals[source + 1]; interval++) {
-      int demand = demands.findNext(intervalStarts[interval]);
+      int demand = unmatchedDemands.findNext(intervalStarts[interval]);
       if (demand < intervalEnds[interval]) {
         return demand;
       }
