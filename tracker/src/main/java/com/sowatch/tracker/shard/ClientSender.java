@@ -99,7 +99,7 @@ abstract sealed class ClientSender implements Sender {
           && originPort == sender.originPort
           && originLow == sender.originLow
           && originHigh == sender.originHigh
-          && socket.equals(sender.socket);
+          && Objects.equals(socket, sender.socket);
     }
 
     AddressFamily getOriginFamily() {
