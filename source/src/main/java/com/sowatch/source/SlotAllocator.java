@@ -86,6 +86,8 @@ final class SlotAllocator {
   /** Less idle time than this is not worth an exchange of its own. */
   private static final int MIN_USEFUL_CELL_COUNT = LeaseWindow.CELLS_PER_FRAME / 4;
 
+  private static final int MAX_SHARING_SHARD_COUNT = 32;
+
   private final List<Share> shares = new ArrayList<>(1);
   private int slotCount;
 
@@ -230,8 +232,8 @@ final class SlotAllocator {
     return available.roundDown();
   }
 
-  /** A server divides whole slots, which keeps an offer linear in the number of shards. */
+  /** Many shards get whole slots, because the sum of their cells takes quadratic time. */
   private SlotTime roundCharge(SlotTime charged) {
-    return keepsMinimumBudgets ? SlotTime.of(charged.getMaxCount()) : charged;
+    return shares.size() > MAX_SHARING_SHARD_COUNT ? SlotTime.of(charged.getMaxCount()) : charged;
   }
 }

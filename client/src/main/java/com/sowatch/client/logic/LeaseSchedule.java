@@ -71,10 +71,10 @@ final class LeaseSchedule {
     if (timing.isLinkSlow()) {
       return Long.MAX_VALUE;
     }
-    long openMs = nowMs - window.getAgeMs(nowMs + offsetMs - timing.getMarginMs());
+    long openMs = nowMs - window.getAgeMs(nowMs + offsetMs - timing.getClockMarginMs());
     long nextOpenMs = openMs + LeaseWindow.FRAME_MS;
     long lastStartMs = openMs + window.getDurationMs() - timing.getGuardMs() - transferMs;
-    if (nowMs > lastStartMs + timing.getStartSlackMs()) {
+    if (nowMs > lastStartMs + WindowTiming.START_SLACK_MS) {
       return nextOpenMs;
     }
     if (turnMs - timing.getMinLeadMs() + Cadence.START_TOLERANCE_MS < nextOpenMs) {
@@ -88,8 +88,12 @@ final class LeaseSchedule {
    * Returns whether it has.
    */
   boolean tryPostpone(long startedMs, WindowTiming timing, long nowMs) {
-    int ageMs = window.getAgeMs(startedMs + offsetMs - timing.getMarginMs());
+    int ageMs = window.getAgeMs(startedMs + offsetMs - timing.getClockMarginMs());
     if (window.isWhole() || ageMs > 2 * POSTPONEMENT_STEP_MS || postponedMs >= MAX_CLOCK_ERROR_MS) {
+      return false;
+    }
+    // A short window may have closed during the request's handshake.
+    if (ageMs + nowMs - startedMs + timing.getGuardMs() >= window.getDurationMs()) {
       return false;
     }
     long shiftMs = ageMs + nowMs - startedMs + POSTPONEMENT_STEP_MS;

@@ -263,7 +263,7 @@ final class LeaseTable implements SourceSelector {
       return false;
     }
     missedSourceId = missed.getSourceId();
-    timing.onWindowMissed();
+    timing.recordOverrun();
     requestSources();
     dropLeases(lease -> lease == missed);
     return true;

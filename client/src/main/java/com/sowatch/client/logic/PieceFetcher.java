@@ -117,7 +117,7 @@ public final class PieceFetcher {
 
   /** See {@link WindowTiming#buildCadence}. */
   @Nullable Cadence buildCadence(WindowTiming timing, int firstPiece, long nowMs) {
-    return queue == null ? null : timing.buildCadence(queue, firstPiece, monitor.latency, nowMs);
+    return queue == null ? null : timing.buildCadence(queue, firstPiece, nowMs);
   }
 
   /** Returns the new estimate of the round trip. */
@@ -216,7 +216,10 @@ public final class PieceFetcher {
       rejectPiece(job, transfer, nowMs);
       return false;
     }
-    Downlink.Sample sample = downlink.measureTransfer(job, transfer.getLength(), nowMs);
+    // A search's request has been receiving since before it became the job's transfer.
+    long attemptBytes =
+        transfer.getLength() * (1 + nowMs - job.latestAttemptMs) / (1 + nowMs - transfer.startedMs);
+    Downlink.Sample sample = downlink.measureTransfer(job, (int) attemptBytes, nowMs);
     if (transfer.getLength() >= MIN_SAMPLE_SHARE * queue.title.pieceBytes()) {
       downlink.recordSample(sample);
       queue.recordSample(sample, nowMs);

@@ -6,14 +6,13 @@ import com.sowatch.protocol.Numbers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The margins with which a viewer asks for lease windows and uses them. They grow with each window
- * that it misses, and beyond a limit it asks for whole slots.
+ * The margins with which a viewer asks for lease windows and uses them. A transfer that overruns
+ * its window lengthens later ones. A viewer that cannot date its sources' clocks, or whose link is
+ * slow, asks for whole slots.
  */
 final class WindowTiming {
-  private static final int MAX_MARGIN_MS = 120;
-
-  /** Bounds how long a viewer stays on whole slots after its last miss. */
-  private static final int MARGIN_LIMIT_MS = 1_000;
+  /** Timers fire late, and a transfer's plan includes its last bytes' way to the viewer. */
+  static final int START_SLACK_MS = 25;
 
   /** Two round trips to a source in another ISP. */
   private static final int SETUP_MS = 125;
@@ -21,15 +20,18 @@ final class WindowTiming {
   /** The wait for a commit, which delays a reply after the tracker has read its clock. */
   private static final int COMMIT_MS = 40;
 
-  /** On a longer path, the setup takes too much of a window. */
+  /** With a more distant tracker, the guard takes too much of a window. */
   private static final int MAX_ROUND_TRIP_MS = 200;
 
-  private static final int MARGIN_STEP_MS = 100;
+  private static final int MAX_CLOCK_MARGIN_MS = 120;
+  private static final int OVERRUN_STEP_MS = 60;
 
-  /** The margin shrinks by this much with each piece. */
+  // Both margins shrink with each piece, from at most the limit.
   private static final int MARGIN_DECAY_MS = 4;
+  private static final int MARGIN_LIMIT_MS = 1_000;
 
-  private int marginMs;
+  private int clockMarginMs;
+  private int overrunMarginMs;
 
   /** Assumed until the first reply. */
   private int trackerRoundTripMs = 60;
@@ -47,26 +49,17 @@ final class WindowTiming {
   }
 
   /** Returns how long after a window's estimated opening the viewer starts. */
-  int getMarginMs() {
-    return Math.min(marginMs, MAX_MARGIN_MS);
+  int getClockMarginMs() {
+    return Math.min(clockMarginMs, MAX_CLOCK_MARGIN_MS);
   }
 
   /** Returns the part of a window that no transfer is planned in. */
   int getGuardMs() {
-    return trackerRoundTripMs + COMMIT_MS + 2 * getMarginMs();
-  }
-
-  /** Timers fire late, and a transfer's plan includes its last bytes' way to the viewer. */
-  int getStartSlackMs() {
-    return 25;
+    return Math.min(trackerRoundTripMs, MAX_ROUND_TRIP_MS) + COMMIT_MS + 2 * getClockMarginMs();
   }
 
   boolean isPrompt(long replyDelayMs) {
     return replyDelayMs <= trackerRoundTripMs + 2 * COMMIT_MS;
-  }
-
-  void setLinkSlow(boolean isSlow) {
-    isLinkSlow = isSlow;
   }
 
   /** Returns whether no transfer would fit the windows that the viewer may still hold. */
@@ -74,17 +67,20 @@ final class WindowTiming {
     return isLinkSlow;
   }
 
-  void onWindowMissed() {
-    marginMs = Math.min(MARGIN_LIMIT_MS, 2 * marginMs + MARGIN_STEP_MS);
+  void recordOverrun() {
+    overrunMarginMs = Math.min(MARGIN_LIMIT_MS, 2 * overrunMarginMs + OVERRUN_STEP_MS);
   }
 
-  /** Two lists have dated one source's clock this far apart, by drift or by varying delays. */
+  /** Two datings of one source's clock differ this much, by drift or by varying delays. */
   void recordClockError(long errorMs) {
-    marginMs = Numbers.clamp(errorMs - COMMIT_MS, marginMs, MARGIN_LIMIT_MS);
+    clockMarginMs = Numbers.clamp(errorMs - COMMIT_MS, clockMarginMs, MARGIN_LIMIT_MS);
   }
 
-  void onPieceAccepted() {
-    marginMs = Math.max(0, marginMs - MARGIN_DECAY_MS);
+  /** A piece has been accepted, and the downlink has been measured anew. */
+  void recordPiece(boolean isSlow) {
+    isLinkSlow = isSlow;
+    clockMarginMs = Math.max(0, clockMarginMs - MARGIN_DECAY_MS);
+    overrunMarginMs = Math.max(0, overrunMarginMs - MARGIN_DECAY_MS);
   }
 
   void setTrackerRoundTripMs(int roundTripMs) {
@@ -92,28 +88,27 @@ final class WindowTiming {
   }
 
   /** Returns the cadence of the pieces from {@code firstPiece}, or null if it needs whole slots. */
-  @Nullable Cadence buildCadence(JobQueue queue, int firstPiece, PathLatency latency, long nowMs) {
+  @Nullable Cadence buildCadence(JobQueue queue, int firstPiece, long nowMs) {
     int intervalMs = queue.getSteadyIntervalMs();
-    Downlink downlink = queue.downlink;
     if (intervalMs < Cadence.MIN_INTERVAL_MS
         || intervalMs > Cadence.MAX_START_MS
         || queue.getMaxLeadMs() < 2 * LeaseWindow.FRAME_MS
         || isLinkSlow
-        || marginMs > MAX_MARGIN_MS
-        || latency.getRoundTripMs() > MAX_ROUND_TRIP_MS) {
+        || clockMarginMs > MAX_CLOCK_MARGIN_MS
+        || trackerRoundTripMs > MAX_ROUND_TRIP_MS) {
       return null;
     }
     int pieceBytes = queue.title.pieceBytes();
-    // A measured time includes a setup, which is at most a tenth of a short one.
-    long measuredMs = downlink.estimateBestTimeMs(pieceBytes);
-    long downlinkMs = Math.max(measuredMs * 9 / 10, measuredMs - SETUP_MS);
+    // A measured time includes a setup, which may have been short.
+    long measuredMs = queue.downlink.estimateBestTimeMs(pieceBytes);
+    long downlinkMs = Math.max(measuredMs * 3 / 4, measuredMs - SETUP_MS);
     return new Cadence(
         pieceBytes,
         intervalMs,
         Numbers.clamp(
             queue.findTurnMs(firstPiece, nowMs) - minLeadMs - nowMs, 0, Cadence.MAX_START_MS),
         Numbers.clamp(downlinkMs, 0, 65_535),
-        SETUP_MS,
+        SETUP_MS + overrunMarginMs,
         getGuardMs(),
         (int) Math.min(queue.getMaxLeadMs(), Cadence.MAX_START_MS) / 1_000);
   }
