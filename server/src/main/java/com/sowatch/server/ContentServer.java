@@ -199,6 +199,7 @@ public final class ContentServer implements AutoCloseable {
             config.alternateAddress(),
             getKeyFingerprint(),
             config.slotCount(),
+            config.slotMbit(),
             config.selectTrackers(admin.getDirectory()));
         return;
       } catch (IOException | RuntimeException e) {

@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param listenAddress where viewers fetch pieces; datagrams to trackers leave from its address
  * @param alternateAddress where viewers of the other address family fetch, for a dual-stack server
- * @param slotCount concurrent uploads; the uplink must carry 8 Mbit/s for each
+ * @param slotCount concurrent uploads; the uplink must carry {@code slotMbit} for each
+ * @param slotMbit what each upload gets when all slots are busy. Trackers size lease windows by it,
+ *     so a higher value fits more viewers in a slot
  * @param credentialFile a credential with the role SERVER; read again when it changes
  * @param accessKeysFile verifies access passes; read again when it changes
  * @param trackers the admin API, which is asked for the shards' addresses and the catalogue
@@ -35,6 +37,7 @@ public record ServerConfig(
     @Nullable Endpoint alternateAddress,
     Path contentDirectory,
     @Default("100") int slotCount,
+    @Default("8") int slotMbit,
     Path credentialFile,
     Path accessKeysFile,
     AdminSettings trackers,
@@ -44,8 +47,11 @@ public record ServerConfig(
     @Default("[]") List<String> copiedTitles) {
   public static final String ROLE = "server";
 
+  private static final int MIN_SLOT_MBIT = 8;
+
   public ServerConfig {
     Arguments.checkRange("slotCount", slotCount, 1, Limits.MAX_SLOT_COUNT);
+    Arguments.checkRange("slotMbit", slotMbit, MIN_SLOT_MBIT, 1_000_000);
     Arguments.checkRange("drainSeconds", drainSeconds, 0, 3_600);
     if (alternateAddress != null) {
       alternateAddress.checkAlternateOf("listenAddress", listenAddress);
@@ -69,6 +75,7 @@ public record ServerConfig(
         null,
         contentDirectory,
         slotCount,
+        MIN_SLOT_MBIT,
         credentialFile,
         accessKeysFile,
         trackers,

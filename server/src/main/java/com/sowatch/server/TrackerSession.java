@@ -62,12 +62,14 @@ final class TrackerSession implements ReplyListener, AutoCloseable {
       @Nullable Endpoint alternateEndpoint,
       KeyFingerprint keyFingerprint,
       int slotCount,
+      int slotMbit,
       TrackerDirectory directory) {
     driver.postEvent(nowMs -> {
       if (!isDraining) {
         var random = new SplittableRandom(incarnation);
         agent =
             new ServerAgent(incarnation, port, slotCount, directory, agentTransport, random, nowMs);
+        agent.setSlotRate(slotMbit * 1_000_000L);
         agent.setAlternateEndpoint(alternateEndpoint);
         agent.setKeyFingerprint(keyFingerprint);
       }
