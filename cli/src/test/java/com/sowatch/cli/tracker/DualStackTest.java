@@ -145,6 +145,7 @@ class DualStackTest {
             Endpoint.fromAddress(IPV6, port),
             directory.resolve("content"),
             20,
+            8,
             writeSecret(
                 "server.credential",
                 keyRing.issueCredential(Role.SERVER, 1, expiry, null).toText()),
