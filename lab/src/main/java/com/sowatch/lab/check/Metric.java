@@ -13,6 +13,8 @@ public enum Metric {
   GATED_PIECES,
   GATED_LATE_PIECES,
   DIRECT_PIECES,
+  /** The part of {@link #DIRECT_PIECES} that follows a join or a seek, and waits for no list. */
+  DIRECT_FIRST_PIECES,
   /** Time beyond pieces' deadlines for which playback waited, in the second in which it resumed. */
   STALL_MS,
   PLAYED_MS,

@@ -201,6 +201,7 @@ final class PlaybackScorer {
     if (fetch != null) {
       if (isAtFirstPiece && fetch.piece == nextPiece) {
         measurements.recordFirstPieceTime(pieceTurnMs, endMs);
+        measurements.add(Metric.DIRECT_FIRST_PIECES, deadlineMs, fetch.isDirect ? 1 : 0);
       }
       measurements.add(Metric.DIRECT_PIECES, deadlineMs, fetch.isDirect ? 1 : 0);
       if (lateCount > 0) {
