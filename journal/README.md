@@ -73,6 +73,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [The promise checker](checker.md)
 - [The load generator of cluster mode](cluster-generator.md)
 - [Real bytes on an emulated network](bytes-mode.md)
+- [NAT in the lab](nat-lab.md)
 - [Seeded fault schedules](fault-schedules.md)
 - [Faults on real processes](faults.md)
 - [The search for a server without trackers, and the last delays in it](sequential-search.md)
