@@ -49,10 +49,10 @@ public final class PieceInventory {
   public static final int RECENT_SHARE_DIVISOR = 10;
 
   /** Each further range costs its viewers a change of source. */
-  private static final int SPLIT_PENALTY = RetentionValue.STEPS_PER_DOUBLING;
+  public static final int SPLIT_PENALTY = 4 * RetentionValue.STEPS_PER_DOUBLING;
 
   /** A shorter range counts as half as valuable. */
-  private static final int SHORT_RANGE_PIECE_COUNT = 24;
+  public static final int SHORT_RANGE_PIECE_COUNT = 24;
 
   private final List<Run> reportedRuns = new ArrayList<>(2);
   private @Nullable RetentionTable retention;

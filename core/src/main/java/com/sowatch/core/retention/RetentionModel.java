@@ -10,8 +10,11 @@ public final class RetentionModel {
   /** Copies are counted for blocks of this many pieces, by who holds the middle one. */
   public static final int BLOCK_PIECE_COUNT = 32;
 
-  /** Each other copy that is online now multiplies the chance of a later miss by this much. */
-  private static final double MISS_FACTOR = 0.25;
+  /**
+   * Each other copy that is online now multiplies the chance of a later miss by this much. Its
+   * holder may have left by then, or be busy.
+   */
+  private static final double MISS_FACTOR = 0.55;
 
   /** A server usually lies outside the ISP of a rare title's viewer, and then costs twice. */
   private static final double SERVER_SURCHARGE = 0.8;

@@ -23,9 +23,6 @@ final class BlockCache {
     void addCopies(int titleId, int block, int delta);
   }
 
-  private static final int SPLIT_PENALTY = RetentionValue.STEPS_PER_DOUBLING;
-  private static final int SHORT_RANGE_PIECE_COUNT = 24;
-
   // An entry is a range within one block: its title id, start, length, counted flag and value.
   private static final long VALUE_MASK = 0xFF;
   private static final long COUNTED_BIT = 1 << 8;
@@ -173,10 +170,12 @@ final class BlockCache {
     }
     boolean hasNext = hasPrevious(index + 1);
     if (hasPrevious(index)) {
-      return hasNext ? score + SPLIT_PENALTY : score;
+      return hasNext ? score + PieceInventory.SPLIT_PENALTY : score;
     }
     int length = getLength(entry) + (hasNext ? getLength(entries[index + 1]) : 0);
-    return length < SHORT_RANGE_PIECE_COUNT ? score - RetentionValue.STEPS_PER_DOUBLING : score;
+    return length < PieceInventory.SHORT_RANGE_PIECE_COUNT
+        ? score - RetentionValue.STEPS_PER_DOUBLING
+        : score;
   }
 
   private boolean hasPrevious(int index) {

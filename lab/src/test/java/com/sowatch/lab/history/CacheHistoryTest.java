@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntBinaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,11 +42,11 @@ final class CacheHistoryTest {
   }
 
   @Test
-  void guidedCachesAreFullAndHoldMoreDistinctPieces() {
+  void guidedCachesAreFullAndMissLessDemand() {
     var guided = new GuidedHistory(world);
 
-    assertThat(countDistinctPieces(guided))
-        .isGreaterThan(countDistinctPieces(TitleValueHistory.createOldestFirst(world)) * 21 / 20);
+    assertThat(computeMissedDemand(guided))
+        .isLessThan(computeMissedDemand(TitleValueHistory.createOldestFirst(world)) * 20 / 21);
     assertThat(guided.getMissShares()).isEqualTo(new GuidedHistory(world).getMissShares());
     assertThat(guided.getMissShares().local()).isBetween(guided.getMissShares().global(), 0.6);
   }
@@ -94,7 +95,8 @@ final class CacheHistoryTest {
   }
 
   /** Counts those of the uploaders of the largest ISP among a quarter of the devices. */
-  private static int countDistinctPieces(CacheHistory history) {
+  /** Weighs the pieces that the largest ISP lacks by their Zipf popularity. */
+  private static double computeMissedDemand(CacheHistory history) {
     Map<Integer, BitSet> pieces = new HashMap<>();
     for (int index = 0; index < world.devices().getCount(); index += 4) {
       ViewerProfile profile = world.devices().createProfile(index);
@@ -107,6 +109,12 @@ final class CacheHistoryTest {
             pieces.computeIfAbsent(run.titleId(), _ -> new BitSet()).set(run.start(), run.end()));
       }
     }
-    return pieces.values().stream().mapToInt(BitSet::cardinality).sum();
+    return IntStream.range(0, 400)
+        .mapToDouble(titleId -> {
+          double pieceCount = world.titles().getTitle(titleId).getPieceCount();
+          return (1 - pieces.getOrDefault(titleId, new BitSet()).cardinality() / pieceCount)
+              / (titleId + 1);
+        })
+        .sum();
   }
 }
