@@ -14,9 +14,6 @@ public final class PairRules {
   /** What a viewer with a choice pays for an open peer, once as many viewers need one as exist. */
   private static final float OPEN_PEER_PRICE = 0.3f;
 
-  /** Steers open viewers to the peers with dependent mappings, which nobody else can use. */
-  private static final float INDEPENDENT_PEER_PRICE = 0.05f;
-
   private final PathRegistry registry;
   private Traversal traversal = Traversal.ON;
 
@@ -63,19 +60,14 @@ public final class PairRules {
 
   /** Returns what a source's class adds to its score: the loss to the viewers that need it more. */
   public float getClassPrice(Reachability viewer, Reachability source) {
-    if (traversal != Traversal.ON || viewer.needsOpenSource()) {
+    if (traversal != Traversal.ON || source != Reachability.OPEN || viewer.needsOpenSource()) {
       return 0;
     }
-    if (source == Reachability.OPEN) {
-      float dependentCount =
-          registry.getViewerCount(Reachability.DEPENDENT_MAPPING)
-              + registry.getViewerCount(Reachability.UDP_BLOCKED);
-      int openCount = Math.max(1, registry.getViewerCount(Reachability.OPEN));
-      return OPEN_PEER_PRICE * Math.min(1, dependentCount / openCount);
-    }
-    return viewer == Reachability.OPEN && source == Reachability.INDEPENDENT_MAPPING
-        ? INDEPENDENT_PEER_PRICE
-        : 0;
+    float dependentCount =
+        registry.getViewerCount(Reachability.DEPENDENT_MAPPING)
+            + registry.getViewerCount(Reachability.UDP_BLOCKED);
+    int openCount = Math.max(1, registry.getViewerCount(Reachability.OPEN));
+    return OPEN_PEER_PRICE * Math.min(1, dependentCount / openCount);
   }
 
   /** A token may attest any address, so the origins must match too. */
