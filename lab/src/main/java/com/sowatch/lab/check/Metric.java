@@ -12,7 +12,10 @@ public enum Metric {
   /** The part of {@link #PIECES} of the viewers that the gate applies to. */
   GATED_PIECES,
   GATED_LATE_PIECES,
+  /** Pieces by direct admission because no list came in time. */
   DIRECT_PIECES,
+  /** First pieces after a join or a seek, by direct admission. */
+  DIRECT_START_PIECES,
   /** The part of {@link #DIRECT_PIECES} that follows a join or a seek, and waits for no list. */
   DIRECT_FIRST_PIECES,
   /** Time beyond pieces' deadlines for which playback waited, in the second in which it resumed. */

@@ -199,11 +199,15 @@ final class PlaybackScorer {
       measurements.add(Metric.GATED_LATE_PIECES, deadlineMs, lateCount);
     }
     if (fetch != null) {
-      if (isAtFirstPiece && fetch.piece == nextPiece) {
+      boolean isStart = isAtFirstPiece && fetch.piece == nextPiece;
+      if (isStart) {
         measurements.recordFirstPieceTime(pieceTurnMs, endMs);
         measurements.add(Metric.DIRECT_FIRST_PIECES, deadlineMs, fetch.isDirect ? 1 : 0);
       }
-      measurements.add(Metric.DIRECT_PIECES, deadlineMs, fetch.isDirect ? 1 : 0);
+      measurements.add(
+          isStart ? Metric.DIRECT_START_PIECES : Metric.DIRECT_PIECES,
+          deadlineMs,
+          fetch.isDirect ? 1 : 0);
       if (lateCount > 0) {
         recordStarvations(fetch, Math.max(deadlineMs, viewer.getConnectedSinceMs()), endMs);
       }

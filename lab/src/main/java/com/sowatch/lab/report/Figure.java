@@ -27,6 +27,7 @@ record Figure(String label, String pointer, DoubleFunction<String> formatter) {
           new Figure("Bytes never played", "/extra_byte_share", Figure::formatShare),
           new Figure("Map cost per byte", "/map_cost_per_byte", Figure::formatNumber),
           new Figure("Pieces by direct admission", "/direct_share", Figure::formatShare),
+          new Figure("The same without first pieces", "/fallback_share", Figure::formatShare),
           new Figure(
               "Transfers refused by sources", "/refused_transfer_share", Figure::formatShare),
           new Figure("Paths to peers tried", "/totals/paths", Figure::formatCount),

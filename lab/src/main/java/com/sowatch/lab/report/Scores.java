@@ -45,11 +45,7 @@ final class Scores {
         "refused_share",
         measurements.getTotal(Metric.REFUSED_LIST_REQUESTS),
         measurements.getTotal(Metric.LIST_REQUESTS));
-    putShare(
-        report,
-        "direct_share",
-        measurements.getTotal(Metric.DIRECT_PIECES),
-        measurements.getTotal(Metric.PIECES));
+    putDirectShares(report, measurements);
     putShare(
         report,
         "refused_transfer_share",
@@ -138,6 +134,13 @@ final class Scores {
 
   private static long sumWindow(long[] values, int start) {
     return Arrays.stream(values, start, start + WINDOW_SECONDS).sum();
+  }
+
+  private static void putDirectShares(ObjectNode report, Measurements measurements) {
+    long fallbackCount = measurements.getTotal(Metric.DIRECT_PIECES);
+    long directCount = fallbackCount + measurements.getTotal(Metric.DIRECT_START_PIECES);
+    putShare(report, "direct_share", directCount, measurements.getTotal(Metric.PIECES));
+    putShare(report, "fallback_share", fallbackCount, measurements.getTotal(Metric.PIECES));
   }
 
   private static void putShare(ObjectNode parent, String key, long part, long whole) {
