@@ -84,7 +84,7 @@ final class LeaseCounter {
     int previous = findLease(grant.viewerId(), grant.leaseId());
     if (previous >= 0) {
       boolean isChanged = getField(previous, CELLS) != grant.cells();
-      formerCells = getUsableCells(previous, nowMs);
+      formerCells = getUsableCells(previous, nowMs + grant.clockLagMs());
       formerExpiryMs =
           isChanged
               ? getField(previous, FIRST_SENT_MS) + Timing.LEASE_MS
