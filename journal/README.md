@@ -6,6 +6,8 @@ One file for each design decision: the problem, every option with its numbers, a
 
 - [Matching viewers to peers in a moving swarm](matching.md)
 - [Closing the gap to half the baseline's cost](turn-taking.md)
+- [Selling slot time](slot-time.md)
+- [Fetching early, and out of order](early-fetching.md)
 - [A fair baseline, and a true bound](sticky-baseline.md)
 - [The unit of a score](cost-scale.md)
 - [Locality codes](locality-codes.md)

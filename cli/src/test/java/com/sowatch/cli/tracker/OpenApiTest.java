@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.sowatch.configuration.ConfigLoader;
 import com.sowatch.launcher.PortBlock;
+import com.sowatch.protocol.Cadence;
 import com.sowatch.protocol.Connectivity;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
@@ -61,6 +62,7 @@ class OpenApiTest {
           Endpoint.parse("10.0.0.1:1"),
           new KeyFingerprint(1, 2, 3, 4));
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Cadence CADENCE = new Cadence(1_000, 4_000, 0, 0, 125, 70, 60);
   private static final long VIEWER_ID = (1L << 62) + 1;
   private static final String NETWORK =
       "{'network-map':{'a:1':{'ipv4':['127.0.0.0/8']},'a:2':{'ipv4':['192.0.2.0/24']}}}";
@@ -124,10 +126,13 @@ class OpenApiTest {
               operation -> operation.contains("/alto/updates") || operation.contains("/replica/"));
       softly
           .assertThat(checker.getUnseenMembers())
-          .as("only what needs a growing peer, a minute of uptime, overload or two families")
+          .as(
+              "only what needs a growing or shared peer, a minute of uptime, overload or two"
+                  + " families")
           .allMatch(member ->
               member.matches("RangeExtension.*|Reply.pace_ms|Directory.dual_stack_endpoints")
-                  || member.matches("Reply.cache_advice|CacheAdvice.*|RetentionValue.*"));
+                  || member.matches(
+                      "Acknowledgement.idle_cells|Reply.cache_advice|CacheAdvice.*|RetentionValue.*"));
       softly
           .assertThat(checker.listEnumValues("Refusal", "reason"))
           .isEqualTo(listNames(RefusalReason.values()));
@@ -181,8 +186,8 @@ class OpenApiTest {
     var offer = new Offer(8080, 1, 1, 0, 0, holdings, null);
     // Only a server may have one, so this is refused.
     var dualStackOffer =
-        new Offer(8080, 1, 1, 0, 0, holdings, Endpoint.parse("[2001:db8::1]:8080"));
-    var demand = new Demand(0, 0, 1, 1, 0, false, true);
+        new Offer(8080, 1, 1, 0, 0, holdings, Endpoint.parse("[2001:db8::1]:8080"), 1, 1, 8_000);
+    var demand = new Demand(0, 0, 1, 1, 0, false, true, CADENCE);
     var reply = new AtomicReference<Reply>();
     var sequence = new AtomicLong();
     await()
