@@ -46,6 +46,15 @@ final class Shortages {
     expiriesMs[index] = nowMs + DURATION_MS;
   }
 
+  boolean containsServerShortage(int startPiece, int endPiece, long nowMs) {
+    for (int i = 0; i < CAPACITY; i++) {
+      if (nowMs < expiriesMs[i] && distantWeights[i] == SERVER_WEIGHT && pieces[i] >= startPiece && pieces[i] < endPiece) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns what one more slot of a holder of the range, in {@code ispName}, would gain. */
   int findWeight(String ispName, int startPiece, int endPiece, long nowMs) {
     int weight = IDLE_WEIGHT;

@@ -117,6 +117,17 @@ public final class SwarmRegistry {
     return weight;
   }
 
+  /** Returns whether a viewer has recently found no peer for a piece that {@code peer} holds. */
+  public boolean isContended(Member peer, long nowMs) {
+    for (long range : peer.record.ranges) {
+      Swarm swarm = swarms.get(PieceRanges.getTitleId(range));
+      if (swarm != null && swarm.shortages != null && swarm.shortages.containsServerShortage(PieceRanges.getStart(range), PieceRanges.getEnd(range), nowMs)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the load since the previous call, and drops unused swarms. */
   public ShardLoad takeLoad(int shardId, Set<Integer> splitTitleIds, long nowMs) {
     double windowMs = (double) Math.max(1, nowMs - loadWindowStartMs);

@@ -11,6 +11,8 @@ public final class Lease {
   /** Why the latest list named a lease. */
   enum Role {
     PLAYBACK,
+    /** A server supplies what exceeds the whole pieces that a contended peer sends in a frame. */
+    REMAINDER,
     /** It supplies the pieces that are due before a better lease's window opens. */
     BRIDGE,
     /** It adds capacity to fill a deep buffer. */
@@ -32,7 +34,7 @@ public final class Lease {
   /** The latest list left it out, but the viewer may still be using it. */
   public boolean isRetired;
 
-  boolean isReleased;
+  public boolean isReleased;
 
   /** An inherited lease is charged at once, but its expiry is scheduled later. */
   boolean isScheduled;

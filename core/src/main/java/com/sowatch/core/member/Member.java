@@ -13,7 +13,6 @@ import com.sowatch.core.reputation.Reputation;
 import com.sowatch.core.retention.CacheState;
 import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.Endpoint;
-import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Limits;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -115,7 +114,8 @@ public final class Member {
     return claims.claim != null
         && claims.claim.isActive(nowMs)
         && claims.claim.claimant() != viewer
-        && supply.budget.countCells() - account.leased.countCells() <= LeaseWindow.CELLS_PER_FRAME;
+        && claims.claim.lease().isReleased
+ && supply.budget.countCells() - account.leased.countCells() < 2 * claims.claim.lease().window.cellCount();
   }
 
   /** Returns the exclusive end of the reported pieces from {@code piece} on. */

@@ -122,6 +122,11 @@ public final class Ranker implements HolderIndex.Visitor {
     return source.isServer || scoreGroup(locator.locateMember(source)) > COSTLY_SCORE;
   }
 
+  /** Returns whether a viewer that {@code peer} could serve has recently had to use a server. */
+  public boolean isContended(Member peer) {
+    return swarms.isContended(peer, nowMs);
+  }
+
   /** Returns a viewer that lacks a near source, and that this viewer could be one for. */
   public @Nullable Member findRelayTarget(Predicate<Member> isSuitable) {
     return swarm.relayCandidates == null || isServerOnly(viewer) || isExcluded(viewer)
