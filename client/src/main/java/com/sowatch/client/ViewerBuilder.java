@@ -20,6 +20,7 @@ public final class ViewerBuilder {
   final Path stateDirectory;
   @Nullable InetAddress localAddress;
   int uploadPort;
+  boolean isStartFromServer = true;
   int slotCount = DEFAULT_SLOT_COUNT;
   long cacheBytes = DEFAULT_CACHE_BYTES;
   Duration readTimeout = Duration.ofSeconds(60);
@@ -67,6 +68,15 @@ public final class ViewerBuilder {
   public ViewerBuilder setReadTimeout(Duration timeout) {
     Arguments.checkRange("readTimeout in ms", timeout.toMillis(), 1, Long.MAX_VALUE);
     readTimeout = timeout;
+    return this;
+  }
+
+  /**
+   * Sets whether the first piece after a join or a seek comes from a server, as it does by default.
+   * Without that, servers send slightly less, and a start waits for a peer's uplink.
+   */
+  public ViewerBuilder setStartFromServer(boolean isFromServer) {
+    isStartFromServer = isFromServer;
     return this;
   }
 

@@ -183,6 +183,7 @@ final class ViewerSession
             new ViewerAgent(settings, start, descriptor.trackers(), inventory, this, random, nowMs);
         agent.setLoadPercent(loadPercent);
         agent.setKeyFingerprint(fingerprint);
+        agent.setStartDirect(options.isStartFromServer);
         if (quic.join().isEmpty()) {
           agent.disableUdpTransfers();
         }

@@ -126,7 +126,8 @@ class DualStackTest {
 
   private ViewerBuilder createBuilder(HttpAccountClient client, InetAddress address) {
     return Viewer.createBuilder(client, directory.resolve("viewer-" + viewerCount++))
-        .setLocalAddress(address);
+        .setLocalAddress(address)
+        .setStartFromServer(false);
   }
 
   private void playTitle(Viewer viewer) throws Exception {
