@@ -27,9 +27,12 @@ peer off, all three still outranked the server. [peer-transport.md](peer-transpo
 The first idea was to use the stamp's echo as the proof of return routability. It is bound to the address only, and for a token with an attested address not even to the real one. The mapping cookie
 covers the real origin with its port. The same gap existed on the source's side, where a forged origin would have received the notices; a review of the finished code found it.
 
-Both ends punching at once, as in the textbook, fails on a Linux router that accepts input: the earlier datagram takes the port. So the viewer's only punch has a hop limit of 2, the source punches 60 ms after a notice that left
+Both ends punching at once, as in the textbook, fails on a Linux router that accepts input: the earlier datagram takes the port. So the viewer's only punch has a hop limit of 2, the source punches 100 ms after a notice that left
 with the list, and the viewer dials only when that punch has arrived. Dialling the punch's origin is also connection reversal, with no further message, and a pair that cannot connect costs no handshake.
 A hop limit of 2 does not pass a second NAT, so the viewer dials blind after two timeouts.
+
+This rests on timing. With a delay of 60 ms, two routers that accept input failed once on a loaded machine. The cause was not isolated: the delay was raised, and the viewer no longer dials blind while its shard withholds the notice.
+The safe design, in which the viewer confirms its punch before the notice is sent, costs an exchange for each path, and was not built.
 
 A lost notice is made good by the viewer, whose exchanges carry a flag while a path is unopened. Repeating notices in the source's acknowledgements would have cost no datagram, but up to 4.5 s.
 The flag also covers a first join, whose endpoint is not proved yet, a changed mapping and a failover.
@@ -40,6 +43,10 @@ One pair in ten never connects. Counting those as `UNREACHABLE` would back off a
 `NO_PATH` is remembered at the source under the viewer's public address, for 10 minutes, so it also holds for the viewer's next process and shows in `explain`.
 Three in a row with no delivery in between back the source off; that happens by chance once in a thousand.
 
+Real routers found two faults that the scripted tests had not. A restarted router broke one transfer, and the viewer then avoided its only peer for 2 minutes; a failure is now excused if either end's origin changed around it.
+And the first exchange had no local endpoint, so a neighbour was listed at its public one, which a Linux router does not hairpin.
+The simulator's checker found a third: a viewer on HTTPS never classifies itself, and so kept a lease on an unclassified source that turned out to be filtered.
+
 ## The first piece
 
 Line 3 asks for a start within 10% of `servers-only`. The wrong guess was that the path's setup is the problem. It is the uplink: 2 MB at 10 Mbit/s take 1.6 s however the path is opened.
@@ -48,10 +55,25 @@ Line 3 asks for a start within 10% of `servers-only`. The wrong guess was that t
 |---|---|---|
 | From the list's peer | 939 / 1,951 ms | `servers-only`: 291 / 1,191 ms. 12,000 viewers of `homes` |
 | An urgent join, answered with a server's lease | not built | A second exchange for each join and seek, a covering peer lease given up at each seek, and a UDP-blocked viewer still waits 1 s for its list |
-| **Directly from the descriptor's server, while the list is asked for** | FIRSTPIECE | Chosen |
+| **Directly from the descriptor's server, while the list is asked for** | 287 / 1,047 ms | Chosen. `homes-sample`, where the first option has 991 / 1,959 ms and `servers-only` 289 / 1,191. Delivery cost rises from 29.38% to 29.79% |
 
 A reader that opens a new stream is treated as a seek, at most twice in a row and then every 10 s, or random access would use no peer at all.
 
 ## Measurements
 
-MEASUREMENTS
+`homes-sample` in `sim`, seed 1, one run each, before lease windows:
+
+| Variant | Delivery cost | From servers | Paths that fail |
+|---|---|---|---|
+| Traversal off | 104.25% | 63.85% | 9.0% |
+| Ranking blind to classes, but learning from failures | 32.40% | 4.58% | 37.5% |
+| By class, open peers free | 30.88% | 4.36% | 7.7% |
+| Open peers at 0.15 | 29.92% | 4.08% | 7.7% |
+| **Open peers at 0.3** | **29.79%** | 3.98% | 7.6% |
+| Open peers at 0.6 | 29.69% | 3.81% | 7.6% |
+| At 0.3, without a price of 0.05 that steered open viewers to dependent mappings | 29.74% | 3.99% | 7.6% |
+| Every peer open | 20.09% | 1.24% | 1.2% |
+
+- The price of an open peer is scaled by the ratio of viewers that need one to open peers, so it is 0 where everyone is open. 0.6 gains a tenth of a point, but puts a near open peer above the threshold of a costly source and adds 1% to the exchanges.
+- The steering price gained nothing and was removed. The search visits dependent mappings first anyway.
+- Blind ranking was expected to be far worse. A failed path costs no deadline and a viewer with four failures gets open peers, so it learns its class the slow way, with five times the failed paths, twice the notices, and 486,050 listings that break promise 5.
