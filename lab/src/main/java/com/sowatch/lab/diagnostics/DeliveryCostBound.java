@@ -1,11 +1,8 @@
 package com.sowatch.lab.diagnostics;
 
 import com.sowatch.lab.diagnostics.RangeLog.Range;
-import com.sowatch.launcher.RouterKind;
 import com.sowatch.protocol.Title;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,54 +22,26 @@ import java.util.stream.Collectors;
  *
  * @param withCopies in bytes; any uploader may fetch any piece
  * @param withoutCopies in bytes; only a title's own viewers fetch it, so a viewer pays by itself
- *     unless its router can reach one of them or a cache
+ *     unless it can connect to one of them or a cache
  */
 public record DeliveryCostBound(double withCopies, double withoutCopies) {
-  /** When each piece of one title first arrived in a set of caches, by their kind of router. */
-  private static final class Supply {
-    private final Map<RouterKind, int[]> arrivalTimesMs = new EnumMap<>(RouterKind.class);
-
-    Supply(Title title, List<Range> ranges) {
-      for (Range range : ranges) {
-        int[] timesMs = arrivalTimesMs.computeIfAbsent(range.router(), _ -> createTimes(title));
-        for (int piece = range.start(); piece < range.end(); piece++) {
-          timesMs[piece] = Math.min(timesMs[piece], (int) range.timeMs());
-        }
-      }
-    }
-
-    /** Returns the pieces of {@code need} that no source of a {@code viewer} router had in time. */
-    BitSet findMissingPieces(Title title, Range need, RouterKind viewer) {
-      var missing = new BitSet();
-      missing.set(need.start(), need.end());
-      arrivalTimesMs.forEach((router, timesMs) -> {
-        long deadlineMs = need.timeMs();
-        for (int piece = need.start(); router.canServe(viewer) && piece < need.end(); piece++) {
-          if (timesMs[piece] <= deadlineMs) {
-            missing.clear(piece);
-          }
-          deadlineMs += title.pieceDurationMs();
-        }
-      });
-      return missing;
-    }
-
-    private static int[] createTimes(Title title) {
-      int[] timesMs = new int[title.getPieceCount()];
-      Arrays.fill(timesMs, Integer.MAX_VALUE);
-      return timesMs;
-    }
-  }
-
-  /** {@code hasServer} is whether a server with the title (first) is ever in the ISP (second). */
+  /**
+   * Returns the bounds for the viewers of {@code logs}.
+   *
+   * @param hasServer whether a server with the title (first) is ever in the ISP (second)
+   * @param canConnect takes the ids of a source and of a viewer
+   */
   public static DeliveryCostBound computeBound(
-      List<DemandLog> logs, IntFunction<Title> titles, BiPredicate<Integer, Integer> hasServer) {
+      List<DemandLog> logs,
+      IntFunction<Title> titles,
+      BiPredicate<Integer, Integer> hasServer,
+      BiPredicate<Long, Long> canConnect) {
     Map<Integer, DeliveryCostBound> enteringBytesByIsp = new HashMap<>();
     Map<Integer, Double> deficitBytesByIsp = new HashMap<>();
     logs.forEach(log ->
         log.uplinkBytesByIsp.forEach(
             (isp, bytes) -> deficitBytesByIsp.merge(isp, -bytes, Double::sum)));
-    double remoteServerBytes = 0;
+    var remoteServerBytes = new DeliveryCostBound(0, 0);
     for (int titleId :
         logs.stream()
             .flatMap(log -> log.needs.wordsByTitle.keySet().stream())
@@ -83,27 +52,31 @@ public record DeliveryCostBound(double withCopies, double withoutCopies) {
       Map<Integer, List<Range>> supplies =
           groupByIsp(logs, log -> log.supplies.listRanges(titleId));
       Map<Integer, List<Range>> relays = groupByIsp(logs, log -> log.relays.listRanges(titleId));
-      var globalSupply =
-          new Supply(title, supplies.values().stream().flatMap(List::stream).toList());
-      var fromServer = new BitSet();
+      var global = new Shortage(title, joinLists(supplies), joinLists(relays), canConnect);
       var nearServer = new BitSet();
       groupByIsp(logs, log -> log.needs.listRanges(titleId))
           .forEach((isp, needs) -> {
-            var supply = new Supply(title, supplies.getOrDefault(isp, List.of()));
-            enteringBytesByIsp.merge(
-                isp,
-                computeEnteringBytes(title, needs, supply, relays.getOrDefault(isp, List.of())),
-                DeliveryCostBound::addBound);
+            var local =
+                new Shortage(
+                    title,
+                    supplies.getOrDefault(isp, List.of()),
+                    relays.getOrDefault(isp, List.of()),
+                    canConnect);
             boolean isServerLocal = hasServer.test(titleId, isp);
             for (Range need : needs) {
-              fromServer.or(globalSupply.findMissingPieces(title, need, RouterKind.OPEN));
-              nearServer.set(need.start(), isServerLocal ? need.end() : need.start());
+              local.addNeed(need);
+              if (isServerLocal) {
+                nearServer.set(need.start(), need.end());
+              } else {
+                global.addNeed(need);
+              }
               deficitBytesByIsp.merge(
                   isp, (double) (need.end() - need.start()) * title.pieceBytes(), Double::sum);
             }
+            enteringBytesByIsp.merge(isp, countBytes(title, local), DeliveryCostBound::addBound);
           });
-      fromServer.andNot(nearServer);
-      remoteServerBytes += (double) fromServer.cardinality() * title.pieceBytes();
+      global.excludePieces(nearServer);
+      remoteServerBytes = remoteServerBytes.addBound(countBytes(title, global));
     }
     enteringBytesByIsp.replaceAll((isp, bytes) -> {
       double deficitBytes = deficitBytesByIsp.getOrDefault(isp, 0.0);
@@ -111,34 +84,17 @@ public record DeliveryCostBound(double withCopies, double withoutCopies) {
           Math.max(bytes.withCopies, deficitBytes), Math.max(bytes.withoutCopies, deficitBytes));
     });
     return enteringBytesByIsp.values().stream()
-        .reduce(
-            new DeliveryCostBound(remoteServerBytes, remoteServerBytes),
-            DeliveryCostBound::addBound);
+        .reduce(remoteServerBytes, DeliveryCostBound::addBound);
   }
 
-  /** Returns what must enter one ISP. An open peer can fetch from every uploader, and serve all. */
-  private static DeliveryCostBound computeEnteringBytes(
-      Title title, List<Range> needs, Supply supply, List<Range> relays) {
-    List<RouterKind> relayRouters = relays.stream().map(Range::router).distinct().toList();
-    var absent = new BitSet();
-    var shared = new BitSet();
-    var unshared = new BitSet();
-    long unsharedCount = 0;
-    for (Range need : needs) {
-      absent.or(supply.findMissingPieces(title, need, RouterKind.OPEN));
-      RouterKind router = relayRouters.contains(RouterKind.OPEN) ? RouterKind.OPEN : need.router();
-      BitSet missing = supply.findMissingPieces(title, need, router);
-      if (relayRouters.stream().anyMatch(relay -> relay.canServe(router))) {
-        shared.or(missing);
-      } else {
-        unshared.or(missing);
-        unsharedCount += missing.cardinality();
-      }
-    }
-    shared.andNot(unshared); // A viewer that paid by itself may be the relay.
+  private static DeliveryCostBound countBytes(Title title, Shortage shortage) {
     return new DeliveryCostBound(
-        (double) absent.cardinality() * title.pieceBytes(),
-        (double) (shared.cardinality() + unsharedCount) * title.pieceBytes());
+        (double) shortage.absent.cardinality() * title.pieceBytes(),
+        (double) shortage.countTransfersWithoutCopies() * title.pieceBytes());
+  }
+
+  private static List<Range> joinLists(Map<Integer, List<Range>> rangesByIsp) {
+    return rangesByIsp.values().stream().flatMap(List::stream).toList();
   }
 
   private static Map<Integer, List<Range>> groupByIsp(

@@ -17,13 +17,18 @@ public final class DemandLog {
    * @param cache what it held at {@code startMs}
    */
   public record Presence(
-      long startMs, int isp, RouterKind router, double uplinkMbit, List<Session.Run> cache) {
+      long startMs,
+      int isp,
+      RouterKind router,
+      long peerId,
+      double uplinkMbit,
+      List<Session.Run> cache) {
     private boolean canUpload() {
       return uplinkMbit > 0 && router.canServe(RouterKind.OPEN);
     }
 
     private RangeLog.Range createRange(long timeMs, int start, int end) {
-      return new RangeLog.Range(isp, router, timeMs, start, end);
+      return new RangeLog.Range(peerId, isp, timeMs, start, end);
     }
   }
 

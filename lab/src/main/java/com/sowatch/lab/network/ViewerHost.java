@@ -169,6 +169,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
         nowMs,
         group.world.geography().getIsp(profile.location()),
         group.world.geography().getRouters().getKind(peerId),
+        peerId,
         canUpload ? profile.uplinkMbit() : 0,
         listCachedRuns(true));
   }

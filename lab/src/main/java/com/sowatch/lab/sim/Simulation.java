@@ -227,7 +227,8 @@ public final class Simulation {
           DeliveryCostBound.computeBound(
               Arrays.stream(groups).map(HostGroup::finishDemandLog).toList(),
               world.titles()::getTitle,
-              world.servers()::hasServerInIsp);
+              world.servers()::hasServerInIsp,
+              world.geography().getRouters()::canConnect);
       extras.put("delivery_cost_bound", bound.withCopies() / playedBytes);
       extras.put("delivery_cost_bound_without_copies", bound.withoutCopies() / playedBytes);
     }
