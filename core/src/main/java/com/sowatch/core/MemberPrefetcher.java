@@ -82,14 +82,21 @@ public final class MemberPrefetcher {
   /** Reads one field of each part that an exchange uses. */
   private static long readFields(Member member) {
     return member.session.incarnation
+        + member.path.reachability.ordinal()
+        + member.location.group
         + member.record.holdingsIncarnation
-        + member.supply.budget.getMaxCount()
-        + member.account.leased.getMaxCount()
+        + member.supply.listableUntilMs
+        + member.account.leaseCount
+        + member.cache.reachability.ordinal()
+        + member.playback.originMs
         + (member.claims.claim == null ? 0 : 1);
   }
 
   private static long readReferences(Member member) {
     return member.record.ranges.length
+        + member.supply.budget.getMinCount()
+        + member.supply.leaseLimit.getMinCount()
+        + member.account.leased.getMinCount()
         + (member.session.sender == null
             ? 0
             : member.session.sender.getPeerId() + getRoleCode(member.session.sender))

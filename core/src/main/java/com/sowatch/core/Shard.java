@@ -470,9 +470,7 @@ public final class Shard {
   /** Only an offer with a fresh echo gives this leader a budget. */
   private void acceptOffer(Member source, Offer offer, long listableUntilMs, long nowMs) {
     source.supply.port = offer.port();
-    source.supply.budget = source.supply.budget.update(offer.budget(), offer.budgetCells());
-    source.supply.leaseLimit =
-        source.supply.leaseLimit.update(offer.leaseLimit(), offer.leaseLimitCells());
+    source.supply.updateSlots(offer);
     source.supply.slotKilobitsPerSecond = offer.slotKilobitsPerSecond();
     source.supply.loadPercent = offer.loadPercent();
     source.supply.clockOffsetMs = offer.clockMs() - nowMs;

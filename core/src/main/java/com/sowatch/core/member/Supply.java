@@ -1,6 +1,7 @@
 package com.sowatch.core.member;
 
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.SlotTime;
 import org.jspecify.annotations.Nullable;
 
@@ -31,4 +32,15 @@ public final class Supply {
   public long clockOffsetMs;
 
   public int recentDemand;
+
+  /** Stores only what has changed, because any store makes the collector scan the member. */
+  @SuppressWarnings("ReferenceEquality")
+  public void updateSlots(Offer offer) {
+    SlotTime newBudget = budget.update(offer.budget(), offer.budgetCells());
+    SlotTime newLeaseLimit = leaseLimit.update(offer.leaseLimit(), offer.leaseLimitCells());
+    if (newBudget != budget || newLeaseLimit != leaseLimit) {
+      budget = newBudget;
+      leaseLimit = newLeaseLimit;
+    }
+  }
 }

@@ -53,7 +53,10 @@ public final class PathRegistry {
     Connectivity report = connectivity == null ? Connectivity.NONE : connectivity;
     Endpoint origin = connectivity == null || member.isServer ? null : sender.getOrigin();
     updateDetails(member, computeAddressKey(sender.getAddress()), report, origin);
-    path.reported = report.reachability();
+    // Storing even the same reference makes the collector scan the member.
+    if (path.reported != report.reachability()) {
+      path.reported = report.reachability();
+    }
     path.isTcpOnly = origin == null || path.reported == Reachability.UDP_BLOCKED;
     setClass(member, connectivity == null ? Reachability.UNKNOWN : inferClass(member, origin));
     path.isOriginProved = false;

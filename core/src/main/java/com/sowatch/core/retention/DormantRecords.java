@@ -62,7 +62,10 @@ final class DormantRecords {
           .putShort((short) wakeShardId)
           .put((byte) REACHABILITIES.indexOf(reachability));
     }
-    state.reachability = reachability;
+    // Storing even the same reference makes the collector scan the member.
+    if (state.reachability != reachability) {
+      state.reachability = reachability;
+    }
   }
 
   void deleteRecord(Member peer) {
