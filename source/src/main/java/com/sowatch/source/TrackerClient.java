@@ -45,6 +45,12 @@ public final class TrackerClient {
   /** A replica holds an exchange during an election, which usually ends within this time. */
   private static final int ELECTION_MS = 300;
 
+  /**
+   * After an outage, every peer returns with an expired stamp. Echoing the new ones at once would
+   * double the datagrams of those seconds. See journal/recovery-burst.md.
+   */
+  private static final int REGISTRATION_SPREAD_MS = 6_000;
+
   private final long incarnation;
   private final int port;
   private final TrackerTransport transport;
@@ -269,6 +275,9 @@ public final class TrackerClient {
       // An outage has ended, and the returning viewers need servers at once.
       links.forEach(other -> other.schedule.requestSend(nowMs));
     }
+    if (!isServer && link.schedule.isUnreachable(nowMs)) {
+      link.registrationNotBeforeMs = nowMs + random.nextInt(REGISTRATION_SPREAD_MS);
+    }
     long firstSentMs = link.firstSentMs;
     link.onAnswered(reply, nowMs);
     if (reply.acknowledgement() != null) {
@@ -322,7 +331,7 @@ public final class TrackerClient {
     // The source is not listed until the shard has a fresh echo and all of its holdings.
     boolean isRegistered = acknowledgement.isEchoFresh() && isStored;
     if (!isRegistered && (!link.holdings.isEmpty() || link.hasReservedSlots())) {
-      link.requestExchange(nowMs);
+      link.requestRegistration(nowMs);
     }
   }
 

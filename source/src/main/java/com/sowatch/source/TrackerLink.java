@@ -48,6 +48,8 @@ public final class TrackerLink {
   /** The pending exchange, if any, no longer states the client's condition. */
   private boolean isExchangeRequested;
 
+  long registrationNotBeforeMs = Long.MIN_VALUE;
+
   private int outageThreshold;
   private int outageEvidence;
 
@@ -161,8 +163,13 @@ public final class TrackerLink {
     }
     schedule.advanceHeartbeat(nowMs);
     if (pendingExchange == null && !isEchoFresh && hasStamp()) {
-      requestExchange(nowMs);
+      requestRegistration(nowMs);
     }
+  }
+
+  /** Asks for the exchange that the shard needs before it lists the source. */
+  void requestRegistration(long nowMs) {
+    requestExchange(Math.max(nowMs, registrationNotBeforeMs));
   }
 
   /** Returns whether the shard can have stored nothing: it has at most refused exchanges. */
