@@ -5,7 +5,6 @@ import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Timing;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a shard decided in one interval. The runtime proposes {@code records}, even if there are
@@ -21,8 +20,8 @@ public record Batch(
   /** A notice, and the sender of its source's latest exchange. */
   public record AddressedNotice(Sender recipient, RendezvousNotice notice) {}
 
-  /** A reply, its destination, and the result of {@link Authenticator#sealReply}. */
-  public record AddressedReply(Sender recipient, Reply reply, byte @Nullable [] datagram) {}
+  /** A reply and its destination. */
+  public record AddressedReply(Sender recipient, Reply reply) {}
 
   /** Returns whether the replies may still be sent. After a pause they may name silent sources. */
   public boolean isDeliverable(long nowMs) {

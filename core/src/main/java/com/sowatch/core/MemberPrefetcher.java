@@ -7,6 +7,7 @@ import com.sowatch.core.index.SwarmRegistry;
 import com.sowatch.core.lease.Lease;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.member.MemberRegistry;
+import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Role;
 
 /**
@@ -82,12 +83,12 @@ public final class MemberPrefetcher {
   /** Reads one field of each part that an exchange uses. */
   private static long readFields(Member member) {
     return member.session.incarnation
-        + member.path.reachability.ordinal()
+        + (member.path.reachability == Reachability.OPEN ? 1 : 0)
         + member.location.group
         + member.record.holdingsIncarnation
         + member.supply.listableUntilMs
         + member.account.leaseCount
-        + member.cache.reachability.ordinal()
+        + (member.cache.reachability == Reachability.OPEN ? 1 : 0)
         + member.playback.originMs
         + (member.claims.claim == null ? 0 : 1);
   }

@@ -74,7 +74,6 @@ public final class Shard {
   private static final int PAUSE_THRESHOLD_MS = 1_000;
 
   private final int shardId;
-  private final Authenticator authenticator;
   private final RecordWriter writer = new RecordWriter();
   private final EndpointLedger endpoints = new EndpointLedger(writer);
   private final Locator locator;
@@ -117,7 +116,6 @@ public final class Shard {
     Arguments.checkRange("term", term, 1, Long.MAX_VALUE);
     this.shardId = shardId;
     this.routing = routing;
-    this.authenticator = authenticator;
     shardCount = new ShardCountRecord(table, writer);
     locator = new Locator(topology);
     swarms = new SwarmRegistry(locator, nowMs);
@@ -516,8 +514,7 @@ public final class Shard {
             route,
             paceMs,
             advice);
-    replies.add(
-        new Batch.AddressedReply(recipient, reply, authenticator.sealReply(recipient, reply)));
+    replies.add(new Batch.AddressedReply(recipient, reply));
   }
 
   private void detectPause(long nowMs) {

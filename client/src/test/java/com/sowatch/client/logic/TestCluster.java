@@ -41,7 +41,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Real shard runtimes and agents on a simulated clock and network. Every run checks the promises.
@@ -154,7 +153,7 @@ final class TestCluster {
     }
 
     @Override
-    public void sendReply(Sender recipient, Reply reply, byte @Nullable [] sealed) {
+    public void sendReply(Sender recipient, Reply reply) {
       checker.onReplySent(reply, nowMs);
       sendDatagram(() -> ((TestNode) recipient).receiveReply(reply));
     }

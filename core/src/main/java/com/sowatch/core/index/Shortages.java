@@ -48,7 +48,10 @@ final class Shortages {
 
   boolean containsServerShortage(int startPiece, int endPiece, long nowMs) {
     for (int i = 0; i < CAPACITY; i++) {
-      if (nowMs < expiriesMs[i] && distantWeights[i] == SERVER_WEIGHT && pieces[i] >= startPiece && pieces[i] < endPiece) {
+      if (nowMs < expiriesMs[i]
+          && distantWeights[i] == SERVER_WEIGHT
+          && pieces[i] >= startPiece
+          && pieces[i] < endPiece) {
         return true;
       }
     }

@@ -121,7 +121,10 @@ public final class SwarmRegistry {
   public boolean isContended(Member peer, long nowMs) {
     for (long range : peer.record.ranges) {
       Swarm swarm = swarms.get(PieceRanges.getTitleId(range));
-      if (swarm != null && swarm.shortages != null && swarm.shortages.containsServerShortage(PieceRanges.getStart(range), PieceRanges.getEnd(range), nowMs)) {
+      if (swarm != null
+          && swarm.shortages != null
+          && swarm.shortages.containsServerShortage(
+              PieceRanges.getStart(range), PieceRanges.getEnd(range), nowMs)) {
         return true;
       }
     }

@@ -73,7 +73,11 @@ final class LeaseSelector {
     // One assignment is left for a bridge.
     int maxSize = Math.max(demand.slotCount(), demand.getMaxListSize() - 1);
     int missingCount = windows.getNeededCount();
-    boolean isRemainderOnServer = OPT_G == 1 && windows.hasSmallRemainder() && !held.isEmpty() && ranker.isContended(held.getFirst().source);
+    boolean isRemainderOnServer =
+        OPT_G == 1
+            && windows.hasSmallRemainder()
+            && !held.isEmpty()
+            && ranker.isContended(held.getFirst().source);
     while (missingCount > 0 && selected.size() < maxSize) {
       if (missingCount == 1 && isRemainderOnServer && selectRemainder()) {
         return;
@@ -82,7 +86,10 @@ final class LeaseSelector {
       WindowPlanner.Gap gap = windows.findGap(selected, false);
       int wantedCount = isRemainderOnServer ? Math.max(1, missingCount - 1) : missingCount;
       windows.seekWindow(
-          wantedCount, Math.min(minCount, wantedCount), gap == null ? windows.getStartMs() : gap.startMs(), false);
+          wantedCount,
+          Math.min(minCount, wantedCount),
+          gap == null ? windows.getStartMs() : gap.startMs(),
+          false);
       Lease lease = findHeldLease(minCount);
       lease = lease == null ? grantLease(findSource()) : improveLease(lease);
       if (lease == null) {
@@ -92,7 +99,10 @@ final class LeaseSelector {
       held.remove(lease);
       selected.add(lease);
       if (!LeadPolicy.isFetchingAhead(lease, windows) && purpose != Purpose.REPAIR) {
-        ledger.narrowLease(lease, windows.narrowWindow(lease, lease.source.isServer ? missingCount : wantedCount), nowMs);
+        ledger.narrowLease(
+            lease,
+            windows.narrowWindow(lease, lease.source.isServer ? missingCount : wantedCount),
+            nowMs);
       }
       missingCount -= windows.countPieces(lease);
     }
@@ -179,7 +189,9 @@ final class LeaseSelector {
     windows.seekWindow(neededCount, neededCount, windows.getStartMs(), false);
     Member holder = plan.holder();
     Member source = holder == null ? ranker.findSource(Float.POSITIVE_INFINITY) : holder;
-    return source == null || !source.hasFreeSlot() || (OPT_E == 1 && ranker.isContended(source)) ? null : grantLease(source);
+    return source == null || !source.hasFreeSlot() || (OPT_E == 1 && ranker.isContended(source))
+        ? null
+        : grantLease(source);
   }
 
   /** Adds idle time of the best source, which yields to any claim. */
@@ -269,7 +281,9 @@ final class LeaseSelector {
     if (!source.isServer) {
       claims.setPrice(lease, loss, nowMs);
       boolean isScarce =
-          !ranker.isCostly(source) && (alternative == null || ranker.isCostly(alternative)) && (OPT_E == 0 || !ranker.isContended(source));
+          !ranker.isCostly(source)
+              && (alternative == null || ranker.isCostly(alternative))
+              && (OPT_E == 0 || !ranker.isContended(source));
       lease.leadMs =
           isScarce ? LeadPolicy.chooseScarceLeadMs(source, windows) : Assignment.DEFAULT_LEAD_MS;
     }

@@ -115,7 +115,8 @@ public final class Member {
         && claims.claim.isActive(nowMs)
         && claims.claim.claimant() != viewer
         && claims.claim.lease().isReleased
- && supply.budget.countCells() - account.leased.countCells() < 2 * claims.claim.lease().window.cellCount();
+        && supply.budget.countCells() - account.leased.countCells()
+            < 2 * claims.claim.lease().window.cellCount();
   }
 
   /** Returns the exclusive end of the reported pieces from {@code piece} on. */

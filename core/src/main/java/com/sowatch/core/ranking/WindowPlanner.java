@@ -74,7 +74,9 @@ public final class WindowPlanner {
 
   /** Returns whether the last of several pieces is needed in few frames. */
   public boolean hasSmallRemainder() {
-    return cadence != null && getNeededCount() > 1 && (float) FRAME_MS / cadence.intervalMs() - (getNeededCount() - 1) < MAX_REMAINDER;
+    return cadence != null
+        && getNeededCount() > 1
+        && (float) FRAME_MS / cadence.intervalMs() - (getNeededCount() - 1) < MAX_REMAINDER;
   }
 
   /** Returns the time until the viewer must start on its first piece. */

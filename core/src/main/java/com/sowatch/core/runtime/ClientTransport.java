@@ -3,19 +3,14 @@ package com.sowatch.core.runtime;
 import com.sowatch.core.Sender;
 import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Reply;
-import org.jspecify.annotations.Nullable;
 
 /** The socket of a {@link ShardRuntime}, and its codec. */
 public interface ClientTransport<D extends ReceivedDatagram> {
-  /** Authenticates {@code datagram} and passes it to {@link ShardRuntime#handleExchange}. */
+  /** Passes the exchange of an authentic datagram to {@link ShardRuntime#handleExchange}. */
   void openDatagram(D datagram);
 
-  /**
-   * Sends {@code reply} by the next {@link #flush}.
-   *
-   * @param sealed its datagram, if the shard has already sealed it
-   */
-  void sendReply(Sender recipient, Reply reply, byte @Nullable [] sealed);
+  /** Sends {@code reply} by the next {@link #flush}. */
+  void sendReply(Sender recipient, Reply reply);
 
   /**
    * Sends {@code notice} by the next {@link #flush}, to the recipient's origin and from the

@@ -205,7 +205,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   void sendBatch(Batch batch) {
     meter.recordIdleTime(scheduler.readMs());
     for (Batch.AddressedReply addressed : batch.replies()) {
-      transport.sendReply(addressed.recipient(), addressed.reply(), addressed.datagram());
+      transport.sendReply(addressed.recipient(), addressed.reply());
     }
     for (Batch.AddressedNotice addressed : batch.notices()) {
       transport.sendNotice(addressed.recipient(), addressed.notice());
@@ -302,7 +302,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   private void answerExchange(Sender sender, Exchange exchange) {
     Reply refusal = dispatchExchange(sender, exchange, scheduler.readMs());
     if (refusal != null) {
-      transport.sendReply(sender, refusal, null);
+      transport.sendReply(sender, refusal);
     }
   }
 

@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** What a replica that does not lead does with an exchange. */
@@ -53,7 +52,7 @@ class HeldExchangesTest {
     public void openDatagram(ReceivedDatagram datagram) {}
 
     @Override
-    public void sendReply(Sender recipient, Reply reply, byte @Nullable [] sealed) {
+    public void sendReply(Sender recipient, Reply reply) {
       replies.add(reply);
     }
 

@@ -14,7 +14,6 @@ import com.sowatch.source.net.UdpSocket;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The event loop and the socket under one production {@link ShardRuntime}. Work advances the
@@ -107,7 +106,7 @@ final class SimulatedThread implements Scheduler, ClientTransport<SimulatedThrea
   }
 
   @Override
-  public void sendReply(Sender recipient, Reply reply, byte @Nullable [] sealed) {
+  public void sendReply(Sender recipient, Reply reply) {
     if (reply.acknowledgement() != null) {
       chargeCpu(1 - REFUSAL_COST);
     }

@@ -34,13 +34,6 @@ public final class TrackerCodec {
     cipher = new DatagramCipher(nonces);
   }
 
-  /** Returns the peer id that {@code datagram} claims, unauthenticated; 0 if it is too short. */
-  public static long readClaimedPeerId(ByteBuffer datagram) {
-    return datagram.remaining() < Datagrams.PEER_ID_OFFSET + Long.BYTES
-        ? 0
-        : datagram.getLong(datagram.position() + Datagrams.PEER_ID_OFFSET);
-  }
-
   /**
    * Authenticates and decodes a request, and checks its token's expiry and role.
    *

@@ -18,6 +18,7 @@ import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicationHost;
 import com.sowatch.source.net.UdpSocket;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.local.LocalIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -41,6 +42,7 @@ public final class DataPlane implements AutoCloseable {
   private final NodeState node;
   private final IntFunction<ShardObserver> observers;
   private final EventLoopGroup loops;
+  private final EventLoopGroup codecLoops;
   private final EventLoopGroup socketLoops;
   private final List<ServingThread> threads = new ArrayList<>();
   private final List<ServingPort> ports = new ArrayList<>();
@@ -56,16 +58,15 @@ public final class DataPlane implements AutoCloseable {
     this.nodeId = nodeId;
     this.observers = observers;
     node = new NodeState(settings, keyRing);
-    loops =
-        new MultiThreadIoEventLoopGroup(
-            settings.threadCount(),
-            new DefaultThreadFactory("serving"),
-            LocalIoHandler.newFactory());
-    socketLoops =
-        new MultiThreadIoEventLoopGroup(
-            settings.threadCount(),
-            new DefaultThreadFactory("socket"),
-            UdpSocket.createIoHandlerFactory());
+    loops = createLoops(settings, "serving", LocalIoHandler.newFactory());
+    codecLoops = createLoops(settings, "codec", LocalIoHandler.newFactory());
+    socketLoops = createLoops(settings, "socket", UdpSocket.createIoHandlerFactory());
+  }
+
+  private static EventLoopGroup createLoops(
+      DataPlaneSettings settings, String name, IoHandlerFactory handlerFactory) {
+    return new MultiThreadIoEventLoopGroup(
+        settings.threadCount(), new DefaultThreadFactory(name), handlerFactory);
   }
 
   /**
@@ -212,13 +213,14 @@ public final class DataPlane implements AutoCloseable {
   @Override
   public void close() {
     addressMonitor.close();
-    loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
-    socketLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    for (EventLoopGroup group : List.of(loops, codecLoops, socketLoops)) {
+      group.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
   }
 
   private void startThread(InetSocketAddress address) throws IOException {
     ports.add(new ServingPort(socketLoops.next(), address));
-    threads.add(new ServingThread(node, loops.next(), ports.getLast()));
+    threads.add(new ServingThread(node, loops.next(), codecLoops.next(), ports.getLast()));
   }
 
   NodeContext getContext() {

@@ -147,7 +147,7 @@ final class JitWarmUp {
         table,
         network.createTopology(1),
         new RoutingTable(directory, Map.of()),
-        new ShardAuthenticator(keyRing, this::sealReply),
+        new ShardAuthenticator(keyRing),
         ShardObserver.NONE,
         new SplittableRandom(term),
         nowMs);
@@ -178,17 +178,11 @@ final class JitWarmUp {
     Batch batch = shard.sealBatch();
     if (batch != null) {
       table.apply(batch.records());
-      batch
-          .replies()
-          .forEach(
-              each -> clients.get((int) each.recipient().getPeerId()).receiveReply(each.reply()));
+      for (Batch.AddressedReply addressed : batch.replies()) {
+        var recipient = (ClientSender) addressed.recipient();
+        codec.sealReply(recipient.getPeerId(), recipient.getSessionKey(), addressed.reply());
+        clients.get((int) recipient.getPeerId()).receiveReply(addressed.reply());
+      }
     }
-  }
-
-  private byte[] sealReply(ClientSender recipient, Reply reply) {
-    ByteBuffer sealed = codec.sealReply(recipient.getPeerId(), recipient.getSessionKey(), reply);
-    byte[] datagram = new byte[sealed.remaining()];
-    sealed.get(datagram);
-    return datagram;
   }
 }

@@ -116,7 +116,7 @@ final class ShardReplica implements StateMachine {
             table,
             readings.getReadings(),
             new TermLog(term),
-            new ShardAuthenticator(thread.getKeyRing(), thread::sealReply),
+            new ShardAuthenticator(thread.getKeyRing()),
             observer,
             new SplittableRandom());
     LOGGER.info(

@@ -1,9 +1,7 @@
 package com.sowatch.tracker.shard;
 
-import com.sowatch.core.runtime.ReceivedDatagram;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.wire.Datagrams;
-import com.sowatch.protocol.wire.TrackerCodec;
 import com.sowatch.source.net.UdpSocket;
 import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.tracker.shard.DataPlaneMetrics.DropCause;
@@ -21,27 +19,17 @@ import java.util.function.Consumer;
  * direction can queue without bound. See journal/failover-headroom.md.
  */
 final class SocketThread implements ServingPort.Receiver {
-  /** The parts are allocated together, so they share cache lines when the request is opened. */
-  record Request(ByteBuffer datagram, Endpoint origin, UdpSocket socket, long receivedMs)
-      implements ReceivedDatagram {
-    @Override
-    public long getClaimedPeerId() {
-      return TrackerCodec.readClaimedPeerId(datagram);
-    }
+  /** A datagram from or to {@code remote}. A response must leave by its request's socket. */
+  record Datagram(ByteBuffer content, Endpoint remote, UdpSocket socket) {}
 
-    @Override
-    public long getReceivedMs() {
-      return receivedMs;
-    }
-  }
-
-  /** A datagram that must leave by {@code socket}. */
-  record Response(ByteBuffer datagram, Endpoint recipient, UdpSocket socket) {}
-
-  /** The answer to {@link #requestRead}. */
-  record Read(List<Request> requests) {
+  /**
+   * The answer to {@link #requestRead}.
+   *
+   * @param undelayedMs when it would have ended, had it not waited for earlier work
+   */
+  record Read(List<Datagram> datagrams, long undelayedMs) {
     boolean isSocketEmpty() {
-      return requests.size() < UdpSocket.Capacity.LARGE.getMaxReadCount();
+      return datagrams.size() < UdpSocket.Capacity.LARGE.getMaxReadCount();
     }
   }
 
@@ -50,7 +38,7 @@ final class SocketThread implements ServingPort.Receiver {
   private final Consumer<Read> readListener;
 
   // Used on the port's loop.
-  private List<Request> requests = new ArrayList<>();
+  private List<Datagram> received = new ArrayList<>();
   private long readDelayMs;
   private long dropsCountedMs = MonotonicClock.readMs();
 
@@ -75,11 +63,11 @@ final class SocketThread implements ServingPort.Receiver {
     });
   }
 
-  /** The caller must not use {@code responses} again. */
-  void sendResponses(List<Response> responses) {
+  /** The caller must not use {@code datagrams} again. */
+  void sendDatagrams(List<Datagram> datagrams) {
     port.execute(() -> {
-      for (Response response : responses) {
-        if (!response.socket.write(response.datagram, response.recipient.toSocketAddress())) {
+      for (Datagram datagram : datagrams) {
+        if (!datagram.socket.write(datagram.content, datagram.remote.toSocketAddress())) {
           metrics.drops.incrementCount(DropCause.SEND_QUEUE_FULL);
         }
       }
@@ -92,21 +80,18 @@ final class SocketThread implements ServingPort.Receiver {
     // An oversized datagram is truncated to a length that the codec rejects.
     byte[] copy = new byte[Math.min(datagram.remaining(), Datagrams.MAX_BYTES + 1)];
     datagram.get(datagram.position(), copy);
-    // Backdated, so that a saturated socket thread counts as load of the serving thread.
-    long receivedMs = MonotonicClock.readMs() - readDelayMs;
-    requests.add(
-        new Request(ByteBuffer.wrap(copy), Endpoint.fromSocketAddress(origin), socket, receivedMs));
+    received.add(new Datagram(ByteBuffer.wrap(copy), Endpoint.fromSocketAddress(origin), socket));
   }
 
   @Override
   public void onReadComplete() {
-    if (requests.isEmpty()) {
+    if (received.isEmpty()) {
       return;
     }
     port.setReading(false);
-    readListener.accept(new Read(requests));
-    requests = new ArrayList<>(requests.size());
     long nowMs = MonotonicClock.readMs();
+    readListener.accept(new Read(received, nowMs - readDelayMs));
+    received = new ArrayList<>(received.size());
     if (nowMs - dropsCountedMs >= 1_000) {
       dropsCountedMs = nowMs;
       metrics.drops.addCount(DropCause.RECEIVE_BUFFER_FULL, port.takeDropCount());

@@ -5,19 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.core.runtime.ShardRuntime;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Role;
+import com.sowatch.protocol.Stamp;
+import com.sowatch.protocol.Usage;
+import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
-import com.sowatch.protocol.auth.RejectionCause;
 import com.sowatch.source.net.UdpSocket;
 import com.sowatch.tracker.shard.DataPlaneMetrics.DropCause;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,7 +40,7 @@ class ServingThreadTest {
 
   @BeforeEach
   void createThread() throws IOException {
-    thread = new ServingThread(node, loop, new ServingPort(loop, ANY_LOOPBACK_PORT));
+    thread = new ServingThread(node, loop, loop, new ServingPort(loop, ANY_LOOPBACK_PORT));
   }
 
   @AfterEach
@@ -58,26 +63,28 @@ class ServingThreadTest {
     assertThat(countDequeuedAfterReads(ShardRuntime.QUEUE_CAPACITY)).isPositive();
   }
 
-  /** The datagrams are malformed, so each one that is handled counts as a rejection. */
+  /** The thread leads no shard, so it refuses each request that it handles. */
   private long countDequeuedAfterReads(int datagramCount)
       throws ExecutionException, InterruptedException {
     return loop.submit(
             () -> {
-              var request =
-                  new SocketThread.Request(
-                      ByteBuffer.allocate(1),
-                      Endpoint.fromSocketAddress(ANY_LOOPBACK_PORT),
-                      null,
-                      thread.readMs());
+              Credential credential =
+                  node.keyRing.issueCredential(Role.VIEWER, 1, Instant.now().plusSeconds(60), null);
+              var sender =
+                  new ClientSender.DatagramSender(
+                      credential, Endpoint.fromSocketAddress(ANY_LOOPBACK_PORT), null, 0);
+              var exchange =
+                  new Exchange(
+                      0, 1, 1, Purpose.HEARTBEAT, Stamp.NONE, 1, null, null, Usage.NONE, 0);
+              var request = new CodecThread.Request(sender, exchange, thread.readMs());
               for (int count = datagramCount; count > 0; count -= FULL_READ_COUNT) {
                 thread.handleRead(
-                    new SocketThread.Read(
-                        Collections.nCopies(Math.min(count, FULL_READ_COUNT), request)));
+                    new CodecThread.OpenedRead(
+                        Collections.nCopies(Math.min(count, FULL_READ_COUNT), request),
+                        count < FULL_READ_COUNT));
               }
               return node.metrics.getDropCount(DropCause.SATURATED)
-                  + Stream.of(RejectionCause.values())
-                      .mapToLong(node.metrics.getRejections()::getCount)
-                      .sum();
+                  + node.metrics.getRefusalCount(RefusalReason.NOT_LEADER);
             })
         .get();
   }

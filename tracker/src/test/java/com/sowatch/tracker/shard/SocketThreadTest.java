@@ -42,7 +42,7 @@ class SocketThreadTest {
     thread = new SocketThread(port, new DataPlaneMetrics(), reads::add);
     thread.startReceiving();
     sendDatagram(1);
-    assertThat(takeRequest().datagram().get()).isEqualTo((byte) 1);
+    assertThat(takeRead().datagrams().getFirst().content().get()).isEqualTo((byte) 1);
   }
 
   @AfterEach
@@ -57,8 +57,8 @@ class SocketThreadTest {
     Endpoint recipient =
         Endpoint.fromSocketAddress((InetSocketAddress) client.getLocalSocketAddress());
     for (int i = 0; i < 2; i++) {
-      thread.sendResponses(
-          List.of(new SocketThread.Response(ByteBuffer.allocate(3), recipient, port.mainSocket)));
+      thread.sendDatagrams(
+          List.of(new SocketThread.Datagram(ByteBuffer.allocate(3), recipient, port.mainSocket)));
       var response = new DatagramPacket(new byte[8], 8);
       client.receive(response);
       assertThat(response.getLength()).isEqualTo(3);
@@ -66,11 +66,11 @@ class SocketThreadTest {
     assertThat(reads).isEmpty();
 
     thread.requestRead();
-    assertThat(takeRequest().datagram().get()).isEqualTo((byte) 2);
+    assertThat(takeRead().datagrams().getFirst().content().get()).isEqualTo((byte) 2);
   }
 
   @Test
-  void backdatesRequestsByDelayOfRead() throws Exception {
+  void backdatesReadByItsDelay() throws Exception {
     var unblocked = new CompletableFuture<Boolean>();
     port.execute(unblocked::join);
     sendDatagram(2);
@@ -79,18 +79,18 @@ class SocketThreadTest {
     await().until(() -> MonotonicClock.readMs() >= requestedMs + 200);
     unblocked.complete(true);
 
-    SocketThread.Request request = takeRequest();
-    assertThat(MonotonicClock.readMs() - request.receivedMs()).isGreaterThanOrEqualTo(200);
+    SocketThread.Read read = takeRead();
+    assertThat(MonotonicClock.readMs() - read.undelayedMs()).isGreaterThanOrEqualTo(200);
   }
 
   private void sendDatagram(int content) throws IOException {
     client.send(new DatagramPacket(new byte[] {(byte) content}, 1, port.getLocalAddress()));
   }
 
-  private SocketThread.Request takeRequest() throws InterruptedException {
+  private SocketThread.Read takeRead() throws InterruptedException {
     SocketThread.Read read = reads.poll(10, TimeUnit.SECONDS);
     assertThat(read).isNotNull();
-    assertThat(read.requests()).hasSize(1);
-    return read.requests().getFirst();
+    assertThat(read.datagrams()).hasSize(1);
+    return read;
   }
 }
