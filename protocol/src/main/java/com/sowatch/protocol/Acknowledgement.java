@@ -66,31 +66,6 @@ public record Acknowledgement(
         0);
   }
 
-  public Acknowledgement(
-      Stamp stamp,
-      boolean isEchoFresh,
-      int intervalMs,
-      long holdingsSequence,
-      int leaseCount,
-      int demandWeight,
-      List<RangeExtension> extensions,
-      List<Holding> storedHoldings,
-      long idleCells,
-      @Nullable Mapping mapping) {
-    this(
-        stamp,
-        isEchoFresh,
-        intervalMs,
-        holdingsSequence,
-        leaseCount,
-        demandWeight,
-        extensions,
-        storedHoldings,
-        idleCells,
-        mapping,
-        0);
-  }
-
   /** Returns an upper bound on the leases that are charged to the sender. */
   public SlotTime getLeasedTime() {
     return leaseCount == 0 ? SlotTime.NONE : SlotTime.of(leaseCount - 1, ~idleCells);

@@ -299,6 +299,11 @@ final class SendSchedule {
     attemptCount = hasHint ? attemptCount : 1;
   }
 
+  /** The refused exchange has not replaced the heartbeat, which a source needs to stay listed. */
+  void restoreHeartbeat() {
+    scheduledMs = Math.min(scheduledMs, heartbeatDueMs);
+  }
+
   /** Sends nothing for {@code durationMs}. */
   void pause(int durationMs, long nowMs) {
     notBeforeMs = Math.max(notBeforeMs, nowMs + durationMs);

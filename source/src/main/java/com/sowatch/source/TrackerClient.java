@@ -343,6 +343,11 @@ public final class TrackerClient {
     // After a refused list request, the reports can still get through in a scheduled heartbeat.
     if (!exchange.purpose().isListRequest()) {
       link.schedule.pause(refusal.retryAfterMs(), nowMs);
+    } else if (exchange.purpose() == Purpose.JOIN
+        && refusal.reason() == RefusalReason.OVERLOADED
+        && link.isEchoFresh
+        && exchange.offer() != null) {
+      link.schedule.restoreHeartbeat();
     }
     if (refusal.reason() != RefusalReason.ECHO_REQUIRED) {
       link.dormancy.onFailure(nowMs);

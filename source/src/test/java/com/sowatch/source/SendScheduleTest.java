@@ -3,11 +3,13 @@ package com.sowatch.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Route;
 import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.Usage;
 import org.junit.jupiter.api.Test;
 
 /** The times to return and the pace that a tracker gives. */
@@ -80,6 +82,21 @@ class SendScheduleTest extends TrackerClientFixture {
     runFor(300);
 
     assertThat(listTargetIndexes()).containsExactly(2, 2);
+  }
+
+  @Test
+  void refusedJoinDoesNotPostponeTheHeartbeatOfASource() {
+    registerLink();
+    runFor(INTERVAL_MS - 500);
+    request = new TrackerClient.Request(Purpose.JOIN, REPAIR.demand(), Usage.NONE);
+    link.requestSource(nowMs);
+    runFor(0);
+    request = TrackerClient.Request.HEARTBEAT;
+
+    refuseLastExchange(RefusalReason.OVERLOADED, 5_000);
+    runFor(500);
+
+    assertThat(sent).hasSize(1);
   }
 
   @Test

@@ -15,7 +15,7 @@ final class Pacer {
   static final int MIN_JOINS_PER_SECOND = 50;
 
   /** A shorter pace would delay no heartbeat. */
-  private static final int MIN_PACE_MS = Timing.PIECE_DEADLINE_MS - 500;
+  private static final int MIN_PACE_MS = Timing.PIECE_DEADLINE_MS;
 
   private static final int MAX_PACE_MS = 60_000;
 
@@ -26,8 +26,11 @@ final class Pacer {
   /** Under a short pace, viewers that leave are replaced at up to this share of the capacity. */
   private static final double REPLACEMENT_LOAD = 0.02;
 
-  /** Joins may add this share of the load, so that an unknown limit is approached slowly. */
-  private static final double JOIN_GROWTH = 0.2;
+  /**
+   * Joins get this share of the load, their own included: a fifth of the members'. An unknown limit
+   * is then approached slowly.
+   */
+  private static final double JOIN_GROWTH = 0.15;
 
   /** A join also stands for its heartbeats, which arrive only seconds later. */
   private static final int JOIN_WEIGHT = 2;
@@ -84,16 +87,17 @@ final class Pacer {
     }
     queueMs = Double.isInfinite(capacity) ? 0 : Math.clamp(queueMs, 0, BURST_MS + MAX_PACE_MS);
     int paceMs = (int) Math.max(0, queueMs - BURST_MS);
-    double pacedUtilization = Math.max(1, (double) paceMs / Timing.PIECE_DEADLINE_MS);
+    double utilization =
+        load.getPerSecond() / capacity * Math.max(1, (double) paceMs / Timing.PIECE_DEADLINE_MS);
     if (paceMs > Timing.MAX_SHORT_PACE_MS) {
-      return new Admission(paceMs, 0, 0, pacedUtilization);
+      return new Admission(paceMs, 0, 0, utilization);
     }
     if (paceMs > 0) {
       double rate = REPLACEMENT_LOAD * capacity;
       replacementCount += rate * elapsedMs / 1_000 - sample.admittedJoinCount;
       replacementCount = Math.min(replacementCount, 1 + rate);
       int allowance = (int) Math.max(0, replacementCount);
-      return new Admission(paceMs < MIN_PACE_MS ? 0 : paceMs, allowance, rate, pacedUtilization);
+      return new Admission(paceMs < MIN_PACE_MS ? 0 : paceMs, allowance, rate, utilization);
     }
     // An average, because a queue would let the number of members overshoot before it had filled.
     double spareRate = Math.max(0, JOIN_LOAD * capacity - load.getPerSecond()) / JOIN_WEIGHT;
@@ -102,7 +106,7 @@ final class Pacer {
         0,
         (int) Math.ceil(spareRate * LOAD_WINDOW_MS / 1_000),
         Math.min(spareRate, Math.max(MIN_JOINS_PER_SECOND, growthRate)),
-        load.getPerSecond() / capacity);
+        utilization);
   }
 
   /** Returns the time to answer every viewer once. An excess would idle the resource later. */

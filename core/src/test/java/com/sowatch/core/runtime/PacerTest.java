@@ -83,13 +83,13 @@ class PacerTest {
   }
 
   @Test
-  void unknownCapacityAllowsJoinsAFifthOfTheLoad() {
+  void unknownCapacityAllowsJoinsAShareOfTheLoad() {
     addMembers(MEMBER_CAPACITY);
     capacity = Double.POSITIVE_INFINITY;
 
     runSeconds(20, 0);
 
-    assertThat(admission.joinsPerSecond()).isCloseTo(200, within(2.0));
+    assertThat(admission.joinsPerSecond()).isCloseTo(150, within(2.0));
   }
 
   @Test
