@@ -35,11 +35,18 @@ final class Pacer {
   /** A join also stands for its heartbeats, which arrive only seconds later. */
   private static final int JOIN_WEIGHT = 2;
 
-  /** While the resource is saturated, the queue grows by this much in each round of the viewers. */
+  /**
+   * While the resource is saturated, the queue grows by this much in each round of the viewers.
+   * From the third round on it grows faster, since the demand is then still rising.
+   */
   private static final int BACKOFF_MS = 700;
 
   /** A queue up to this long is a burst, and has no effect. */
   private static final int BURST_MS = 1_000;
+
+  // Joins above this share of the load are a crowd, most of which then waits unseen for a while.
+  private static final double CROWD_SHARE = 0.05;
+  private static final int CROWD_MEMORY_MS = 60_000;
 
   private static final int LOAD_WINDOW_MS = 2_000;
   private static final int DEMAND_WINDOW_MS = 10_000;
@@ -53,8 +60,10 @@ final class Pacer {
   private double viewerDemand;
 
   private double queueMs;
+  private double saturatedRoundCount;
   private double replacementCount;
   private long updatedMs;
+  private long crowdEndMs = Long.MIN_VALUE;
 
   Pacer(long nowMs) {
     updatedMs = nowMs;
@@ -78,17 +87,19 @@ final class Pacer {
     int memberCount = sample.exchangeCount - sample.refusedJoinCount;
     int pacedCount = memberCount + Math.min(sample.refusedJoinCount, Math.max(1, memberCount));
     queueMs += 1_000 * pacedCount / (MEMBER_LOAD * capacity) - elapsedMs;
+    double roundShare = elapsedMs / Math.max(Timing.PIECE_DEADLINE_MS, queueMs - BURST_MS);
     if (isSaturated) {
       // Only the capacity arrives, so the queue alone would take minutes to hold every viewer.
       queueMs = Math.max(queueMs, BURST_MS + computeRoundMs(capacity));
-      queueMs += BACKOFF_MS * elapsedMs / Math.max(Timing.PIECE_DEADLINE_MS, queueMs - BURST_MS);
+      saturatedRoundCount += roundShare;
+      queueMs += BACKOFF_MS * roundShare * Math.max(1, 2 * saturatedRoundCount - 4);
     } else {
+      saturatedRoundCount = Math.max(0, saturatedRoundCount - 2 * roundShare);
       viewerDemand = viewerRate.getPerSecond();
     }
     queueMs = Double.isInfinite(capacity) ? 0 : Math.clamp(queueMs, 0, BURST_MS + MAX_PACE_MS);
     int paceMs = (int) Math.max(0, queueMs - BURST_MS);
-    double utilization =
-        load.getPerSecond() / capacity * Math.max(1, (double) paceMs / Timing.PIECE_DEADLINE_MS);
+    double utilization = computeUtilization(capacity, paceMs);
     if (paceMs > Timing.MAX_SHORT_PACE_MS) {
       return new Admission(paceMs, 0, 0, utilization);
     }
@@ -107,6 +118,15 @@ final class Pacer {
         (int) Math.ceil(spareRate * LOAD_WINDOW_MS / 1_000),
         Math.min(spareRate, Math.max(MIN_JOINS_PER_SECOND, growthRate)),
         utilization);
+  }
+
+  /** A crowd fills any capacity, so its load is no reason to move a shard, and is not reported. */
+  private double computeUtilization(double capacity, int paceMs) {
+    if (joinRate.getPerSecond() > CROWD_SHARE * load.getPerSecond()) {
+      crowdEndMs = updatedMs + CROWD_MEMORY_MS;
+    }
+    double paceFactor = Math.max(1, (double) paceMs / Timing.PIECE_DEADLINE_MS);
+    return updatedMs < crowdEndMs ? 0 : paceFactor * load.getPerSecond() / capacity;
   }
 
   /** Returns the time to answer every viewer once. An excess would idle the resource later. */

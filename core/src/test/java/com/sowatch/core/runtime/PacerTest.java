@@ -83,6 +83,29 @@ class PacerTest {
   }
 
   @Test
+  void lastingSaturationQuadruplesThePaceWithinAMinute() {
+    var sample = new TrafficSample();
+    sample.exchangeCount = 100;
+
+    for (long nowMs = 100; nowMs <= 60_000; nowMs += 100) {
+      admission = pacer.addSample(sample, 1_000, true, nowMs);
+    }
+
+    assertThat(admission.paceMs()).isGreaterThan(4 * INTERVAL_MS);
+  }
+
+  @Test
+  void loadOfCrowdIsReportedOnlyAMinuteLater() {
+    addMembers(MEMBER_CAPACITY / 2);
+
+    runSeconds(30, 4);
+    assertThat(admission.utilization()).isZero();
+
+    runSeconds(60, 0);
+    assertThat(admission.utilization()).isBetween(0.7, 0.9);
+  }
+
+  @Test
   void unknownCapacityAllowsJoinsAShareOfTheLoad() {
     addMembers(MEMBER_CAPACITY);
     capacity = Double.POSITIVE_INFINITY;

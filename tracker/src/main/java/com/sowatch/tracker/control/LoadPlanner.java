@@ -4,10 +4,8 @@ import com.sowatch.core.runtime.ThreadLoad;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Moves a leadership off an overloaded serving thread, and keeps other moves from overloading one.
@@ -27,26 +25,18 @@ final class LoadPlanner {
   /** Returns one transfer, to the least busy node that is clearly better, or an empty map. */
   static Map<Placement, Integer> planTransfer(ClusterView view) {
     List<Map.Entry<Placement, Integer>> transfers = new ArrayList<>();
-    // A crowd is about to take whatever capacity its node has left.
-    Set<Integer> crowdedNodeIds = new HashSet<>();
-    view.findLedShards()
-        .forEach((shardId, shard) -> {
-          if (hasCrowd(view, shardId, shard)) {
-            crowdedNodeIds.add(view.findLeaderId(view.layout().groups().get(shardId)));
-          }
-        });
     for (Map.Entry<Integer, NodeReport.LedShard> each : view.findLedShards().entrySet()) {
       int shardId = each.getKey();
       Placement group = view.layout().groups().get(shardId);
       NodeLoad source = view.getLoad(view.findLeaderId(group));
       double rate = source.getRate(shardId);
-      if (!source.isOverloaded(shardId) || hasCrowd(view, shardId, each.getValue())) {
+      if (!source.isOverloaded(shardId)
+          || each.getValue().load().joinsPerSecond() >= MAX_JOIN_SHARE * rate) {
         continue;
       }
       // A move into another overload would cost every client an exchange, and end no pace.
       double maxUtilization = Math.min(1, source.getThread(shardId).utilization() - MIN_GAIN);
       view.findEligibleLeaderIds(group).stream()
-          .filter(id -> !crowdedNodeIds.contains(id))
           .filter(id -> predictUtilization(view, id, shardId, rate) <= maxUtilization)
           .forEach(id -> transfers.add(Map.entry(group, id)));
     }
@@ -54,11 +44,6 @@ final class LoadPlanner {
         .min(Comparator.comparingDouble(transfer -> view.getLoad(transfer.getValue()).sumRates()))
         .map(transfer -> Map.ofEntries(transfer))
         .orElse(Map.of());
-  }
-
-  private static boolean hasCrowd(ClusterView view, int shardId, NodeReport.LedShard shard) {
-    NodeLoad load = view.getLoad(view.findLeaderId(view.layout().groups().get(shardId)));
-    return shard.load().joinsPerSecond() > MAX_JOIN_SHARE * load.getRate(shardId);
   }
 
   /** Returns whether a shard's thread would be safe, or about as loaded, on {@code targetId}. */
