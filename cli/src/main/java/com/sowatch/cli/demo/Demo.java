@@ -44,6 +44,10 @@ final class Demo {
   private static final int BITS_PER_SECOND = 5_000_000;
   private static final int VIEWER_COUNT = 12;
   private static final int JOIN_INTERVAL_MS = 2_000;
+
+  /** The first viewer's lead. A piece is listed only after its holder's next heartbeat. */
+  private static final int LEAD_PIECE_COUNT = 4;
+
   private static final int PROGRESS_INTERVAL_MS = 4_000;
   private static final int TIMEOUT_MS = 90_000;
 
@@ -126,7 +130,8 @@ final class Demo {
       }
       openTitles.add(startViewer(account, threads, index));
       long nextJoinMs = MonotonicClock.readMs() + JOIN_INTERVAL_MS;
-      showProgressUntil(_ -> MonotonicClock.readMs() >= nextJoinMs);
+      showProgressUntil(report ->
+          MonotonicClock.readMs() >= nextJoinMs && report.pieceCount() >= LEAD_PIECE_COUNT);
     }
     showProgressUntil(report -> report.pieceCount() == VIEWER_COUNT * title.getPieceCount());
     progress.accept("Comparing each viewer's copy with the published file; stopping");
