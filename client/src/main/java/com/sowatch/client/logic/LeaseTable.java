@@ -168,6 +168,7 @@ final class LeaseTable implements SourceSelector {
 
   private int discardCount;
   private boolean isStartDirect = true;
+  private boolean hasStartedDirectly;
   private long missedSourceId = Long.MIN_VALUE;
 
   /** When, in the current poll, a lease first becomes usable for a piece that it was refused. */
@@ -272,6 +273,18 @@ final class LeaseTable implements SourceSelector {
   @Override
   public boolean isStartDirect() {
     return isStartDirect;
+  }
+
+  @Override
+  public void onDirectStart() {
+    hasStartedDirectly = true;
+  }
+
+  /** Returns whether a first piece has gone to a server since the previous call. */
+  boolean takeDirectStart() {
+    boolean hadStarted = hasStartedDirectly;
+    hasStartedDirectly = false;
+    return hadStarted;
   }
 
   void setStartDirect(boolean newIsStartDirect) {

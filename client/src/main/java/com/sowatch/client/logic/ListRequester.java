@@ -131,9 +131,6 @@ final class ListRequester implements TrackerClient.Delegate {
       isListRefused = false;
       listNotBeforeMs = Long.MIN_VALUE;
       membership.joinTitle(newTitle == null ? -1 : newTitle.id(), nowMs);
-    } else if (membership.getPrimary() != null && isJoined) {
-      // A seek's first piece needs no list, but the next one does.
-      membership.getPrimary().requestExchange(nowMs);
     }
   }
 
@@ -162,6 +159,9 @@ final class ListRequester implements TrackerClient.Delegate {
     long nextMs = descriptorDueMs;
     TrackerLink primary = membership.getPrimary();
     if (connectivity.takeDueReport() && primary != null) {
+      primary.requestExchange(nowMs);
+    }
+    if (leaseTable.takeDirectStart() && primary != null && nowMs >= getListNotBeforeMs()) {
       primary.requestExchange(nowMs);
     }
     if (primary != null && leaseTable.getBlockedPiece() >= 0) {

@@ -340,7 +340,11 @@ public final class PieceFetcher {
     Source source =
         job.isStartPiece && selector.isStartDirect() ? directServers.selectServer(nowMs) : null;
     job.isStartPiece = false;
-    source = source == null ? acquireSource(title, job, urgency, nowMs) : source;
+    if (source == null) {
+      source = acquireSource(title, job, urgency, nowMs);
+    } else {
+      selector.onDirectStart();
+    }
     if (source == null) {
       if (!isDue) {
         return nowMs < prefetchMs ? prefetchMs : job.turnMs - DUE_MS;

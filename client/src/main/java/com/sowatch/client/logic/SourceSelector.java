@@ -57,6 +57,9 @@ public interface SourceSelector {
     return false;
   }
 
+  /** Such a piece is being fetched, and the next one will need a source. */
+  default void onDirectStart() {}
+
   /** The fetcher needs more slots than the last list was asked for. */
   default void requestSources() {}
 

@@ -3,6 +3,7 @@ package com.sowatch.client.logic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.Track;
@@ -59,6 +60,19 @@ class NewSourceTest {
       assertThat(viewer.fetchPieces(4))
           .allMatch(transfer -> isFromServer(transfer) == (transfer.getPiece() == firstPiece));
     }
+  }
+
+  @Test
+  void listIsRequestedWhileTheFirstPieceOfAnOpenTitleIsFetched() {
+    TestViewer viewer = addViewer();
+    viewer.followReaders(
+        TITLE, List.of(new Track(0, TITLE.getPieceCount(), TITLE.pieceDurationMs())));
+    cluster.runFor(200);
+
+    viewer.readAt(0);
+
+    assertThat(viewer.startedTransfers).singleElement().matches(Transfer::isDirect);
+    assertThat(viewer.sentExchanges).anyMatch(exchange -> exchange.purpose() == Purpose.JOIN);
   }
 
   @Test
