@@ -135,13 +135,7 @@ public final class Assigner {
 
   private void recordShortage(
       Member viewer, Demand demand, Swarm swarm, List<Lease> selected, long nowMs) {
-    if (!selected.isEmpty()
-        && selected.getLast().role == Lease.Role.REMAINDER
-        && !selected.get(selected.size() - 2).source.isServer) {
-      if (ranker.isCostly(selected.get(selected.size() - 2).source)) {
-        ranker.recordShortage(false);
-      }
-    } else if (selected.isEmpty() || selected.getLast().source.isServer) {
+    if (selected.isEmpty() || selected.getLast().source.isServer) {
       if (!selected.isEmpty()
           && swarm.trySendAhead(demand.firstPiece(), viewer.supply.budget.getMaxCount(), nowMs)) {
         ClaimBroker.sendAhead(viewer, nowMs);
@@ -175,11 +169,7 @@ public final class Assigner {
     int maxCostTier = 0;
     for (Lease lease : selected) {
       maxCostTier =
-          Math.max(
-              maxCostTier,
-              lease.role == Lease.Role.PLAYBACK || lease.role == Lease.Role.REMAINDER
-                  ? findCostTier(lease)
-                  : 0);
+          Math.max(maxCostTier, lease.role == Lease.Role.PLAYBACK ? findCostTier(lease) : 0);
     }
     List<Assignment> assignments = new ArrayList<>(selected.size());
     for (Lease lease : selected) {

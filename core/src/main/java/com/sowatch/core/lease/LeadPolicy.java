@@ -52,7 +52,10 @@ final class LeadPolicy {
     if (isPreferred) {
       return Math.max(lease.leadMs, isCostly ? PREFERRED_COSTLY_LEAD_MS : PREFERRED_LEAD_MS);
     }
-    if (isCostly && lease.leadMs <= Assignment.DEFAULT_LEAD_MS) {
+    // No peer has these pieces, so viewers just behind can follow only this one.
+    boolean isFollowable =
+        lease.source.isServer && lease.role == Lease.Role.PLAYBACK && lease.viewer.record.hasRecord;
+    if (isCostly && !isFollowable && lease.leadMs <= Assignment.DEFAULT_LEAD_MS) {
       return slotCount > 1 && lease.window.isWhole() ? 2 * COSTLY_LEAD_MS : COSTLY_LEAD_MS;
     }
     return lease.leadMs;

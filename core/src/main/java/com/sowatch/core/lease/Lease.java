@@ -11,8 +11,6 @@ public final class Lease {
   /** Why the latest list named a lease. */
   enum Role {
     PLAYBACK,
-    /** A server supplies what exceeds the whole pieces that a contended peer sends in a frame. */
-    REMAINDER,
     /** It supplies the pieces that are due before a better lease's window opens. */
     BRIDGE,
     /** It adds capacity to fill a deep buffer. */

@@ -29,8 +29,6 @@ final class LeaseSelector {
   /** What a viewer loses with an early lease: less than one that needs the slot now would gain. */
   private static final float EARLY_LEASE_PRICE = 0.3f;
 
-  private static final int OPT_E = 1;
-  private static final int OPT_G = 1;
   private final Ranker ranker;
   private final WindowPlanner windows;
   private final LeaseLedger ledger;
@@ -73,23 +71,11 @@ final class LeaseSelector {
     // One assignment is left for a bridge.
     int maxSize = Math.max(demand.slotCount(), demand.getMaxListSize() - 1);
     int missingCount = windows.getNeededCount();
-    boolean isRemainderOnServer =
-        OPT_G == 1
-            && windows.hasSmallRemainder()
-            && !held.isEmpty()
-            && ranker.isContended(held.getFirst().source);
     while (missingCount > 0 && selected.size() < maxSize) {
-      if (missingCount == 1 && isRemainderOnServer && selectRemainder()) {
-        return;
-      }
       int minCount = Math.ceilDiv(missingCount, maxSize - selected.size());
       WindowPlanner.Gap gap = windows.findGap(selected, false);
-      int wantedCount = isRemainderOnServer ? Math.max(1, missingCount - 1) : missingCount;
       windows.seekWindow(
-          wantedCount,
-          Math.min(minCount, wantedCount),
-          gap == null ? windows.getStartMs() : gap.startMs(),
-          false);
+          missingCount, minCount, gap == null ? windows.getStartMs() : gap.startMs(), false);
       Lease lease = findHeldLease(minCount);
       lease = lease == null ? grantLease(findSource()) : improveLease(lease);
       if (lease == null) {
@@ -99,26 +85,10 @@ final class LeaseSelector {
       held.remove(lease);
       selected.add(lease);
       if (!LeadPolicy.isFetchingAhead(lease, windows) && purpose != Purpose.REPAIR) {
-        ledger.narrowLease(
-            lease,
-            windows.narrowWindow(lease, lease.source.isServer ? missingCount : wantedCount),
-            nowMs);
+        ledger.narrowLease(lease, windows.narrowWindow(lease, missingCount), nowMs);
       }
       missingCount -= windows.countPieces(lease);
     }
-  }
-
-  /** The last piece of a frame is seldom needed, so others can use a peer's time for it better. */
-  private boolean selectRemainder() {
-    windows.seekWindow(1, 1, LeaseWindow.FRAME_MS, false);
-    Lease lease = held.stream().filter(other -> other.source.isServer).findFirst().orElse(null);
-    lease = lease == null ? grantLease(ranker.findServer(Float.POSITIVE_INFINITY)) : lease;
-    if (lease != null) {
-      lease.role = Lease.Role.REMAINDER;
-      held.remove(lease);
-      selected.add(lease);
-    }
-    return lease != null;
   }
 
   void selectBridges() {
@@ -189,7 +159,7 @@ final class LeaseSelector {
     windows.seekWindow(neededCount, neededCount, windows.getStartMs(), false);
     Member holder = plan.holder();
     Member source = holder == null ? ranker.findSource(Float.POSITIVE_INFINITY) : holder;
-    return source == null || !source.hasFreeSlot() || (OPT_E == 1 && ranker.isContended(source))
+    return source == null || !source.hasFreeSlot() || ranker.isContended(source)
         ? null
         : grantLease(source);
   }
@@ -283,7 +253,7 @@ final class LeaseSelector {
       boolean isScarce =
           !ranker.isCostly(source)
               && (alternative == null || ranker.isCostly(alternative))
-              && (OPT_E == 0 || !ranker.isContended(source));
+              && !ranker.isContended(source);
       lease.leadMs =
           isScarce ? LeadPolicy.chooseScarceLeadMs(source, windows) : Assignment.DEFAULT_LEAD_MS;
     }

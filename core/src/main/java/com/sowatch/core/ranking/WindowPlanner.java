@@ -34,7 +34,6 @@ public final class WindowPlanner {
   /** A viewer that asks for a repair has found less of an open window than the shard sees. */
   private static final int REPAIR_MARGIN_MS = 2 * CELL_MS;
 
-  private static final float MAX_REMAINDER = 0.7f;
   private static final int MAX_CHECKED_PIECE_COUNT = 16;
 
   /** The price of a source that supplies none of the wanted pieces, or that needs a bridge. */
@@ -70,13 +69,6 @@ public final class WindowPlanner {
   /** Returns the capacity that playback needs. */
   public int getNeededCount() {
     return cadence == null ? demand.slotCount() : Math.ceilDiv(FRAME_MS, cadence.intervalMs());
-  }
-
-  /** Returns whether the last of several pieces is needed in few frames. */
-  public boolean hasSmallRemainder() {
-    return cadence != null
-        && getNeededCount() > 1
-        && (float) FRAME_MS / cadence.intervalMs() - (getNeededCount() - 1) < MAX_REMAINDER;
   }
 
   /** Returns the time until the viewer must start on its first piece. */
