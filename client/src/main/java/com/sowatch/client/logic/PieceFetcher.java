@@ -511,6 +511,14 @@ public final class PieceFetcher {
     }
   }
 
+  /**
+   * Returns whether the downlink, or the delay to sources, makes transfers too long for windows.
+   */
+  boolean isLinkSlow() {
+    return downlink.isSlow()
+        || monitor.latency.getRoundTripMs() > WindowTiming.MAX_SOURCE_ROUND_TRIP_MS;
+  }
+
   double getDownlinkLimitBytesPerMs() {
     return downlink.isSlow() ? downlink.getExpectedBytesPerMs() : Double.POSITIVE_INFINITY;
   }

@@ -238,7 +238,7 @@ public final class ViewerAgent {
   public boolean onTransferFinished(Transfer transfer, boolean isVerified, long nowMs) {
     boolean isAccepted = fetcher.onTransferFinished(transfer, isVerified, nowMs);
     if (isAccepted) {
-      leaseTable.timing.recordPiece(Double.isFinite(fetcher.getDownlinkLimitBytesPerMs()));
+      leaseTable.timing.recordPiece(fetcher.isLinkSlow());
       for (TrackerLink link : client.getLinks()) {
         link.advanceHeartbeat(nowMs);
       }
