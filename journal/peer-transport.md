@@ -34,3 +34,33 @@ Segmentation offload gained less than the noise.
 
 **What it costs.** A browser cannot punch holes with QUIC, so a viewer in a web page would need WebRTC as a second transport. Servers stay on TCP:
 QUIC's 8 to 12 CPU-seconds a gigabyte would be 10 to 15 cores for a 10 Gbit/s link.
+
+## Building it
+
+**HTTP/3, not HTTP/1.1 on a raw stream.** The raw stream would have needed no new codec, but no other language has a client for it. Netty translates
+HTTP/3 frames to its HTTP/1.1 objects, so admission, ranges and the download logic are the same classes on both transports. aioquic fetched a range
+from a peer at the first try.
+
+**One socket, two roles.** Netty's codecs are either client or server. The ids of the connections that a peer opens start with four random bytes, and a
+handler in front sends each packet to one codec or the other. Datagrams without QUIC's fixed bit go on to the tracker's handler.
+
+**A hop limit needs a native socket.** The JDK sets a TTL only for multicast. Netty's epoll transport takes raw socket options without JVM flags, so viewers
+now run on epoll. Elsewhere the first punch goes all the way.
+
+**Keys.** A viewer pins the SHA-256 of the key, in the form that `curl --pinnedpubkey` takes. A server must keep its key over a restart, or a restart during
+a tracker outage would close the direct path. A key file needs a writable directory that servers do not share, which the configuration does not promise, so the key is
+derived from the server's credential. A peer's key is random at each start. Its fingerprint is known at once, and only the certificate needs Bouncy Castle.
+
+START_RESULT
+
+SERVER_RESULT
+
+**What went wrong.**
+
+- In a warm JVM the QUIC codecs joined the pipeline before the tracker's handler and swallowed its replies. The HTTPS fallback hid it: viewers played, but as `UDP_BLOCKED`.
+- Cancelling Netty's connect future leaves the handshake running for 30 s. The channel must be closed.
+- A viewer without the native library joined before it knew. Its one failed path then excluded the source for its whole address for ten minutes.
+- **Wrong guess:** that QUIC's migration would carry a transfer over a change of the viewer's mapping. A downloader sends only acknowledgements, so the source never
+  learns the new port; a keep-alive after 250 ms of silence fixed that. Then 2 MB arrived on the new path, but quiche had not resent the packets lost on the old one
+  20 s later. The connection stays usable, and the viewer's deadline logic starts a new transfer.
+- With a short timeout for TLS's closing alert, every aborted upload logged a warning. An abort now closes the socket beneath TLS.
