@@ -37,3 +37,7 @@ The experiment did show the worst gap, which is memory:
 |---|---|---|
 | Default collector | 855 MB | 16.6 s |
 | `-XX:+UseSerialGC -Xms64m -Xmn32m`, now the launcher's default for `watch` | 194 MB | 16.4 s |
+
+With encrypted transfers the same options peaked at 514 to 546 MB, with 14 MB live. Two pieces were now in use at each young collection, the survivor space held
+one, and the serial collector grows the old generation for a promotion without ever collecting it. Survivor spaces of 12 MB brought the peak to 231 MB.
+The parallel collector had 244 MB.

@@ -51,9 +51,24 @@ now run on epoll. Elsewhere the first punch goes all the way.
 a tracker outage would close the direct path. A key file needs a writable directory that servers do not share, which the configuration does not promise, so the key is
 derived from the server's credential. A peer's key is random at each start. Its fingerprint is known at once, and only the certificate needs Bouncy Castle.
 
-START_RESULT
+**The first piece.** BoringSSL and quiche load on another thread while the viewer waits for the account service, and were ready 0.1 s before the manifest request.
+Making the certificate when the first piece was verified still cost about 80 ms, apparently because opening a signed jar holds up other class loading, so it waits 250 ms more.
+The viewer offers no slots until then. From the start of `sowatch watch` to its first byte, the medians of three alternating runs of 7 starts were
+1.28, 1.49 and 1.49 s for the release, and 1.19, 1.43 and 1.68 s now; the CPU time up to then went from 3.9 to 4.5 s. The machine was busy, and the noise exceeds the difference.
 
-SERVER_RESULT
+**A server's CPU seconds per GB**, on loopback with an MTU of 1,500; the last four of twelve rounds of 4 GB, in three alternating runs:
+
+| `sendfile`, no encryption | BoringSSL | The JDK's TLS |
+|---|---|---|
+| 0.89–1.04 | 0.82–1.12 | 1.09–1.34 |
+
+I expected encryption to double it. At this MTU the kernel's work for each packet dominates, and `sendfile` seems to gain little. The earlier figure with
+loopback's own MTU of 65,536 was 0.35, and it is now 0.89, so a server with segmentation offload in its network card should expect about 0.5 s/GB more.
+Chunks of 16 KB cost about 0.3 s/GB more than 64 KB, and 256 KB gained nothing.
+
+**QUIC's CPU** is 7.5 to 8.8 s/GB for the uploader and 5.7 to 7.0 for the downloader. Segmentation offload, tried by itself, took the uploader to 4.4–5.8, but a device
+without checksum offload, such as a VPN's, can refuse such sends, and the library has no fallback. Reading the stream once for each batch of packets gained less than
+the noise. Two full slots cost 1.7% of a core, so neither was kept.
 
 **What went wrong.**
 

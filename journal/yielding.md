@@ -36,7 +36,11 @@ Slowing down would make pieces late, so a peer that yields offers no slots, and 
 `UplinkMonitor` needs both: three delayed heartbeats, and uploads that together were slower than the slots promise. Heartbeats cost nothing new, and go on
 while the peer yields, so they also say when to stop. A heartbeat during a download is not used, because the downlink's queue delays its reply.
 
-YIELD_RESULT
+`tools/benchmark-uploads yield` runs real processes on a 20 Mbit/s uplink with 200 ms of buffer. Three TCP uploads got 9.6 and 13.5 Mbit/s in their first
+two periods of 10 s, and then all 19.1. The peer uploaded again 30 to 40 s after they ended. In another run it took over 30 s to leave.
+
+The monitor cannot tell the router's queue from one in the viewer's own event loop. With 200 viewers on two saturated loops, 11 yielded within 45 s.
+A device that busy is a poor source, so I left it.
 
 **Not covered.** A queue that already stands when the viewer starts becomes its minimum, until the first heartbeat without it. A router with fair queueing
 shows no delay, but then the household's flows have their share anyway.

@@ -112,8 +112,7 @@ final class DeliveryBenchmark {
           return 1_000L * PIECE_BYTES;
         });
     measureStep(
-        "watch, as bin/sowatch starts it",
-        () -> readThroughWatch(List.of("-XX:+UseSerialGC", "-Xms64m", "-Xmn32m")));
+        "watch, as bin/sowatch starts it", () -> readThroughWatch(List.of("@bin/jvm/viewer.args")));
     measureStep(VIEWER_COUNT + " viewers playing for 30 s", this::playViewers);
   }
 
