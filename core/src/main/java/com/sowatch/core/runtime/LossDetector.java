@@ -31,7 +31,12 @@ final class LossDetector {
     double excessCount = retryCount - (1.2 * usualLoss + MIN_LOSS) * exchangeCount;
     evidence += excessCount / (SUFFICIENT_EVIDENCE + 40 * usualLoss);
     evidence = Math.clamp(evidence - (double) elapsedMs / EVIDENCE_LIFETIME_MS, 0, 1);
-    usualLoss -= Math.max(0, usualLoss - 1.5 * getLoss()) * Math.min(1, elapsedMs / 5_000.0);
+    double weight = Math.min(1, (double) elapsedMs / EVIDENCE_LIFETIME_MS);
+    usualLoss -= weight * Math.max(0, usualLoss - 1.5 * getLoss());
+    if (!isLossElevated()) {
+      // Otherwise a steady loss near MIN_LOSS would be detected again and again.
+      usualLoss += weight / 2 * Math.max(0, Math.min(getLoss(), MIN_LOSS) - usualLoss);
+    }
     usualLoss = Math.max(0, usualLoss - USUAL_LOSS_DECAY * elapsedMs / 60_000);
   }
 

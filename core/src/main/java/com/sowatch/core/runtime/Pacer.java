@@ -90,7 +90,11 @@ final class Pacer {
     double roundShare = elapsedMs / Math.max(Timing.PIECE_DEADLINE_MS, queueMs - BURST_MS);
     if (isSaturated) {
       // Only the capacity arrives, so the queue alone would take minutes to hold every viewer.
-      queueMs = Math.max(queueMs, BURST_MS + computeRoundMs(capacity));
+      double roundMs = computeRoundMs(capacity);
+      // Near the capacity, a saturation of under half a round is a burst that repetitions absorb.
+      if (roundMs > 1.2 * Timing.PIECE_DEADLINE_MS || saturatedRoundCount > 0.5) {
+        queueMs = Math.max(queueMs, BURST_MS + roundMs);
+      }
       saturatedRoundCount += roundShare;
       queueMs += BACKOFF_MS * roundShare * Math.max(1, 2 * saturatedRoundCount - 4);
     } else {

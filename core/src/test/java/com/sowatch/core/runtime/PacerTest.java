@@ -106,6 +106,16 @@ class PacerTest {
   }
 
   @Test
+  void briefSaturationNearTheCapacityIsNotPaced() {
+    addMembers(MEMBER_CAPACITY * 9 / 10);
+    runSeconds(60, 0);
+
+    admission = pacer.addSample(new TrafficSample(), 900, true, (long) cycle * CYCLE_MS + 100);
+
+    assertThat(admission.paceMs()).isZero();
+  }
+
+  @Test
   void unknownCapacityAllowsJoinsAShareOfTheLoad() {
     addMembers(MEMBER_CAPACITY);
     capacity = Double.POSITIVE_INFINITY;

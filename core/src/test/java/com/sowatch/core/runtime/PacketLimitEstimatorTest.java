@@ -51,6 +51,15 @@ class PacketLimitEstimatorTest {
   }
 
   @Test
+  void steadyLightLossRaisesTheThreshold() {
+    runFor(30, 4_000, 0.035);
+
+    runFor(30, 4_000, 0.06);
+
+    assertThat(estimator.getLimit()).isInfinite();
+  }
+
+  @Test
   void lossThatEndsBeforeAnyPaceActsLeavesNoLimit() {
     runFor(20, 1_000, 0);
     runFor(1, 800, 0.3);
