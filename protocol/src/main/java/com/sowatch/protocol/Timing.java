@@ -39,6 +39,9 @@ public final class Timing {
   /** A shard keeps the holdings of a silent source for at least this long. */
   public static final int HOLDINGS_RETENTION_MS = 330_000;
 
+  /** A dormant peer that has no idle slot time when it is woken may come this much later. */
+  public static final int WAKE_REQUEST_MS = 90_000;
+
   private Timing() {}
 
   /** Returns a duration that has passed on every clock when {@code durationMs} has on this one. */

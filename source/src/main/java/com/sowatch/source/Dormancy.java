@@ -24,6 +24,7 @@ public final class Dormancy {
   private boolean isDormant;
   private boolean isSlotRequested;
   private int retryMs = MIN_RETRY_MS;
+  private long requestEndMs = Long.MIN_VALUE;
 
   Dormancy(SendSchedule schedule, SlotAllocator.Share share, RandomGenerator random) {
     this.schedule = schedule;
@@ -54,8 +55,24 @@ public final class Dormancy {
     isSlotRequested = false;
   }
 
-  /** Asks the shard now whether it has a use for the peer. */
-  public void wake(long nowMs) {
+  /** Notes that the shard has a use for the peer. */
+  public void recordWakeRequest(long nowMs) {
+    requestEndMs = isDormant ? nowMs + Timing.WAKE_REQUEST_MS : requestEndMs;
+  }
+
+  public boolean isWakeRequested(long nowMs) {
+    return nowMs < requestEndMs;
+  }
+
+  /** Wakes the link if that was requested, and the peer has something to offer. */
+  public void wakeIfIdle(long nowMs) {
+    if (isWakeRequested(nowMs) && share.hasIdleTime()) {
+      wake(nowMs);
+    }
+  }
+
+  private void wake(long nowMs) {
+    requestEndMs = Long.MIN_VALUE;
     if (isDormant) {
       isDormant = false;
       isSlotRequested = true;

@@ -21,6 +21,7 @@ import java.util.List;
 final class SlotAllocator {
   /** One shard's part of the slots. */
   static final class Share {
+    private final SlotAllocator allocator;
     private SlotTime reserved = SlotTime.NONE;
 
     /**
@@ -41,6 +42,10 @@ final class SlotAllocator {
     /** Only a responsive shard can take or return a slot. */
     boolean isResponsive;
 
+    private Share(SlotAllocator allocator) {
+      this.allocator = allocator;
+    }
+
     SlotTime getBudget() {
       return budget;
     }
@@ -51,6 +56,11 @@ final class SlotAllocator {
 
     boolean hasReservedSlots() {
       return reserved.getMaxCount() > 0;
+    }
+
+    /** Returns whether a useful part of the source's slots is leased in no shard. */
+    boolean hasIdleTime() {
+      return allocator.hasIdleTime();
     }
 
     boolean hasFreeSlot() {
@@ -131,7 +141,7 @@ final class SlotAllocator {
   }
 
   Share addShare() {
-    Share share = new Share();
+    Share share = new Share(this);
     shares.add(share);
     return share;
   }
@@ -179,6 +189,14 @@ final class SlotAllocator {
     return !share.hasFreeSlot()
         && share.getWeight() > 0
         && share.countFreeCells(computeBudget(share, nowMs)) >= MIN_USEFUL_CELL_COUNT;
+  }
+
+  private boolean hasIdleTime() {
+    SlotTime leased = SlotTime.NONE;
+    for (Share share : shares) {
+      leased = leased.plus(share.leased);
+    }
+    return Long.bitCount(SlotTime.of(slotCount).findCellsAbove(leased)) >= MIN_USEFUL_CELL_COUNT;
   }
 
   /** With lowered slots, every shard gives up the same fraction of its leases, rounded up. */

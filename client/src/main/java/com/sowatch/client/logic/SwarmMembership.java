@@ -23,11 +23,11 @@ final class SwarmMembership {
   /** Together, this many dormant links send a datagram about every 30 s. */
   private static final int MAX_CACHE_LINK_COUNT = 8;
 
-  /** Each awake link costs the trackers a heartbeat stream. */
-  private static final int MAX_AWAKE_CACHE_LINK_COUNT = 2;
+  /** Each awake link costs the trackers a heartbeat stream, and has or expects a lease. */
+  private static final int MAX_AWAKE_CACHE_LINK_COUNT = 4;
 
   /** A title below this retention value has so many copies that no shard would wake this one. */
-  private static final int MIN_SHARED_VALUE = 96;
+  private static final int MIN_SHARED_VALUE = 128;
 
   /** Spreads the dormant links' datagrams after a join, and those after a move to a fallback. */
   private static final int ANNOUNCE_SPREAD_MS = 5_000;
@@ -62,6 +62,8 @@ final class SwarmMembership {
 
   /** Whether some link does not yet name the shard that gets the heartbeats. */
   private boolean isAnnouncementDue;
+
+  private boolean hasWakeRequest;
 
   SwarmMembership(
       TrackerClient client,
@@ -120,6 +122,9 @@ final class SwarmMembership {
 
   /** Returns whether the primary link changed. */
   boolean onAcknowledged(TrackerLink link, long nowMs) {
+    if (hasWakeRequest && link == (primary != null ? primary : standby)) {
+      wakeRequestedLink(nowMs);
+    }
     if (isAnnouncementDue && link == (primary != null ? primary : standby)) {
       announceWakeShard(link, nowMs);
     }
@@ -149,10 +154,29 @@ final class SwarmMembership {
   void applyAdvice(CacheAdvice advice, long nowMs) {
     advice.retentionValues().forEach(inventory::blendRetentionValue);
     TrackerLink link = advice.wakeShardId() == null ? null : client.findLink(advice.wakeShardId());
-    if (link != null
-        && client.getLinks().stream().filter(other -> other.getDormancy().isAwake()).count()
-            < MAX_AWAKE_CACHE_LINK_COUNT) {
-      link.getDormancy().wake(nowMs);
+    if (link != null) {
+      link.getDormancy().recordWakeRequest(nowMs);
+      hasWakeRequest = true;
+      wakeLink(link, nowMs);
+    }
+  }
+
+  private void wakeLink(TrackerLink link, long nowMs) {
+    if (client.getLinks().stream().filter(other -> other.getDormancy().isAwake()).count()
+        < MAX_AWAKE_CACHE_LINK_COUNT) {
+      link.getDormancy().wakeIfIdle(nowMs);
+    }
+  }
+
+  /** Serves one of the requests that came while the peer was busy. */
+  private void wakeRequestedLink(long nowMs) {
+    List<TrackerLink> requested =
+        client.getLinks().stream()
+            .filter(link -> link.getDormancy().isWakeRequested(nowMs))
+            .toList();
+    hasWakeRequest = !requested.isEmpty();
+    if (hasWakeRequest) {
+      wakeLink(requested.get(0), nowMs);
     }
   }
 

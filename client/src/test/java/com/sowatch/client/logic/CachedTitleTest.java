@@ -7,6 +7,7 @@ import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Title;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CachedTitleTest {
@@ -96,6 +97,26 @@ class CachedTitleTest {
     assertThat(viewer.startedTransfers)
         .noneMatch(transfer -> transfer.getSource().getSourceId() == departed.getPeerId());
     ClusterFixture.assertAssignedSource(viewer.fetchPieces(2), peer);
+  }
+
+  @Test
+  void busyPeerComesOnceItHasIdleTime() {
+    TestViewer peer = addPeer(List.of(cached));
+    peer.inventory.addPieces(WATCHED.id(), 0, WATCHED.getPieceCount());
+    cluster.runFor(10_000);
+    List<TestViewer> occupants = Stream.generate(() -> cluster.addViewer(0)).limit(3).toList();
+    occupants.forEach(occupant -> occupant.play(WATCHED, 0));
+    cluster.runFor(30_000);
+    peer.sentExchanges.clear();
+    TestViewer viewer = cluster.addViewer(0);
+    viewer.play(cached, 0);
+    cluster.runFor(100_000);
+    assertThat(peer.sentExchanges).noneMatch(exchange -> exchange.wakeShardId() != null);
+
+    occupants.forEach(TestViewer::leave);
+    cluster.runFor(25_000);
+
+    ClusterFixture.assertAssignedSource(viewer.fetchPieces(3), peer);
   }
 
   @Test

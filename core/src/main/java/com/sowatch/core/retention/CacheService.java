@@ -80,6 +80,9 @@ public final class CacheService {
             : exchange.wakeShardId();
     boolean isCacheOnly =
         wakeShardId != CacheState.NO_SHARD || state.wakeShardId != CacheState.NO_SHARD;
+    if (isCacheOnly) {
+      WakePlanner.recordAnswer(state, nowMs);
+    }
     records.updateRecord(
         viewer,
         viewer.record.ranges.length == 0 ? CacheState.NO_SHARD : wakeShardId,
@@ -164,6 +167,7 @@ public final class CacheService {
     });
     expiries.visitDueItems(nowMs, MAX_EXPIRIES_PER_TICK, peer -> forgetIfSilent(peer, nowMs));
     census.sweepTitles(nowMs);
+    wakes.restoreSilentPeers(nowMs);
   }
 
   private static boolean isNeeded(Member peer, long nowMs) {

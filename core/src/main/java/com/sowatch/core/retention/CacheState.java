@@ -44,4 +44,8 @@ public final class CacheState {
   // A woken peer keeps a slot for the shard until then, or until it has a lease.
   long neededUntilMs = Member.NEVER;
   int neededWeight;
+
+  // The wake requests since the peer's last exchange, and the time of the latest.
+  int unansweredWakeCount;
+  long wokenMs;
 }

@@ -8,8 +8,10 @@ import com.sowatch.core.ranking.Ranker;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Timing;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 
 /** Wakes a dormant peer for a viewer that has no near source, or is about to have none. */
 final class WakePlanner {
@@ -36,6 +38,17 @@ final class WakePlanner {
   private static final int SAME_ISP_WEIGHT = 64;
   private static final int SERVER_WEIGHT = 16;
 
+  /** A peer that has not answered in this time may be asked again: it may only have been busy. */
+  private static final int REPEAT_MS = 30_000;
+
+  private static final int MAX_UNANSWERED_COUNT = 3;
+
+  /** How long a peer that comes late waits for a lease. */
+  private static final int LATE_NEEDED_MS = 10_000;
+
+  private record Wake(Member peer, long timeMs) {}
+
+  private final Queue<Wake> recentWakes = new ArrayDeque<>();
   private final int shardId;
   private final Locator locator;
   private final Ranker ranker;
@@ -70,14 +83,40 @@ final class WakePlanner {
         dormant.findPeer(
             viewer, demand.titleId(), piece, piece + MIN_PIECE_COUNT, score - WAKE_MARGIN);
     if (peer != null) {
-      // Its next exchange puts it back, so a peer that has left is asked only once.
+
       dormant.removePeer(peer);
+      recentWakes.add(new Wake(peer, nowMs));
+      peer.cache.unansweredWakeCount++;
+      peer.cache.wokenMs = nowMs;
       peer.cache.neededUntilMs = nowMs + NEEDED_MS;
       peer.cache.neededWeight =
           locator.findIspName(peer).equals(locator.findIspName(viewer))
               ? SAME_ISP_WEIGHT
               : SERVER_WEIGHT;
       requests.add(new WakeRequest(peer.peerId, peer.cache.wakeShardId, shardId));
+    }
+  }
+
+  /** Call for each exchange of a peer that offers only cached titles. */
+  static void recordAnswer(CacheState peer, long nowMs) {
+    if (peer.unansweredWakeCount > 0
+        && nowMs < peer.wokenMs + Timing.WAKE_REQUEST_MS + LATE_NEEDED_MS) {
+      peer.neededUntilMs = Math.max(peer.neededUntilMs, nowMs + LATE_NEEDED_MS);
+    }
+    peer.unansweredWakeCount = 0;
+  }
+
+  /** Makes the peers that have not answered candidates again. */
+  void restoreSilentPeers(long nowMs) {
+    while (!recentWakes.isEmpty() && nowMs >= recentWakes.element().timeMs + REPEAT_MS) {
+      Wake wake = recentWakes.remove();
+      CacheState state = wake.peer.cache;
+      if (state.wokenMs == wake.timeMs
+          && state.wakeShardId != CacheState.NO_SHARD
+          && state.unansweredWakeCount > 0
+          && state.unansweredWakeCount < MAX_UNANSWERED_COUNT) {
+        dormant.addPeer(wake.peer);
+      }
     }
   }
 
