@@ -21,6 +21,8 @@ final class PathLatency {
   /** Assumed until a server has delivered, since a rescue's one server may be distant. */
   private static final int INITIAL_SERVER_ROUND_TRIP_MS = 330;
 
+  private static final int LONG_ROUND_TRIP_MS = 400;
+
   private int trackerRoundTripMs = -1;
   private int sourceRoundTripMs;
 
@@ -38,6 +40,11 @@ final class PathLatency {
     if (isServer) {
       serverRoundTripMs = computeEstimateMs(serverRoundTripMs, delayMs / 2);
     }
+  }
+
+  /** The estimate is coarse: this holds once a first byte has taken 0.7 s. */
+  boolean isPathLong() {
+    return getRoundTripMs() > LONG_ROUND_TRIP_MS;
   }
 
   int getServerRoundTripMs() {

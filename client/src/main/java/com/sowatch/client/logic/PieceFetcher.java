@@ -515,8 +515,7 @@ public final class PieceFetcher {
    * Returns whether the downlink, or the delay to sources, makes transfers too long for windows.
    */
   boolean isLinkSlow() {
-    return downlink.isSlow()
-        || monitor.latency.getRoundTripMs() > WindowTiming.MAX_SOURCE_ROUND_TRIP_MS;
+    return downlink.isSlow() || monitor.latency.isPathLong();
   }
 
   double getDownlinkLimitBytesPerMs() {

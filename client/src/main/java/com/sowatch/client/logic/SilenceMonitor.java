@@ -54,6 +54,9 @@ final class SilenceMonitor {
     job.progressBytes = 0;
     job.progressMs = nowMs;
     job.silenceCheckMs = Long.MAX_VALUE;
+    if (latency.isPathLong()) {
+      return; // A late first byte is normal, and a replacement's would be as late.
+    }
     if (job.attemptCount == 1 && downlink.isSlow() && !transfer.isDirect()) {
       job.silenceCheckMs = nowMs + CHECK_SPACING_MS;
     } else if (job.attemptCount == 1

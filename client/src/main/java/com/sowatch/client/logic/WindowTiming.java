@@ -14,9 +14,6 @@ final class WindowTiming {
   /** Timers fire late, and a transfer's plan includes its last bytes' way to the viewer. */
   static final int START_SLACK_MS = 25;
 
-  /** The estimate is coarse: it exceeds this once a first byte has taken 0.7 s. */
-  static final int MAX_SOURCE_ROUND_TRIP_MS = 400;
-
   /** Two round trips to a source in another ISP. */
   private static final int SETUP_MS = 125;
 
