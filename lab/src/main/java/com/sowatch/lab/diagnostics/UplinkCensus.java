@@ -1,6 +1,7 @@
 package com.sowatch.lab.diagnostics;
 
 import com.sowatch.client.logic.PieceInventory;
+import com.sowatch.launcher.RouterKind;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Title;
 import java.util.ArrayList;
@@ -28,9 +29,11 @@ public final class UplinkCensus {
   private static final class Waiter {
     final int titleId;
     final int piece;
+    final RouterKind router;
     double unmetRate;
 
-    Waiter(int titleId, int piece, double rate) {
+    Waiter(int titleId, int piece, RouterKind router, double rate) {
+      this.router = router;
       this.titleId = titleId;
       this.piece = piece;
       unmetRate = rate;
@@ -39,23 +42,30 @@ public final class UplinkCensus {
 
   private record Holding(int titleId, RangeSet pieces) {}
 
-  private record Uplink(double usedRate, double idleRate, List<Holding> holdings) {}
+  private record Uplink(
+      double usedRate, double idleRate, RouterKind router, List<Holding> holdings) {}
 
   private final List<Waiter> waiters = new ArrayList<>();
   private final List<Uplink> uplinks = new ArrayList<>();
 
-  public void addWaiter(Title title, int piece) {
+  public void addWaiter(Title title, int piece, RouterKind router) {
     waiters.add(
-        new Waiter(title.id(), piece, (double) title.pieceBytes() / title.pieceDurationMs()));
+        new Waiter(
+            title.id(), piece, router, (double) title.pieceBytes() / title.pieceDurationMs()));
   }
 
   /** {@code titleIds} are those of {@code inventory} that the peer may serve. */
   public void addUplink(
-      double capacity, double usedRate, PieceInventory inventory, List<Integer> titleIds) {
+      double capacity,
+      double usedRate,
+      RouterKind router,
+      PieceInventory inventory,
+      List<Integer> titleIds) {
     uplinks.add(
         new Uplink(
             usedRate,
             Math.max(0, capacity - usedRate),
+            router,
             titleIds.stream()
                 .map(id -> new Holding(id, inventory.getReportedPieces(id)))
                 .toList()));
@@ -90,16 +100,17 @@ public final class UplinkCensus {
       for (int range = 0; waitersByPiece != null && range < pieces.getRangeCount(); range++) {
         for (List<Waiter> group :
             waitersByPiece.subMap(pieces.getStart(range), pieces.getEnd(range)).values()) {
-          couldServe = true;
-          // Satisfied waiters leave the list, so that a crowd is not scanned by each of its
+          // The search ends with the idle rate, so that a crowd is not scanned by each of its
           // holders.
-          while (!group.isEmpty() && assignedRate < uplink.idleRate()) {
-            Waiter waiter = group.getLast();
-            double rate = Math.min(waiter.unmetRate, uplink.idleRate() - assignedRate);
-            waiter.unmetRate -= rate;
-            assignedRate = waiter.unmetRate > 0 ? uplink.idleRate() : assignedRate + rate;
-            if (waiter.unmetRate <= 0) {
-              group.removeLast();
+          for (int i = 0;
+              i < group.size() && !(couldServe && assignedRate >= uplink.idleRate());
+              i++) {
+            Waiter waiter = group.get(i);
+            if (uplink.router().canServe(waiter.router)) {
+              couldServe = true;
+              double rate = Math.min(waiter.unmetRate, uplink.idleRate() - assignedRate);
+              waiter.unmetRate -= rate;
+              assignedRate = waiter.unmetRate > 0 ? uplink.idleRate() : assignedRate + rate;
             }
           }
         }

@@ -237,14 +237,16 @@ final class ViewerHost extends Host implements ViewerEnvironment {
 
   /** Call once in each interval. {@code piece} is at or before the next one to fetch, or -1. */
   void addToCensus(UplinkCensus census, Title title, int piece, long nowMs) {
+    RouterKind kind = group.world.geography().getRouters().getKind(peerId);
     if (piece >= 0 && probe.isOnServer()) {
-      census.addWaiter(title, inventory.getReportedPieces(title.id()).findNextAbsent(piece));
+      census.addWaiter(title, inventory.getReportedPieces(title.id()).findNextAbsent(piece), kind);
     }
     double usedRate = uplink.takeSentBytes(nowMs) / Diagnostics.INTERVAL_MS;
     if (isUsableSource(nowMs)) {
       census.addUplink(
           getUplinkBytesPerMs(nowMs),
           usedRate,
+          kind,
           inventory,
           group.world.scenario().viewers().shareCachedTitles()
               ? inventory.getTitleIds()
