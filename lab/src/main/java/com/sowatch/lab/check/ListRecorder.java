@@ -118,6 +118,10 @@ final class ListRecorder {
     } else if (reply.refusal() != null) {
       retryDeadlineMs = nowMs + reply.refusal().retryAfterMs() + RETRY_TOLERANCE_MS;
       recordRefusal(reply.refusal().reason(), nowMs);
+      if (reply.refusal().reason() == RefusalReason.NO_SOURCE && exchange.demand() != null) {
+        measurements.noSourceCounts.merge(
+            RefusalAudit.createKey(exchange.demand().titleId(), nowMs), 1L, Long::sum);
+      }
     } else {
       viewer.recordViolation(
           Promise.LIVE_SOURCE,

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,6 +51,10 @@ public final class Measurements {
   // Evidence that can be judged only once every part of the run has been merged.
   final List<Observation> observations = new ArrayList<>();
   final List<StarvationChecker.Starvation> starvations = new ArrayList<>();
+
+  /** By {@link RefusalAudit#createKey}. */
+  final Map<Long, Long> noSourceCounts = new HashMap<>();
+
   final List<StarvationChecker.Availability> availabilities = new ArrayList<>();
 
   private final Map<Metric, long[]> metricSeries = new EnumMap<>(Metric.class);
@@ -138,6 +143,7 @@ public final class Measurements {
         (promise, count) -> violationCounts.merge(promise, count, Long::sum));
     other.examples.forEach(this::addExample);
     observations.addAll(other.observations);
+    other.noSourceCounts.forEach((key, count) -> noSourceCounts.merge(key, count, Long::sum));
     starvations.addAll(other.starvations);
     availabilities.addAll(other.availabilities);
   }
@@ -157,6 +163,8 @@ public final class Measurements {
     checker.checkObservations(observations);
     observations.clear();
     StarvationChecker.checkStarvations(this);
+    RefusalAudit.countAvoidableRefusals(this);
+    noSourceCounts.clear();
     starvations.clear();
     availabilities.clear();
   }

@@ -53,7 +53,8 @@ public final class MeasurementsFormat {
       List<Violation> examples,
       List<Observation> observations,
       List<StarvationChecker.Starvation> starvations,
-      List<StarvationChecker.Availability> availabilities) {}
+      List<StarvationChecker.Availability> availabilities,
+      Map<Long, Long> noSourceCounts) {}
 
   private MeasurementsFormat() {}
 
@@ -66,7 +67,8 @@ public final class MeasurementsFormat {
         measurements.examples,
         measurements.observations,
         measurements.starvations,
-        measurements.availabilities);
+        measurements.availabilities,
+        measurements.noSourceCounts);
   }
 
   private static Measurements fromContent(Content content) {
@@ -78,6 +80,7 @@ public final class MeasurementsFormat {
     measurements.observations.addAll(content.observations());
     measurements.starvations.addAll(content.starvations());
     measurements.availabilities.addAll(content.availabilities());
+    measurements.noSourceCounts.putAll(content.noSourceCounts());
     return measurements;
   }
 

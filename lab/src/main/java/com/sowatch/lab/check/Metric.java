@@ -55,6 +55,8 @@ public enum Metric {
   /** List requests that ended with a list, a refusal or a deferral. */
   LIST_REQUESTS,
   REFUSED_LIST_REQUESTS,
+  /** The part of those that {@link RefusalAudit} counts. */
+  REFUSALS_BESIDE_IDLE_SERVER,
   DEFERRED_LIST_REQUESTS,
   /** Sent by servers, and by viewers that no event brought or restarted; with retransmissions. */
   RESIDENT_EXCHANGES,
