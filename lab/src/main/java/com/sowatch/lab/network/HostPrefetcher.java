@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * is loaded without following references. A missing or needless path costs only time.
  */
 public final class HostPrefetcher {
-  static final int FOOTPRINT_LENGTH = 77;
+  static final int FOOTPRINT_LENGTH = 109;
 
   /** A simulation's groups share threads, and the prefetcher's own state must stay cached. */
   private static final ThreadLocal<HostPrefetcher> INSTANCES =
@@ -22,7 +22,8 @@ public final class HostPrefetcher {
       """
       identity.address clock downlink.downloads probe profile inventory.reportedRuns.*
       inventory.expiringKeys inventory.listener recorder.cache.ranges
-      recorder.playback.fetches.records.* inventory.recentPieces
+      recorder.playback.fetches.records.* inventory.recentPieces.bounds
+      inventory.pinnedStartPieces inventory.retention.entries router.entries
       """;
 
   static final Prefetcher.Node AGENT_GRAPH =
@@ -30,11 +31,15 @@ public final class HostPrefetcher {
           AgentLogic.class,
           """
           logic.agent.fetcher.monitor.latency logic.agent.fetcher.queue.jobs
-          logic.agent.fetcher.downlink logic.agent.requester.membership
-          logic.agent.client.allocator.shares logic.agent.client.links.*.holdings.changes.*
-          logic.agent.client.links.*.share logic.agent.client.links.*.schedule.budget
-          logic.agent.client.links.*.search logic.agent.leaseTable.leases.*.assignment.ticket
+          logic.agent.fetcher.downlink logic.agent.fetcher.silenceMonitor
+          logic.agent.paths.connectors.* logic.agent.punches logic.agent.connectivity
+          logic.agent.leaseTable.timing logic.agent.leaseTable.leases.*.assignment.ticket.window
+          logic.agent.leaseTable.leases.*.schedule.window logic.agent.requester.membership
+          logic.agent.client.links.*.schedule logic.agent.client.links.*.share
+          logic.agent.client.budget logic.agent.client.allocator.shares
           recorder.links.records.* recorder.lists.leases.records.*
+          logic.agent.requester.membership.primary.holdings.changes.*
+          logic.agent.requester.membership.primary.search
           """);
 
   private final Prefetcher prefetcher = new Prefetcher();
@@ -49,7 +54,8 @@ public final class HostPrefetcher {
   private final Prefetcher.Node sources =
       prefetcher.defineGraph(
           ViewerHost.class,
-          "uplink.uploads.* inventory.recentPieces profile identity.address clock");
+          "uplink.uploads.* uplink.gate.slots.* inventory.recentPieces inventory.otherPieces"
+              + " profile identity.address clock");
 
   private HostPrefetcher() {}
 
