@@ -82,3 +82,20 @@ The pacer that followed was not measured by itself.
 **What the CPU cost found.** In `peak` at 2M viewers, shard 3 failed over to the tracker that led shard 10, on the same one of seven threads. That thread paced 56,000 exchanges a second for 140 s,
 and 0.41% of lists were refused. Successors had been chosen by the load of whole trackers. They now prefer an idle thread. A tenth of the size, with ten times the cost, then met the gate without pacing.
 Two shards that fail together can still meet on one thread.
+
+## `homes`: speed and memory
+Times are on 8 cores of an AMD EPYC guest. The profile is still flat, and of first touches.
+
+| Change | Its own gain | Measured on |
+|---|---|---|
+| `PieceInventory` keeps the playing title in its field. Evicting from a cached title had moved it into a hash map with every piece | 77 to 68 s; for the sticky baseline, 63 to 58 s | `homes-sample`, 100 simulated seconds, one run each |
+| Prefetching for baseline viewers, and for the source of a request | 58 to 56 s for the baseline; 68 to 71 s for the product, which is within the noise | The same |
+| A longer footprint, with paths and lease windows before the dormant links | 83 and 74 s to 71 and 69 s | 120 simulated seconds, alternating |
+| The baseline's tracker reads a list from consecutive memory, and gets cached titles only when they change | None at 20,000 viewers, where a swarm fits the cache. At 2M, drawing members had 6% of the samples; not measured there again | |
+| The matching of `server_share_bound` grows its trees in turns | From over 100 s a snapshot, unfinished, to 9% of a run | `homes-quarter` |
+
+The matching's depth-first phases had been fast because a source had about one range. With nine, one search ran through a whole hot title, and left the other roots nothing. Its snapshots also queued up and took the simulation's threads.
+
+**`homes` at 2M viewers does not fit in 28 GiB**, which was the aim. The product had 22.4 GB live when 1.8M viewers had started, and was in back-to-back full collections; 500,000 viewers take about 8 GB. A viewer has 3.8 tracker links and shard members in place of one,
+at about 1.5 KB each with the checker's state, and the coarse model's caches take 2.4 GB. No class is above 4%, apart from arrays. I estimated the possible cuts in the lab at 4 GB of the 9 that are needed, and made none.
+At 7 s or more for each simulated second, a run would also take over 90 minutes on such a machine. `homes-quarter` keeps the swarm sizes, and takes 25 minutes.

@@ -52,3 +52,46 @@ Its kept peers' holdings cost no message.
 
 On `title-sample` with 180 s scored it is 26.6% for the product's run, so from those caches no policy can reach half of the sticky baseline's cost. It is 27.8% for the baseline's run, because it starts from
 each run's own caches and buffers. It lets a piece stay in an ISP forever, so it loosens as runs get longer.
+
+## Review, by someone who did not write it
+The question was whether 27.6% on `steady` is honest, where 39% had been estimated. **It is, within the workload's definition, and the baseline was not weakened.** The figures here are from a
+sample of `homes` (20,000 viewers, 400 titles of 100 ranks each, seed 1, 240 s scored), on which the final baseline costs 26.8%, and 27.0% before the last tuning of its eviction.
+
+| What it gets | Could a real viewer have it? | Without it |
+|---|---|---|
+| A list with every piece while it has under 3 local holders: 0.69 lists of 50 for each piece | Yes. The definition sets no rate. The tracker would send about 170 times our entries | 37.5% with a list every 20 s. This is the whole gap to the estimate |
+| Lists of only those peers that its router can reach | Doubtful: the definition says "random live members". Viewers could get it from a plain tracker by announcing open peers in a second swarm | 29.3% |
+| Its ISP's share of viewers, for eviction | Yes: a constant, and no decision of a tracker. The definition names only global popularity | 29.8% |
+| Each title's true popularity, without noise | Nearly. The product must measure it | Not measured |
+| Kept peers' holdings, one tracker round trip old, at no cost | Yes, and the definition grants it. A kept peer that crashes stays for 6 s, as in the product | |
+| Lists of uploaders only | Yes: a viewer without slots need not announce | |
+| No slot hold after a restart | Yes: it promises no slots | |
+| A tracker that never fails or loses a datagram | No. It flatters the baseline in `peak`, by an amount that was not measured | |
+
+Refusals are not free: each costs its round trips and starts the piece's 4 s. Unreachable, slow and corrupt peers are listed, and each viewer finds them out for itself.
+
+### What it lacked
+| Technique | Cost | Notes |
+|---|---|---|
+| Eviction by popularity | 31.0% to 26.8% | Below |
+| Fetching out of order from a local peer, up to 600 s ahead, pausing 20 s after a refusal | 27.5% to 27.0% | Without the pause, 0.2 more: a refused early piece must then come from anywhere |
+| A lead of 300 s in place of 60 s | 27.5% to 27.7% | Not adopted, for the same reason |
+| Preferring peers with an open path; 6 paths and 1 spare in place of 12 and 2 | Within 0.15 | Adopted for the simulator's memory |
+
+My first eviction rule copied the product's idea: value peaks at middling popularity. It raised the cost from 32% to between 39% and 53% (50,000 viewers), although it lowered the bound. A viewer that sees 50 random members of a hot swarm needs
+many holders in it to find a local one, so copies that are redundant to a tracker are not redundant here. The gain came from a large bonus for the playing title, and a peak that moves with the ISP's size. Of about 50 settings, the
+best five lie within 0.3 points.
+
+## The bound on `homes`
+It stayed true with kept caches, but was loose in two ways: a device that arrived in the last minute supplied the first, and routers were ignored. Supply now counts only from its arrival. Routers cannot tighten a bound that allows copies,
+since one open peer can pass any piece on. A second bound therefore assumes that only a title's viewers fetch it, and follows the connections between them, failed pairs included.
+
+| The sample, 12 minutes scored | Cost | Bound with copies | Without |
+|---|---|---|---|
+| `sowatch` | 25.1% | 12.7% | 16.2% |
+| `viewer-ranked-sticky` | 25.7% | 13.3% | 16.6% |
+
+Half of the baseline is 12.8%. **From the product's caches, no policy without copies can reach it.** Classifying each paid byte of an earlier run agrees: of 30.2 points, 22.5 had no reachable holder online in the ISP, 5.2 only busy ones,
+1.5 an idle one, and 0.8 were in the first 15 s after a join or a seek. Titles of 10 Mbit/s had 13.3 of the 22.5, and viewers that reach only open peers 8.7.
+
+Both start from the run's own caches, so they bound fetching and copying, not the eviction before the run. A device's second session within the scored time is taken with the cache that this policy left it; I estimate that error at 0.001 points.
