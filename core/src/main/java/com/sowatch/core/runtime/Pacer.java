@@ -44,10 +44,6 @@ final class Pacer {
   /** A queue up to this long is a burst, and has no effect. */
   private static final int BURST_MS = 1_000;
 
-  // Joins above this share of the load are a crowd, most of which then waits unseen for a while.
-  private static final double CROWD_SHARE = 0.05;
-  private static final int CROWD_MEMORY_MS = 60_000;
-
   private static final int LOAD_WINDOW_MS = 2_000;
   private static final int DEMAND_WINDOW_MS = 10_000;
 
@@ -63,7 +59,6 @@ final class Pacer {
   private double saturatedRoundCount;
   private double replacementCount;
   private long updatedMs;
-  private long crowdEndMs = Long.MIN_VALUE;
 
   Pacer(long nowMs) {
     updatedMs = nowMs;
@@ -103,7 +98,8 @@ final class Pacer {
     }
     queueMs = Double.isInfinite(capacity) ? 0 : Math.clamp(queueMs, 0, BURST_MS + MAX_PACE_MS);
     int paceMs = (int) Math.max(0, queueMs - BURST_MS);
-    double utilization = computeUtilization(capacity, paceMs);
+    double utilization =
+        load.getPerSecond() / capacity * Math.max(1, (double) paceMs / Timing.PIECE_DEADLINE_MS);
     if (paceMs > Timing.MAX_SHORT_PACE_MS) {
       return new Admission(paceMs, 0, 0, utilization);
     }
@@ -122,15 +118,6 @@ final class Pacer {
         (int) Math.ceil(spareRate * LOAD_WINDOW_MS / 1_000),
         Math.min(spareRate, Math.max(MIN_JOINS_PER_SECOND, growthRate)),
         utilization);
-  }
-
-  /** A crowd fills any capacity, so its load is no reason to move a shard, and is not reported. */
-  private double computeUtilization(double capacity, int paceMs) {
-    if (joinRate.getPerSecond() > CROWD_SHARE * load.getPerSecond()) {
-      crowdEndMs = updatedMs + CROWD_MEMORY_MS;
-    }
-    double paceFactor = Math.max(1, (double) paceMs / Timing.PIECE_DEADLINE_MS);
-    return updatedMs < crowdEndMs ? 0 : paceFactor * load.getPerSecond() / capacity;
   }
 
   /** Returns the time to answer every viewer once. An excess would idle the resource later. */

@@ -95,17 +95,6 @@ class PacerTest {
   }
 
   @Test
-  void loadOfCrowdIsReportedOnlyAMinuteLater() {
-    addMembers(MEMBER_CAPACITY / 2);
-
-    runSeconds(30, 4);
-    assertThat(admission.utilization()).isZero();
-
-    runSeconds(60, 0);
-    assertThat(admission.utilization()).isBetween(0.7, 0.9);
-  }
-
-  @Test
   void briefSaturationNearTheCapacityIsNotPaced() {
     addMembers(MEMBER_CAPACITY * 9 / 10);
     runSeconds(60, 0);

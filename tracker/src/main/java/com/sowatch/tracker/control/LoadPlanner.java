@@ -30,8 +30,7 @@ final class LoadPlanner {
       Placement group = view.layout().groups().get(shardId);
       NodeLoad source = view.getLoad(view.findLeaderId(group));
       double rate = source.getRate(shardId);
-      if (!source.isOverloaded(shardId)
-          || each.getValue().load().joinsPerSecond() >= MAX_JOIN_SHARE * rate) {
+      if (!source.isOverloaded(shardId) || hasCrowd(each.getValue(), rate)) {
         continue;
       }
       // A move into another overload would cost every client an exchange, and end no pace.
@@ -44,6 +43,10 @@ final class LoadPlanner {
         .min(Comparator.comparingDouble(transfer -> view.getLoad(transfer.getValue()).sumRates()))
         .map(transfer -> Map.ofEntries(transfer))
         .orElse(Map.of());
+  }
+
+  static boolean hasCrowd(NodeReport.LedShard shard, double exchangesPerSecond) {
+    return shard.load().joinsPerSecond() > MAX_JOIN_SHARE * exchangesPerSecond;
   }
 
   /** Returns whether a shard's thread would be safe, or about as loaded, on {@code targetId}. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.sowatch.replication.ReplicaStatus;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -21,11 +22,15 @@ final class TransferPacer {
   /** An overloaded thread waits only until the failover's own burst of work is over. */
   static final int OVERLOAD_STABLE_PERIOD_MS = 8_000;
 
+  /** Most of a crowd waits unseen at the account service, and takes any capacity that is left. */
+  static final int CROWD_MEMORY_MS = 60_000;
+
   private static final int MIN_LARGE_MEMBER_COUNT = 100;
 
   /** By group id, the term of the last leader that was seen or that a transfer will produce. */
   private final Map<String, Long> expectedTerms = new HashMap<>();
 
+  private final Map<Integer, Long> crowdEndMsByNodeId = new HashMap<>();
   private Set<Integer> reportingIds = Set.of();
   private long lastChangeMs = Long.MIN_VALUE;
   private long nextTransferMs = Long.MIN_VALUE;
@@ -48,14 +53,29 @@ final class TransferPacer {
     if (isChanged) {
       lastChangeMs = nowMs;
     }
+    List<Integer> leaderIds = view.findShardLeaderIds();
+    view.findLedShards()
+        .forEach((shardId, shard) -> {
+          int leaderId = leaderIds.get(shardId);
+          double rate = view.getLoad(leaderId).getRate(shardId);
+          // A new leader has no rate yet.
+          if (rate > 0 && LoadPlanner.hasCrowd(shard, rate)) {
+            crowdEndMsByNodeId.put(leaderId, nowMs + CROWD_MEMORY_MS);
+          }
+        });
   }
 
   /** Returns the new leader of each group whose transfer the caller must start now. */
   Map<Placement, Integer> selectTransfers(ClusterView view, long nowMs) {
     Map<Integer, NodeReport.LedShard> shards = view.findLedShards();
     Map<Placement, Integer> transfers = new LinkedHashMap<>();
+    Map<Placement, Integer> loadMove = LoadPlanner.planTransfer(view);
     for (Map<Placement, Integer> move : LeaderPlanner.planMoves(view)) {
-      if (tryStartMove(view, move.keySet(), shards, nowMs)) {
+      boolean isFutile =
+          move.equals(loadMove)
+              && move.values().stream()
+                  .anyMatch(targetId -> nowMs < crowdEndMsByNodeId.getOrDefault(targetId, nowMs));
+      if (!isFutile && tryStartMove(view, move.keySet(), shards, nowMs)) {
         transfers.putAll(move);
       }
     }

@@ -159,6 +159,18 @@ class LoadPlacementTest extends ModelCluster {
   }
 
   @Test
+  void nodeTakesNoLoadForAMinuteAfterItsCrowd() {
+    startCluster(3, 6);
+    joinsPerSecond = 0.1 * RATE;
+    runCluster(5);
+    joinsPerSecond = 0;
+    slowdowns.put(1, 3.0);
+
+    assertThat(runCluster(TransferPacer.CROWD_MEMORY_MS / 1_000 - 1)).isEmpty();
+    assertThat(runCluster(60)).hasSize(2);
+  }
+
+  @Test
   void crowdOfJoinsMovesNothing() {
     startCluster(3, 6);
     slowdowns.put(1, 3.0);
