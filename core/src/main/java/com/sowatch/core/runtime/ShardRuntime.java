@@ -170,6 +170,8 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
 
   /** Ends a read, which may have left datagrams in the socket. */
   public void finishRead(boolean isSocketEmpty) {
+    // A read of probes or forgeries has added no datagram.
+    meter.recordIdleTime(scheduler.readMs());
     isReadUnfinished = !isSocketEmpty && !received.isFull();
     serveQueue();
   }

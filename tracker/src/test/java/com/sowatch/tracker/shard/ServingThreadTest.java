@@ -21,6 +21,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -61,6 +62,17 @@ class ServingThreadTest {
   @Test
   void handlesDatagramsOnceQueueIsFull() throws Exception {
     assertThat(countDequeuedAfterReads(ShardRuntime.QUEUE_CAPACITY)).isPositive();
+  }
+
+  @Test
+  void idleTimeBeforeReadWithoutRequestsIsNoLoad() throws Exception {
+    loop.schedule(
+            () -> thread.handleRead(new CodecThread.OpenedRead(List.of(), true)),
+            450,
+            TimeUnit.MILLISECONDS)
+        .get();
+
+    assertThat(node.metrics.getBusyMs()[0]).isLessThan(450);
   }
 
   /** The thread leads no shard, so it refuses each request that it handles. */
