@@ -34,6 +34,9 @@ final class ShardReplica implements StateMachine {
   /** The interpreter keeps up with a smaller shard. */
   private static final int MIN_WARM_UP_RECORD_COUNT = 10_000;
 
+  /** A smaller standby lengthens a pause by less than a batch takes. */
+  private static final int MIN_COLLECTED_RECORD_COUNT = 100_000;
+
   private static final AtomicBoolean IS_JIT_WARM = new AtomicBoolean();
 
   final int shardId;
@@ -137,9 +140,14 @@ final class ShardReplica implements StateMachine {
 
   @Override
   public synchronized void setStandby(boolean newIsStandby) {
+    boolean wasStandby = isStandby;
     isStandby = newIsStandby;
     if (isStandby && !isLeading) {
       ShardStandby.startFollowing(table);
+      if (!wasStandby && table.getRecordCount() >= MIN_COLLECTED_RECORD_COUNT) {
+        // A follower rarely collects, so the pause that promotes the standby would hit its lists.
+        Thread.ofPlatform().name("standby-promotion").daemon().start(System::gc);
+      }
     } else {
       ShardStandby.stopFollowing(table);
     }
