@@ -17,6 +17,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Wrong lists and wrong blame](wrong-lists.md)
 - [Sharding: by title, with hot titles split by location](sharding.md)
 - [The replicated state is a key-value table; only the leader has an index](shard-state.md)
+- [Reachability: classification, ranking and rendezvous](reachability.md)
 - [The transport between peers: QUIC or WebRTC data channels](peer-transport.md)
 - [Uploads and the household's other traffic](yielding.md)
 

@@ -77,3 +77,18 @@ A reader that opens a new stream is treated as a seek, at most twice in a row an
 - The price of an open peer is scaled by the ratio of viewers that need one to open peers, so it is 0 where everyone is open. 0.6 gains a tenth of a point, but puts a near open peer above the threshold of a costly source and adds 1% to the exchanges.
 - The steering price gained nothing and was removed. The search visits dependent mappings first anyway.
 - Blind ranking was expected to be far worse. A failed path costs no deadline and a viewer with four failures gets open peers, so it learns its class the slow way, with five times the failed paths, twice the notices, and 486,050 listings that break promise 5.
+
+The same sample on seed 11, with lease windows and guided retention; one run each. No piece was late in any:
+
+| Variant | Delivery cost | From servers | First piece p50 / p99 | Exchanges for each viewer and second |
+|---|---|---|---|---|
+| Traversal on | 24.05% | 3.87% | 285 / 995 ms | 0.291 |
+| Ranking blind | 25.99% | 4.87% | 283 / 947 ms | 0.301 |
+| Traversal off | 93.90% | 65.79% | 289 / 1,151 ms | 0.284 |
+| Every peer open | 16.40% | 1.21% | 291 / 1,127 ms | 0.282 |
+| `servers-only` | 110.72% | 88.19% | 291 / 1,639 ms | |
+
+For 100 exchanges, the trackers sent 3.4 notices and answered 0.42 probes. With the reflections, that is about 2% of their datagrams, or 5% with the exchanges that
+NAT adds over open peers. This counts simulated datagrams; the CPU share was not measured.
+
+The direct first piece first delayed the second: no piece was blocked, so a title that was open before its first read sent no join until the next piece was due. The demo's trace showed it.
