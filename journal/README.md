@@ -9,6 +9,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Selling slot time](slot-time.md)
 - [Fetching early, and out of order](early-fetching.md)
 - [A fair baseline, and a true bound](sticky-baseline.md)
+- [Random workloads](random-workloads.md)
 - [The unit of a score](cost-scale.md)
 - [Locality codes](locality-codes.md)
 - [Viewers that start in the same second](lockstep.md)
@@ -74,6 +75,7 @@ One file for each design decision: the problem, every option with its numbers, a
 ## Measurement
 
 - [The simulator](simulator.md)
+- [Returning devices, and the sessions before a run](earlier-sessions.md)
 - [The promise checker](checker.md)
 - [The load generator of cluster mode](cluster-generator.md)
 - [Real bytes on an emulated network](bytes-mode.md)

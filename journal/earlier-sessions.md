@@ -33,9 +33,10 @@ The figures are `server_share + cross_isp_share` of received bytes, in percent, 
 | Rule | 12-minute periods | Last minus first |
 |---|---|---|
 | Guided, as first built | 32.5, 32.1, 31.6, 32.3, 32.4, 32.8, 32.2, 32.5, 32.5, 32.1 | -0.4 |
+| Guided, with lease windows and the final tuning of its values | 27.4, 26.9, 26.2, 26.8, 26.9, 26.9, 26.5, 26.5, 27.0, 26.5 | -0.9 |
 | The baseline's popularity | 27.9, 27.6, 27.4, 27.6, 27.8, 27.6, 27.3, 27.5, 27.8, 27.5 | -0.4 |
 
-Two hours are only 1.2 sessions for each device, so this shows an error in the rule, but only part of one in the equilibrium.
+The first period also holds the end of the settling of leases, after a warm-up of 60 s. Two hours are only 1.2 sessions for each device, so this shows an error in the rule, but only part of one in the equilibrium.
 
 ## Title samples
 `title-sample` keeps every tenth title, and so omits the nine hottest, which have a quarter of the views. That does not matter while caches start empty. With kept caches it does: hot titles are what
