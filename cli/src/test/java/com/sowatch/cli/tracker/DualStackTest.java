@@ -1,5 +1,6 @@
 package com.sowatch.cli.tracker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -30,6 +31,7 @@ import com.sowatch.server.publishing.Publisher;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.DatagramChannel;
@@ -78,9 +80,27 @@ class DualStackTest {
                 .atMost(TIMEOUT)
                 .pollInSameThread()
                 .until(() -> playWithoutSlots(client, address).peerBytes() > 0);
+            await().atMost(TIMEOUT).untilAsserted(() -> assertOpenPeerIsShown(tracker, address));
           }
         }
       }
+    }
+  }
+
+  private static void assertOpenPeerIsShown(SingleTracker tracker, InetAddress address)
+      throws Exception {
+    assertThat(tracker.runner.runCommand("status"))
+        .containsPattern("clients by reachability: .*[1-9]\\d* open");
+    assertThat(
+            tracker.runner.runCommand(
+                "explain", "film", address.getHostAddress(), "--reachability=udp_blocked"))
+        .containsPattern("peer +open");
+    URI metricsUrl = tracker.settings.urls().getFirst().resolve("/metrics");
+    try (InputStream metrics = metricsUrl.toURL().openStream()) {
+      assertThat(metrics)
+          .asString(UTF_8)
+          .containsPattern("sowatch_tracker_clients\\{reachability=\"open\"} [1-9]")
+          .containsPattern("sowatch_tracker_probes_total [1-9]");
     }
   }
 

@@ -1,11 +1,13 @@
 package com.sowatch.tracker.shard;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.core.ShardObserver;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.TrackerDirectory;
@@ -17,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -58,6 +61,34 @@ class WildcardAddressTest {
               .until(() -> channel.read(ByteBuffer.allocate(1_500)) > 0);
         }
       }
+    }
+  }
+
+  @Test
+  void bothReflectionsLeaveFromTheAddressThatWasAsked() throws IOException {
+    Credential credential =
+        keyRing.issueCredential(Role.VIEWER, 1, Instant.now().plusSeconds(3_600), null);
+    try (DataPlane dataPlane = startDataPlane(0);
+        DatagramChannel channel = DatagramChannel.open().bind(DataPlaneCluster.ANY_LOOPBACK_PORT)) {
+      Endpoint asked =
+          Endpoint.parse("127.0.0.2:" + dataPlane.getLocalEndpoints().getFirst().port());
+      dataPlane.setRouting(
+          new RoutingTable(new TrackerDirectory(1, List.of(List.of(asked))), Map.of()));
+      dataPlane.setNodeEndpoints(Map.of(1, List.of(asked)));
+      channel.configureBlocking(false);
+      channel.send(
+          new ClientCodec().sealProbe(credential, new Probe(1, true)), asked.toSocketAddress());
+
+      List<Endpoint> origins = new ArrayList<>();
+      await("two reflections")
+          .until(() -> {
+            if (channel.receive(ByteBuffer.allocate(1_500)) instanceof InetSocketAddress origin) {
+              origins.add(Endpoint.fromSocketAddress(origin));
+            }
+            return origins.size() == 2;
+          });
+
+      assertThat(origins).doesNotHaveDuplicates().allMatch(asked::hasSameAddress);
     }
   }
 
