@@ -4,6 +4,7 @@ import com.sowatch.alto.Address;
 import com.sowatch.alto.SyntheticNetwork;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.table.ShardTable;
+import com.sowatch.protocol.Cadence;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
@@ -54,6 +55,7 @@ public class ListBenchmark {
   private static final int LISTS_PER_VIEWER = 50;
 
   private static final long NOW_MS = 0;
+  private static final Cadence CADENCE = new Cadence(2_000_000, 4_000, 0, 0, 125, 70, 1_000);
 
   @Param({"10", "1000", "100000", "1000000"})
   public int holderCount;
@@ -61,6 +63,10 @@ public class ListBenchmark {
   /** Sparse: every holder has a free slot. Saturated: one in a hundred has. */
   @Param({"sparse", "saturated"})
   public String supply;
+
+  /** Whether viewers send a cadence, and so get windows. */
+  @Param({"true", "false"})
+  public boolean hasCadence;
 
   private final SplittableRandom random = new SplittableRandom(1);
   private SyntheticNetwork network;
@@ -106,7 +112,9 @@ public class ListBenchmark {
       sendExchange(viewer, Purpose.HEARTBEAT, Stamp.NONE, null, null);
       viewer = createSender(Role.VIEWER);
     }
-    Demand demand = new Demand(0, random.nextInt(PIECE_COUNT), 1, 1, 0, false, false);
+    Demand demand =
+        new Demand(
+            0, random.nextInt(PIECE_COUNT), 1, 1, 0, false, false, hasCadence ? CADENCE : null);
     return Objects.requireNonNull(
         sendExchange(viewer, Purpose.REPAIR, Stamp.NONE, null, demand).list());
   }
@@ -119,7 +127,7 @@ public class ListBenchmark {
         source,
         Purpose.HEARTBEAT,
         stamp,
-        new Offer(1, slotCount, slotCount, 0, NOW_MS, update),
+        new Offer(1, slotCount, slotCount, 0, NOW_MS, update, null, 0, 0, 10_000),
         null);
   }
 
