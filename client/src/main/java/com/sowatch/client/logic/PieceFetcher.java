@@ -244,7 +244,7 @@ public final class PieceFetcher {
       return Long.MAX_VALUE;
     }
     int previousSlotCount = current.getSlotCount();
-    long nextMs = current.updateJobs(selector.getLeadMs(), selector.getSourceCount(), nowMs);
+    long nextMs = current.updateJobs(selector.getLeadMs(), countOverlappingSources(), nowMs);
     if (current.getSlotCount() > previousSlotCount) {
       selector.requestSources();
     }
@@ -275,6 +275,13 @@ public final class PieceFetcher {
     }
     nextMs = Math.min(nextMs, startEarlyTransfer(current, nowMs));
     return Math.min(nextMs, silenceMonitor.poll(nowMs));
+  }
+
+  /**
+   * Prefetches overlap only once the link has carried the slot rate: on a slow one, both are late.
+   */
+  private int countOverlappingSources() {
+    return downlink.isFast() ? selector.getSourceCount() : 1;
   }
 
   /**
@@ -441,14 +448,32 @@ public final class PieceFetcher {
       return null;
     }
     // Another shard, which has not heard the accusation, may list the corrupt peer again.
-    if (source == null
-        || job.corruptPeer == null
-        || source.getSourceId() != job.corruptPeer.getSourceId()) {
+    boolean isCorrupt =
+        source != null
+            && job.corruptPeer != null
+            && source.getSourceId() == job.corruptPeer.getSourceId();
+    if (source == null || !(isCorrupt || isAwaitingVerdict(source, job))) {
       return source;
     }
-    selector.discardSource(source, FailureKind.CORRUPT, nowMs);
+    selector.discardSource(source, isCorrupt ? FailureKind.CORRUPT : FailureKind.SUSPECTED, nowMs);
     selector.releaseSource(source, 0, nowMs);
     return selector.acquireSource(title.id(), job.piece, urgency, turnMs, nowMs);
+  }
+
+  /**
+   * Returns whether {@code source} ended a corrupt stitched copy of another piece than the job's.
+   */
+  private boolean isAwaitingVerdict(Source source, PieceJob job) {
+    for (PieceJob other : queue == null ? List.<PieceJob>of() : queue.jobs) {
+      for (Transfer copy : other.suspectCopies) {
+        if (other != job
+            && !source.isServer()
+            && copy.getSource().getSourceId() == source.getSourceId()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private void cancelTransfer(PieceJob job, long nowMs) {
