@@ -22,6 +22,7 @@ public final class ViewerBuilder {
   int uploadPort;
   boolean isStartFromServer = true;
   int slotCount = DEFAULT_SLOT_COUNT;
+  long uplinkBitsPerSecond;
   long cacheBytes = DEFAULT_CACHE_BYTES;
   Duration readTimeout = Duration.ofSeconds(60);
   @Nullable IoThreads threads;
@@ -54,6 +55,16 @@ public final class ViewerBuilder {
   public ViewerBuilder setSlotCount(int count) {
     Arguments.checkRange("slotCount", count, 0, Limits.MAX_SLOT_COUNT);
     slotCount = count;
+    return this;
+  }
+
+  /**
+   * Sets the uplink's rate, so that more viewers share each slot. Without it, or if it is lower, a
+   * slot is taken to carry 8 Mbit/s. Set it if you know it.
+   */
+  public ViewerBuilder setUplinkBitsPerSecond(long bitsPerSecond) {
+    Arguments.checkRange("uplinkBitsPerSecond", bitsPerSecond, 0, Long.MAX_VALUE);
+    uplinkBitsPerSecond = bitsPerSecond;
     return this;
   }
 

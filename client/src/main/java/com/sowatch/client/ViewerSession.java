@@ -183,6 +183,10 @@ final class ViewerSession
             new ViewerAgent(settings, start, descriptor.trackers(), inventory, this, random, nowMs);
         agent.setLoadPercent(loadPercent);
         agent.setKeyFingerprint(fingerprint);
+        agent.setSlotRate(
+            Math.max(
+                settings.slotBitsPerSecond(),
+                ViewerSettings.estimateSlotRate(options.uplinkBitsPerSecond, options.slotCount)));
         agent.setStartDirect(options.isStartFromServer);
         if (quic.join().isEmpty()) {
           agent.disableUdpTransfers();

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param alternateEndpoint where a dual-stack server listens in the other address family
  * @param budgetCells the cells in which the budget is one higher
  * @param leaseLimitCells the same for the lease limit
- * @param slotKilobitsPerSecond the rate of each slot when all are busy; 0 if the source takes only
+ * @param slotKilobitsPerSecond the rate that an upload can expect; 0 if the source takes only
  *     leases of whole slots
  */
 public record Offer(

@@ -174,7 +174,7 @@ public final class TrackerClient {
     }
   }
 
-  /** Sets the rate of each slot when all are busy, by which shards size the windows of leases. */
+  /** Sets the rate that an upload can expect, by which shards size the windows of leases. */
   public void setSlotRate(long bitsPerSecond) {
     slotKilobitsPerSecond = Numbers.clamp(bitsPerSecond / 1_000, 0, Integer.MAX_VALUE);
   }

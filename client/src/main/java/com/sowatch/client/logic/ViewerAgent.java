@@ -160,7 +160,7 @@ public final class ViewerAgent {
     }
   }
 
-  /** Reports that each slot has this rate when all are busy, if that is above the promised one. */
+  /** Reports the rate that an upload can expect, if that is above the promised one. */
   public void setSlotRate(long bitsPerSecond) {
     client.setSlotRate(bitsPerSecond);
   }

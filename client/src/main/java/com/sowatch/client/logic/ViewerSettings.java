@@ -20,4 +20,14 @@ public record ViewerSettings(
     Arguments.checkRange("uploadPort", uploadPort, slotCount > 0 ? 1 : 0, 65_535);
     Arguments.checkRange("slotBitsPerSecond", slotBitsPerSecond, 8_000, Long.MAX_VALUE);
   }
+
+  /**
+   * Returns the rate that an upload can expect of an uplink with {@code slotCount} slots. Leases
+   * idle when their viewers change or vanish, or need less than whole pieces, so an upload runs
+   * beside about half of the slots. If it is slower, the viewers' measurements lengthen their
+   * windows. See journal/slot-time.md.
+   */
+  public static long estimateSlotRate(long uplinkBitsPerSecond, int slotCount) {
+    return (long) (uplinkBitsPerSecond / Math.max(1, Math.min(slotCount, slotCount / 2.0 + 1)));
+  }
 }

@@ -37,6 +37,14 @@ class SlotSharingTest extends ClusterFixture {
   }
 
   @Test
+  void uploadExpectsToShareTheUplinkWithHalfOfManySlots() {
+    assertThat(
+            IntStream.of(0, 1, 2, 8)
+                .mapToLong(count -> ViewerSettings.estimateSlotRate(100, count)))
+        .containsExactly(100L, 100L, 50L, 20L);
+  }
+
+  @Test
   void viewerThatMissesWindowsBlamesNobodyAndIsNeverLate() {
     TestViewer seeder = cluster.addSeeder(TITLE, 1);
     seeder.agent.setSlotRate(11_000_000); // It delivers 8 Mbit/s.

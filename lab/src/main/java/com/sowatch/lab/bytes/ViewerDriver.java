@@ -57,6 +57,7 @@ final class ViewerDriver {
             .setLocalAddress(address)
             .setUploadPort(Geography.SOURCE_PORT)
             .setSlotCount(profile.slotCount())
+            .setUplinkBitsPerSecond(Math.round(profile.uplinkMbit() * 1e6))
             .setCacheBytes((long) profile.cachePieceCount() * maxPieceBytes)
             .setThreads(context.threads())
             .setInterceptor(probe)

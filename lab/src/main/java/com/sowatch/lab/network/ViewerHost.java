@@ -103,7 +103,9 @@ final class ViewerHost extends Host implements ViewerEnvironment {
   }
 
   private void reportSlotRate() {
-    logic.setSlotRate(Math.round(profile.uplinkMbit() * 1e6 / Math.max(1, profile.slotCount())));
+    logic.setSlotRate(
+        ViewerSettings.estimateSlotRate(
+            Math.round(profile.uplinkMbit() * 1e6), profile.slotCount()));
   }
 
   /** By default, the SDK lets the system choose its port at each start. */
