@@ -34,9 +34,9 @@ final class WakePlanner {
   private static final float WAKE_MARGIN = 0.5f;
 
   // The demand weights of a slot that keeps a transfer in its ISP, and of one that replaces a
-  // server.
-  private static final int SAME_ISP_WEIGHT = 64;
-  private static final int SERVER_WEIGHT = 16;
+  // server. Both exceed any weight of the peer's other shards, which have left the slot idle.
+  private static final int SAME_ISP_WEIGHT = 2_048;
+  private static final int SERVER_WEIGHT = 512;
 
   /** A peer that has not answered in this time may be asked again: it may only have been busy. */
   private static final int REPEAT_MS = 30_000;
