@@ -45,3 +45,16 @@ a sample's bitrate classes are apportioned by views, not drawn.
 
 Samples are for comparisons, not for levels. On seed 1, the guided model leaves 20.8% of pieces without a copy in the ISP at full size, 26.6% with 20 ranks a title and 28.6% with 100.
 I did not separate the causes; the hottest titles' lengths and bitrates, which the seed draws, are the likely ones.
+
+## With real trackers
+`cluster` mode runs the same devices; every host computes the guided model before the start. Delivery cost in percent, on 3 trackers beside the generator on 8 cores, 60 s scored, one run each:
+
+| Workload | `sim` | `cluster` |
+|---|---|---|
+| The 20,000-viewer sample, one shard | 23.4 | 23.3 |
+| 12 shards, no title split | 25.6 | Not supported |
+| 12 shards; `sim` splits the first title in 8 | 27.4 | 34.8 at an earlier commit; 34.0 in a void run |
+| The same without devices, 90 s scored | 42.2 | 45.0 |
+| 12,000 viewers on 800 titles, 12 shards; `sim` splits the first title in 2 | 56.8 | 58.9 |
+
+**The modes agree on one shard, and not on twelve.** A commit delay of 60 ms changes nothing in `sim`. The gap grows with the splitting, which the fast start of a run provokes, so the real controller may split differently; I did not confirm that.
