@@ -30,6 +30,13 @@ For a piece fetched *L* seconds early, the viewer plays it with probability *s* 
 | ... relays up to 400 s | 37.15% | 2.03% | |
 | ... a lead of 800 s, filled at three times the bitrate | 37.04% | 2.80% | 18.94 |
 
+| Elsewhere, all three | Without | With | Extra bytes |
+|---|---|---|---|
+| `homes-sample`, 180 s scored | 25.90% | 25.74% | 0.37% to 1.26% |
+| `viewer-ranked-sticky` on the sample above, its lead from 60 s to 300 s | 39.92% | 39.37% | 1.02% to 2.83% |
+
+A relay needs the tracker. The baseline has the lead and the out-of-order fetching ([sticky-baseline.md](sticky-baseline.md)). The shard searches up to three more times at a costly viewer's refresh; I did not time that apart.
+
 The gain ends before the 5% do. A viewer cannot get ahead of its holder, and only 5.1% of fetches have a near holder within 200 pieces ahead; for 33% nobody in the ISP has any piece that near.
 Fetching what the viewer will play cannot create a holder there. That takes copies.
 
