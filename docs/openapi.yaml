@@ -334,6 +334,17 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/policy/copy-budget:
+    put:
+      summary: Set how much peers may copy inside their ISPs.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/CopyBudget'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Policy'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/policy/traversal:
     put:
       summary: Set how peers behind NAT are treated.
@@ -796,6 +807,10 @@ components:
       type: object
       properties:
         server_price: {type: number}
+    CopyBudget:
+      type: object
+      properties:
+        copy_budget_percent: {type: integer}
     Traversal:
       type: object
       properties:
@@ -809,6 +824,7 @@ components:
         withdrawn_title_ids: {type: array, items: {type: integer}}
         server_only_isps: {type: array, items: {type: string}}
         drained_group_names: {type: array, items: {type: string}}
+        copy_budget_percent: {type: integer}
         traversal: {type: string, enum: ['on', 'off', blind]}
     Status:
       type: object
@@ -987,6 +1003,7 @@ components:
         is_retry: {type: boolean}
         connectivity: {$ref: '#/components/schemas/Connectivity'}
         wake_shard_id: {type: integer}
+        is_copier: {type: boolean}
     Connectivity:
       type: object
       required: [reachability, mapping_cookie, is_rendezvous_requested]
@@ -1095,6 +1112,7 @@ components:
       properties:
         wake_shard_id: {type: integer}
         retention_values: {type: array, items: {$ref: '#/components/schemas/RetentionValue'}}
+        copy_order: {$ref: '#/components/schemas/RetentionValue'}
     RetentionValue:
       type: object
       required: [title_id, start_piece, end_piece, value]

@@ -15,6 +15,9 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Viewers that start in the same second](lockstep.md)
 - [Slots: the source owns them, and lends them to shards as budgets](slots.md)
 - [Slots that another shard needs](slots-across-shards.md)
+- [What a cache keeps](retention.md)
+- [Cached titles without a heartbeat each](dormant-peers.md)
+- [Copies inside an ISP](isp-copies.md)
 - [Wrong lists and wrong blame](wrong-lists.md)
 - [Sharding: by title, with hot titles split by location](sharding.md)
 - [The replicated state is a key-value table; only the leader has an index](shard-state.md)

@@ -48,7 +48,15 @@ reversed three of its results. `homes-sample`, seed 1, 120 s scored:
 
 At the factor 0.25, exempting a twentieth cost 0.7 points more than a tenth. From the factor 0.4 to the chosen row, pieces without any holder in the ISP rose by 0.9 points, and those with a busy or late one fell by more.
 
-GAINS
+## Gain
+Seed 1, with dormant peers and lease windows. Without values, every cache evicts its oldest piece, in the earlier sessions too.
+
+| | Cost without values | With | Exchanges a second for each viewer, without | With |
+|---|---|---|---|---|
+| `homes-sample`, 120 s | 29.4% | 24.6% | 0.263 | 0.287 |
+| `title-sample`, 720 s | 31.4% | 31.3% | 0.230 | 0.230 |
+
+Values add no exchange of their own; more titles are woken.
 
 ## What is left
 A throwaway census at the chosen row classified each fetched piece whose viewer had no source in its ISP, in percent of all fetched:

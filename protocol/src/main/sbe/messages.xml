@@ -169,8 +169,9 @@
       <field id="104" name="localEndpoint" type="LocalEndpoint"/>
       <field id="105" name="keyFingerprint" type="Fingerprint"/>
     </group>
-    <group id="110" name="dormancy">
+    <group id="110" name="cacheRole">
       <field id="111" name="wakeShardId" type="uint16"/>
+      <field id="112" name="isCopier" type="BooleanCode"/>
     </group>
   </sbe:message>
 
@@ -234,6 +235,8 @@
     <!-- Omitted, with its header, if absent. -->
     <group id="80" name="cacheAdvice">
       <field id="81" name="wakeShardId" type="uint16"/>
+      <!-- If true, the only value is a copy order. -->
+      <field id="82" name="isCopyOrder" type="BooleanCode"/>
       <group id="90" name="retentionValues">
         <field id="91" name="titleId" type="int32"/>
         <field id="92" name="startPiece" type="int32"/>

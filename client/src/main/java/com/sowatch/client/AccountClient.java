@@ -7,6 +7,7 @@ import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.protocol.tls.ClientTls;
 import java.io.IOException;
 import java.net.http.HttpClient;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,16 @@ public interface AccountClient {
   default TitleDescriptor renewDescriptor(TitleDescriptor previous, Credential credential)
       throws IOException {
     return fetchDescriptor(previous.name(), credential);
+  }
+
+  /**
+   * Returns the descriptor of a title that a tracker wants this device to {@linkplain
+   * ViewerBuilder#setCopyBytesPerHour copy}, or nothing if the device may not hold it. Its pass
+   * would also let the device play the title.
+   */
+  default Optional<TitleDescriptor> fetchCopyDescriptor(int titleId, Credential credential)
+      throws IOException {
+    return Optional.empty();
   }
 
   /**

@@ -17,6 +17,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,17 @@ public final class HttpAccountClient implements AccountClient {
       throws IOException {
     String path = formatDescriptorPath(previous.name()) + "&id=" + previous.title().id();
     return sendRequest("GET", path, credential, TitleDescriptor::fromJson);
+  }
+
+  @Override
+  public Optional<TitleDescriptor> fetchCopyDescriptor(int titleId, Credential credential)
+      throws IOException {
+    return Optional.of(
+        sendRequest(
+            "GET",
+            formatDescriptorPath("") + "&id=" + titleId,
+            credential,
+            TitleDescriptor::fromJson));
   }
 
   @Override

@@ -157,7 +157,11 @@ public final class Viewer implements AutoCloseable {
   /** The session offers the slots once it can serve them. */
   private ViewerSettings buildSettings() {
     return new ViewerSettings(
-        network.sockets().getPort(), 0, ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND, true);
+        network.sockets().getPort(),
+        0,
+        ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND,
+        true,
+        options.copyBytesPerHour);
   }
 
   private void applyCredential(Credential credential, boolean isNewPeerId) {

@@ -24,6 +24,7 @@ public final class ViewerBuilder {
   int slotCount = DEFAULT_SLOT_COUNT;
   long uplinkBitsPerSecond;
   long cacheBytes = DEFAULT_CACHE_BYTES;
+  long copyBytesPerHour;
   Duration readTimeout = Duration.ofSeconds(60);
   @Nullable IoThreads threads;
   ViewerListener listener = new ViewerListener() {};
@@ -72,6 +73,18 @@ public final class ViewerBuilder {
   public ViewerBuilder setCacheBytes(long byteCount) {
     Arguments.checkRange("cacheBytes", byteCount, 1, Long.MAX_VALUE);
     cacheBytes = byteCount;
+    return this;
+  }
+
+  /**
+   * Lets the viewer download this much, while it plays, of other titles that are rare in its ISP,
+   * from peers there. That lowers the operator's cost, who must allow it too. The default is 0,
+   * because it spends the user's data; set it on unmetered links, with the user's consent. See
+   * journal/isp-copies.md.
+   */
+  public ViewerBuilder setCopyBytesPerHour(long byteCount) {
+    Arguments.checkRange("copyBytesPerHour", byteCount, 0, Long.MAX_VALUE);
+    copyBytesPerHour = byteCount;
     return this;
   }
 

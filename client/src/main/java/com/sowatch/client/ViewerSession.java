@@ -77,6 +77,7 @@ final class ViewerSession
   private final PieceServer server;
   private final Uploader uploader;
   private final PieceTransfers transfers;
+  private final CopyGrants copyGrants;
   private final FallbackTransport transport;
   private final TrackerTransport agentTransport;
   private final LogThrottle damageThrottle = new LogThrottle();
@@ -143,6 +144,7 @@ final class ViewerSession
             options.interceptor.acceptsConnections(),
             this::offerSlots);
     quic = network.quic();
+    copyGrants = new CopyGrants(options.selectAccount(), this::loadManifest, eventLoop);
     transport =
         new FallbackTransport(
             sockets.udp(),
@@ -331,6 +333,7 @@ final class ViewerSession
       credentials.requestRenewal();
     }
     highestSentSequence = Math.max(highestSentSequence, exchange.sequence());
+    copyGrants.recordExchange(exchange);
     uploader.onExchangeSent(tracker, exchange, transfers.isIdle());
     agentTransport.send(tracker, exchange);
   }
@@ -339,7 +342,9 @@ final class ViewerSession
   public void onReply(Reply reply) {
     silenceTimer.recordReply();
     uploader.onReply(reply, transfers.isIdle());
-    if (playing != null && reply.sequence() >= firstTitleSequence) {
+    if (playing != null
+        && reply.sequence() >= firstTitleSequence
+        && !copyGrants.mayAnswerCopy(reply)) {
       playing.title().getGrant().recordReply(reply);
     }
     options.interceptor.interceptReply(
@@ -411,8 +416,25 @@ final class ViewerSession
 
   @Override
   public void startTransfer(Transfer transfer) {
+    if (transfer.isCopy()) {
+      CopyGrants.Grant grant = copyGrants.getGrant();
+      transfers.startTransfer(transfer, grant.manifest(), grant.descriptor().accessPass());
+      return;
+    }
     OpenTitle title = Objects.requireNonNull(playing).title();
     transfers.startTransfer(transfer, title.getManifest(), title.getDescriptor().accessPass());
+  }
+
+  @Override
+  public void requestCopyGrant(int titleId) {
+    copyGrants.requestGrant(
+        titleId,
+        credentials.getCredential(),
+        grant ->
+            driver.postEvent(nowMs -> {
+              transport.setCopyPass(grant.pass());
+              getAgent().onCopyGranted(grant.descriptor().title(), nowMs);
+            }));
   }
 
   @Override

@@ -277,6 +277,7 @@ public final class Shard {
 
   public void setPolicy(ShardPolicy policy) {
     listService.setPolicy(policy);
+    caches.setPolicy(policy);
   }
 
   /** Returns the load since the previous call. Call about every second. */
@@ -326,6 +327,7 @@ public final class Shard {
     boolean isServer = sender.getRole() == Role.SERVER;
     if (sender.getRole() == Role.OPERATOR
         || (isServer && exchange.demand() != null)
+        || (exchange.isCopier() && exchange.purpose() != Purpose.HEARTBEAT)
         || ((member.record.hasRecord || member.session.sender != null)
             && member.isServer != isServer)) {
       return false;
@@ -402,7 +404,7 @@ public final class Shard {
     Demand demand = exchange.demand();
     ListService.Answer answer = ListService.Answer.NONE;
     member.watchedTitleId = demand == null ? -1 : demand.titleId();
-    if (demand != null) {
+    if (demand != null && (!exchange.isCopier() || caches.isCopyAllowed())) {
       answer = answerDemand(member, exchange.purpose(), demand, elapsedMs, nowMs);
     }
     notices.issueNotices(

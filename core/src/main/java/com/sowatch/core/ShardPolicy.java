@@ -1,6 +1,7 @@
 package com.sowatch.core;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.sowatch.protocol.Arguments;
 import java.util.Objects;
 import java.util.Set;
 
@@ -11,6 +12,9 @@ import java.util.Set;
  * @param excludedSourceIds blocked peers and drained servers, which are never assigned
  * @param serverOnlyIsps ISPs whose viewers neither fetch from peers nor upload
  * @param drainedGroupNames PIDs whose servers are never assigned
+ * @param copyBudgetPercent the most that peers copy inside their ISPs, in percent of the bytes that
+ *     viewers fetch. Copies lower the delivery cost, but are off by default because they spend
+ *     viewers' bandwidth. Set it where traffic inside ISPs is free. See journal/isp-copies.md
  */
 public record ShardPolicy(
     double serverPrice,
@@ -18,7 +22,8 @@ public record ShardPolicy(
     Set<Integer> withdrawnTitleIds,
     Set<String> serverOnlyIsps,
     Set<String> drainedGroupNames,
-    Traversal traversal) {
+    Traversal traversal,
+    Integer copyBudgetPercent) {
   public static final ShardPolicy DEFAULT =
       new ShardPolicy(2, Set.of(), Set.of(), Set.of(), Set.of());
 
@@ -30,8 +35,10 @@ public record ShardPolicy(
     withdrawnTitleIds = Set.copyOf(withdrawnTitleIds);
     serverOnlyIsps = Set.copyOf(serverOnlyIsps);
     drainedGroupNames = Set.copyOf(drainedGroupNames);
-    // A stored policy may precede this setting.
+    // A stored policy may precede these settings.
     traversal = Objects.requireNonNullElse(traversal, Traversal.ON);
+    copyBudgetPercent = Objects.requireNonNullElse(copyBudgetPercent, 0);
+    Arguments.checkRange("copyBudgetPercent", copyBudgetPercent, 0, 100);
   }
 
   public ShardPolicy(
@@ -46,7 +53,8 @@ public record ShardPolicy(
         withdrawnTitleIds,
         serverOnlyIsps,
         drainedGroupNames,
-        Traversal.ON);
+        Traversal.ON,
+        0);
   }
 
   public ShardPolicy withTraversal(Traversal newTraversal) {
@@ -56,11 +64,29 @@ public record ShardPolicy(
         withdrawnTitleIds,
         serverOnlyIsps,
         drainedGroupNames,
-        newTraversal);
+        newTraversal,
+        copyBudgetPercent);
+  }
+
+  public ShardPolicy withCopyBudgetPercent(int percent) {
+    return new ShardPolicy(
+        serverPrice,
+        excludedSourceIds,
+        withdrawnTitleIds,
+        serverOnlyIsps,
+        drainedGroupNames,
+        traversal,
+        percent);
   }
 
   public ShardPolicy withWithdrawnTitleIds(Set<Integer> titleIds) {
     return new ShardPolicy(
-        serverPrice, excludedSourceIds, titleIds, serverOnlyIsps, drainedGroupNames, traversal);
+        serverPrice,
+        excludedSourceIds,
+        titleIds,
+        serverOnlyIsps,
+        drainedGroupNames,
+        traversal,
+        copyBudgetPercent);
   }
 }

@@ -54,7 +54,8 @@ public final class LocalDelivery {
             ports.getAddress(1),
             null,
             List.of(),
-            AccountConfig.ForwardedHeader.X_FORWARDED_FOR);
+            AccountConfig.ForwardedHeader.X_FORWARDED_FOR,
+            false);
     processesByProbe.put(
         accountUri.resolve("/healthz"), startRole(AccountConfig.ROLE, "account", config));
   }

@@ -9,10 +9,12 @@ import org.jspecify.annotations.Nullable;
  * What a shard suggests for a peer's cache. No guarantee depends on it.
  *
  * @param wakeShardId a shard in which the peer is dormant, and which now has a use for it
+ * @param copyOrder for a copier, a range that it should fetch from peers in its ISP
  */
 public record CacheAdvice(
     @JsonSetter(nulls = Nulls.SET) @Nullable Integer wakeShardId,
-    List<RetentionValue> retentionValues) {
+    List<RetentionValue> retentionValues,
+    @JsonSetter(nulls = Nulls.SET) @Nullable RetentionValue copyOrder) {
   /** Keeps the reply within the amplification limit of the shortest exchange with an offer. */
   public static final int MAX_VALUE_COUNT = 12;
 
@@ -20,6 +22,10 @@ public record CacheAdvice(
     if (wakeShardId != null) {
       Arguments.checkRange("wakeShardId", wakeShardId, 0, Limits.MAX_SHARD_COUNT - 1);
     }
-    Arguments.checkRange("retention value count", retentionValues.size(), 0, MAX_VALUE_COUNT);
+    Arguments.checkRange(
+        "retention value count",
+        retentionValues.size(),
+        0,
+        copyOrder == null ? MAX_VALUE_COUNT : 0);
   }
 }

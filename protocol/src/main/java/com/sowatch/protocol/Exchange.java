@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     share of such exchanges shows a tracker the loss in front of its socket
  * @param wakeShardId if the sender offers only cached titles here, the shard that gets its
  *     heartbeats. It is then dormant whenever its demand weight is 0
+ * @param isCopier without a demand, the sender asks for a copy order; with one, it is copying
  */
 public record Exchange(
     int shardId,
@@ -33,7 +34,9 @@ public record Exchange(
     @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         boolean isRetry,
     @JsonSetter(nulls = Nulls.SET) @Nullable Connectivity connectivity,
-    @JsonSetter(nulls = Nulls.SET) @Nullable Integer wakeShardId) {
+    @JsonSetter(nulls = Nulls.SET) @Nullable Integer wakeShardId,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        boolean isCopier) {
   public Exchange {
     if (wakeShardId != null) {
       Arguments.checkRange("wakeShardId", wakeShardId, 0, Limits.MAX_SHARD_COUNT - 1);
@@ -70,7 +73,8 @@ public record Exchange(
         auditFirstScope,
         false,
         null,
-        null);
+        null,
+        false);
   }
 
   public Exchange(
@@ -99,25 +103,29 @@ public record Exchange(
         auditFirstScope,
         isRetry,
         connectivity,
-        null);
+        null,
+        false);
   }
 
   public Exchange withRetry(boolean newIsRetry) {
-    return newIsRetry == isRetry ? this : copy(newIsRetry, connectivity, wakeShardId);
+    return newIsRetry == isRetry ? this : copy(newIsRetry, connectivity, wakeShardId, isCopier);
   }
 
   public Exchange withConnectivity(@Nullable Connectivity newConnectivity) {
-    return copy(isRetry, newConnectivity, wakeShardId);
+    return copy(isRetry, newConnectivity, wakeShardId, isCopier);
   }
 
-  public Exchange withWakeShardId(@Nullable Integer shardId) {
-    return Objects.equals(shardId, wakeShardId) ? this : copy(isRetry, connectivity, shardId);
+  public Exchange withCacheRole(@Nullable Integer newWakeShardId, boolean newIsCopier) {
+    return Objects.equals(newWakeShardId, wakeShardId) && newIsCopier == isCopier
+        ? this
+        : copy(isRetry, connectivity, newWakeShardId, newIsCopier);
   }
 
   private Exchange copy(
       boolean newIsRetry,
       @Nullable Connectivity newConnectivity,
-      @Nullable Integer newWakeShardId) {
+      @Nullable Integer newWakeShardId,
+      boolean newIsCopier) {
     return new Exchange(
         shardId,
         incarnation,
@@ -131,6 +139,7 @@ public record Exchange(
         auditFirstScope,
         newIsRetry,
         newConnectivity,
-        newWakeShardId);
+        newWakeShardId,
+        newIsCopier);
   }
 }

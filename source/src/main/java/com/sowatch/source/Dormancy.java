@@ -85,7 +85,7 @@ public final class Dormancy {
     return wakeShardId != null && !isDormant;
   }
 
-  boolean isDormant() {
+  public boolean isDormant() {
     return isDormant;
   }
 

@@ -394,7 +394,7 @@ public final class TrackerClient {
                 request.demand(),
                 request.usage(),
                 0)
-            .withWakeShardId(link.dormancy.getWakeShardId());
+            .withCacheRole(link.dormancy.getWakeShardId(), link.isCopier);
   }
 
   private Offer buildOffer(TrackerLink link, long nowMs) {

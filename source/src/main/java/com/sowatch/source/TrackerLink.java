@@ -36,6 +36,7 @@ public final class TrackerLink {
   final Dormancy dormancy;
   boolean isEchoFresh;
   boolean isClosing;
+  boolean isCopier;
   @Nullable Exchange pendingExchange;
   long firstSentMs;
 
@@ -101,6 +102,11 @@ public final class TrackerLink {
 
   public boolean hasReservedSlots() {
     return share.hasReservedSlots();
+  }
+
+  /** Sets {@link Exchange#isCopier} for the next exchanges. */
+  public void setCopier(boolean newIsCopier) {
+    isCopier = newIsCopier;
   }
 
   public Dormancy getDormancy() {

@@ -85,6 +85,26 @@ public final class PolicyCommand {
     }
   }
 
+  @Command(name = "copy-budget", description = "Let peers copy rare pieces inside their ISPs.")
+  void setCopyBudget(
+      @Parameters(
+              paramLabel = "PERCENT",
+              description = "Of the bytes that viewers fetch; 0 is off.")
+          int percent,
+      @Mixin AdminOptions admin,
+      @Mixin OutputOptions output)
+      throws IOException {
+    try (AdminClient client = admin.createClient()) {
+      printPolicy(
+          client.sendJson(
+              "PUT",
+              "/v1/policy/copy-budget",
+              Map.of("copy_budget_percent", percent),
+              JsonNode.class),
+          output);
+    }
+  }
+
   @Command(name = "traversal", description = "Set how peers behind NAT are treated.")
   void setTraversal(
       @Parameters(

@@ -25,6 +25,7 @@ import com.sowatch.protocol.Title;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.SessionKey;
 import com.sowatch.protocol.content.CredentialGrant;
+import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.protocol.tls.ClientTls;
 import com.sowatch.server.ContentServer;
 import com.sowatch.server.ServerConfig;
@@ -332,7 +333,8 @@ class DeliveryTest {
             null,
             null,
             List.of(),
-            AccountConfig.ForwardedHeader.X_FORWARDED_FOR);
+            AccountConfig.ForwardedHeader.X_FORWARDED_FOR,
+            true);
     try (AccountService service = AccountService.start(config);
         HttpClient https =
             HttpClient.newBuilder()
@@ -352,9 +354,26 @@ class DeliveryTest {
                   .fetchDescriptor("random", credential)
                   .servers())
           .isNotEmpty();
+      var client = new HttpAccountClient(service.getUri(), https);
+      int titleId = client.fetchDescriptor("random", credential).title().id();
+      assertThat(client.fetchCopyDescriptor(titleId, credential))
+          .map(TitleDescriptor::name)
+          .contains("random");
+      assertThatThrownBy(() -> client.fetchCopyDescriptor(titleId + 1_000, credential))
+          .hasMessageContaining("no title has the id");
       assertThatThrownBy(() -> new HttpAccountClient(service.getUri()).fetchCredential(null))
           .hasMessageContaining("TLS certificate is not trusted");
     }
+  }
+
+  @Test
+  void titleIsNotGrantedByIdAloneByDefault() throws IOException {
+    var client = new HttpAccountClient(delivery.getAccountUri());
+    Credential credential = client.fetchCredential(null).credential();
+    int titleId = client.fetchDescriptor("random", credential).title().id();
+
+    assertThatThrownBy(() -> client.fetchCopyDescriptor(titleId, credential))
+        .hasMessageContaining("grants_copies");
   }
 
   @Test

@@ -122,6 +122,7 @@ class AdminApiTest {
               "POST /v1/viewer-verifications",
               "PUT /v1/policy/server-price",
               "PUT /v1/policy/traversal",
+              "PUT /v1/policy/copy-budget",
               "PUT /v1/nodes/1/state",
               "POST /v1/recovery")) {
         assertStatus(single.client, route, body, 400);

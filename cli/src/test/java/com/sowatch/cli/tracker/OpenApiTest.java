@@ -244,7 +244,7 @@ class OpenApiTest {
                 0,
                 true,
                 CONNECTIVITY)
-            .withWakeShardId(0));
+            .withCacheRole(0, true));
     assertThat(
             sendExchange(
                     new Exchange(
@@ -293,6 +293,7 @@ class OpenApiTest {
   private void callPolicyRoutes() throws Exception {
     callRoute("PUT /v1/policy/server-price", "{'server_price':2.5}");
     callRoute("PUT /v1/policy/traversal", "{'traversal':'on'}");
+    callRoute("PUT /v1/policy/copy-budget", "{'copy_budget_percent':0}");
     for (String method : List.of("PUT", "DELETE")) {
       for (String lever :
           List.of(

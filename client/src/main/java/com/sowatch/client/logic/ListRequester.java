@@ -56,6 +56,7 @@ final class ListRequester implements TrackerClient.Delegate {
   private long storedMapVersion;
 
   private @Nullable Title title;
+  private @Nullable Copier copier;
 
   /** Whether a shard has admitted the viewer for this title. */
   private boolean isJoined;
@@ -122,6 +123,10 @@ final class ListRequester implements TrackerClient.Delegate {
     return membership;
   }
 
+  void setCopier(Copier newCopier) {
+    copier = newCopier;
+  }
+
   void setTitle(@Nullable Title newTitle, long nowMs) {
     requestedPiece = -1;
     if (!Objects.equals(newTitle, title)) {
@@ -185,6 +190,9 @@ final class ListRequester implements TrackerClient.Delegate {
 
   @Override
   public TrackerClient.@Nullable Request buildRequest(TrackerLink link, long nowMs) {
+    if (copier != null && copier.isUsing(link)) {
+      return copier.buildRequest(link.getShardId(), mapVersion, nowMs);
+    }
     int shardId = link.getShardId();
     int blockedPiece = leaseTable.getBlockedPiece();
     int firstPiece =
@@ -306,6 +314,9 @@ final class ListRequester implements TrackerClient.Delegate {
     }
     if (reply.cacheAdvice() != null) {
       membership.applyAdvice(reply.cacheAdvice(), nowMs);
+    }
+    if (copier != null && copier.isUsing(link)) {
+      copier.onReply(exchange, firstSentMs, reply, mapVersion, nowMs);
     }
     if (isCurrent) {
       applyAnswer(link, exchange, firstSentMs, reply, nowMs);

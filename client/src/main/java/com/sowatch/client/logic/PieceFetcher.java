@@ -120,6 +120,15 @@ public final class PieceFetcher {
     return queue == null ? null : timing.buildCadence(queue, firstPiece, nowMs);
   }
 
+  Cadence buildCopyCadence(WindowTiming timing, Title title) {
+    return timing.buildCopyCadence(downlink, title.pieceBytes());
+  }
+
+  /** Returns whether playback would not notice one more transfer. */
+  boolean hasSpareDownlink() {
+    return queue != null && downlink.hasSpareCapacity(queue.title.pieceBytes());
+  }
+
   /** Returns the new estimate of the round trip. */
   int recordTrackerRoundTrip(long sampleMs) {
     monitor.latency.recordTrackerRoundTrip(sampleMs);

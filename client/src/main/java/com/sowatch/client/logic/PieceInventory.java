@@ -208,6 +208,25 @@ public final class PieceInventory {
     retention.putValue(value);
   }
 
+  /** Returns whether a piece of {@code range} would displace nothing of nearly its value. */
+  boolean hasRoomFor(RetentionValue range) {
+    if (reportedCount < getMaxReportedCount()) {
+      return true;
+    }
+    long key = retention == null ? -1 : findLeastValuableKey(retention);
+    return retention != null
+        && key >= 0
+        && retention.findValue(getTitleId(key), (int) key) + RetentionValue.STEPS_PER_DOUBLING
+            <= range.value();
+  }
+
+  void addCopiedPiece(RetentionValue order, int piece) {
+    if (getReportedPieces(order.titleId()).isEmpty()) {
+      putRetentionValue(order);
+    }
+    addPieces(order.titleId(), piece, piece + 1);
+  }
+
   /** Combines a tracker's value with the earlier ones of its range. */
   void blendRetentionValue(RetentionValue value) {
     if (getReportedPieces(value.titleId()).isEmpty()) {
@@ -279,7 +298,8 @@ public final class PieceInventory {
 
   private void evictExcess() {
     while (reportedCount > getMaxReportedCount()) {
-      long key = retention == null ? findOldestUnpinnedKey() : findLeastValuableKey(retention);
+      long key = retention == null ? -1 : findLeastValuableKey(retention);
+      key = key >= 0 ? key : findOldestUnpinnedKey();
       removePiece(getTitleId(key), (int) key);
       expiringKeys[expiringCount++] = key;
       evictExpiringPieces();
@@ -297,7 +317,7 @@ public final class PieceInventory {
     throw new IllegalStateException("all " + reportedCount + " reported pieces are pinned");
   }
 
-  /** Compares the stretches of equal value, and shortens a range from an end where it can. */
+  /** Shortens a range from an end where it can. Returns -1 if all pieces are pinned or recent. */
   private long findLeastValuableKey(RetentionTable values) {
     long lowestKey = -1;
     int lowestScore = Integer.MAX_VALUE;
@@ -333,7 +353,7 @@ public final class PieceInventory {
         }
       }
     }
-    return lowestKey >= 0 ? lowestKey : findOldestUnpinnedKey();
+    return lowestKey;
   }
 
   private void evictExpiringPieces() {

@@ -12,6 +12,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +66,8 @@ final class SwarmMembership {
   private boolean isAnnouncementDue;
 
   private boolean hasWakeRequest;
+  private @Nullable TrackerLink copyLink;
+  private @Nullable LongConsumer copyEndListener;
 
   SwarmMembership(
       TrackerClient client,
@@ -80,12 +84,63 @@ final class SwarmMembership {
     return primary;
   }
 
+  int getTitleId() {
+    return titleId;
+  }
+
+  /**
+   * Returns a link to a random shard for a {@link Copier}, or null if that shard's link is in use.
+   * {@code endListener} gets the time at which the link is taken back.
+   */
+  @Nullable TrackerLink openCopyLink(RandomGenerator random, LongConsumer endListener, long nowMs) {
+    TrackerDirectory directory = client.getDirectory();
+    int shardId = random.nextInt(directory.getShardCount());
+    TrackerLink link = client.findLink(shardId);
+    if (primary == null
+        || !primary.hasStamp()
+        || isInFallback()
+        || client.getSlotCount() == 0
+        || (link == null
+            ? client.getLinks().size() > MAX_CACHE_LINK_COUNT
+            : !link.getDormancy().isDormant())) {
+      return null;
+    }
+    link = client.openLink(directory.getRoute(shardId), nowMs);
+    link.getDormancy().disable(nowMs);
+    link.setPriority(0);
+    link.setCopier(true);
+    copyLink = link;
+    copyEndListener = endListener;
+    return link;
+  }
+
+  void registerCopiedTitle(int copiedTitleId) {
+    registerTitle(Objects.requireNonNull(copyLink), copiedTitleId);
+  }
+
+  void closeCopyLink(long nowMs) {
+    TrackerLink link = copyLink;
+    if (link == null) {
+      return;
+    }
+    copyLink = null;
+    Objects.requireNonNull(copyEndListener).accept(nowMs);
+    link.setCopier(false);
+    if (link.getScopes().isEmpty()) {
+      closeLink(link, nowMs);
+    } else {
+      link.setPriority(1);
+      isAnnouncementDue = true;
+    }
+  }
+
   boolean isInFallback() {
     return unreachableHome != null;
   }
 
   /** Joins the swarm of {@code newTitleId}, or none if it is negative. */
   void joinTitle(int newTitleId, long nowMs) {
+    closeCopyLink(nowMs);
     endDrain(nowMs);
     if (unreachableHome != null && primary != null) {
       withdrawTitle(primary, nowMs);
@@ -108,6 +163,7 @@ final class SwarmMembership {
 
   /** Withdraws from every shard. */
   void leave(long nowMs) {
+    closeCopyLink(nowMs);
     titleId = -1;
     primary = null;
     unreachableHome = null;
@@ -117,6 +173,7 @@ final class SwarmMembership {
   }
 
   void followRedirect(Route route, long nowMs) {
+    closeCopyLink(nowMs);
     moveTo(client.openLink(route, nowMs), nowMs);
   }
 
@@ -142,7 +199,10 @@ final class SwarmMembership {
       return true;
     } else if (link == primary && unreachableHome == null) {
       fallbackRank = 0;
-    } else if (link != primary && link != draining && link.getScopes().isEmpty()) {
+    } else if (link != primary
+        && link != draining
+        && link != copyLink
+        && link.getScopes().isEmpty()) {
       closeLink(link, nowMs);
       if (link == standby) {
         updateCacheLinks(nowMs);
@@ -189,6 +249,7 @@ final class SwarmMembership {
     if (primary == null || !primary.isShardDown(nowMs) || directory.getShardCount() == 1) {
       return false;
     }
+    closeCopyLink(nowMs);
     TrackerLink home = unreachableHome;
     if (home != null) {
       // Every shard may be down. Viewers that waited at home need not move when all return.
@@ -313,6 +374,7 @@ final class SwarmMembership {
     isAnnouncementDue = false;
     for (TrackerLink link : client.getLinks()) {
       if (link != awake
+          && link != copyLink
           && link != draining
           && link != unreachableHome
           && !link.getScopes().isEmpty()) {

@@ -16,6 +16,7 @@ public final class Transfer {
 
   final long startedMs;
   final long expiryMs;
+  boolean isCopy;
 
   Transfer(
       Title title, int piece, int offset, Source source, @Nullable Transfer previous, long nowMs) {
@@ -52,6 +53,13 @@ public final class Transfer {
   /** Returns the ticket to present, or null if the source was not assigned. */
   public @Nullable Ticket getTicket() {
     return ticket;
+  }
+
+  /**
+   * Returns whether the piece is for the cache alone, and of another title than the one playing.
+   */
+  public boolean isCopy() {
+    return isCopy;
   }
 
   /** Returns whether the fetcher is asking a server directly, for lack of any other source. */

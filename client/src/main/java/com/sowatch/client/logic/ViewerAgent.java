@@ -16,7 +16,9 @@ import com.sowatch.protocol.content.Track;
 import com.sowatch.source.TrackerClient;
 import com.sowatch.source.TrackerLink;
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A viewer's whole logic: it gets lists, fetches pieces by their deadlines, and offers its cache
@@ -41,6 +43,7 @@ public final class ViewerAgent {
   private final PieceFetcher fetcher;
   private final ListRequester requester;
   private final TrackerClient client;
+  private final @Nullable Copier copier;
 
   /**
    * Creates an idle viewer.
@@ -75,6 +78,21 @@ public final class ViewerAgent {
     client = requester.getClient();
     client.setSlotRate(settings.slotBitsPerSecond());
     SwarmMembership membership = requester.getMembership();
+    copier =
+        settings.copyBytesPerHour() == 0
+            ? null
+            : new Copier(
+                settings.copyBytesPerHour(),
+                inventory,
+                fetcher,
+                membership,
+                paths,
+                environment,
+                random,
+                nowMs);
+    if (copier != null) {
+      requester.setCopier(copier);
+    }
     inventory.setListener(
         new PieceInventory.Listener() {
           @Override
@@ -137,6 +155,11 @@ public final class ViewerAgent {
   /** Every reader that was blocked on {@code piece} has given up. */
   public void abandonPiece(int piece, long nowMs) {
     fetcher.abandonPiece(piece, nowMs);
+  }
+
+  /** See {@link ViewerEnvironment#requestCopyGrant}. */
+  public void onCopyGranted(Title title, long nowMs) {
+    Objects.requireNonNull(copier).onGranted(title, nowMs);
   }
 
   /** Stops playing and frees the viewer's leases. It goes on serving its cache. */
@@ -231,11 +254,21 @@ public final class ViewerAgent {
 
   /** See {@link PieceFetcher#onTransferFailed}. */
   public void onTransferFailed(Transfer transfer, FailureKind failure, long nowMs) {
-    fetcher.onTransferFailed(transfer, failure, nowMs);
+    if (!transfer.isCopy()) {
+      fetcher.onTransferFailed(transfer, failure, nowMs);
+    } else if (copier != null && copier.isRunning(transfer)) {
+      copier.onTransferFailed(transfer, failure, nowMs);
+    }
   }
 
   /** See {@link PieceFetcher#onTransferFinished}. */
   public boolean onTransferFinished(Transfer transfer, boolean isVerified, long nowMs) {
+    if (transfer.isCopy()) {
+      if (copier != null && copier.isRunning(transfer)) {
+        copier.onTransferFinished(transfer, isVerified, nowMs);
+      }
+      return false;
+    }
     boolean isAccepted = fetcher.onTransferFinished(transfer, isVerified, nowMs);
     if (isAccepted) {
       leaseTable.timing.recordPiece(fetcher.isLinkSlow());
@@ -253,6 +286,7 @@ public final class ViewerAgent {
     leaseTable.updatePaths(nowMs);
     nextMs = Math.min(nextMs, fetcher.poll(nowMs));
     nextMs = Math.min(nextMs, leaseTable.getRetryMs());
+    nextMs = Math.min(nextMs, copier == null ? nextMs : copier.poll(nowMs));
     nextMs = Math.min(nextMs, requester.poll(nowMs));
     return Math.min(nextMs, connectivity.poll(client.getDirectory(), nowMs));
   }

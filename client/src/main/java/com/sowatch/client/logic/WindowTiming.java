@@ -87,6 +87,19 @@ final class WindowTiming {
     trackerRoundTripMs = roundTripMs;
   }
 
+  /** A copy takes half of a slot, and can start in any frame. */
+  Cadence buildCopyCadence(Downlink downlink, int pieceBytes) {
+    return new Cadence(
+        pieceBytes,
+        Numbers.clamp(
+            2 * downlink.getSlotTimeMs(pieceBytes), Cadence.MIN_INTERVAL_MS, Cadence.MAX_START_MS),
+        LeaseWindow.FRAME_MS,
+        Numbers.clamp(downlink.estimateBestTimeMs(pieceBytes), 0, 65_535),
+        SETUP_MS,
+        getGuardMs(),
+        0);
+  }
+
   /** Returns the cadence of the pieces from {@code firstPiece}, or null if it needs whole slots. */
   @Nullable Cadence buildCadence(JobQueue queue, int firstPiece, long nowMs) {
     int intervalMs = queue.getSteadyIntervalMs();

@@ -7,6 +7,7 @@ import com.sowatch.alto.Topology;
 import com.sowatch.core.Authenticator;
 import com.sowatch.core.Sender;
 import com.sowatch.core.ShardObserver;
+import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.ShardStandby;
 import com.sowatch.core.ShardStatistics;
 import com.sowatch.core.member.ClockReading;
@@ -231,7 +232,11 @@ final class TestCluster {
   }
 
   TestViewer addViewer(int slotCount) {
-    TestViewer viewer = new TestViewer(this, nodes.size() + 1, slotCount);
+    return addViewer(slotCount, 0);
+  }
+
+  TestViewer addViewer(int slotCount, long copyBytesPerHour) {
+    TestViewer viewer = new TestViewer(this, nodes.size() + 1, slotCount, copyBytesPerHour);
     nodes.put(viewer.getPeerId(), viewer);
     return viewer;
   }
@@ -255,6 +260,10 @@ final class TestCluster {
     context.routing =
         new RoutingTable(directory, Map.of(title.id(), new TitleSplit(List.of(partition))));
     shards.forEach(TestShard::getStatistics);
+  }
+
+  void setPolicy(ShardPolicy policy) {
+    context.policy = policy;
   }
 
   void publishMap(long version) {

@@ -122,8 +122,13 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
 
   long persistedMapVersion;
 
-  TestViewer(TestCluster cluster, long peerId, int slotCount) {
+  boolean isCopyGranted = true;
+  int copyGrantRequestCount;
+  private final long copyBytesPerHour;
+
+  TestViewer(TestCluster cluster, long peerId, int slotCount, long copyBytesPerHour) {
     super(cluster, peerId, slotCount);
+    this.copyBytesPerHour = copyBytesPerHour;
     agent = createAgent(false);
   }
 
@@ -256,6 +261,19 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
   }
 
   @Override
+  public void requestCopyGrant(int titleId) {
+    copyGrantRequestCount++;
+    if (isCopyGranted) {
+      cluster.scheduleEvent(
+          cluster.nowMs + 100,
+          () -> {
+            agent.onCopyGranted(ClusterFixture.createTitle(titleId, 4_000), cluster.nowMs);
+            poll();
+          });
+    }
+  }
+
+  @Override
   public void persistMapVersion(long mapVersion) {
     if (isStorageFailing) {
       throw new UncheckedIOException(new IOException("read-only file system"));
@@ -318,7 +336,11 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
     ViewerAgent newAgent =
         new ViewerAgent(
             new ViewerSettings(
-                UPLOAD_PORT, slotCount, ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND, true),
+                UPLOAD_PORT,
+                slotCount,
+                ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND,
+                true,
+                copyBytesPerHour),
             new ViewerAgent.Start(incarnation, isRestart, persistedMapVersion),
             cluster.directory,
             inventory,

@@ -115,6 +115,10 @@ public final class Assigner {
               .thenComparing(lease -> lease.role));
     }
     var selector = new LeaseSelector(ranker, ledger, claims, viewer, demand, purpose, held, nowMs);
+    if (viewer.cache.isCopier) {
+      selector.selectForCopy();
+      return selector.getSelected();
+    }
     selector.selectForPlayback();
     List<Lease> selected = selector.getSelected();
     if (!demand.isUrgent()) {

@@ -91,6 +91,17 @@ final class LeaseSelector {
     }
   }
 
+  /** A copy takes idle time of a peer, claims nothing, and yields to any claim. */
+  void selectForCopy() {
+    windows.seekWindow(windows.getNeededCount(), 1, windows.getStartMs(), false);
+    Lease lease =
+        held.isEmpty() ? grantLease(ranker.findPeer(Float.POSITIVE_INFINITY)) : held.getFirst();
+    if (lease != null && ClaimBroker.getBid(lease, nowMs) == 0) {
+      claims.setPrice(lease, 0, nowMs);
+      selected.add(lease);
+    }
+  }
+
   void selectBridges() {
     boolean isRepair = purpose == Purpose.REPAIR;
     WindowPlanner.Gap gap = windows.findGap(selected, isRepair);

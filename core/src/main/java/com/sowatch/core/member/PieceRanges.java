@@ -86,7 +86,7 @@ public final class PieceRanges {
     return new Holding(titleId, pieces);
   }
 
-  private static long packRange(int titleId, int start, int end) {
+  public static long packRange(int titleId, int start, int end) {
     return ((long) titleId << (2 * FIELD_BITS)) | ((long) start << FIELD_BITS) | end;
   }
 

@@ -95,7 +95,7 @@ public final class ListService {
     ranker.beginRequest(viewer, demand, swarm, nowMs);
     boolean isHeartbeat = !purpose.isListRequest();
     List<RangeExtension> extensions =
-        isHeartbeat ? assigner.extendLeases(viewer, demand, nowMs) : null;
+        isHeartbeat && !viewer.cache.isCopier ? assigner.extendLeases(viewer, demand, nowMs) : null;
     if (extensions != null) {
       return new Answer(null, extensions, null);
     }

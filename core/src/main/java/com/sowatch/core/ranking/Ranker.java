@@ -166,11 +166,18 @@ public final class Ranker implements HolderIndex.Visitor {
     if (!source.isListable(nowMs)
         || source == viewer
         || !source.isReachableFrom(viewer.family)
-        || isExcluded(source)) {
+        || isExcluded(source)
+        || isBeyondCopier(source)) {
       return false;
     }
     return source.isServer
         || !(viewer.isAvoiding(source, nowMs) || isServerOnly(source) || isServerOnly(viewer));
+  }
+
+  /** A copy comes only from a peer in the copier's ISP. */
+  private boolean isBeyondCopier(Member source) {
+    return viewer.cache.isCopier
+        && (source.isServer || !locator.findIspName(source).equals(locator.findIspName(viewer)));
   }
 
   /** Returns whether the operator has blocked or drained {@code source}. */
@@ -255,7 +262,10 @@ public final class Ranker implements HolderIndex.Visitor {
         && pairRules.canPair(viewerClass, peer.cache.reachability)
         && pairRules.canConnect(viewer, peer, nowMs)
         && !(peer.isBackedOff(nowMs) || viewer.isAvoiding(peer, nowMs))
-        && !(isExcluded(peer) || isServerOnly(peer) || isServerOnly(viewer));
+        && !(isExcluded(peer)
+            || isBeyondCopier(peer)
+            || isServerOnly(peer)
+            || isServerOnly(viewer));
   }
 
   /** Returns the best busy peer whose score plus claim price is below {@code scoreLimit}. */

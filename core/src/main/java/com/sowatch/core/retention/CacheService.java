@@ -1,10 +1,12 @@
 package com.sowatch.core.retention;
 
+import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.index.DormantIndex;
 import com.sowatch.core.index.Locator;
 import com.sowatch.core.member.ExpiryWheel;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.member.MemberRegistry;
+import com.sowatch.core.member.PieceRanges;
 import com.sowatch.core.ranking.Ranker;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.table.RecordWriter;
@@ -12,10 +14,12 @@ import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.CacheAdvice;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.HeldLease;
 import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.RetentionValue;
 import com.sowatch.protocol.Timing;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +39,9 @@ public final class CacheService {
   /** Bounds what one viewer can add to a title's demand between two counts. */
   private static final int MAX_FETCH_COUNT = 256;
 
+  /** The same for what one report of a lease adds to the budget for copies. */
+  private static final int MAX_DELIVERED_KIBIBYTES = 65_536;
+
   private static final int MAX_EXPIRIES_PER_TICK = 2_000;
 
   private final Locator locator;
@@ -45,6 +52,8 @@ public final class CacheService {
   private final DormantRecords records;
   private final WakePlanner wakes;
   private final ExpiryWheel<Member> expiries;
+  private final CopyBudget copyBudget;
+  private final CopyPlanner copies;
   private final long warmUpEndMs;
 
   public CacheService(
@@ -63,7 +72,18 @@ public final class CacheService {
     records = new DormantRecords(table, writer, members);
     wakes = new WakePlanner(shardId, locator, ranker, dormant);
     expiries = new ExpiryWheel<>(nowMs);
+    copyBudget = new CopyBudget(nowMs);
+    copies = new CopyPlanner(census);
     warmUpEndMs = nowMs + WARM_UP_MS;
+  }
+
+  public void setPolicy(ShardPolicy policy) {
+    copyBudget.setPercent(policy.copyBudgetPercent());
+  }
+
+  /** Returns whether a copier's demand may be answered. */
+  public boolean isCopyAllowed() {
+    return copyBudget.canContinue();
   }
 
   /** Call for each exchange, once its holdings are stored. */
@@ -87,15 +107,17 @@ public final class CacheService {
         viewer,
         viewer.record.ranges.length == 0 ? CacheState.NO_SHARD : wakeShardId,
         viewer.path.reachability);
+    boolean hasOrderEnded = recordCopier(state, exchange);
     state.fetchCount += exchange.usage().pieceCount();
     if (nowMs >= state.censusDueMs
+        || hasOrderEnded
         || (isCacheOnly && !isNeeded(viewer, nowMs))
-        || (demand != null && demand.titleId() != state.fetchedTitleId)
+        || (demand != null && !state.isCopier && demand.titleId() != state.fetchedTitleId)
         || (viewer.record.ranges.length == 0 && state.countedRanges.length > 0)) {
       countViewer(viewer, nowMs);
     }
     if (demand != null) {
-      state.fetchedTitleId = demand.titleId();
+      state.fetchedTitleId = state.isCopier ? -1 : demand.titleId();
       state.fetchedPiece = demand.firstPiece();
     }
     if (isCacheOnly) {
@@ -146,6 +168,12 @@ public final class CacheService {
       return null;
     }
     CacheState state = peer.cache;
+    if (state.isCopier && exchange.demand() == null && nowMs >= warmUpEndMs) {
+      RetentionValue order = takeCopyOrder(peer, nowMs);
+      if (order != null) {
+        return new CacheAdvice(null, List.of(), order);
+      }
+    }
     List<RetentionValue> values = List.of();
     if (hasRoom && nowMs >= Math.max(state.valuesDueMs, warmUpEndMs)) {
       countViewer(peer, nowMs);
@@ -154,9 +182,9 @@ public final class CacheService {
     int wakingShardId = state.wakingShardId;
     state.wakingShardId = CacheState.NO_SHARD;
     if (wakingShardId != CacheState.NO_SHARD) {
-      return new CacheAdvice(wakingShardId, values);
+      return new CacheAdvice(wakingShardId, values, null);
     }
-    return values.isEmpty() ? null : new CacheAdvice(null, values);
+    return values.isEmpty() ? null : new CacheAdvice(null, values, null);
   }
 
   /** Call at least every 100 ms. */
@@ -166,8 +194,46 @@ public final class CacheService {
       dormant.addPeer(peer);
     });
     expiries.visitDueItems(nowMs, MAX_EXPIRIES_PER_TICK, peer -> forgetIfSilent(peer, nowMs));
+    copyBudget.tick(nowMs);
     census.sweepTitles(nowMs);
     wakes.restoreSilentPeers(nowMs);
+  }
+
+  /** Returns whether the peer has given up an order. */
+  private boolean recordCopier(CacheState state, Exchange exchange) {
+    if (copyBudget.isEnabled()) {
+      long kibibytes = 0;
+      for (List<HeldLease> leases :
+          List.of(exchange.usage().leases(), exchange.usage().releasedLeases())) {
+        for (HeldLease lease : leases) {
+          kibibytes += Math.min(lease.deliveredKibibytes(), MAX_DELIVERED_KIBIBYTES);
+        }
+      }
+      copyBudget.recordDelivery(kibibytes, state.isCopier);
+    }
+    state.isCopier = exchange.isCopier();
+    boolean hasOrderEnded = !state.isCopier && state.copyOrder != null;
+    state.copyOrder = state.isCopier ? state.copyOrder : null;
+    return hasOrderEnded;
+  }
+
+  /** Repeats the peer's order until it starts, since a reply may be lost. */
+  private @Nullable RetentionValue takeCopyOrder(Member peer, long nowMs) {
+    CacheState state = peer.cache;
+    if (state.copyOrder == null && copyBudget.canOrder() && isCountable(state)) {
+      state.copyOrder = copies.findOrder(peer, copyBudget.getThreshold(), nowMs);
+      if (state.copyOrder != null) {
+        copyBudget.recordOrder();
+        state.fetchedPiece = 0;
+        countViewer(peer, nowMs);
+      }
+    }
+    return state.copyOrder;
+  }
+
+  /** Returns whether most viewers can reach the peer. */
+  private static boolean isCountable(CacheState state) {
+    return Reachability.INDEPENDENT_MAPPING.canFetchFrom(state.reachability);
   }
 
   private static boolean isNeeded(Member peer, long nowMs) {
@@ -188,12 +254,24 @@ public final class CacheService {
           nowMs);
     }
     state.fetchCount = 0;
-    long[] ranges =
-        Reachability.INDEPENDENT_MAPPING.canFetchFrom(reachability)
-            ? viewer.record.ranges
-            : CacheState.NO_RANGES;
+    long[] ranges = isCountable(state) ? viewer.record.ranges : CacheState.NO_RANGES;
+    if (copyBudget.isEnabled() && ranges.length > 0) {
+      int index = Math.floorMod(nowMs, ranges.length);
+      copies.addCandidate(ispName, PieceRanges.getTitleId(ranges[index]));
+    }
+    RetentionValue order = state.copyOrder;
+    int missingPiece =
+        order == null
+            ? 0
+            : Math.max(
+                viewer.findEndPiece(order.titleId(), order.startPiece()), state.fetchedPiece);
+    if (order != null && missingPiece < order.endPiece()) {
+      ranges = Arrays.copyOf(ranges, ranges.length + 1);
+      ranges[ranges.length - 1] =
+          PieceRanges.packRange(order.titleId(), missingPiece, order.endPiece());
+    }
     census.replaceCopies(state, ranges, ispName, reachability == Reachability.OPEN);
-    if (!state.isExpiryScheduled && viewer.record.ranges.length > 0) {
+    if (!state.isExpiryScheduled && (ranges.length > 0 || viewer.record.ranges.length > 0)) {
       state.isExpiryScheduled = true;
       expiries.schedule(viewer, findExpiryMs(viewer));
     }
@@ -213,6 +291,7 @@ public final class CacheService {
       return;
     }
     peer.cache.isExpiryScheduled = false;
+    peer.cache.copyOrder = null;
     census.replaceCopies(peer.cache, CacheState.NO_RANGES, "", false);
     dormant.removePeer(peer);
     records.deleteRecord(peer);

@@ -3,6 +3,7 @@ package com.sowatch.core.retention;
 import com.sowatch.core.member.Member;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Reachability;
+import com.sowatch.protocol.RetentionValue;
 import org.jspecify.annotations.Nullable;
 
 /** A viewer's part in a shard's {@link CacheService}. */
@@ -20,6 +21,12 @@ public final class CacheState {
 
   int fetchedTitleId = -1;
   int fetchedPiece;
+
+  /** Whether the latest exchange asked for a copy order, or for a source of one. */
+  public boolean isCopier;
+
+  /** It counts as held from the start, so that no second peer is sent for it. */
+  @Nullable RetentionValue copyOrder;
 
   public Reachability reachability = Reachability.UNKNOWN;
 

@@ -1,6 +1,7 @@
 package com.sowatch.core.retention;
 
 import com.sowatch.core.member.PieceRanges;
+import com.sowatch.protocol.RetentionValue;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -33,6 +34,19 @@ final class Census {
   /** The inputs of {@link RetentionModel} for the blocks of one title in one ISP. */
   record Estimate(
       Tally isp, Tally total, double ispFetchRate, double totalFetchRate, double restrictedShare) {
+    /**
+     * Discounts the value by the copies that the ISP usually has. Where those are many, a block
+     * that has few now will have more before its holders leave.
+     */
+    int computeCopyValue(int block, boolean isOpen) {
+      double usualCount = total.getCopyCount(block) * ispFetchRate / totalFetchRate;
+      double doublingCount = 2 * StrictMath.log1p(usualCount) / StrictMath.log(2);
+      // A copy is of use only once all the present holders have left.
+      doublingCount += isp.getCopyCount(block) - 1;
+      return computeValue(block, isOpen, 0)
+          - (int) (RetentionValue.STEPS_PER_DOUBLING * doublingCount);
+    }
+
     /** {@code ownCount} is 1 if the tallies include the holder's own copy, else 0. */
     int computeValue(int block, boolean isOpen, int ownCount) {
       int ownOpenCount = isOpen ? ownCount : 0;

@@ -133,7 +133,10 @@ final class WakePlanner {
   private int findUncoveredPiece(Member viewer, Demand demand) {
     int intervalMs =
         demand.cadence() == null ? Timing.PIECE_DEADLINE_MS : demand.cadence().intervalMs();
-    int piece = -1;
+    int piece =
+        viewer.cache.isCopier && viewer.account.leases.length == 0
+            ? demand.getEndPiece() + WAKE_PIECE_COUNT
+            : -1;
     for (Lease lease : viewer.account.leases) {
       if (lease.isRetired || !ranker.isRenewable(lease.source)) {
         continue;

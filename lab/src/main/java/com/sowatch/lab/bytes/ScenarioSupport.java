@@ -43,6 +43,7 @@ final class ScenarioSupport {
     refuseIf(!scenario.trackers().splitHotTitles(), "trackers.split_hot_titles: false");
     refuseIf(scenario.trackers().packetLimit() != null, "trackers.packet_limit");
     refuseIf(scenario.trackers().cpuLimit() != null, "trackers.cpu_limit");
+    refuseIf(scenario.trackers().copyBudgetPercent() > 0, "trackers.copy_budget_percent");
     refuseIf(viewers.devices() != null, "viewers.devices");
     refuseIf(!viewers.shareCachedTitles(), "viewers.share_cached_titles: false");
     refuseIf(

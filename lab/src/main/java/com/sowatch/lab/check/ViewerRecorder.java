@@ -25,6 +25,10 @@ public final class ViewerRecorder extends ClientRecorder {
 
   private @Nullable PlaybackScorer playback;
   private long connectedSinceMs;
+
+  /** The latest transfer of a copy, if it delivered the published piece. */
+  private @Nullable Transfer soundCopy;
+
   private Reachability trueReachability = Reachability.OPEN;
 
   ViewerRecorder(PartitionRecorder partition, long id, boolean isGated, TrackerTransport network) {
@@ -67,7 +71,9 @@ public final class ViewerRecorder extends ClientRecorder {
       lists.checkTicket(transfer.getTicket(), source.getSourceId(), true, nowMs);
     }
     Long corruptPeerId =
-        playback == null ? null : playback.onAttempt(transfer.getPiece(), nowMs).corruptPeerId;
+        playback == null || transfer.isCopy()
+            ? null
+            : playback.onAttempt(transfer.getPiece(), nowMs).corruptPeerId;
     if (corruptPeerId != null && corruptPeerId == source.getSourceId()) {
       recordHashViolation(transfer, "refetches from the peer that corrupted it", nowMs);
     }
@@ -102,7 +108,11 @@ public final class ViewerRecorder extends ClientRecorder {
     } else if (transfer.getTicket() != null) {
       lists.checkTicket(transfer.getTicket(), transfer.getSource().getSourceId(), false, nowMs);
     }
-    PlaybackScorer.Fetch fetch = playback == null ? null : playback.findFetch(transfer);
+    if (transfer.isCopy()) {
+      soundCopy = isComplete && !isCorrupt ? transfer : null;
+    }
+    PlaybackScorer.Fetch fetch =
+        playback == null || transfer.isCopy() ? null : playback.findFetch(transfer);
     if (fetch == null) {
       measurements.add(Metric.EXTRA_BYTES, nowMs, receivedBytes);
       return;
@@ -146,6 +156,14 @@ public final class ViewerRecorder extends ClientRecorder {
     fetch.completedTransfers = List.of();
     fetch.acceptedMs = nowMs;
     measurements.recordFetchTime(fetch.firstAttemptMs, nowMs);
+    addCachedPieces(transfer.getTitle().id(), transfer.getPiece(), transfer.getPiece() + 1);
+  }
+
+  public void onPieceCopied(Transfer transfer, long nowMs) {
+    if (transfer != soundCopy) {
+      recordHashViolation(transfer, "accepts an incomplete or corrupt copy", nowMs);
+      return;
+    }
     addCachedPieces(transfer.getTitle().id(), transfer.getPiece(), transfer.getPiece() + 1);
   }
 

@@ -73,6 +73,14 @@ public final class MapPusher {
           new PolicyRoutes.PriceRequest(serverPrice),
           Object.class);
     }
+    int copyBudgetPercent = scenario.trackers().copyBudgetPercent();
+    if (copyBudgetPercent > 0) {
+      admin.sendJson(
+          "PUT",
+          "/v1/policy/copy-budget",
+          Map.of("copy_budget_percent", copyBudgetPercent),
+          Object.class);
+    }
     Traversal traversal = scenario.trackers().traversal();
     if (traversal != Traversal.ON) {
       admin.sendJson(

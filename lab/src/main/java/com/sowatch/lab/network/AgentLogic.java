@@ -44,6 +44,11 @@ final class AgentLogic implements ViewerLogic {
   }
 
   @Override
+  public void onCopyGranted(Title title, long nowMs) {
+    agent.onCopyGranted(title, nowMs);
+  }
+
+  @Override
   public void leave(long nowMs) {
     agent.leave(nowMs);
   }

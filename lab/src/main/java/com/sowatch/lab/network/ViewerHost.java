@@ -93,7 +93,10 @@ final class ViewerHost extends Host implements ViewerEnvironment {
             getPort(),
             profile.slotCount(),
             Math.round(viewers.slotMbit() * 1e6),
-            viewers.shareCachedTitles());
+            viewers.shareCachedTitles(),
+            group.world.scenario().trackers().copyBudgetPercent() > 0 && profile.slotCount() > 0
+                ? Long.MAX_VALUE
+                : 0);
     var start = new ViewerAgent.Start(incarnation, plan.isRestart(), mapVersion);
     logic =
         group.logicFactory.createLogic(
@@ -435,6 +438,23 @@ final class ViewerHost extends Host implements ViewerEnvironment {
             poll(nowMs);
           }
         });
+  }
+
+  @Override
+  public void requestCopyGrant(int copiedTitleId) {
+    group.wheel.schedule(
+        group.getNowMs() + DESCRIPTOR_DELAY_MS,
+        nowMs -> {
+          if (listIndex >= 0) {
+            logic.onCopyGranted(group.world.titles().getTitle(copiedTitleId), getLocalTime(nowMs));
+            poll(nowMs);
+          }
+        });
+  }
+
+  @Override
+  public void onPieceCopied(Transfer transfer) {
+    recorder.onPieceCopied(transfer, group.getNowMs());
   }
 
   @Override

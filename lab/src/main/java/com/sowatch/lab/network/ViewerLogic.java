@@ -80,6 +80,8 @@ public interface ViewerLogic {
     return HostPrefetcher.AGENT_GRAPH;
   }
 
+  default void onCopyGranted(Title title, long nowMs) {}
+
   void setSlotCount(int slotCount, long nowMs);
 
   default void setSlotRate(long bitsPerSecond) {}

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     of the busiest thread's steady load; replaces {@link Timing#exchangeMicroseconds}
  * @param limitRamp the time in which those two limits fall to their values
  * @param serverPrice null for the product's default
+ * @param copyBudgetPercent above 0, every uploader also allows copies, without a limit of its own
  * @param timing applies to simulated trackers only
  */
 public record Trackers(
@@ -31,6 +32,7 @@ public record Trackers(
     @Default("0s") Duration limitRamp,
     @Range(max = 1_000) @Nullable Double serverPrice,
     @Default("on") Traversal traversal,
+    @Default("0") @Range(max = 100) int copyBudgetPercent,
     @Default("true") boolean splitHotTitles,
     @Default("{}") Timing timing) {
   private static final double RAMP_START_LIMIT = 1.25;
@@ -84,6 +86,7 @@ public record Trackers(
         limitRamp,
         serverPrice,
         traversal,
+        copyBudgetPercent,
         splitHotTitles,
         timing);
   }

@@ -202,7 +202,8 @@ final class TrackerNode {
     newContext.topology = topology;
     newContext.policy =
         createPolicy(world.scenario().trackers().serverPrice())
-            .withTraversal(world.scenario().trackers().traversal());
+            .withTraversal(world.scenario().trackers().traversal())
+            .withCopyBudgetPercent(world.scenario().trackers().copyBudgetPercent());
     threads.clear();
     while (threads.size() < THREAD_COUNT) {
       threads.add(new SimulatedThread(this, newContext, clock, random));

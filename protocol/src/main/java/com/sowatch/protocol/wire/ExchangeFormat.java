@@ -77,19 +77,24 @@ final class ExchangeFormat {
       failures.next().sourceId(failure.sourceId()).kind(FAILURE_KINDS.encodeValue(failure.kind()));
     }
     encodeAccessPass(pass);
+    boolean hasCacheRole = exchange.wakeShardId() != null || exchange.isCopier();
     Endpoint alternate = exchange.offer() == null ? null : exchange.offer().alternateEndpoint();
     if (alternate != null) {
       Fields.encodeEndpoint(encoder.alternateEndpointCount(1).next().endpoint(), alternate);
-    } else if (exchange.connectivity() != null || exchange.wakeShardId() != null) {
+    } else if (exchange.connectivity() != null || hasCacheRole) {
       encoder.alternateEndpointCount(0);
     }
     if (exchange.connectivity() != null) {
       encodeConnectivity(exchange.connectivity());
-    } else if (exchange.wakeShardId() != null) {
+    } else if (hasCacheRole) {
       encoder.connectivityCount(0);
     }
-    if (exchange.wakeShardId() != null) {
-      encoder.dormancyCount(1).next().wakeShardId(exchange.wakeShardId());
+    if (hasCacheRole) {
+      encoder
+          .cacheRoleCount(1)
+          .next()
+          .wakeShardId(Fields.encodeShardId(exchange.wakeShardId()))
+          .isCopier(Fields.encodeBoolean(exchange.isCopier()));
     }
     return encoder.limit();
   }
@@ -105,6 +110,8 @@ final class ExchangeFormat {
     Usage usage = decodeUsage();
     accessPass = decodeAccessPass();
     Endpoint alternate = decodeAlternateEndpoint();
+    Connectivity connectivity = decodeConnectivity();
+    ExchangeDecoder.CacheRoleDecoder cacheRole = findCacheRole();
     return new Exchange(
         decoder.shardId(),
         decoder.incarnation(),
@@ -117,8 +124,9 @@ final class ExchangeFormat {
         usage,
         decoder.auditFirstScope(),
         Fields.decodeBoolean(decoder.isRetry()),
-        decodeConnectivity(),
-        decodeWakeShardId());
+        connectivity,
+        cacheRole == null ? null : Fields.decodeShardId(cacheRole.wakeShardId()),
+        cacheRole != null && Fields.decodeBoolean(cacheRole.isCopier()));
   }
 
   /** Returns the pass that follows the exchange that {@link #decodeExchange} has just read. */
@@ -132,12 +140,12 @@ final class ExchangeFormat {
         >= ExchangeDecoder.ConnectivityDecoder.sbeHeaderSize();
   }
 
-  private @Nullable Integer decodeWakeShardId() {
+  private ExchangeDecoder.@Nullable CacheRoleDecoder findCacheRole() {
     if (!hasAnotherGroup()) {
       return null;
     }
-    var group = decoder.dormancy();
-    return Fields.isPresent("dormancy count", group.count()) ? group.next().wakeShardId() : null;
+    var group = decoder.cacheRole();
+    return Fields.isPresent("cache role count", group.count()) ? group.next() : null;
   }
 
   private @Nullable Endpoint decodeAlternateEndpoint() {

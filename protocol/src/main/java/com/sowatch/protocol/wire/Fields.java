@@ -24,9 +24,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the field types that exchanges and replies share. */
 final class Fields {
+  private static final int NO_SHARD_ID = 65_535;
+
   private static final KeyFingerprint NO_FINGERPRINT = new KeyFingerprint(0, 0, 0, 0);
 
   private Fields() {}
+
+  static int encodeShardId(@Nullable Integer shardId) {
+    return shardId == null ? NO_SHARD_ID : shardId;
+  }
+
+  static @Nullable Integer decodeShardId(int code) {
+    return code == NO_SHARD_ID ? null : code;
+  }
 
   static BooleanCode encodeBoolean(boolean value) {
     return value ? BooleanCode.TRUE : BooleanCode.FALSE;

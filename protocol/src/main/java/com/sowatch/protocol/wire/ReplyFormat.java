@@ -30,7 +30,6 @@ import com.sowatch.protocol.sbe.TicketDecoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +40,6 @@ final class ReplyFormat {
       new EnumMapping<>(RefusalReason.class, RefusalCode.class);
   private static final EnumMapping<PathKind, PathCode> PATH_KINDS =
       new EnumMapping<>(PathKind.class, PathCode.class);
-
-  private static final int NO_SHARD_ID = 65_535;
 
   private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
   private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
@@ -254,9 +251,13 @@ final class ReplyFormat {
 
   private void encodeCacheAdvice(CacheAdvice advice) {
     var group = encoder.cacheAdviceCount(1).next();
-    group.wakeShardId(Objects.requireNonNullElse(advice.wakeShardId(), NO_SHARD_ID));
-    var values = group.retentionValuesCount(advice.retentionValues().size());
-    for (RetentionValue value : advice.retentionValues()) {
+    group
+        .wakeShardId(Fields.encodeShardId(advice.wakeShardId()))
+        .isCopyOrder(Fields.encodeBoolean(advice.copyOrder() != null));
+    List<RetentionValue> ranges =
+        advice.copyOrder() == null ? advice.retentionValues() : List.of(advice.copyOrder());
+    var values = group.retentionValuesCount(ranges.size());
+    for (RetentionValue value : ranges) {
       values
           .next()
           .titleId(value.titleId())
@@ -274,13 +275,18 @@ final class ReplyFormat {
     if (!Fields.isPresent("cache advice count", group.count())) {
       return null;
     }
-    int wakeShardId = group.next().wakeShardId();
+    Integer wakeShardId = Fields.decodeShardId(group.next().wakeShardId());
+    boolean isCopyOrder = Fields.decodeBoolean(group.isCopyOrder());
     List<RetentionValue> values = new ArrayList<>();
     for (var value : group.retentionValues()) {
       values.add(
           new RetentionValue(value.titleId(), value.startPiece(), value.endPiece(), value.value()));
     }
-    return new CacheAdvice(wakeShardId == NO_SHARD_ID ? null : wakeShardId, values);
+    if (!isCopyOrder) {
+      return new CacheAdvice(wakeShardId, values, null);
+    }
+    Arguments.checkRange("copy order count", values.size(), 1, 1);
+    return new CacheAdvice(wakeShardId, List.of(), values.get(0));
   }
 
   private void encodeRoute(@Nullable Route route) {

@@ -89,7 +89,8 @@ final class MessageGenerator {
         pickInt(0, Limits.MAX_TITLE_ID),
         random.nextBoolean(),
         isPresent() ? generateConnectivity() : null,
-        generateShardId());
+        generateShardId(),
+        random.nextBoolean());
   }
 
   /** Returns a reply with no more assignments or extensions than {@code slotCount}. */
@@ -129,19 +130,20 @@ final class MessageGenerator {
   }
 
   private CacheAdvice generateCacheAdvice(boolean hasList) {
+    RetentionValue order =
+        !isMaximal && !hasList && random.nextBoolean() ? generateRetentionValue() : null;
+    int maxCount = hasList || order != null ? 0 : CacheAdvice.MAX_VALUE_COUNT;
     return new CacheAdvice(
-        generateShardId(),
-        generateList(
-            0,
-            hasList ? 0 : CacheAdvice.MAX_VALUE_COUNT,
-            () -> {
-              int startPiece = pickInt(0, Limits.MAX_PIECE_COUNT - 1);
-              return new RetentionValue(
-                  pickInt(0, Limits.MAX_TITLE_ID),
-                  startPiece,
-                  pickInt(startPiece + 1, Limits.MAX_PIECE_COUNT),
-                  pickInt(RetentionValue.MIN_VALUE, RetentionValue.MAX_VALUE));
-            }));
+        generateShardId(), generateList(0, maxCount, this::generateRetentionValue), order);
+  }
+
+  private RetentionValue generateRetentionValue() {
+    int startPiece = pickInt(0, Limits.MAX_PIECE_COUNT - 1);
+    return new RetentionValue(
+        pickInt(0, Limits.MAX_TITLE_ID),
+        startPiece,
+        pickInt(startPiece + 1, Limits.MAX_PIECE_COUNT),
+        pickInt(RetentionValue.MIN_VALUE, RetentionValue.MAX_VALUE));
   }
 
   private @Nullable Integer generateShardId() {

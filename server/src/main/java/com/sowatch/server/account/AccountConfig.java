@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param healthAddress serves the metrics, which viewers must not see. It is off by default, since
  *     several services may share a host; set it wherever Prometheus runs
  * @param trustedProxies the addresses or prefixes whose {@code forwardedHeader} names the viewer
+ * @param grantsCopies grants titles by id alone, which copies inside ISPs need. It is off by
+ *     default, since it lets any viewer list and play the catalogue; set it if that is public
  */
 public record AccountConfig(
     @Default("127.0.0.1:7420") Endpoint listenAddress,
@@ -38,7 +40,8 @@ public record AccountConfig(
     @Nullable Endpoint healthAddress,
     @Nullable TlsFiles healthTls,
     @Default("[]") List<String> trustedProxies,
-    @Default("x_forwarded_for") ForwardedHeader forwardedHeader) {
+    @Default("x_forwarded_for") ForwardedHeader forwardedHeader,
+    @Default("false") boolean grantsCopies) {
   public static final String ROLE = "account";
 
   /** Only one is read, because a proxy passes on whatever a client put in the other. */

@@ -164,10 +164,7 @@ public final class AccountService implements AutoCloseable {
       call.setResponseHeader("WWW-Authenticate", "Bearer");
       throw new HttpError(401, "an unexpired viewer credential is required");
     }
-    String name = call.getQueryParameter("title");
-    if (name == null || name.isEmpty()) {
-      throw new HttpError(400, "the query parameter title is missing");
-    }
+    String name = findTitleName(call);
     Endpoint attested = viewer.attestedAddress();
     InetAddress address =
         attested != null
@@ -202,6 +199,25 @@ public final class AccountService implements AutoCloseable {
                 ThreadLocalRandom.current(),
                 MonotonicClock.readMs()));
     sendSecret(call, descriptor.selectFamily(parseFamily(call, address)).toJson());
+  }
+
+  private String findTitleName(HttpCall call) throws HttpError {
+    String name = call.getQueryParameter("title");
+    if (name != null && !name.isEmpty()) {
+      return name;
+    }
+    Integer titleId = parseTitleId(call);
+    if (titleId == null) {
+      throw new HttpError(400, "the query parameter title is missing");
+    }
+    if (!config.grantsCopies()) {
+      throw new HttpError(403, "an id without a title needs grants_copies, which is false");
+    }
+    TitleRecord record = catalogue.findRecord(titleId);
+    if (record == null) {
+      throw new HttpError(404, "no title has the id " + titleId);
+    }
+    return record.entry().name();
   }
 
   private static AddressFamily parseFamily(HttpCall call, InetAddress viewer) throws HttpError {

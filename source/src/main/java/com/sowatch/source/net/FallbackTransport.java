@@ -51,6 +51,7 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
   private volatile Credential credential;
   private volatile boolean isClosed;
   private @Nullable AccessPass accessPass;
+  private @Nullable AccessPass copyPass;
   private int unansweredCount;
   private long silentSinceMs;
   private long nextProbeMs;
@@ -93,7 +94,11 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
   /** Sets the pass that goes with every exchange; null while no title is open. */
   public void setAccessPass(@Nullable AccessPass pass) {
     accessPass = pass;
-    udp.setAccessPass(pass);
+  }
+
+  /** Sets the pass that goes with a copier's demand instead. */
+  public void setCopyPass(AccessPass pass) {
+    copyPass = pass;
   }
 
   @Override
@@ -107,9 +112,11 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
     if (probeTargets.size() > MAX_PROBE_TARGET_COUNT) {
       probeTargets.remove(probeTargets.iterator().next());
     }
+    AccessPass pass = exchange.isCopier() && exchange.demand() != null ? copyPass : accessPass;
+    udp.setAccessPass(pass);
     boolean isSilent =
         unansweredCount >= MIN_UNANSWERED_COUNT && nowMs - silentSinceMs >= MIN_SILENCE_MS;
-    if (!isSilent || !https.trySend(credential, accessPass, exchange)) {
+    if (!isSilent || !https.trySend(credential, pass, exchange)) {
       unansweredCount = Math.min(unansweredCount + 1, MIN_UNANSWERED_COUNT);
       udp.send(tracker, exchange);
       watchFirstListRequest(exchange);

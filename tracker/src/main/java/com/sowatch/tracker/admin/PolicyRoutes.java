@@ -55,6 +55,15 @@ public final class PolicyRoutes {
     }
   }
 
+  /** The body that sets the budget for copies inside ISPs. */
+  public record CopyBudgetRequest(Integer copyBudgetPercent) {
+    public CopyBudgetRequest {
+      if (copyBudgetPercent == null) {
+        throw new IllegalArgumentException("copy_budget_percent is required");
+      }
+    }
+  }
+
   public PolicyRoutes(ControlPlane control, Supplier<Topology> topology, FleetMonitor fleet) {
     this.fleet = fleet;
     this.topology = topology;
@@ -82,6 +91,15 @@ public final class PolicyRoutes {
         call -> {
           Traversal traversal = call.readJson(TraversalRequest.class).traversal;
           return updateField("traversal", _ -> traversal);
+        });
+    addJsonRoute(
+        http,
+        "PUT",
+        "/v1/policy/copy-budget",
+        Access.OPERATOR,
+        call -> {
+          int percent = call.readJson(CopyBudgetRequest.class).copyBudgetPercent;
+          return updateField("copy_budget_percent", _ -> percent);
         });
     addSetRoutes(http, "excluded-sources/{id}", "excluded_source_ids", this::parseSourceId);
     addWithdrawalRoute(http, "PUT", TitleRecord.State.WITHDRAWN);
