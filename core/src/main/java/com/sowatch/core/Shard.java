@@ -411,16 +411,8 @@ public final class Shard {
         member,
         exchange.connectivity() != null && exchange.connectivity().isRendezvousRequested(),
         nowMs);
-    boolean isListable = member.supply.listableUntilMs != Member.NEVER;
-    if (!member.isServer && answer.refusal() == null && (exchange.offer() == null || isListable)) {
-      int idleMs = scheduler.findIdleMs(member, isListable, demand, nowMs);
-      if (isListable && idleMs > intervalMs && paceMs == 0) {
-        returnDelayMs = Math.min(returnDelayMs, Math.max(2_000, 12_800 - idleMs));
-        member.supply.overdueMs = nowMs + HeartbeatScheduler.computeOverdueMs(idleMs, returnDelayMs);
-        member.supply.listableUntilMs =
-            Math.min(echoMs + Timing.STAMP_VALIDITY_MS, member.supply.overdueMs);
-      }
-      intervalMs = Math.max(intervalMs, idleMs);
+    if (exchange.offer() == null && answer.refusal() == null) {
+      intervalMs = Math.max(intervalMs, scheduler.findIdleMs(member, demand, nowMs));
     }
     int leaseCount = member.account.leased.getMaxCount();
     var acknowledgement =

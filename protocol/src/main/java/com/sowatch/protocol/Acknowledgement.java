@@ -35,7 +35,7 @@ public record Acknowledgement(
     @JsonSetter(nulls = Nulls.AS_EMPTY) int returnDelayMs) {
 
   public Acknowledgement {
-    Arguments.checkRange("intervalMs", intervalMs, 100, Timing.REFRESH_MS);
+    Arguments.checkRange("intervalMs", intervalMs, 100, Timing.STAMP_VALIDITY_MS);
     Arguments.checkRange("returnDelayMs", returnDelayMs, 0, 65_535);
     Arguments.checkRange("leaseCount", leaseCount, 0, Limits.MAX_SLOT_COUNT);
     Arguments.checkRange("demandWeight", demandWeight, 0, 65_535);

@@ -165,7 +165,7 @@ final class SendSchedule {
 
   /** Moves the heartbeat to now if most of its interval has passed. */
   void advanceHeartbeat(long nowMs) {
-    if (unansweredSinceMs == NEVER && !isHalfRate && nowMs >= scheduledMs - (intervalMs > 5_000 ? 0 : intervalMs / 3)) {
+    if (unansweredSinceMs == NEVER && !isHalfRate && nowMs >= scheduledMs - intervalMs / 3) {
       scheduledMs = Math.min(scheduledMs, nowMs);
     }
   }

@@ -63,43 +63,34 @@ public final class HeartbeatScheduler {
 
   /** A server talks to every shard, so its interval grows with their number. */
   public int chooseIntervalMs(Member member, int shardCount) {
-    int meanMs = member.isServer ? 4_000 : VIEWER_INTERVAL_MS;
+    int meanMs = member.isServer ? Math.clamp(shardCount * 160L, 1_000, 4_000) : VIEWER_INTERVAL_MS;
     return meanMs + random.nextInt(-JITTER_MS, JITTER_MS + 1);
   }
 
-  /** Returns how long a viewer has nothing to gain from an exchange. Call it after the ranker. */
-  public int findIdleMs(Member viewer, boolean isSource, @Nullable Demand demand, long nowMs) {
-    long idleMs = Timing.REFRESH_MS;
-    if (isSource) {
-      idleMs = nowMs < viewer.supply.followedUntilMs ? 0 : Timing.REFRESH_MS / 2;
-    }
+  /**
+   * Returns how long a viewer that is no source has nothing to gain from an exchange, or 0. Call it
+   * after the ranker has answered {@code demand}.
+   */
+  public int findIdleMs(Member viewer, @Nullable Demand demand, long nowMs) {
     if (demand == null) {
-      return viewer.account.leases.length == 0 ? (int) idleMs : 0;
+      return viewer.account.leases.length == 0 ? IDLE_INTERVAL_MS : 0;
     }
-    long refreshMs = Timing.REFRESH_MS;
-    for (Lease lease : viewer.account.leases) {
-      if (lease.isRetired) {
-        continue;
-      }
-      if (lease.source.isServer) {
-        idleMs = Math.min(idleMs, VIEWER_INTERVAL_MS);
-      } else {
-        long spareCount = ranker.findEndPiece(lease.source) - demand.getEndPiece();
-        if (spareCount < 2) {
-          lease.source.supply.followedUntilMs = nowMs + Timing.STAMP_VALIDITY_MS;
-        }
-        idleMs = Math.min(idleMs, spareCount * Timing.PIECE_DEADLINE_MS + VIEWER_INTERVAL_MS);
-        if (ranker.scoreSource(lease.source) > Ranker.COSTLY_SCORE) {
-          idleMs = Math.min(idleMs, Timing.REFRESH_MS / 2);
-        }
-      }
-      long renewedMs = lease.expiryMs - LeaseLedger.CHARGED_MS;
-      refreshMs = Math.min(refreshMs, renewedMs + Timing.REFRESH_MS - nowMs);
-    }
-    if (idleMs <= 0 || refreshMs <= 0 || ClaimBroker.hasActiveClaim(viewer, nowMs)) {
+    if (viewer.account.leases.length != demand.slotCount()
+        || ClaimBroker.hasActiveClaim(viewer, nowMs)) {
       return 0;
     }
-    // Equal steps end at the refresh.
-    return (int) (refreshMs / Math.max(1, Math.ceilDiv(refreshMs - 1_000, idleMs)));
+    long idleMs = IDLE_INTERVAL_MS;
+    for (Lease lease : viewer.account.leases) {
+      if (lease.isRetired
+          || lease.source.isServer
+          || !lease.source.isListable(nowMs)
+          || ranker.findEndPiece(lease.source) < demand.getEndPiece() + IDLE_SPARE_PIECE_COUNT
+          || ranker.scoreSource(lease.source) > Ranker.COSTLY_SCORE) {
+        return 0;
+      }
+      long renewedMs = lease.expiryMs - LeaseLedger.CHARGED_MS;
+      idleMs = Math.min(idleMs, renewedMs + Timing.REFRESH_MS - nowMs);
+    }
+    return (int) Math.max(0, idleMs);
   }
 }

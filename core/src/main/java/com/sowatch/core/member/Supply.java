@@ -33,9 +33,6 @@ public final class Supply {
 
   public int recentDemand;
 
-  /** Until then, a viewer is so close behind that it needs a report of each piece. */
-  public long followedUntilMs = Member.NEVER;
-
   /** Stores only what has changed, because any store makes the collector scan the member. */
   @SuppressWarnings("ReferenceEquality")
   public void updateSlots(Offer offer) {
