@@ -32,6 +32,17 @@ final class SendSchedule {
   /** The mean spacing of datagrams to a shard that has failed for as long as a stamp lasts. */
   private static final int BACKOFF_SPACING_MS = 6_000;
 
+  /**
+   * After an outage, viewers return within one spacing, with several datagrams each. They need more
+   * once some have tried a fallback shard. See journal/recovery-burst.md.
+   */
+  private static final int LONG_OUTAGE_SPACING_MS = 6_700;
+
+  private static final int LONG_OUTAGE_MS = 60_000;
+
+  /** The mean spacing of the probes of a viewer that has moved to a fallback shard. */
+  private static final int PROBE_SPACING_MS = 16_000;
+
   private final SendBudget budget;
   private final ReturnTimes returnTimes = new ReturnTimes();
   private int intervalMs = Timing.PIECE_DEADLINE_MS;
@@ -185,12 +196,12 @@ final class SendSchedule {
     requestedMs = NEVER;
   }
 
-  /** Until a leader answers, sends at half the rate of a backoff. */
+  /** Until a leader answers, sends only probes. */
   void startProbing() {
     isProbing = true;
     returnTimes.clearTimes();
     if (unansweredSinceMs != NEVER) {
-      scheduledMs = Math.max(scheduledMs, lastSentMs + 2 * BACKOFF_SPACING_MS);
+      scheduledMs = Math.max(scheduledMs, lastSentMs + PROBE_SPACING_MS);
       requestedMs = NEVER;
     }
   }
@@ -250,7 +261,12 @@ final class SendSchedule {
             ? BACKOFF_SPACING_MS
             : Math.min(intervalMs * 3 / 4, RETRY_SPACING_MS);
     if (isProbing || returnNumber > 0 || isBackedOff(nowMs)) {
-      int meanMs = isProbing ? 2 * BACKOFF_SPACING_MS : Math.min(2 * spacingMs, BACKOFF_SPACING_MS);
+      int meanMs = Math.min(2 * spacingMs, BACKOFF_SPACING_MS);
+      if (isProbing) {
+        meanMs = PROBE_SPACING_MS;
+      } else if (!budget.isServer() && budget.getSilenceMs(nowMs) > LONG_OUTAGE_MS) {
+        meanMs = LONG_OUTAGE_SPACING_MS;
+      }
       spacingMs = random.nextInt(meanMs * 3 / 4, meanMs * 5 / 4);
     }
     return Math.max(spacingMs, paceMs);

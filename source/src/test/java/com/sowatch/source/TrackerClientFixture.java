@@ -76,10 +76,14 @@ abstract class TrackerClientFixture {
   }
 
   Reply createAcknowledgement(Exchange exchange, int leaseCount) {
+    return createAcknowledgement(exchange, leaseCount, exchange.echo().term() == 1);
+  }
+
+  Reply createAcknowledgement(Exchange exchange, int leaseCount, boolean isEchoFresh) {
     var acknowledgement =
         new Acknowledgement(
             new Stamp(1, nowMs, 0),
-            exchange.echo().term() == 1,
+            isEchoFresh,
             INTERVAL_MS,
             requireNonNull(exchange.offer()).update().sequence(),
             leaseCount,
