@@ -191,6 +191,22 @@ class ShardRankingTest {
   }
 
   @Test
+  void fourAccusersBanAPeerEvenIfTheirLeasesAreForgotten() {
+    long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
+    fixture.advanceTime(30_000);
+    for (int i = 0; i < 3; i++) {
+      ScriptedClient accuser = fixture.addViewer(0);
+      accuser.reportFailure(peerId, FailureKind.CORRUPT, 99);
+      accuser.reportFailure(peerId, FailureKind.CORRUPT, 99);
+    }
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(peerId);
+
+    fixture.addViewer(0).reportFailure(peerId, FailureKind.CORRUPT, 99);
+
+    assertThat(fixture.findSourceId(0, 5)).isZero();
+  }
+
+  @Test
   void newLeaderCountsCorruptionUnderLeasesThatItsPredecessorReleased() {
     long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
     List<ScriptedClient> viewers = List.of(fixture.addViewer(0), fixture.addViewer(0));

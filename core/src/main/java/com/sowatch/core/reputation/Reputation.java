@@ -1,6 +1,7 @@
 package com.sowatch.core.reputation;
 
 import com.sowatch.core.member.Member;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,10 @@ public final class Reputation {
   private static final int INITIAL_BACKOFF_MS = 15_000;
   private static final int MAX_DOUBLING_COUNT = 6;
 
+  /** A shard forgets a lease soon after its end, so a late report may be true without proof. */
+  private static final int UNPROVEN_ACCUSER_COUNT = 4;
+
+  private long[] corruptionReporterIds = {};
   private @Nullable Long lastAccuserId;
   private @Nullable Long corruptionAccuserId;
   private int backoffCount;
@@ -31,6 +36,17 @@ public final class Reputation {
       corruptionAccuserId = accuserId;
     }
     return corruptionAccuserId != accuserId;
+  }
+
+  /** Returns whether so many viewers have reported corruption that their leases need no proof. */
+  boolean recordCorruptionReport(long reporterId) {
+    if (corruptionReporterIds.length < UNPROVEN_ACCUSER_COUNT) {
+      corruptionReporterIds =
+          LongStream.concat(LongStream.of(corruptionReporterIds), LongStream.of(reporterId))
+              .distinct()
+              .toArray();
+    }
+    return corruptionReporterIds.length == UNPROVEN_ACCUSER_COUNT;
   }
 
   public boolean isAccusedOfCorruption() {

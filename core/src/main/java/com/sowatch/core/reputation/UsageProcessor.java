@@ -53,8 +53,21 @@ public final class UsageProcessor {
       if (source != null && source != viewer && (isTrusted || wasAssigned(viewer, source, nowMs))) {
         recordFailure(viewer, source, failure.kind(), nowMs);
       }
+      if (failure.kind() == FailureKind.CORRUPT && source != null && !source.isServer) {
+        recordCorruptionReport(viewer, source, nowMs);
+      }
     }
     observer.onUsage(usage);
+  }
+
+  private void recordCorruptionReport(Member viewer, Member peer, long nowMs) {
+    if (peer.reputation == null) {
+      peer.reputation = new Reputation();
+    }
+    if (peer.reputation.recordCorruptionReport(viewer.peerId)) {
+      members.banPeer(peer);
+      swarms.updateIndexes(peer, nowMs);
+    }
   }
 
   private void recordDelivery(
