@@ -8,6 +8,9 @@ final class LossDetector {
   /** Retries are evidence above this share of the exchanges, beside the usual ones. */
   private static final double MIN_LOSS = 0.04;
 
+  /** Bounds the loss that an overload can cause for long after a wrong finding. */
+  private static final double MAX_USUAL_LOSS = 0.15;
+
   /** This many such retries are no coincidence. */
   private static final int SUFFICIENT_EVIDENCE = 8;
 
@@ -30,7 +33,10 @@ final class LossDetector {
     // Both the margin and the necessary evidence grow with the usual loss, whose variance does.
     double excessCount = retryCount - (1.2 * usualLoss + MIN_LOSS) * exchangeCount;
     evidence += excessCount / (SUFFICIENT_EVIDENCE + 40 * usualLoss);
-    evidence = Math.clamp(evidence - (double) elapsedMs / EVIDENCE_LIFETIME_MS, 0, 1);
+    // Evidence also fades, but not during a heavy loss that few exchanges report.
+    boolean isLossHeavy = getLoss() > usualLoss + MAX_USUAL_LOSS;
+    evidence -= isLossHeavy ? 0 : (double) elapsedMs / EVIDENCE_LIFETIME_MS;
+    evidence = Math.clamp(evidence, 0, 1);
     double weight = Math.min(1, (double) elapsedMs / EVIDENCE_LIFETIME_MS);
     usualLoss -= weight * Math.max(0, usualLoss - 1.5 * getLoss());
     if (!isLossElevated()) {
@@ -61,7 +67,7 @@ final class LossDetector {
 
   /** Takes the recent loss for one that has other causes than this tracker's load. */
   void acceptLoss() {
-    usualLoss = getLoss();
+    usualLoss = Math.min(getLoss(), MAX_USUAL_LOSS);
     evidence = 0;
   }
 }

@@ -91,7 +91,7 @@ public final class OverloadController {
     boolean isSaturated = meter.getBacklogMs() * meter.getUnhandledShare() > SATURATION_MS;
     double capacity = USABLE_BUSY_MS_PER_SECOND / meter.getRequestCostMs();
     Admission own = pacer.addSample(sample, capacity, isSaturated, nowMs);
-    if (meter.getBacklogMs() > SATURATION_MS) {
+    if (isSaturated) {
       retriesExplainedUntilMs = nowMs + Timing.REPLY_TIMEOUT_MS;
     }
     if (nowMs < retriesExplainedUntilMs) {

@@ -22,6 +22,7 @@ final class Pacer {
   // Shares of the capacity.
   private static final double MEMBER_LOAD = 0.975;
   private static final double JOIN_LOAD = 0.9;
+  private static final double IDLE_LOAD = 0.2;
 
   /** Under a short pace, viewers that leave are replaced at up to this share of the capacity. */
   private static final double REPLACEMENT_LOAD = 0.02;
@@ -96,7 +97,9 @@ final class Pacer {
       saturatedRoundCount = Math.max(0, saturatedRoundCount - 2 * roundShare);
       viewerDemand = viewerRate.getPerSecond();
     }
-    queueMs = Double.isInfinite(capacity) ? 0 : Math.clamp(queueMs, 0, BURST_MS + MAX_PACE_MS);
+    // An idle resource has no queue, whatever a burst, as after a pause, has reserved.
+    boolean isIdle = !isSaturated && load.getPerSecond() < IDLE_LOAD * capacity;
+    queueMs = isIdle ? 0 : Math.clamp(queueMs, 0, BURST_MS + MAX_PACE_MS);
     int paceMs = (int) Math.max(0, queueMs - BURST_MS);
     double utilization =
         load.getPerSecond() / capacity * Math.max(1, (double) paceMs / Timing.PIECE_DEADLINE_MS);

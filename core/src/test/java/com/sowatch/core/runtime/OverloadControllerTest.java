@@ -20,6 +20,7 @@ class OverloadControllerTest {
   private final NodeAdmission node = new NodeAdmission(0);
   private final OverloadController controller = new OverloadController(meter, node, 0);
   private int echoAgeMs = 300;
+  private int receivedPerHandledCount = 1;
 
   @Test
   void retriesOfManyPeersStartAPace() {
@@ -52,7 +53,16 @@ class OverloadControllerTest {
   }
 
   @Test
+  void retriesAtBusyProcessorThatKeepsUpSetPacketLimit() {
+    runRetries(index -> index, 5);
+
+    assertThat(node.addSample(new TrafficSample(), 20_000).paceMs()).isPositive();
+  }
+
+  @Test
   void retriesAtSaturatedProcessorSetNoPacketLimit() {
+    receivedPerHandledCount = 2;
+
     runRetries(index -> index, 5);
 
     assertThat(controller.getAdmission().joinAllowance()).isZero();
@@ -81,7 +91,9 @@ class OverloadControllerTest {
   private void runRetries(LongUnaryOperator peerIds, int costMs) {
     var demand = new Demand(1, 0, 1, 1, 0, false, false);
     for (long nowMs = 0; nowMs < 20_000; nowMs += 5) {
-      meter.recordReceipt(nowMs);
+      for (int i = 0; i < receivedPerHandledCount; i++) {
+        meter.recordReceipt(nowMs);
+      }
       meter.recordHandling();
       meter.recordBusyTime(nowMs + costMs);
       if (costMs == 0) {

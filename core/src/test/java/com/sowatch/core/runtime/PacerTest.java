@@ -105,6 +105,17 @@ class PacerTest {
   }
 
   @Test
+  void paceOfBurstWhoseSendersNeverReturnEndsWithinSeconds() {
+    var sample = new TrafficSample();
+    sample.exchangeCount = 30_000;
+    assertThat(pacer.addSample(sample, 1_000, false, 0).paceMs()).isGreaterThan(29_000);
+
+    runSeconds(10, 0);
+
+    assertThat(admission.paceMs()).isZero();
+  }
+
+  @Test
   void unknownCapacityAllowsJoinsAShareOfTheLoad() {
     addMembers(MEMBER_CAPACITY);
     capacity = Double.POSITIVE_INFINITY;

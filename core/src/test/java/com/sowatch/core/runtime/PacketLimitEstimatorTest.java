@@ -44,6 +44,20 @@ class PacketLimitEstimatorTest {
   }
 
   @Test
+  void heavyLossIsFoundFromFewUrgentExchanges() {
+    for (int i = 0; i < 120; i++) {
+      var sample = new TrafficSample();
+      sample.exchangeCount = 250;
+      sample.urgentCount = 1;
+      sample.retryCount = i % 3 == 2 ? 1 : 0;
+      nowMs += 250;
+      estimator.addSample(sample, nowMs);
+    }
+
+    assertThat(estimator.isSaturated()).isTrue();
+  }
+
+  @Test
   void lightLossSetsNoLimit() {
     runFor(100, 4_000, 0.03);
 
@@ -81,21 +95,31 @@ class PacketLimitEstimatorTest {
 
   @Test
   void lossThatContinuesAtLowerRateIsIgnored() {
-    runFor(10, 1_000, 0.3);
+    runFor(10, 1_000, 0.16);
 
-    runFor(5, 800, 0.3);
+    runFor(5, 800, 0.16);
     assertThat(estimator.getLimit()).isInfinite();
 
-    runFor(100, 1_000, 0.3);
+    runFor(100, 1_000, 0.16);
     assertThat(estimator.getLimit()).isInfinite();
   }
 
   @Test
   void ignoredLossIsTestedAgain() {
-    runFor(10, 1_000, 0.3);
-    runFor(5, 800, 0.3);
+    runFor(10, 1_000, 0.16);
+    runFor(5, 800, 0.16);
 
-    runFor(600, 1_000, 0.3);
+    runFor(600, 1_000, 0.16);
+
+    assertThat(estimator.isSaturated()).isTrue();
+  }
+
+  @Test
+  void heavyLossIsNeverIgnoredForLong() {
+    runFor(10, 1_000, 0.35);
+    runFor(5, 800, 0.35);
+
+    runFor(5, 1_000, 0.35);
 
     assertThat(estimator.isSaturated()).isTrue();
   }
