@@ -5,6 +5,7 @@ import com.sowatch.protocol.Cadence;
 import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Timing;
+import java.util.Objects;
 
 /**
  * When a viewer can use one lease, on its own clock. The source enforces the window, so a wrong
@@ -103,10 +104,13 @@ final class LeaseSchedule {
     return true;
   }
 
-  /** Returns whether the source may have ended a transfer because the window closed. */
-  boolean isNearEnd(long startedMs, long nowMs) {
-    return !window.isWhole()
-        && window.getAgeMs(startedMs + offsetMs) + nowMs - startedMs + MAX_CLOCK_ERROR_MS
-            >= window.getDurationMs();
+  /** Returns whether the source may have ended {@code transfer} because its window closed. */
+  boolean isNearEnd(Transfer transfer, long nowMs) {
+    // A renewal may have moved the lease's window since the start.
+    LeaseWindow used = Objects.requireNonNull(transfer.getTicket()).window();
+    long startedMs = transfer.startedMs;
+    return !used.isWhole()
+        && used.getAgeMs(startedMs + offsetMs) + nowMs - startedMs + MAX_CLOCK_ERROR_MS
+            >= used.getDurationMs();
   }
 }

@@ -170,6 +170,7 @@ final class LeaseTable implements SourceSelector {
   private boolean isStartDirect = true;
   private boolean hasStartedDirectly;
   private long missedSourceId = Long.MIN_VALUE;
+  private long latestMissMs = Long.MIN_VALUE;
 
   /** When, in the current poll, a lease first becomes usable for a piece that it was refused. */
   private long retryMs = Long.MAX_VALUE;
@@ -257,13 +258,18 @@ final class LeaseTable implements SourceSelector {
         && missed.schedule.tryPostpone(transfer.startedMs, timing, nowMs)) {
       return true;
     }
-    // A second miss in a row is more likely the source's fault.
+    // A second miss in a row is more likely the source's fault, unless transfers shared the
+    // downlink.
+    boolean wasShared =
+        transfer.startedMs < latestMissMs
+            || leases.stream().anyMatch(lease -> lease != missed && lease.isBusy);
     if (failure == FailureKind.CORRUPT
-        || !missed.schedule.isNearEnd(transfer.startedMs, nowMs)
-        || missed.getSourceId() == missedSourceId) {
+        || !missed.schedule.isNearEnd(transfer, nowMs)
+        || (missed.getSourceId() == missedSourceId && !wasShared)) {
       return false;
     }
     missedSourceId = missed.getSourceId();
+    latestMissMs = nowMs;
     timing.recordOverrun();
     requestSources();
     dropLeases(lease -> lease == missed);

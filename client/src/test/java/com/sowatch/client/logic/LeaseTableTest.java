@@ -7,6 +7,7 @@ import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.HeldLease;
+import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.SourceList;
 import com.sowatch.protocol.Ticket;
@@ -83,6 +84,45 @@ class LeaseTableTest {
     table.beginPoll();
     assertThat(acquireSource(0)).isNull();
     assertThat(table.getBlockedPiece()).as("a busy lease calls for no repair").isNegative();
+  }
+
+  @Test
+  void transfersThatOverrunTheirWindowsTogetherAreNotTheSourcesFault() {
+    var window = new LeaseWindow(0, 16);
+    table.applyList(0, createListOfOneSource(window, 1, 2), 0, 0);
+    Transfer first = startTransfer(0);
+    Transfer second = startTransfer(0);
+
+    assertThat(missWindow(first, 2_000)).isTrue();
+    // The repair that this causes may give the other lease another window.
+    table.applyList(0, createListOfOneSource(LeaseWindow.WHOLE, 2), 0, 0);
+    assertThat(missWindow(second, 2_005)).isTrue();
+
+    table.applyList(0, createListOfOneSource(window, 3), 0, 0);
+    assertThat(missWindow(startTransfer(8_000), 10_000)).as("a further miss, alone").isFalse();
+  }
+
+  private Transfer startTransfer(long nowMs) {
+    Source source = requireNonNull(acquireSource(nowMs));
+    return new Transfer(ClusterFixture.TITLE, 0, 0, source, null, nowMs);
+  }
+
+  private boolean missWindow(Transfer transfer, long nowMs) {
+    boolean isExcused = table.handleWindowMiss(transfer, FailureKind.UNREACHABLE, nowMs);
+    table.releaseSource(transfer.getSource(), 0, nowMs);
+    return isExcused;
+  }
+
+  /** The source's clock is the viewer's, if the list is received at 0. */
+  private static SourceList createListOfOneSource(LeaseWindow window, int... leaseIds) {
+    return new SourceList(
+        1,
+        TITLE_ID,
+        0,
+        IntStream.of(leaseIds)
+            .mapToObj(id -> new Ticket(id, 0, TITLE_ID, 0, Timing.LEASE_MS, window, 0, 0))
+            .map(ticket -> new Assignment(1, false, Endpoint.fromIpv4(1, 1), 100, ticket))
+            .toList());
   }
 
   private @Nullable Source acquireSource(long nowMs) {

@@ -115,13 +115,16 @@ public final class QuicSocket {
   }
 
   /**
-   * Starts to accept connections. Call it once.
+   * Starts to accept connections, unless the socket has closed. Call it once.
    *
    * @param onConnection gets each connection at its first packet, before its handshake ends
    * @param onRequestStream gets each request stream, with an HTTP codec in its pipeline
    */
   public void startAccepting(
       QuicSslContext context, Consumer<Channel> onConnection, Consumer<Channel> onRequestStream) {
+    if (!channel.isOpen()) {
+      return;
+    }
     var streamInitializer =
         new ChannelInitializer<Channel>() {
           @Override
