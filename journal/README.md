@@ -30,6 +30,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Stability: what clients send when trackers do not answer](stability.md)
 - [Scoring stability](stability-gate.md)
 - [Pacing in place of saturation detection](pacing.md)
+- [Times to return, given before the overload](return-times.md)
 - [Admission by measured saturation](admission.md)
 - [Detecting saturation: the second controller and its corrections](saturation-detector.md)
 - [Why admitted viewers are not refused](shedding-members.md)

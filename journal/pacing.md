@@ -1,5 +1,7 @@
 # Pacing in place of saturation detection
 
+The virtual queue remains. [Return times](return-times.md) replaced the estimator and the join shares, and made the start of an overload explicit.
+
 ## Problem
 [The earlier controller](admission.md) could only refuse. A refusal costs 70% of an exchange on a CPU, and all of it under a packet limit, where datagrams are dropped before the
 process sees them. It had 19 constants, beside 8 in its meter and 3 in the fixed limit, gave admitted viewers no answer above capacity, and never ran in the simulator.
