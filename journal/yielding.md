@@ -19,6 +19,9 @@ user-space delay line, since this kernel has no netem. A UDP probe measures the 
 
 **BBR** by itself keeps the peer's own queue to about 1.5 round trips, and keeps deadlines on a lossy link.
 
+Acknowledgements that arrive in batches every 20 or 50 ms, as over Wi-Fi, did not slow it: pieces took at most 1.1 s with either algorithm. Its cost is on a viewer's full
+downlink, where a new TCP transfer from a server got only 130 kB in 0.7 s beside it.
+
 **Wrong guess:** that BBR would also give way to CUBIC in a deep buffer. It took its whole demand of about 8 Mbit/s. My first run even showed TCP giving
 way, because Linux queues only two segments of a sender on the same host as the bottleneck. Hence the router's namespace.
 
