@@ -37,6 +37,8 @@ final class DevicePoolTest implements HostRuntime {
             """
             extends: '%s'
             network: {groups: 600}
+            catalogue: {titles: 100}
+            servers: {classes: {standard: {clusters: 3, machines: 1}}}
             viewers: {count: 90, cache_pieces: 40, sessions: {mean_watch_time: 30s}}
             """
                 .formatted(Path.of("../scenarios/homes.yaml").toAbsolutePath()));
