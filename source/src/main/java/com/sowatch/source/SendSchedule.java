@@ -33,14 +33,9 @@ final class SendSchedule {
   private static final int BACKOFF_SPACING_MS = 6_000;
 
   /**
-   * After an outage, viewers return within one spacing, with several datagrams each. They need more
-   * once some have tried a fallback shard. See journal/recovery-burst.md.
+   * The mean spacing of a viewer's probes from a fallback shard. All viewers return within it, with
+   * several datagrams each. See journal/recovery-burst.md.
    */
-  private static final int LONG_OUTAGE_SPACING_MS = 6_700;
-
-  private static final int LONG_OUTAGE_MS = 60_000;
-
-  /** The mean spacing of the probes of a viewer that has moved to a fallback shard. */
   private static final int PROBE_SPACING_MS = 16_000;
 
   private final SendBudget budget;
@@ -261,12 +256,7 @@ final class SendSchedule {
             ? BACKOFF_SPACING_MS
             : Math.min(intervalMs * 3 / 4, RETRY_SPACING_MS);
     if (isProbing || returnNumber > 0 || isBackedOff(nowMs)) {
-      int meanMs = Math.min(2 * spacingMs, BACKOFF_SPACING_MS);
-      if (isProbing) {
-        meanMs = PROBE_SPACING_MS;
-      } else if (!budget.isServer() && budget.getSilenceMs(nowMs) > LONG_OUTAGE_MS) {
-        meanMs = LONG_OUTAGE_SPACING_MS;
-      }
+      int meanMs = isProbing ? PROBE_SPACING_MS : Math.min(2 * spacingMs, BACKOFF_SPACING_MS);
       spacingMs = random.nextInt(meanMs * 3 / 4, meanMs * 5 / 4);
     }
     return Math.max(spacingMs, paceMs);

@@ -27,13 +27,14 @@ class OutageRecoveryTest extends TrackerClientFixture {
   }
 
   @Test
-  void spacingGrowsAfterOneMinuteOfSilence() {
-    runFor(70_000);
+  void probesOfHomeShardAreAbout16SecondsApart() {
+    runFor(20_000);
+    link.startProbing();
     sent.clear();
 
     runFor(800_000);
 
-    assertThat(sent).hasSizeBetween(113, 126);
+    assertThat(sent).hasSizeBetween(45, 55);
   }
 
   private long runUntilSent() {
