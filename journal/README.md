@@ -37,6 +37,9 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Placement by zone and load](placement.md)
 - [Recovery without an operator](fencing.md)
 - [A stable failover](failover.md)
+- [Why three trackers missed every failover target](failover-headroom.md)
+- [The burst after a long outage](recovery-burst.md)
+- [Fewer exchanges, against the stability gate](fewer-exchanges.md)
 - [JRaft behind a narrow interface](replication.md)
 - [Restarting a replica whose disk cannot be trusted](replication-recovery.md)
 - [CPU for each committed entry](replication-speed.md)

@@ -29,7 +29,7 @@ async-profiler's samples. A drain caused the planned move. Those machines differ
 | A thread that leads nothing reads every 5 ms, not 20 | Up to 15 ms for each list that follows a hint. Not timed by itself |
 | A third thread opens and seals ("Open and seal datagrams on a third thread") | Lease windows, retention and reachability had added a sixth to the serving thread. Against the socket thread's CPU as the unit, it fell from 1.40 to 1.01 on two machines, and the new thread takes 0.6. Sealing expands the key again, so all three take about 8% more |
 | No store of an unchanged reference into a member, and three more parts prefetched | G1's refinement fell from 0.29 of the socket thread's CPU to 0.17. The serving thread did not change measurably |
-| A new standby asks for a concurrent collection | The first pause of a leader that had just started was 74 to 122 ms. See the results |
+| A new standby asks for a concurrent collection | The first pause of a leader that had just started was 74 to 122 ms. In two void runs on 8 vCPUs, 144 and 94 ms then came before the move, and 50 and 87 ms after it |
 
 | Option for the second thread | Verdict |
 |---|---|
