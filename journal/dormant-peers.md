@@ -43,5 +43,9 @@ With NAT and guided caches, a third of all pieces come through a woken link, and
 **Wrong guess: that a peer which does not answer has left.** When slots were scarce, 10% of pieces had a holder that was only busy, and that its shard had given up until the next renewal.
 With one shard, and so without dormancy, that workload costs 91%.
 
+A woken link's weight was at first 64, so a shortage in the primary shard could take its idle slots back. It now outweighs every other; that gain was not measured.
+
+The dormant index and the searches took 8% of the samples inside `Shard` in [that profile](retention.md#gain). On three real trackers with 8,000 viewers, 2,250 of 2,255 requests reached the wake shard, and 89% were answered, as in `sim`.
+
 ## Not built
 A woken peer whose slots are all leased does not recall one. On `homes-sample` that is the case for 0.2% of pieces.

@@ -56,7 +56,8 @@ Seed 1, with dormant peers and lease windows. Without values, every cache evicts
 | `homes-sample`, 120 s | 29.4% | 24.6% | 0.263 | 0.287 |
 | `title-sample`, 720 s | 31.4% | 31.3% | 0.230 | 0.230 |
 
-Values add no exchange of their own; more titles are woken.
+Values add no exchange of their own; more titles are woken. In a profile of `sim` on a 20,000-viewer sample of `homes`, counting and values took 12% of the 1,277 samples inside `Shard`.
+Nearly half of that is a sweep whose cost does not grow with the viewers. Real trackers were not profiled.
 
 ## What is left
 A throwaway census at the chosen row classified each fetched piece whose viewer had no source in its ISP, in percent of all fetched:

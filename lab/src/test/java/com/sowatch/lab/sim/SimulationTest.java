@@ -193,6 +193,22 @@ class SimulationTest {
     assertThat(measurements.getTotal(Metric.LATE_PIECES)).isGreaterThan(100);
   }
 
+  @Test
+  void copiesKeepThePromisesAndTheBudget() throws IOException {
+    Scenario scenario =
+        loadScenario("steady-copies", SMALL_WORLD)
+            .withScale(0.0003)
+            .withDuration(Duration.ofSeconds(400));
+
+    var measurements = runScenario(scenario, Policy.SOWATCH, 1, 1).measurements();
+
+    assertThat(measurements.getViolationExamples()).isEmpty();
+    assertThat(
+            (double) measurements.getTotal(Metric.EXTRA_BYTES)
+                / measurements.getTotal(Metric.PLAYED_BYTES))
+        .isBetween(0.06, 0.28);
+  }
+
   private Scenario loadScenario(String baseName, String overrides) throws IOException {
     Path base = Path.of("../scenarios", baseName + ".yaml").toAbsolutePath();
     return ScenarioLoader.loadScenario(
