@@ -234,6 +234,9 @@ class TitleLifecycleTest {
     TitleDescriptor deleted = account.fetchDescriptor("film 2", credential);
 
     assertThat(single.runner.runCommand("title", "delete", "film 2")).contains("deleted");
+    // Before the account service has polled the catalogue, as well as after.
+    assertThatThrownBy(() -> account.renewDescriptor(deleted, credential))
+        .isInstanceOf(TitleWithdrawnException.class);
     awaitCondition()
         .until(() ->
             Files.notExists(directory.resolve("content-1/2.title"))

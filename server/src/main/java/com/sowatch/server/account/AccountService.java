@@ -246,7 +246,14 @@ public final class AccountService implements AutoCloseable {
     }
     TitleLocation location = null;
     if (titleId == null || (record != null && record.isCurrent())) {
-      location = locations.locateTitle(new TitleSelector(name, null), address);
+      try {
+        location = locations.locateTitle(new TitleSelector(name, null), address);
+      } catch (HttpError e) {
+        // The name of a title that has just been deleted is unknown, but its id gives the cause.
+        if (titleId == null || e.getStatus() != 404) {
+          throw e;
+        }
+      }
     }
     if (location == null || (titleId != null && location.entry().title().id() != titleId)) {
       location = locations.locateTitle(new TitleSelector(name, titleId), address);
