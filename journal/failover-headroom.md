@@ -55,6 +55,8 @@ nothing but probes counted the idle time before it as busy, so a new leader refu
 
 The 12 s in which sources return after a kill, and the refreshes that were deferred meanwhile, put a new leader's peak at 27,000 lists a second against 13,000, about 15 s after its election.
 
+Return times also took the run's p99 from 67 to 273 ms. For 30 s after a leader is lost, viewers whose heartbeat got no reply come back with a list request, ask the dead leader first, and wait 250 ms for it. That was left.
+
 ## Expiries
 The 142 and 37 were mostly overload: one shard expired 4, 1,315 and 67 before the second thread, and 0, 4 and 0 after it. With return times, `sim` then expired 6 sources in 110 calm seconds. The echo stopped advancing when the heartbeat
 was due, so a source that returned 8 s later was listed for only 7 s more, and one further loss sufficed. It now advances until the first return: no expiry in three seeds of `peak` in `sim`, or in the last two runs above.
