@@ -81,7 +81,7 @@ namespace. And a dead run's devices held their network ids for over 20 s, so the
 | Run, at 100b05a | vCPUs | Between ISPs | Outcome |
 |---|---|---|---|
 | 1 | 6 and 6 x 2 | 500 Mbit/s | Void: lag p99 up to 763 ms, 10% late. 5 `hash` violations, see below |
-| 2 | 8, 3 x 6, 2 x 4, 2 | 500 Mbit/s | Valid; in docs/lab-bytes.md |
+| 2 | 8, 3 x 6, 2 x 4, 2 | 500 Mbit/s | Valid, over TCP and without NAT: server share 4.7% against 5.1% in `sim`, and cross-ISP share 14.4% against 13.7% |
 | 3 | The same | 20 Mbit/s | Void: host 0's round trips inside its ISP were 3.5 to 3.8 ms too long at p50, against a tolerance of 3 |
 
 Run 3 is only a hint, but a clear one. With links that fill, the round trip between ISPs reached 118 to 164 ms at p99, 0.52% of pieces were late, and the
