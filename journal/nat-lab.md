@@ -56,3 +56,30 @@ All 25 pairs of kinds behaved on the first run. Four other cases did not, and in
 
 `sim` had shown none of them: it has no shared routers, and with many holders a lost pair costs nothing that a share can show. `bytes` mode also showed that an abandoned QUIC
 handshake went on for 30 s, and then logged a stack trace.
+
+## `sim` against real viewers
+The first run used the ISPs of `bytes.yaml`. Its two largest took 6.1 and 5.4 of their machines' 8 cores, round trips there were 4 to 6 ms too long, and the run was void
+(no late piece; server share 11.9% against 8.7%). QUIC costs over twice the CPU of TCP here, so `bytes-homes.yaml` has ISPs of one size.
+
+Seeds 1 and 2 then agreed within 3 points and seed 3 did not, and `bytes` was above `sim` every time. Changing the tracker round trip from 26 to 34 ms moves
+seed 3's server share in `sim` only between 11.1% and 11.5%, so the gap is not noise. These runs are of seed 3, on later commits, where `sim` has 11.2 to 11.4% and 26.0 to 26.2%:
+
+| Run | Server share | Cross-ISP share | Late pieces | Reports of a slow source (`sim`: 13 to 15) |
+|---|---|---|---|---|
+| Unchanged | 14.8% | 27.6% | 0 | 56 |
+| Unchanged; void, two machines' round trips were too long | 14.8% | 27.6% | 0 | 44 |
+| A verdict of slowness is confirmed 250 ms later, if the deadline allows | 14.2% | 27.4% | 1 | 20 (`sim`: 6) |
+| CUBIC in place of BBR | 15.3% | 29.7% | 2 | 94 |
+
+Three guesses were wrong or too small:
+- **Headers.** Uplinks 8% slower in `sim` added 0.3 points.
+- **Noisy rate samples.** 61 doubted transfers did recover, against 36 that were replaced. But confirming gained only 0.6 points, had a late piece, and cost 0.35 points
+  in `sim` with 20% slow peers. It was not kept.
+- **BBR.** CUBIC is worse.
+
+What is known: viewers behind a dependent mapping take 54% of the extra server bytes, and are 17% of the demand. They can use only the few open uploaders, so each one that is backed off
+sends several of them to servers. In the warm-up, with cold JVMs, 52 sources were reported as slow, and none in `sim`. A longer warm-up was not tried.
+
+## The demo
+It fell from 79% of bytes from peers to 48 to 56%, and fails at 50%. The first piece from a server is 10 points of a 10-piece title. Besides, viewers that joined 2 s apart
+needed each piece before its holder had reported it. The first viewer now gets 4 pieces ahead, which gave 64% without NAT and 60% with it.

@@ -16,8 +16,6 @@ public enum Metric {
   DIRECT_PIECES,
   /** First pieces after a join or a seek, by direct admission. */
   DIRECT_START_PIECES,
-  /** The part of {@link #DIRECT_PIECES} that follows a join or a seek, and waits for no list. */
-  DIRECT_FIRST_PIECES,
   /** Time beyond pieces' deadlines for which playback waited, in the second in which it resumed. */
   STALL_MS,
   PLAYED_MS,

@@ -202,7 +202,6 @@ final class PlaybackScorer {
       boolean isStart = isAtFirstPiece && fetch.piece == nextPiece;
       if (isStart) {
         measurements.recordFirstPieceTime(pieceTurnMs, endMs);
-        measurements.add(Metric.DIRECT_FIRST_PIECES, deadlineMs, fetch.isDirect ? 1 : 0);
       }
       measurements.add(
           isStart ? Metric.DIRECT_START_PIECES : Metric.DIRECT_PIECES,

@@ -54,10 +54,7 @@ class ClientFaultTest {
   private static void assertRecovery(Measurements actual, Measurements expected) {
     assertThat(actual.getViolationExamples()).isEmpty();
     assertThat(getFinalPeerShare(actual)).isCloseTo(getFinalPeerShare(expected), within(0.1));
-    assertThat(
-            sumSeconds(actual, Metric.DIRECT_PIECES, 120, 150)
-                - sumSeconds(actual, Metric.DIRECT_FIRST_PIECES, 120, 150))
-        .isLessThan(10);
+    assertThat(sumSeconds(actual, Metric.DIRECT_PIECES, 120, 150)).isLessThan(10);
   }
 
   /**
