@@ -82,4 +82,5 @@ sends several of them to servers. In the warm-up, with cold JVMs, 52 sources wer
 
 ## The demo
 It fell from 79% of bytes from peers to 48 to 56%, and fails at 50%. The first piece from a server is 10 points of a 10-piece title. Besides, viewers that joined 2 s apart
-needed each piece before its holder had reported it. The first viewer now gets 4 pieces ahead, which gave 64% without NAT and 60% with it.
+needed each piece before its holder had reported it. A lead of 4 pieces for the first viewer gave 60 to 64%, and then 53 to 60% once viewers prefetched sooner.
+A lead of 10 s, with joins 2.5 s apart, gives 66 to 70% (two runs with NAT and two without).

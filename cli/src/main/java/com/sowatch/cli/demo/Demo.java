@@ -43,10 +43,10 @@ final class Demo {
   private static final int TITLE_BYTES = 19_500_000;
   private static final int BITS_PER_SECOND = 5_000_000;
   private static final int VIEWER_COUNT = 12;
-  private static final int JOIN_INTERVAL_MS = 2_000;
+  private static final int JOIN_INTERVAL_MS = 2_500;
 
   /** The first viewer's lead. A piece is listed only after its holder's next heartbeat. */
-  private static final int LEAD_PIECE_COUNT = 4;
+  private static final int LEAD_MS = 10_000;
 
   private static final int PROGRESS_INTERVAL_MS = 4_000;
   private static final int TIMEOUT_MS = 90_000;
@@ -129,9 +129,8 @@ final class Demo {
         killLeader(cluster);
       }
       openTitles.add(startViewer(account, threads, index));
-      long nextJoinMs = MonotonicClock.readMs() + JOIN_INTERVAL_MS;
-      showProgressUntil(report ->
-          MonotonicClock.readMs() >= nextJoinMs && report.pieceCount() >= LEAD_PIECE_COUNT);
+      long nextJoinMs = MonotonicClock.readMs() + (index == 0 ? LEAD_MS : JOIN_INTERVAL_MS);
+      showProgressUntil(_ -> MonotonicClock.readMs() >= nextJoinMs);
     }
     showProgressUntil(report -> report.pieceCount() == VIEWER_COUNT * title.getPieceCount());
     progress.accept("Comparing each viewer's copy with the published file; stopping");
