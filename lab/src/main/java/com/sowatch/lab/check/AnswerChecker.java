@@ -11,7 +11,7 @@ import com.sowatch.protocol.Timing;
  *
  * <p>A need without a reply is postponed, not unanswered, if the link's last acknowledgement gave a
  * time to return that is more than 3 s away, and the link sends nothing from then until that time.
- * Its return is a new need.
+ * Its return is a new need, and must come within 3 s of that time.
  */
 final class AnswerChecker {
   private static final int MAX_WAIT_MS = 3_000;
@@ -24,8 +24,7 @@ final class AnswerChecker {
 
   void onExchangeSent(ShardLink link, long nowMs) {
     if (link.returnCount > 0 && link.needStartMs < nowMs - MAX_WAIT_MS) {
-      long driftMs = (link.returnMs - link.answeredMs) / 25;
-      endUnansweredNeed(link, nowMs >= link.returnMs - driftMs);
+      endUnansweredNeed(link, nowMs >= link.returnMs - computeDriftMs(link), nowMs);
       link.needStartMs = nowMs;
       link.returnMs += link.returnDelayMs;
       link.returnCount--;
@@ -34,12 +33,19 @@ final class AnswerChecker {
     link.silenceStartMs = Math.min(link.silenceStartMs, nowMs);
   }
 
-  private void endUnansweredNeed(ShardLink link, boolean hasWaited) {
+  private void endUnansweredNeed(ShardLink link, boolean hasWaited, long nowMs) {
     boolean isPostponed =
-        hasWaited && link.returnCount > 0 && link.returnMs > link.needStartMs + MAX_WAIT_MS;
+        hasWaited
+            && link.returnCount > 0
+            && link.returnMs > link.needStartMs + MAX_WAIT_MS
+            && nowMs <= link.returnMs + computeDriftMs(link) + MAX_WAIT_MS;
     measurements.add(Metric.ANSWER_NEEDS, link.needStartMs, 1);
     measurements.add(
         isPostponed ? Metric.POSTPONED_NEEDS : Metric.UNANSWERED_NEEDS, link.needStartMs, 1);
+  }
+
+  private static long computeDriftMs(ShardLink link) {
+    return (link.returnMs - link.answeredMs) / 25;
   }
 
   /** Call for a leader's timely reply to the link's latest exchange. */
@@ -80,7 +86,7 @@ final class AnswerChecker {
   /** A client that leaves after a short wait, as with a leave notice, has needed nothing. */
   void onClosed(ShardLink link, long nowMs) {
     if (link.needStartMs < nowMs - MAX_WAIT_MS) {
-      endUnansweredNeed(link, true);
+      endUnansweredNeed(link, true, nowMs);
     }
   }
 

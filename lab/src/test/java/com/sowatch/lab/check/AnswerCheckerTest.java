@@ -27,6 +27,7 @@ class AnswerCheckerTest {
     "no time to return,                   0, 4000 7200,               0, 1",
     "waits for its time,               8000, 4000 4300 12000,         1, 0",
     "sends before its time,            8000, 4000 11000,              0, 1",
+    "returns long after its time,      8000, 4000 16000,              0, 1",
     "waits for both times,             8000, 4000 12000 20000,        2, 0",
     "has used both times,              8000, 4000 12000 20000 28000,  2, 1",
     "its time expires within 3 s,      2900, 4000 7100,               0, 1"
@@ -42,6 +43,19 @@ class AnswerCheckerTest {
 
     Measurements measurements = run.finish();
     assertThat(measurements.getTotal(Metric.POSTPONED_NEEDS)).as(description).isEqualTo(postponed);
+    assertThat(measurements.getTotal(Metric.UNANSWERED_NEEDS)).isEqualTo(unanswered);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"11000, 1, 0", "16000, 0, 1"})
+  void needOfAClosedClientIsPostponedOnlyIfItsReturnTimeHadNotExpired(
+      long closedMs, int postponed, int unanswered) {
+    receiveAcknowledgement(sendHeartbeat(0), 8_000);
+    sendHeartbeat(4_000);
+    viewer.close(closedMs);
+
+    Measurements measurements = run.finish();
+    assertThat(measurements.getTotal(Metric.POSTPONED_NEEDS)).isEqualTo(postponed);
     assertThat(measurements.getTotal(Metric.UNANSWERED_NEEDS)).isEqualTo(unanswered);
   }
 
