@@ -370,3 +370,48 @@ busy time. The slowest machine decides, because the controller does not move loa
 This is an extrapolation from the 2M run, with five times the servers. 160 trackers of that size would receive 3.7M exchanges a second, a third of them
 from servers, and need about 155 cores in the tracker processes, or 530 vCPUs with these machines' cost of packets. Fewer, larger trackers are cheaper:
 with 60 shards, servers send 8% of 2.7M exchanges. [Sizing](#sizing) has that layout, which has not run on separate machines.
+
+## Delivery cost of the other scenarios
+
+In `sim` at 2M; `steady` cost 26.2% and `peak` 26.7%. Each is the worst value over seeds 101 to 103. Every run met that release's gate, which had no stability limits, with 0 violations. The runs were scored for less than the workload's 12 minutes; they cover every event of their scenario except the later departures.
+In `overload`, late pieces are those of the viewers who were already playing, and the refusals are of the excess joins.
+
+| Scenario | Scored | Late | Late in the worst 10 s | Refused | Direct | From servers | Cross-ISP | Delivery cost |
+|---|---|---|---|---|---|---|---|---|
+| `flash-crowd` | 240 s | 0.000002% | 0.00002% | 0 | 0.0000063% | 4.20% | 22.3% | 26.5% |
+| `cost-change` | 150 s | 0.000001% | 0.00002% | 0.000008% | 0.000008% | 3.99% | 23.7% | 27.7% |
+| `mass-departure` | 300 s | 0.000003% | 0.00002% | 0 | 0.0000063% | 4.18% | 23.8% | 27.9% |
+| `tracker-failure` | 290 s | 0.000002% | 0.00002% | 0.0008% | 0.0021% | 4.00% | 23.6% | 27.5% |
+| `lean-servers` | 310 s | 0.000005% | 0.00004% | 0.00098% | 0.0072% | 4.44% | 22.8% | 27.3% |
+| `server-outage` | 200 s | 0.00001% | 0.0002% | 0 | 0.000007% | 3.95% | 23.9% | 27.8% |
+| `long-tail` | 60 s | 0 | 0 | 0 | 0.00001% | 1.06% | 31.8% | 32.9% |
+| `overload` | 200 s | 0.000003% | 0.00002% | 89% | 2.5% | 7.03% | 26.5% | 33.5% |
+
+| Measure, on the worst of those seeds | Target | Result |
+|---|---|---|
+| `steady`: server share over `server_share_bound`, which viewers that share a slot can go below | 1.25 | 0.94 |
+| `long-tail`: server bytes saved by serving cached titles | A third | 70% |
+| `flash-crowd`: the new title's bytes from servers in its first 3 minutes | 20% | 8.1% |
+| `flash-crowd`: the busiest shard's exchanges over the mean, in any 10 s | 1.5 | 1.28 |
+| `flash-crowd`: time until the title is split | 5 s | Under 2 s |
+| `cost-change`: the ISP's viewers on the new map after 30 s, of those not playing from a cache or a deep buffer | 99% | 99.6% (94% after 20 s) |
+| `cost-change`: the ISP's list rate over that of a run started on the new map, in the worst 10 s | 1.1 | 1.04 |
+| `cost-change`: rise in the ISP's server share within 70 s | 2 points | 0.4 points |
+| `cost-change`: the ISP's cost per byte after 60 s, against a run started on the new map | 5% | 0.7% |
+| `mass-departure`: attempts on departed peers | 0.5% | 0.39% |
+| `mass-departure`: server share over `server_share_bound` | 1.5 | 0.95 |
+
+In `ShardRankingTest`, half of 1,000 peers report 80% load, and get 59 of 1,500 assignments. The target is at most half as many as the idle ones.
+
+## The server price
+
+A lower [price](../docs/architecture.md#ranking) replaces cross-ISP peers by servers in the viewer's ISP. From 0.9 up the sum changes by only 0.2 points, so the default of 2
+minimizes server bytes. The plot is of `scenarios/title-sample.yaml` with `trackers.server_price` set, on seed 1, before release 0.1. That scenario leaves out the hottest titles, so its
+shares are higher than those of `steady`.
+
+![Byte shares against the server price](server-price.svg)
+
+| Price | 0 | 0.5 | 0.9 | 1.2 | 2 |
+|---|---|---|---|---|---|
+| From servers | 73.5% | 17.1% | 10.5% | 5.5% | 4.8% |
+| Cross-ISP | 18.3% | 18.3% | 22.4% | 27.6% | 28.3% |
