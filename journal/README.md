@@ -95,6 +95,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [Checking that holdings outlast silence](retention-check.md)
 - [Tests that failed now and then](intermittent-tests.md)
 - [An independent check of the failover protocol](failover-check.md)
+- [A review of lease windows, times to return and traversal](windows-and-traversal-review.md)
 - [Viewers per tracker core](tracker-speed.md)
 - [Running on many machines](scale.md)
 - [The baseline commit](baseline.md)

@@ -59,7 +59,7 @@ They need three settings, each off by default: `copy-budget`, `setCopyBytesPerHo
 |---|---|
 | `ClientFaultTest`, direct pieces after recovery | First pieces no longer count. They were also subtracted a second time, which hid as many fallbacks |
 | `ClientFaultTest`, failed transfers | 1.5 times the reference in 5 s, in place of 1.2 times in 20 s |
-| `RandomFaultTest` | The last piece may be one earlier, and as late as the lead in the tracker's own list, in place of 60 s. Started transfers are bounded by accepted ones, not by progress, so repeated fetches pass |
+| `RandomFaultTest` | The last piece may be one earlier, and as late as the lead in the tracker's own list, in place of 60 s. Started transfers are bounded by accepted ones, not by progress, so it now also asserts that no piece is accepted twice |
 | `SimulationTest` | The product's `server_share_bound` may fall to 0.005, from 0.01. The baseline now has the former bound |
 | `OpenApiTest` | `idle_cells`, `cache_advice` and its members need not appear in any response |
 | `PacerTest` | Goodput is checked over 2 s, not 1 s, though with a higher floor. Joins under a pace, once none, may be 20 a second |

@@ -69,6 +69,9 @@ class RandomFaultTest {
           .hasSizeLessThanOrEqualTo(
               viewer.acceptedTransfers.size() - acceptedCounts.get(viewer) + 4)
           .noneMatch(Transfer::isDirect);
+      assertThat(viewer.acceptedTransfers.stream().skip(acceptedCounts.get(viewer)))
+          .extracting(Transfer::getPiece)
+          .doesNotHaveDuplicates();
       if (viewer.maxLeadSeconds * 1_000 <= Assignment.DEFAULT_LEAD_MS) {
         assertThat(viewer.startedTransfers).hasSizeBetween(8, 14);
         assertThat(lastPiece).isLessThanOrEqualTo(turnPiece + 2);
