@@ -79,3 +79,12 @@ The check no longer excuses crowds with up to 30% unanswered, and counts postpon
 | A thread at 97% that kept up was taken for the cause of all retries | Only a saturated one is |
 | Five list requests a second, a third of them retries, never added up to evidence | Evidence does not fade during heavy loss |
 | `hash`: three late reports of corruption were ignored, because the shard had forgotten their leases | Four reports ban a peer without that proof |
+
+The same seeds then had no violation, and 3 failures: 102985, 103986 and 104203. Those have 20 to 60% of their needs paced, and up to 1% of needs without a reply. In those that were traced, the demand without faults is 84% of the limit, just below the 85% that the check excuses.
+The faults leave about a tenth more, or two shards on one tracker, which `sim` does not move for load. Ending the joins of a short pace after 30 s did not help them, and was dropped without a commit.
+
+## Results
+[docs/performance.md](../docs/performance.md#overload) has the figures. Earlier real runs of `join-overload`, with moves for load, had 670 to 6,300 peer expiries and 79 to 88% of the goodput.
+The packet-limit case with its defaults and seed 1 was void twice: the generator stalled for 13 and 16 s, and the checker then saw violations (in the second run, of `silence` in the warm-up).
+Each was that case's first run on its machine. The cause was not found. A third run, on the second machine and a later build, passed.
+Two more real runs of `join-overload`, on a slightly earlier build, had 0 and 1 peer expiries; the second was void by a generator lag of 113 ms.
