@@ -109,3 +109,17 @@ Small simulations now start every second term from a standby.
 | Scenarios | None of the release's changed |
 
 The other changed tests follow renamed or moved code.
+
+## 1M viewers with times to return and lease windows
+`zone-faults --scale 0.5`, seed 305, at 433c9753; one valid run, without a violation. Unlike a killed process, these trackers sent nothing after their power loss.
+
+| | Seeds 301, 303, before | Seed 305 |
+|---|---|---|
+| List p99 in the worst 5 s after one tracker's loss | 13 s, 16 s | 1.2 s |
+| Live sources expired in that minute | 16,500, 1,000 | 7 |
+| The same p99 after the zone's loss | 0.27 s, 13 s | 14 s |
+| Rise of the server share, points | 1.8, 1.4 | 2.6: the gate is missed |
+| Viewers for each busy core | 138,000, 111,000 | 93,000 |
+
+After the zone's loss, one survivor received 106,000 datagrams a second while the others had 45,000 to 66,000. It then lost most of its load, and kept 18,000 beside two trackers with 70,000.
+The next thing to examine is why the successors were not spread, and why the planner overshot. The two earlier runs may have had a different kind of power loss, so the rows compare only roughly.

@@ -84,3 +84,6 @@ sends several of them to servers. In the warm-up, with cold JVMs, 52 sources wer
 It fell from 79% of bytes from peers to 48 to 56%, and fails at 50%. The first piece from a server is 10 points of a 10-piece title. Besides, viewers that joined 2 s apart
 needed each piece before its holder had reported it. A lead of 4 pieces for the first viewer gave 60 to 64%, and then 53 to 60% once viewers prefetched sooner.
 A lead of 10 s, with joins 2.5 s apart, gives 66 to 70% (two runs with NAT and two without).
+
+**That made the demo easier, and hides a regression.** With the release's timing and no NAT, two more runs gave 51% and 57%, so the routers are not the cause. Close followers take more from servers than they did;
+the shorter lead from costly sources, which replaced turn-taking's buffer, is the suspect. The release's timing should return once that is fixed.
