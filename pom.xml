@@ -11,6 +11,7 @@
   <name>Sowatch</name>
 
   <modules>
+    <module>test-support</module>
     <module>protocol</module>
     <module>alto</module>
     <module>core</module>
@@ -38,11 +39,17 @@
     <sowatch.style.mode>check</sowatch.style.mode>
     <sowatch.style.skip>false</sowatch.style.skip>
     <sbe.version>1.38.1</sbe.version>
+    <junit.version>6.1.3</junit.version>
     <jmh.version>1.37</jmh.version>
   </properties>
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>com.sowatch</groupId>
+        <artifactId>sowatch-test-support</artifactId>
+        <version>${project.version}</version>
+      </dependency>
       <dependency>
         <groupId>com.sowatch</groupId>
         <artifactId>sowatch-protocol</artifactId>
@@ -163,7 +170,7 @@
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
-      <version>6.1.3</version>
+      <version>${junit.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -62,5 +62,10 @@
       <version>2.22.3</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.sowatch</groupId>
+      <artifactId>sowatch-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

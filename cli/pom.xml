@@ -49,6 +49,11 @@
       <version>3.0.9</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.sowatch</groupId>
+      <artifactId>sowatch-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -68,6 +73,7 @@
             <configuration>
               <skip>${sowatch.style.skip}</skip>
               <compileSourceRoots>
+                <root>${project.parent.basedir}/test-support/src/main/java</root>
                 <root>${project.parent.basedir}/protocol/src/main/java</root>
                 <root>${project.parent.basedir}/alto/src/main/java</root>
                 <root>${project.parent.basedir}/core/src/main/java</root>

@@ -70,5 +70,10 @@
       <artifactId>HdrHistogram</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.sowatch</groupId>
+      <artifactId>sowatch-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -67,5 +67,10 @@
       <artifactId>bcpkix-jdk18on</artifactId>
       <version>1.87</version>
     </dependency>
+    <dependency>
+      <groupId>com.sowatch</groupId>
+      <artifactId>sowatch-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

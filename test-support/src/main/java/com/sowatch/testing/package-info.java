@@ -1,0 +1,2 @@
+/** JUnit extensions for the tests of every module. */
+package com.sowatch.testing;
