@@ -77,6 +77,13 @@ public final class CostMatrix implements CostFunction {
     return getBlock(destinationGroup)[getOffset(sourceGroup, destinationGroup)];
   }
 
+  /** Like {@link #getCost}, but the group -1, which stands for an absent PID, has no costs. */
+  float getCostOrUndefined(int sourceGroup, int destinationGroup) {
+    return sourceGroup < 0 || destinationGroup < 0
+        ? UNDEFINED
+        : getCost(sourceGroup, destinationGroup);
+  }
+
   /** Returns the shared array that holds a column; the caller must not modify it. */
   float[] getBlock(int destinationGroup) {
     return blocks[destinationGroup / COLUMNS_PER_BLOCK];
@@ -123,10 +130,8 @@ public final class CostMatrix implements CostFunction {
       return this;
     }
     Editor editor = createUndefined(size).createEditor();
-    editor.setCosts((source, destination) ->
-        oldGroups[source] < 0 || oldGroups[destination] < 0
-            ? UNDEFINED
-            : getCost(oldGroups[source], oldGroups[destination]));
+    editor.setCosts(
+        (source, destination) -> getCostOrUndefined(oldGroups[source], oldGroups[destination]));
     return editor.build();
   }
 

@@ -13,6 +13,12 @@ import java.util.stream.DoubleStream;
  * weigh less than a peer's load. See journal/cost-scale.md.
  */
 public final class CostScale {
+  /** Above the score of any cost. A float sum of this size still resolves a source's load. */
+  public static final float MAX_SCORE = 1_200;
+
+  /** Higher scores grow logarithmically, by less than 200 over the range of valid costs. */
+  private static final float MAX_LINEAR_SCORE = MAX_SCORE - 200;
+
   private static final float MAX_INTERNAL_SCORE = 0.2f;
 
   /** Up to 256 groups, the medians are exact. */
@@ -20,16 +26,17 @@ public final class CostScale {
 
   private final float internalCost;
   private final float externalCost;
-  private final float internalSlope;
-  private final float boundarySlope;
-  private final float externalSlope;
+  // The reciprocal of the smallest valid cost overflows a float.
+  private final double internalSlope;
+  private final double boundarySlope;
+  private final double externalSlope;
 
   /** Requires {@code 0 <= internalCost < externalCost}. */
   private CostScale(float internalCost, float externalCost) {
     this.internalCost = internalCost;
     this.externalCost = externalCost;
-    externalSlope = 1 / externalCost;
-    internalSlope = Math.min(externalSlope, MAX_INTERNAL_SCORE / internalCost);
+    externalSlope = 1.0 / externalCost;
+    internalSlope = Math.min(externalSlope, (double) MAX_INTERNAL_SCORE / internalCost);
     boundarySlope = (1 - internalCost * internalSlope) / (externalCost - internalCost);
   }
 
@@ -62,10 +69,15 @@ public final class CostScale {
 
   public float scaleCost(float cost) {
     if (cost >= externalCost) {
-      return cost * externalSlope;
+      double score = cost * externalSlope;
+      return (float)
+          (score <= MAX_LINEAR_SCORE
+              ? score
+              : MAX_LINEAR_SCORE + Math.log1p(score - MAX_LINEAR_SCORE));
     }
-    return Math.min(cost, internalCost) * internalSlope
-        + Math.max(0, cost - internalCost) * boundarySlope;
+    return (float)
+        (Math.min(cost, internalCost) * internalSlope
+            + Math.max(0, cost - internalCost) * boundarySlope);
   }
 
   private static float computeMedian(DoubleStream.Builder sample, float defaultValue) {

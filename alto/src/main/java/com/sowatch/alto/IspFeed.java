@@ -1,9 +1,10 @@
 package com.sowatch.alto;
 
+import com.sowatch.alto.PrefixTable.Range;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -17,6 +18,7 @@ final class IspFeed {
   private final String ispName;
   private final MapPair feedMaps;
   private final int[] ispGroups;
+  private final Set<Integer> internalFeedGroups;
 
   /** The feed's group for each element of {@code ispGroups}, or -1. */
   private final int[] feedGroups;
@@ -25,25 +27,56 @@ final class IspFeed {
     this.operatorMaps = operatorMaps;
     this.ispName = ispName;
     this.feedMaps = feedMaps;
+    NetworkMap feed = feedMaps.network();
+    internalFeedGroups =
+        feed.getPids().stream()
+            .filter(pid -> !isDefaultPid(pid))
+            .map(pid -> feed.findPid(pid.name()))
+            .collect(Collectors.toSet());
     var pids = operatorMaps.network().getPids();
     ispGroups =
         IntStream.range(0, pids.size())
             .filter(group -> pids.get(group).getIspName().equals(ispName))
             .toArray();
-    feedGroups = Arrays.stream(ispGroups).map(group -> findFeedGroup(pids.get(group))).toArray();
+    feedGroups = Arrays.stream(ispGroups).map(this::findFeedGroup).toArray();
   }
 
-  /** Returns the feed's group that holds most of the prefixes of {@code pid}, or -1. */
-  private int findFeedGroup(Pid pid) {
-    NetworkMap feed = feedMaps.network();
-    Map<Integer, Long> prefixCounts =
-        pid.streamPrefixes()
-            .map(prefix -> feed.findGroup(prefix.high(), prefix.low()))
-            .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
-    return prefixCounts.entrySet().stream()
-        .filter(entry -> entry.getKey() < feed.getPidCount())
-        .filter(entry -> !isDefaultPid(feed.getPids().get(entry.getKey())))
-        .max(Map.Entry.<Integer, Long>comparingByValue().thenComparing(Map.Entry::getKey))
+  /**
+   * Returns the feed's group that holds most of the prefixes of the operator's {@code group}, or
+   * -1.
+   */
+  private int findFeedGroup(int group) {
+    return findLargestGroup(
+        operatorMaps
+            .network()
+            .getPids()
+            .get(group)
+            .streamPrefixes()
+            .collect(
+                Collectors.toMap(
+                    prefix -> findLargestGroup(countAddresses(prefix, group)),
+                    _ -> 1.0,
+                    Double::sum)));
+  }
+
+  /**
+   * Counts, by the feed's group, the addresses of {@code prefix} that the operator maps to {@code
+   * group}.
+   */
+  private Map<Integer, Double> countAddresses(Prefix prefix, int group) {
+    return operatorMaps
+        .network()
+        .listRanges(prefix.getFirstAddress(), prefix.getLastAddress())
+        .stream()
+        .filter(range -> range.group() == group)
+        .flatMap(range -> feedMaps.network().listRanges(range.first(), range.last()).stream())
+        .collect(Collectors.toMap(Range::group, Range::countAddresses, Double::sum));
+  }
+
+  private int findLargestGroup(Map<Integer, Double> countsByFeedGroup) {
+    return countsByFeedGroup.entrySet().stream()
+        .filter(entry -> internalFeedGroups.contains(entry.getKey()))
+        .max(Map.Entry.<Integer, Double>comparingByValue().thenComparing(Map.Entry::getKey))
         .map(Map.Entry::getKey)
         .orElse(-1);
   }
@@ -87,9 +120,7 @@ final class IspFeed {
   }
 
   private float getFeedCost(int sourceGroup, int destinationGroup) {
-    return sourceGroup < 0 || destinationGroup < 0
-        ? CostMatrix.UNDEFINED
-        : feedMaps.costs().getCost(sourceGroup, destinationGroup);
+    return feedMaps.costs().getCostOrUndefined(sourceGroup, destinationGroup);
   }
 
   private static DoubleSummaryStatistics measureRange(CostMatrix costs, int[] groups) {

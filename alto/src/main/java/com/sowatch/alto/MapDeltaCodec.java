@@ -73,7 +73,7 @@ public final class MapDeltaCodec {
     byte[] buffer = new byte[Float.BYTES * oldColumn.length];
     for (int destination : diff.getChangedColumns()) {
       output.writeInt(destination);
-      diff.getAlignedOldCosts().copyColumn(destination, oldColumn);
+      diff.copyOldColumn(destination, oldColumn);
       maps.costs().copyColumn(destination, newColumn);
       writeRuns(oldColumn, newColumn, buffer, output);
     }

@@ -1,5 +1,6 @@
 package com.sowatch.alto;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -14,18 +15,36 @@ public final class MapDiff {
   private final MapPair oldMaps;
   private final MapPair newMaps;
   private final int[] oldGroups;
-  private final CostMatrix alignedOldCosts;
+  private final boolean hasSameGroups;
   private final int[] changedColumns;
 
   public MapDiff(MapPair oldMaps, MapPair newMaps) {
     this.oldMaps = oldMaps;
     this.newMaps = newMaps;
     oldGroups = newMaps.network().findGroupsIn(oldMaps.network());
-    alignedOldCosts = oldMaps.costs().reindexGroups(oldGroups);
-    changedColumns =
-        IntStream.range(0, oldGroups.length)
-            .filter(group -> !newMaps.costs().hasSameColumn(alignedOldCosts, group))
-            .toArray();
+    hasSameGroups =
+        Arrays.equals(oldGroups, IntStream.range(0, oldMaps.costs().getSize()).toArray());
+    changedColumns = IntStream.range(0, oldGroups.length).filter(this::isColumnChanged).toArray();
+  }
+
+  private boolean isColumnChanged(int destination) {
+    if (hasSameGroups) {
+      return !newMaps.costs().hasSameColumn(oldMaps.costs(), destination);
+    }
+    for (int source = 0; source < oldGroups.length; source++) {
+      if (!CostMatrix.isSameCost(
+          getOldCost(source, destination), newMaps.costs().getCost(source, destination))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Each update stream has its own diff, so a reindexed copy of the matrix would not fit the heap.
+   */
+  private float getOldCost(int source, int destination) {
+    return oldMaps.costs().getCostOrUndefined(oldGroups[source], oldGroups[destination]);
   }
 
   public MapPair getOldMaps() {
@@ -60,7 +79,7 @@ public final class MapDiff {
   /** Visits the changed costs of one row, in order of destination. */
   public void forEachChangeFrom(int sourceGroup, CostChangeConsumer consumer) {
     for (int destination : changedColumns) {
-      float oldCost = alignedOldCosts.getCost(sourceGroup, destination);
+      float oldCost = getOldCost(sourceGroup, destination);
       float newCost = newMaps.costs().getCost(sourceGroup, destination);
       if (!CostMatrix.isSameCost(oldCost, newCost)) {
         consumer.acceptChange(sourceGroup, destination, oldCost, newCost);
@@ -68,8 +87,11 @@ public final class MapDiff {
     }
   }
 
-  CostMatrix getAlignedOldCosts() {
-    return alignedOldCosts;
+  /** Copies the old costs to {@code destination} into {@code column}, indexed by source. */
+  void copyOldColumn(int destination, float[] column) {
+    for (int source = 0; source < oldGroups.length; source++) {
+      column[source] = getOldCost(source, destination);
+    }
   }
 
   int[] getChangedColumns() {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** An immutable, validated list of PIDs. The index of a PID in the list is its group. */
 public final class NetworkMap {
@@ -26,13 +27,13 @@ public final class NetworkMap {
   private final Supplier<String> digest = Suppliers.memoize(this::computeDigest);
 
   public NetworkMap(List<Pid> pids) {
-    this(pids, List.of(), SortedPrefixes.EMPTY);
+    this(checkPids(pids), List.of(), SortedPrefixes.EMPTY);
   }
 
   private NetworkMap(List<Pid> pids, List<Pid> basePids, SortedPrefixes basePrefixes) {
     this.pids = List.copyOf(pids);
     this.prefixCount = pids.stream().mapToInt(Pid::getPrefixCount).sum();
-    checkSize(pids.size(), prefixCount);
+
     for (Pid pid : pids) {
       if (groupsByName.putIfAbsent(pid.name(), groupsByName.size()) != null) {
         throw AltoException.forFieldValue("network-map", pid.name(), "is defined twice");
@@ -45,7 +46,27 @@ public final class NetworkMap {
 
   /** Returns the map of {@code newPids}, without sorting the prefixes of unchanged PIDs again. */
   public NetworkMap withPids(List<Pid> newPids) {
-    return newPids.equals(pids) ? this : new NetworkMap(newPids, pids, sortedPrefixes);
+    return newPids.equals(pids) ? this : new NetworkMap(checkPids(newPids), pids, sortedPrefixes);
+  }
+
+  /**
+   * Appends, without prefixes, the PIDs that only {@code oldMap} has. The result may exceed {@link
+   * #MAX_PID_COUNT}, so it must not be published.
+   */
+  public NetworkMap withRemovedPids(NetworkMap oldMap) {
+    List<Pid> allPids =
+        Stream.concat(
+                pids.stream(),
+                oldMap.pids.stream()
+                    .filter(pid -> findPid(pid.name()) < 0)
+                    .map(pid -> Pid.of(pid.name(), List.of())))
+            .toList();
+    return allPids.size() == pids.size() ? this : new NetworkMap(allPids, pids, sortedPrefixes);
+  }
+
+  private static List<Pid> checkPids(List<Pid> pids) {
+    checkSize(pids.size(), pids.stream().mapToInt(Pid::getPrefixCount).sum());
+    return pids;
   }
 
   private int findEqualPid(Pid pid) {
@@ -89,6 +110,10 @@ public final class NetworkMap {
   /** Returns the group by longest-prefix match, or {@link #getPidCount} for an unmapped address. */
   public int findGroup(long addressHigh, long addressLow) {
     return prefixTable.findGroup(addressHigh, addressLow);
+  }
+
+  List<PrefixTable.Range> listRanges(Address first, Address last) {
+    return prefixTable.listRanges(first, last);
   }
 
   /** Returns, for each group of this map, the group of the same name in {@code other}, or -1. */

@@ -96,7 +96,7 @@ public record Prefix(long high, long low, int length) implements Comparable<Pref
   }
 
   /** Returns whether all addresses of {@code other} are inside this prefix. */
-  boolean containsPrefix(Prefix other) {
+  public boolean containsPrefix(Prefix other) {
     return length <= other.length
         && (other.high & ~getHostMask(length)) == high
         && (other.low & ~getHostMask(length - Long.SIZE)) == low;

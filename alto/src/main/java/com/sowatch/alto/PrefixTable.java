@@ -1,13 +1,25 @@
 package com.sowatch.alto;
 
+import com.google.common.primitives.UnsignedLong;
 import com.sowatch.alto.SortedPrefixes.Entry;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 
 /** Longest-prefix match by binary search: nested prefixes are flattened into disjoint ranges. */
 final class PrefixTable {
+  /** The addresses from {@code first} to {@code last}, all in {@code group}. */
+  record Range(Address first, Address last, int group) {
+    double countAddresses() {
+      long borrow = Long.compareUnsigned(last.low(), first.low()) < 0 ? 1 : 0;
+      return UnsignedLong.fromLongBits(last.high() - first.high() - borrow).doubleValue() * 0x1p64
+          + UnsignedLong.fromLongBits(last.low() - first.low()).doubleValue()
+          + 1;
+    }
+  }
+
   private long[] startHighs = {};
   private long[] startLows = {};
   private char[] groups = {};
@@ -74,6 +86,25 @@ final class PrefixTable {
   }
 
   int findGroup(long high, long low) {
+    return groups[findRange(high, low)];
+  }
+
+  /** Divides the addresses from {@code first} to {@code last} by group. */
+  List<Range> listRanges(Address first, Address last) {
+    List<Range> ranges = new ArrayList<>();
+    int lastIndex = findRange(last.high(), last.low());
+    Address start = first;
+    for (int index = findRange(first.high(), first.low()); index < lastIndex; index++) {
+      var next = new Address(startHighs[index + 1], startLows[index + 1]);
+      var end = new Address(next.low() == 0 ? next.high() - 1 : next.high(), next.low() - 1);
+      ranges.add(new Range(start, end, groups[index]));
+      start = next;
+    }
+    ranges.add(new Range(start, last, groups[lastIndex]));
+    return ranges;
+  }
+
+  private int findRange(long high, long low) {
     int firstIndex = 0;
     int lastIndex = rangeCount - 1;
     while (firstIndex < lastIndex) {
@@ -88,7 +119,7 @@ final class PrefixTable {
         lastIndex = index - 1;
       }
     }
-    return groups[firstIndex];
+    return firstIndex;
   }
 
   boolean hasSameRanges(PrefixTable other) {

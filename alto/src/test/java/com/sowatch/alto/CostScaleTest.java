@@ -68,4 +68,14 @@ class CostScaleTest {
         .build(1)
         .getCostScale();
   }
+
+  @ParameterizedTest
+  @CsvSource({"1, 10", "1e-12, 1e-11", "1.4e-45, 2.8e-45"})
+  void highestCostLeavesPrecisionForLoadAndKeepsItsOrder(float internalCost, float externalCost) {
+    CostScale scale = createScale(10, internalCost, externalCost);
+    float score = scale.scaleCost(2 * CostMatrix.MAX_COST);
+    assertThat(score + 0.001f).isGreaterThan(score);
+    assertThat(scale.scaleCost(CostMatrix.MAX_COST)).isLessThan(score);
+    assertThat(scale.scaleCost(0)).isZero();
+  }
 }

@@ -3,10 +3,12 @@ package com.sowatch.alto;
 import com.sowatch.alto.json.JsonInput;
 import com.sowatch.alto.json.MapDraft;
 import com.sowatch.alto.service.ResponseBody;
+import com.sun.management.ThreadMXBean;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -95,5 +97,10 @@ public final class TestMaps {
             : random.nextInt(4) == 0 ? values[random.nextInt(values.length)] : 7);
     costs.setCost(0, 0, 1);
     return new MapPair(network, CostType.ROUTING_COST, costs.build());
+  }
+
+  /** Returns the bytes that this thread has allocated, a measure of work that needs no clock. */
+  public static long getAllocatedBytes() {
+    return ManagementFactory.getPlatformMXBean(ThreadMXBean.class).getCurrentThreadAllocatedBytes();
   }
 }

@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -57,12 +59,13 @@ public final class CostImporter {
   /** Reads the columns source, destination and cost; see {@link CostRules}. */
   public MapPair readCosts(Path file, NetworkMap network) throws IOException {
     CostRules rules = new CostRules(network);
-    new CsvTable(file, charset, List.of("source", "destination", "cost"))
-        .forEachRow(row ->
-            rules.addRule(
-                row.values().get(0),
-                row.values().get(1),
-                parseCost(row.values().get(2), row.separator())));
+    var table = new CsvTable(file, charset, List.of("source", "destination", "cost"));
+    Character evidentSeparator = decimalSeparator == null ? findDecimalSeparator(table) : null;
+    table.forEachRow(row -> {
+      String cost = row.values().get(2);
+      checkUnambiguous(cost, row.separator(), evidentSeparator);
+      rules.addRule(row.values().get(0), row.values().get(1), parseCost(cost));
+    });
     CostMatrix costs = rules.buildCosts();
     if (!costs.hasDefinedCost()) {
       throw AltoException.forSyntax("the table has no rows").withContext(file.toString());
@@ -70,19 +73,54 @@ public final class CostImporter {
     return new MapPair(network, CostType.ROUTING_COST, costs);
   }
 
-  private float parseCost(String text, char fieldSeparator) {
+  /**
+   * Returns the decimal separator of the costs that have only one reading, if any has a separator.
+   */
+  private static @Nullable Character findDecimalSeparator(CsvTable table) throws IOException {
+    Map<Character, String> costsBySeparator = new HashMap<>();
+    table.forEachRow(row -> {
+      String text = row.values().get(2);
+      if ((text.contains(".") || text.contains(","))
+          && !GROUPED_DIGITS_PATTERN.matcher(text).matches()) {
+        costsBySeparator.put(inferDecimalSeparator(text), text);
+      }
+      if (costsBySeparator.size() > 1) {
+        throw AltoException.forFieldValue(
+            "cost",
+            text,
+            "has another decimal separator than an earlier cost; correct it, or set"
+                + " --decimal-separator");
+      }
+    });
+    return costsBySeparator.keySet().stream().findAny().orElse(null);
+  }
+
+  /** The last separator is the decimal one, unless it is repeated. */
+  private static char inferDecimalSeparator(String text) {
+    boolean isComma =
+        text.lastIndexOf(',') > text.lastIndexOf('.')
+            ? text.indexOf(',') == text.lastIndexOf(',')
+            : text.indexOf('.') != text.lastIndexOf('.');
+    return isComma ? ',' : '.';
+  }
+
+  private void checkUnambiguous(
+      String text, char fieldSeparator, @Nullable Character evidentSeparator) {
+    boolean isDotDecimal =
+        evidentSeparator == null
+            ? fieldSeparator == ','
+            : evidentSeparator == '.' && fieldSeparator != ';';
     if (decimalSeparator == null
         && GROUPED_DIGITS_PATTERN.matcher(text).matches()
-        && (fieldSeparator == ';' || text.contains(","))) {
+        && (!isDotDecimal || text.contains(","))) {
       throw AltoException.forFieldValue(
           "cost", text, "may have a decimal or a thousands separator; set --decimal-separator");
     }
+  }
+
+  private float parseCost(String text) {
     boolean hasDecimalComma =
-        decimalSeparator != null
-            ? decimalSeparator == ','
-            : text.lastIndexOf(',') > text.lastIndexOf('.')
-                ? text.indexOf(',') == text.lastIndexOf(',')
-                : text.indexOf('.') != text.lastIndexOf('.');
+        (decimalSeparator != null ? decimalSeparator : inferDecimalSeparator(text)) == ',';
     String groupSeparator = "[" + (hasDecimalComma ? "." : ",") + "'\u2019\\h]";
     String digits = text.replaceAll("(?<=\\d)" + groupSeparator + "(?=\\d{3}(?!\\d))", "");
     boolean hasOtherSeparator = digits.contains(hasDecimalComma ? "." : ",");

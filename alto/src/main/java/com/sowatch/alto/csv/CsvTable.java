@@ -3,6 +3,7 @@ package com.sowatch.alto.csv;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.sowatch.alto.AltoException;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -27,6 +28,7 @@ final class CsvTable {
   private static final int MAX_TITLE_ROW_COUNT = 50;
   private static final Pattern ADDRESS =
       Pattern.compile("(\\d+\\.[\\d.]+|\\p{XDigit}*:\\p{XDigit}*:[\\p{XDigit}:.]*)(/\\d*)?");
+  private static final Pattern NUMBER = Pattern.compile("[.,]?\\d[-+\\d.,eE]*");
   private static final Map<String, String> COLUMN_ALIASES =
       Map.of(
           "cidr", "prefix",
@@ -66,6 +68,7 @@ final class CsvTable {
     try (CsvReader<CsvRecord> reader = openReader(header.separator())) {
       for (CsvRecord record : reader) {
         try {
+          checkQuotes(record, header);
           if (record.getStartingLineNumber() > header.lineNumber()) {
             readRow(listFields(record, header.separator()), header, consumer);
           }
@@ -78,11 +81,38 @@ final class CsvTable {
     }
   }
 
-  private void readRow(List<String> fields, Header header, Consumer<Row> consumer) {
+  /**
+   * A cell may have several lines, but an unbalanced quote would join whole rows into one record.
+   */
+  private static void checkQuotes(CsvRecord record, Header header) {
+    String text = String.join(String.valueOf(header.separator()), record.getFields());
+    List<String> lines = text.lines().toList();
+    if (lines.size() > 1 && lines.stream().filter(line -> resemblesRow(line, header)).count() > 1) {
+      throw AltoException.forSyntax(
+          "a quote opens a value that encloses the next "
+              + (lines.size() - 1)
+              + " lines, which resemble rows; close or remove the quote");
+    }
+  }
+
+  private static boolean resemblesRow(String line, Header header) {
+    Splitter splitter = Splitter.on(header.separator());
     List<String> values =
-        header.columnIndexes().stream()
-            .map(index -> index < fields.size() ? trimValue(fields.get(index)) : "")
-            .toList();
+        selectValues(
+            (header.separator() == ' ' ? splitter.omitEmptyStrings() : splitter).splitToList(line),
+            header);
+    return ADDRESS.matcher(values.getFirst()).matches()
+        || (!values.contains("") && NUMBER.matcher(values.getLast()).matches());
+  }
+
+  private static List<String> selectValues(List<String> fields, Header header) {
+    return header.columnIndexes().stream()
+        .map(index -> index < fields.size() ? trimValue(fields.get(index)) : "")
+        .toList();
+  }
+
+  private void readRow(List<String> fields, Header header, Consumer<Row> consumer) {
+    List<String> values = selectValues(fields, header);
     if (values.stream().allMatch(String::isEmpty)
         || fields.getFirst().startsWith("# ")
         || (header.separator() == ' ' && fields.getFirst().equals("#"))

@@ -2,12 +2,16 @@ package com.sowatch.alto.csv;
 
 import com.sowatch.alto.Pid;
 import com.sowatch.alto.Prefix;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -28,11 +32,15 @@ final class GroupFolder {
     if (pids.size() <= maxPidCount) {
       return pids;
     }
+    Map<String, Double> ipv4Counts = countAddresses(pids, Pid::ipv4Prefixes);
+    Map<String, Double> ipv6Counts = countAddresses(pids, Pid::ipv6Prefixes);
     List<Pid> largestFirst =
         pids.stream()
             .map(pid ->
                 new SizedPid(
-                    pid, countAddresses(pid.ipv4Prefixes()), countAddresses(pid.ipv6Prefixes())))
+                    pid,
+                    ipv4Counts.getOrDefault(pid.name(), 0.0),
+                    ipv6Counts.getOrDefault(pid.name(), 0.0)))
             .sorted(
                 Comparator.comparingDouble(SizedPid::ipv4AddressCount)
                     .thenComparingDouble(SizedPid::ipv6AddressCount)
@@ -78,7 +86,26 @@ final class GroupFolder {
     }
   }
 
-  private static double countAddresses(List<Prefix> prefixes) {
-    return prefixes.stream().mapToDouble(prefix -> Math.scalb(1.0, 128 - prefix.length())).sum();
+  /** Counts each address once, for the PID with the longest matching prefix. */
+  private static Map<String, Double> countAddresses(
+      List<Pid> pids, Function<Pid, List<Prefix>> prefixes) {
+    Map<Prefix, String> namesByPrefix = new TreeMap<>();
+    pids.forEach(
+        pid -> prefixes.apply(pid).forEach(prefix -> namesByPrefix.put(prefix, pid.name())));
+    Map<String, Double> countsByName = new HashMap<>();
+    Deque<Map.Entry<Prefix, String>> enclosingEntries = new ArrayDeque<>();
+    for (Map.Entry<Prefix, String> entry : namesByPrefix.entrySet()) {
+      while (!enclosingEntries.isEmpty()
+          && !enclosingEntries.getFirst().getKey().containsPrefix(entry.getKey())) {
+        enclosingEntries.removeFirst();
+      }
+      double addressCount = Math.scalb(1.0, 128 - entry.getKey().length());
+      countsByName.merge(entry.getValue(), addressCount, Double::sum);
+      if (!enclosingEntries.isEmpty()) {
+        countsByName.merge(enclosingEntries.getFirst().getValue(), -addressCount, Double::sum);
+      }
+      enclosingEntries.addFirst(entry);
+    }
+    return countsByName;
   }
 }

@@ -161,11 +161,30 @@ final class CostMapReader extends DocumentReader {
   @Override
   void applyOperation(JsonNode operation) {
     List<String> path = getPath(operation, "path");
-    if (path.size() == 3 && path.getFirst().equals(DATA_MEMBER) && !operation.has("from")) {
-      applyCostOperation(operation, path.get(1), path.get(2));
-    } else {
+    String name = JsonFields.getString(operation, "op");
+    boolean hasSource = name.equals("move") || name.equals("copy");
+    List<String> from = hasSource ? getPath(operation, "from") : path;
+    if (!isCostPath(path) || !isCostPath(from)) {
       super.applyOperation(operation);
+      flushDataTree();
+    } else if (hasSource) {
+      checkPids(from.get(1), from.get(2));
+      checkPids(path.get(1), path.get(2));
+      int source = network.findPid(from.get(1));
+      int destination = network.findPid(from.get(2));
+      float cost = costs.getCost(source, destination);
+      if (Float.isNaN(cost)) {
+        throw createFailure(operation, "the map has no such cost to " + name);
+      }
+      costs.setCost(source, destination, name.equals("move") ? CostMatrix.UNDEFINED : cost);
+      costs.setCost(network.findPid(path.get(1)), network.findPid(path.get(2)), cost);
+    } else {
+      applyCostOperation(operation, path.get(1), path.get(2));
     }
+  }
+
+  private static boolean isCostPath(List<String> path) {
+    return path.size() == 3 && path.getFirst().equals(DATA_MEMBER);
   }
 
   private void applyCostOperation(JsonNode operation, String sourceName, String destinationName) {
@@ -178,7 +197,7 @@ final class CostMapReader extends DocumentReader {
                   JsonInput.fromTree(JsonFields.getMember(operation, "value")).getParser(),
                   sourceName,
                   destinationName);
-          case "move", "copy" -> throw AltoException.forMissingField("from");
+
           default -> throw AltoException.forFieldValue("op", name, "is not a JSON patch operation");
         };
     checkPids(sourceName, destinationName);

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -19,7 +21,21 @@ abstract class DocumentReader {
   private static final int MAX_META_LENGTH = 1 << 16;
   private static final List<String> DATA_MEMBERS = List.of("network-map", "cost-map");
 
+  /** Lists, in the stored "meta", the top-level members that the publisher's document also has. */
+  private static final String IGNORED_NAMES_MEMBER = "sowatch-ignored-members";
+
+  private static final int MAX_IGNORED_NAMES_LENGTH = 1_000;
+
+  /** Bounds the memory of a JSON patch between two checks of the size limits. */
+  private static final int MAX_UNCHECKED_VALUE_COUNT = 1_000_000;
+
   private final String dataMember;
+  private final Set<String> ignoredNames = new TreeSet<>();
+
+  /** The data that operations have named. Converting it for each one would take quadratic time. */
+  private ObjectNode dataTree = JsonFields.createObject();
+
+  private long uncheckedValueCount;
   private JsonNode meta;
   private boolean hasData;
   private boolean hasMeta;
@@ -27,7 +43,9 @@ abstract class DocumentReader {
 
   DocumentReader(String dataMember, JsonNode meta) {
     this.dataMember = dataMember;
-    this.meta = meta;
+    ObjectNode publisherMeta = (ObjectNode) meta.deepCopy();
+    meta.path(IGNORED_NAMES_MEMBER).forEach(name -> addIgnoredName(name.asString("")));
+    this.meta = publisherMeta.without(IGNORED_NAMES_MEMBER);
   }
 
   /** Merges the value of the data member, at which {@code input} is positioned. */
@@ -42,7 +60,17 @@ abstract class DocumentReader {
   void checkStatedMeta(JsonNode statedMeta) {}
 
   final JsonNode getMeta() {
-    return meta;
+    ObjectNode storedMeta = (ObjectNode) meta.deepCopy();
+    if (!ignoredNames.isEmpty()) {
+      ignoredNames.forEach(storedMeta.putArray(IGNORED_NAMES_MEMBER)::add);
+    }
+    return storedMeta;
+  }
+
+  private void addIgnoredName(String name) {
+    if (ignoredNames.toString().length() + name.length() <= MAX_IGNORED_NAMES_LENGTH) {
+      ignoredNames.add(name);
+    }
   }
 
   final void readDocument(InputStream stream, boolean isPatch) throws IOException {
@@ -75,6 +103,11 @@ abstract class DocumentReader {
       throw AltoException.forSyntax("expected the member " + dataMember + ", but found " + name);
     } else {
       hasUnknownMember = true;
+      if (input.isNull()) {
+        ignoredNames.remove(name);
+      } else {
+        addIgnoredName(name);
+      }
       input.getParser().skipChildren();
     }
   }
@@ -122,39 +155,71 @@ abstract class DocumentReader {
             throw e.withContext("operation " + patchContext.getCurrentIndex());
           }
         });
+    flushDataTree();
     if (!oldDependency.equals(meta.path("dependent-vtags"))) {
       checkStatedMeta(meta);
     }
   }
 
-  /**
-   * Applies a JSON patch operation to a tree of "meta" and only the data that it names. An
-   * operation on an unknown top-level member is ignored, like the member itself.
-   */
+  /** Applies a JSON patch operation to a tree of "meta" and only the data that operations name. */
   void applyOperation(JsonNode operation) {
+    String name = JsonFields.getString(operation, "op");
+    boolean hasSource = name.equals("move") || name.equals("copy");
     List<List<String>> paths = new ArrayList<>(List.of(getPath(operation, "path")));
-    if (operation.has("from")) {
+    if (hasSource) {
       paths.add(getPath(operation, "from"));
     }
-    ObjectNode document = JsonFields.createObject().set("meta", meta.deepCopy());
-    ObjectNode data = document.putObject(dataMember);
-    if (paths.stream()
-        .map(List::getFirst)
-        .noneMatch(name -> document.has(name) || DATA_MEMBERS.contains(name))) {
-      return;
-    }
-    for (List<String> path : paths) {
-      if (path.getFirst().equals(dataMember)) {
-        moveDataToTree(path.subList(1, path.size()), data);
+    // The content of an ignored member is not stored, so it can be neither read nor changed.
+    if (ignoredNames.contains(paths.getLast().getFirst())) {
+      if (name.equals("test") || !ignoredNames.contains(paths.getFirst().getFirst())) {
+        throw createFailure(operation, "it reads a member that is not part of an ALTO map");
+      }
+      if (paths.stream().anyMatch(path -> path.size() > 1)) {
+        return;
       }
     }
+    ObjectNode document = JsonFields.createObject();
+    ignoredNames.forEach(document::putObject);
+    document.set("meta", meta.deepCopy()).set(dataMember, dataTree);
+    for (List<String> path : paths) {
+      if (path.getFirst().equals(dataMember)) {
+        moveDataToTree(path.subList(1, path.size()), dataTree);
+      }
+    }
+    // The library accepts the removal of an absent member, against RFC 6902.
+    JsonNode operand = document.at(JsonFields.getString(operation, hasSource ? "from" : "path"));
+    if (operand.isMissingNode() && !name.equals("add")) {
+      throw createFailure(operation, "the map has no such member to " + name);
+    }
+    uncheckedValueCount += countValues(name.equals("copy") ? operand : operation.path("value"));
     try {
       Jackson3JsonPatch.applyInPlace(JsonInput.MAPPER.createArrayNode().add(operation), document);
     } catch (JsonPatchApplicationException | IllegalArgumentException e) {
       throw createFailure(operation, String.valueOf(e.getMessage()));
     }
     setMeta(document.path("meta"));
-    readData(JsonInput.fromTree(JsonFields.getObject(document, dataMember)));
+    dataTree = (ObjectNode) JsonFields.getObject(document, dataMember);
+    ignoredNames.clear();
+    for (String member : document.without(List.of("meta", dataMember)).propertyNames()) {
+      if (DATA_MEMBERS.contains(member)) {
+        throw createFailure(operation, "this patch applies to " + dataMember);
+      }
+      addIgnoredName(member);
+    }
+    if (uncheckedValueCount > MAX_UNCHECKED_VALUE_COUNT) {
+      flushDataTree();
+    }
+  }
+
+  /** Validates the data that operations have named, and returns it to the subclass. */
+  final void flushDataTree() {
+    readData(JsonInput.fromTree(dataTree));
+    dataTree = JsonFields.createObject();
+    uncheckedValueCount = 0;
+  }
+
+  private static long countValues(JsonNode node) {
+    return 1 + node.valueStream().mapToLong(DocumentReader::countValues).sum();
   }
 
   /** Returns the segments of the pointer in the member {@code field} of {@code operation}. */

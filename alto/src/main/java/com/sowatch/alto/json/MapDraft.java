@@ -5,7 +5,6 @@ import com.sowatch.alto.CostMatrix;
 import com.sowatch.alto.CostType;
 import com.sowatch.alto.MapPair;
 import com.sowatch.alto.NetworkMap;
-import com.sowatch.alto.Pid;
 import com.sowatch.alto.SourceMaps;
 import java.io.IOException;
 import java.io.InputStream;
@@ -56,7 +55,8 @@ public final class MapDraft {
     if (network.getPidCount() == 0) {
       throw AltoException.forSyntax("a cost map needs a network map, and there is none yet");
     }
-    NetworkMap pids = isPatch ? addRemovedPids() : network;
+    // A cost patch applies to the old cost map, so it may name PIDs that have just been removed.
+    NetworkMap pids = isPatch ? network.withRemovedPids(costMaps.network()) : network;
     CostMapReader reader =
         new CostMapReader(
             pids,
@@ -69,17 +69,6 @@ public final class MapDraft {
     costMeta = reader.getMeta();
     CostType costType = JsonFields.getCostType(costMeta, "meta/cost-type");
     costMaps = new MapPair(pids, costType, reader.buildCosts()).withNetwork(network);
-  }
-
-  /** A cost patch applies to the old cost map, so it may name PIDs that have just been removed. */
-  private NetworkMap addRemovedPids() {
-    List<Pid> pids = new ArrayList<>(network.getPids());
-    for (Pid pid : costMaps.network().getPids()) {
-      if (network.findPid(pid.name()) < 0) {
-        pids.add(Pid.of(pid.name(), List.of()));
-      }
-    }
-    return network.withPids(pids);
   }
 
   private static void checkPatchBase(boolean isPatch, NetworkMap base) {

@@ -13,6 +13,7 @@ import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.SerializableString;
@@ -186,22 +187,39 @@ public final class MapWriter {
 
   /** Writes the address types in which {@code pid} differs from {@code oldPid}. */
   private void writePid(Pid pid, @Nullable Pid oldPid) {
-    JsonNode members = convertToJson(pid);
-    JsonNode oldMembers = oldPid == null ? JsonFields.createObject() : convertToJson(oldPid);
     startMember(pid.name());
-    for (String type : List.of("ipv4", "ipv6")) {
-      if (!members.has(type) && oldMembers.has(type)) {
-        writeNullMember(type);
-      } else if (!members.path(type).equals(oldMembers.path(type))) {
-        generator.writeName(type).writeStartArray();
-        for (JsonNode prefix : members.path(type)) {
-          generator.writeString(prefix.stringValue());
-          countValue();
-        }
-        generator.writeEndArray();
-      }
-    }
+    writePrefixes(
+        "ipv4",
+        pid.ipv4Prefixes(),
+        oldPid == null ? List.of() : oldPid.ipv4Prefixes(),
+        Prefix::toString);
+    writePrefixes(
+        "ipv6",
+        pid.ipv6Prefixes(),
+        oldPid == null ? List.of() : oldPid.ipv6Prefixes(),
+        Prefix::formatAsIpv6);
     generator.writeEndObject();
+  }
+
+  /** Builds no tree, which every concurrent response would hold for a large PID. */
+  private void writePrefixes(
+      String type,
+      List<Prefix> prefixes,
+      List<Prefix> oldPrefixes,
+      Function<Prefix, String> formatter) {
+    if (prefixes.equals(oldPrefixes)) {
+      return;
+    }
+    if (prefixes.isEmpty()) {
+      writeNullMember(type);
+      return;
+    }
+    generator.writeName(type).writeStartArray();
+    for (Prefix prefix : prefixes) {
+      generator.writeString(formatter.apply(prefix));
+      countValue();
+    }
+    generator.writeEndArray();
   }
 
   static ObjectNode convertToJson(Pid pid) {

@@ -97,13 +97,34 @@ final class NetworkMapReader extends DocumentReader {
     for (String name : path.isEmpty() ? List.copyOf(pidsByName.keySet()) : path.subList(0, 1)) {
       Pid pid = pidsByName.get(name);
       if (pid != null) {
-        ObjectNode members = MapWriter.convertToJson(pid);
-        // The publisher's document may have an empty array here, which an operation can append to.
-        members.withArrayProperty("ipv4");
-        members.withArrayProperty("ipv6");
-        tree.set(name, members);
+        tree.set(name, MapWriter.convertToJson(pid));
         replacePid(name, null);
       }
+    }
+    // The publisher's document may have an empty array here, which an operation can append to.
+    if (path.size() > 1
+        && path.get(1).matches("ipv[46]")
+        && tree.path(path.getFirst()) instanceof ObjectNode members) {
+      members.putIfAbsent(path.get(1), members.arrayNode());
+    } else {
+      removeEmptyArrays(path.isEmpty() ? tree : tree.path(path.getFirst()));
+    }
+  }
+
+  @Override
+  void applyOperation(JsonNode operation) {
+    if (operation.path("op").asString("").equals("test")
+        && getPath(operation, "path").getFirst().equals(DATA_MEMBER)) {
+      removeEmptyArrays(operation.path("value"));
+    }
+    super.applyOperation(operation);
+  }
+
+  /** A PID does not record whether an address type was absent or empty, so a test equates both. */
+  private static void removeEmptyArrays(JsonNode node) {
+    if (node instanceof ObjectNode members) {
+      members.removeIf(member -> member.isArray() && member.isEmpty());
+      members.forEach(NetworkMapReader::removeEmptyArrays);
     }
   }
 }

@@ -137,4 +137,52 @@ class PrefixImporterTest {
 
     assertThat(network.getPidName(network.findGroup(address.high(), address.low()))).isEqualTo("b");
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {"\"OOO \"Telecom\"|B", "\"A|B", "\"A|\"B"})
+  void quoteThatEnclosesLaterRowsIsRejected(String firstName, String secondName) {
+    String rows =
+        "192.0.2.0/25\t64500\t%s\n192.0.2.128/26\t64500\t%s\n2001:db8::/32\t64501\tC\n"
+            .formatted(firstName, secondName);
+    assertThatThrownBy(
+            () -> readTable(rows, new PrefixColumns("1", null, null, "2", null, null), null))
+        .hasMessageContaining("line 1: ")
+        .hasMessageContaining("quote");
+  }
+
+  @Test
+  void quotedNoteMayHaveSeveralLines() throws IOException {
+    String rows =
+        "192.0.2.0/25,64500,\"A, Inc.\n"
+            + "Main Street, Lima\",x\n"
+            + "192.0.2.128/26,64500\n"
+            + "2001:db8::/32,64501";
+    assertThat(
+            readTable(rows, new PrefixColumns("1", null, null, "2", null, null), null)
+                .network()
+                .getPids())
+        .isEqualTo(EXPECTED_PIDS);
+  }
+
+  @Test
+  void nestedPrefixesCountOnceForTheSizeOfAGroup() throws IOException {
+    String rows =
+        """
+        10.0.0.0/16,1
+        10.0.0.0/17,1
+        10.0.128.0/17,1
+        10.1.0.0/16,2
+        10.2.0.0/17,2
+        10.3.0.0/24,3
+        """;
+    assertThat(
+            readTable(rows, new PrefixColumns("1", null, null, "2", null, null), 2)
+                .network()
+                .getPids())
+        .extracting(Pid::name)
+        .containsExactly("@other", "AS2");
+  }
 }
