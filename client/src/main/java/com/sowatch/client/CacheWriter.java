@@ -3,7 +3,6 @@ package com.sowatch.client;
 import com.sowatch.client.logic.PieceInventory;
 import com.sowatch.client.storage.PieceCache;
 import com.sowatch.client.storage.PieceCache.PieceId;
-import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.RetentionValue;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.source.net.LogThrottle;
@@ -44,6 +43,7 @@ final class CacheWriter {
 
   private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
   private long diskBytes = Long.MAX_VALUE;
+  private int playedPieceBytes = 1;
 
   /** {@code stateRestorer} repairs the directory that holds the cache. */
   CacheWriter(
@@ -67,11 +67,11 @@ final class CacheWriter {
       boolean isStored = false;
       List<PieceId> lostPieces = List.of();
       if (isVerified) {
-        isStored = cache.tryStorePiece(id, bytes);
+        isStored = cache.tryStorePiece(id, manifest, bytes);
         if (!isStored) {
           stateRestorer.run();
           lostPieces = cache.removeMissingPieces();
-          isStored = repairAndStore(id, bytes);
+          isStored = repairAndStore(id, manifest, bytes);
         }
       }
       return new Result(isVerified, isStored, lostPieces, cache.computeDiskBytes());
@@ -82,7 +82,7 @@ final class CacheWriter {
   void applyResult(Result result) {
     result.lostPieces().forEach(lost -> inventory.removePiece(lost.titleId(), lost.piece()));
     diskBytes = result.diskBytes();
-    updateCapacity();
+    inventory.setMaxSize(Math.min(cacheBytes, diskBytes), playedPieceBytes);
   }
 
   void endStore(PieceId id) {
@@ -90,9 +90,11 @@ final class CacheWriter {
     deleteIfUnused(id);
   }
 
-  void updateCapacity() {
-    long pieceCount = Math.min(cacheBytes, diskBytes) / cache.findMaxPieceBytes();
-    inventory.setCapacity(Numbers.clamp(pieceCount, 1, Integer.MAX_VALUE));
+  /** As {@link #prepareTitle}, for the title that is about to be played. */
+  void preparePlayback(int titleId, Manifest manifest) {
+    prepareTitle(titleId, manifest);
+    playedPieceBytes = manifest.getPieceBytes();
+    inventory.setMaxSize(Math.min(cacheBytes, diskBytes), playedPieceBytes);
   }
 
   void deleteIfUnused(PieceId id) {
@@ -114,16 +116,26 @@ final class CacheWriter {
         });
   }
 
-  /** Forgets the pieces of other content that was cached under {@code titleId}. */
+  /** Also deletes the earlier manifests that have got no piece. */
   CompletableFuture<Manifest> replaceManifest(int titleId, Manifest manifest) {
-    Manifest previous = cache.findManifest(titleId);
-    for (int piece = 0; previous != null && piece < previous.getPieceCount(); piece++) {
-      inventory.removePiece(titleId, piece);
-    }
+    prepareTitle(titleId, manifest);
     return submitTask(() -> {
-      cache.storeManifest(titleId, manifest);
+      cache.deleteEmptyTitles();
+      try {
+        cache.storeManifest(titleId, manifest);
+      } catch (IOException e) {
+        LOGGER.debug("The manifest of title {} is written with its first piece", titleId, e);
+      }
       return manifest;
     });
+  }
+
+  /** Evicts other content that is cached under {@code titleId}. Call before storing a piece. */
+  void prepareTitle(int titleId, Manifest manifest) {
+    if (!manifest.getDigest().equals(cache.findDigest(titleId))) {
+      inventory.evictTitles(id -> id == titleId);
+    }
+    inventory.setPieceSize(titleId, manifest.getPieceBytes());
   }
 
   /** Waits for the queued changes. Call it off the event loop, after the last change. */
@@ -131,9 +143,9 @@ final class CacheWriter {
     lastTask.handle((ignoredValue, ignoredError) -> true).join();
   }
 
-  private boolean repairAndStore(PieceId id, byte[] bytes) {
+  private boolean repairAndStore(PieceId id, Manifest manifest, byte[] bytes) {
     try {
-      cache.storePiece(id, bytes);
+      cache.storePiece(id, manifest, bytes);
       return true;
     } catch (IOException e) {
       if (warningThrottle.tryAcquire()) {

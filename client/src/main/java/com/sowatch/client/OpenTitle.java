@@ -124,7 +124,8 @@ public final class OpenTitle implements AutoCloseable {
 
   /** Returns the piece for which a request gave {@code result}; nothing if its file is damaged. */
   Optional<byte[]> readPiece(int piece, Optional<byte[]> result) {
-    Optional<byte[]> bytes = result.or(() -> session.readCachedPiece(getTitle().id(), piece));
+    Optional<byte[]> bytes =
+        result.or(() -> session.readCachedPiece(getTitle().id(), manifest, piece));
     bytes.ifPresent(verified -> readPieces.putPiece(piece, verified));
     return bytes;
   }

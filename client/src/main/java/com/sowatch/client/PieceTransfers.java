@@ -138,7 +138,7 @@ final class PieceTransfers {
     int endOffset = last.getOffset();
     for (Transfer segment = last.getPrevious(); segment != null; segment = segment.getPrevious()) {
       int offset = segment.getOffset();
-      System.arraycopy(getDownload(segment).getBytes(), offset, piece, offset, endOffset - offset);
+      getDownload(segment).getFirstBytes(endOffset - offset).get(piece, offset, endOffset - offset);
       endOffset = offset;
     }
     return piece;
@@ -150,6 +150,7 @@ final class PieceTransfers {
       return false;
     }
     interceptor.onTransferEnded(transfer, getDownload(transfer), failure);
+    getDownload(transfer).releaseUnusedMemory();
     Source source = transfer.getSource();
     listener.onTransferEnded(
         new ViewerListener.TransferReport(

@@ -39,8 +39,8 @@ import com.sowatch.source.storage.StoredPiece;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -112,6 +112,7 @@ final class ViewerSession
     this.credentials = credentials;
     this.listener = listener;
     for (PieceId id : cache.loadPieces()) {
+      inventory.setPieceSize(id.titleId(), cache.getPieceBytes(id.titleId()));
       inventory.addPieces(id.titleId(), id.piece(), id.piece() + 1);
     }
     cache.loadRetentionValues().forEach(inventory::putRetentionValue);
@@ -197,7 +198,7 @@ final class ViewerSession
       }
       useGrant(title.getGrant(), nowMs);
       firstTitleSequence = highestSentSequence + 1;
-      cacheWriter.updateCapacity();
+      cacheWriter.preparePlayback(descriptor.title().id(), title.getManifest());
       Title layout = descriptor.title();
       List<Track> tracks = title.getManifest().getTracks();
       if (tracks.isEmpty()) {
@@ -263,12 +264,11 @@ final class ViewerSession
   }
 
   /** Returns nothing if the piece is gone or damaged; the next request then fetches it again. */
-  Optional<byte[]> readCachedPiece(int titleId, int piece) {
-    StoredPiece stored = cache.findPiece(titleId, piece);
+  Optional<byte[]> readCachedPiece(int titleId, Manifest manifest, int piece) {
+    var stored =
+        new StoredPiece(manifest, piece, cache.resolvePiece(new PieceId(titleId, piece)), 0);
     try {
-      if (stored != null) {
-        return Optional.of(stored.readVerifiedBytes());
-      }
+      return Optional.of(stored.readVerifiedBytes());
     } catch (IOException e) {
       if (Thread.currentThread().isInterrupted()) {
         return Optional.empty();
@@ -433,6 +433,7 @@ final class ViewerSession
         grant ->
             driver.postEvent(nowMs -> {
               transport.setCopyPass(grant.pass());
+              cacheWriter.prepareTitle(titleId, grant.manifest());
               getAgent().onCopyGranted(grant.descriptor().title(), nowMs);
             }));
   }
@@ -464,10 +465,11 @@ final class ViewerSession
 
   @Override
   public boolean isSegmentCorrupt(Transfer segment, int endOffset, Transfer verified) {
-    byte[] actual = PieceTransfers.getDownload(segment).getBytes();
+    int length = endOffset - segment.getOffset();
     byte[] expected = PieceTransfers.getDownload(verified).getBytes();
-    int offset = segment.getOffset();
-    return !Arrays.equals(actual, offset, endOffset, expected, offset, endOffset);
+    return !PieceTransfers.getDownload(segment)
+        .getFirstBytes(length)
+        .equals(ByteBuffer.wrap(expected, segment.getOffset(), length));
   }
 
   @Override

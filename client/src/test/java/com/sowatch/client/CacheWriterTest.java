@@ -47,7 +47,7 @@ class CacheWriterTest implements PieceInventory.Listener {
         .forEach(_ -> hashes.put(Manifest.hashBytes(ByteBuffer.wrap(bytes))));
     manifest = Manifest.fromHashes((long) PIECE_BYTES * PIECE_COUNT, PIECE_BYTES, hashes.array());
     inventory.setListener(this);
-    writer.replaceManifest(1, manifest).join();
+    writer.preparePlayback(1, manifest);
   }
 
   @Test
@@ -69,7 +69,7 @@ class CacheWriterTest implements PieceInventory.Listener {
   }
 
   @Test
-  void retentionValuesOutlastTheProcess() {
+  void retentionValuesOutlastTheProcess() throws IOException {
     storePiece(0);
     inventory.putRetentionValue(new RetentionValue(1, 0, 32, 77));
 
@@ -97,7 +97,7 @@ class CacheWriterTest implements PieceInventory.Listener {
     assertThat(loadRetentionValues()).isEmpty();
   }
 
-  private List<RetentionValue> loadRetentionValues() {
+  private List<RetentionValue> loadRetentionValues() throws IOException {
     var cache = new PieceCache(disk.getPath("/cache"));
     assertThat(cache.loadPieces()).hasSize(1);
     return cache.loadRetentionValues();

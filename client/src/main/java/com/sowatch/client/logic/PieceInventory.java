@@ -2,14 +2,17 @@ package com.sowatch.client.logic;
 
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.RetentionValue;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,8 +66,16 @@ public final class PieceInventory {
   private int expiringCount;
 
   private @Nullable Listener listener;
-  private int capacity;
-  private int reportedCount;
+
+  /** The size of a piece of each title, in any unit; 1 for a title without an entry. */
+  private @Nullable Map<Integer, Integer> pieceSizes;
+
+  private long maxSize;
+  private long reportedSize;
+
+  /** The size of the pieces that are played, in which the capacity is counted. */
+  private int playedPieceSize = 1;
+
   private int pinnedTitleId = -1;
 
   /** The starts of the pinned ranges, which divide the cache evenly. */
@@ -88,14 +99,54 @@ public final class PieceInventory {
   }
 
   int getCapacity() {
-    return capacity;
+    return Numbers.clamp(maxSize / playedPieceSize, 1, Integer.MAX_VALUE);
   }
 
   public void setCapacity(int newCapacity) {
     Arguments.checkRange("capacity", newCapacity, 1, Integer.MAX_VALUE);
-    capacity = newCapacity;
+    setMaxSize(newCapacity, 1);
+  }
+
+  /** Bounds the sum of the pieces' sizes. One played piece always fits. */
+  public void setMaxSize(long newMaxSize, int newPlayedPieceSize) {
+    playedPieceSize = newPlayedPieceSize;
+    maxSize = Math.max(newMaxSize, newPlayedPieceSize);
     restorePinnedPieces();
     evictExcess();
+  }
+
+  /** Pieces of another size are other content, so they are evicted. */
+  public void setPieceSize(int titleId, int size) {
+    if (size != getPieceSize(titleId)) {
+      evictTitles(id -> id == titleId);
+      pieceSizes = Objects.requireNonNullElseGet(pieceSizes, HashMap::new);
+      pieceSizes.put(titleId, size);
+    }
+  }
+
+  /** Evicts all pieces of the titles whose ids match {@code isEvicted}, also pinned ones. */
+  public void evictTitles(IntPredicate isEvicted) {
+    for (long key : Arrays.copyOf(expiringKeys, expiringCount)) {
+      if (isEvicted.test(getTitleId(key))) {
+        evictPiece(getTitleId(key), (int) key);
+      }
+    }
+    for (Run run : List.copyOf(reportedRuns)) {
+      while (run.start < run.end && isEvicted.test(run.titleId)) {
+        evictPiece(run.titleId, run.start);
+      }
+    }
+  }
+
+  private void evictPiece(int titleId, int piece) {
+    removePiece(titleId, piece);
+    if (listener != null) {
+      listener.onPieceEvicted(titleId, piece);
+    }
+  }
+
+  private int getPieceSize(int titleId) {
+    return pieceSizes == null ? 1 : pieceSizes.getOrDefault(titleId, 1);
   }
 
   /**
@@ -196,7 +247,7 @@ public final class PieceInventory {
         } else {
           reportedRuns.add(new Run(titleId, piece, piece + 1));
         }
-        reportedCount++;
+        reportedSize += getPieceSize(titleId);
       }
     }
     setReportedPieces(titleId, pieces.addRange(start, end));
@@ -210,7 +261,7 @@ public final class PieceInventory {
 
   /** Returns whether a piece of {@code range} would displace nothing of nearly its value. */
   boolean hasRoomFor(RetentionValue range) {
-    if (reportedCount < getMaxReportedCount()) {
+    if (reportedSize + getPieceSize(range.titleId()) <= getMaxReportedSize()) {
       return true;
     }
     long key = retention == null ? -1 : findLeastValuableKey(retention);
@@ -271,7 +322,7 @@ public final class PieceInventory {
         if (run.start == run.end) {
           reportedRuns.remove(i);
         }
-        reportedCount--;
+        reportedSize -= getPieceSize(titleId);
         setReportedPieces(titleId, getReportedPieces(titleId).removeRange(piece, piece + 1));
         if (retention != null && getReportedPieces(titleId).isEmpty()) {
           retention.removeTitle(titleId);
@@ -282,7 +333,15 @@ public final class PieceInventory {
   }
 
   private int getMaxReportedCount() {
-    return capacity - Math.min(NOTICE_PIECE_COUNT, capacity / 4);
+    return getCapacity() - getNoticeCount();
+  }
+
+  private long getMaxReportedSize() {
+    return maxSize - (long) getNoticeCount() * playedPieceSize;
+  }
+
+  private int getNoticeCount() {
+    return Math.min(NOTICE_PIECE_COUNT, getCapacity() / 4);
   }
 
   /** Reports the expiring pieces that have become pinned. Then call {@link #evictExcess}. */
@@ -297,7 +356,7 @@ public final class PieceInventory {
   }
 
   private void evictExcess() {
-    while (reportedCount > getMaxReportedCount()) {
+    while (reportedSize > getMaxReportedSize()) {
       long key = retention == null ? -1 : findLeastValuableKey(retention);
       key = key >= 0 ? key : findOldestUnpinnedKey();
       removePiece(getTitleId(key), (int) key);
@@ -314,20 +373,24 @@ public final class PieceInventory {
         return createKey(run.titleId, piece);
       }
     }
-    throw new IllegalStateException("all " + reportedCount + " reported pieces are pinned");
+    throw new IllegalStateException(
+        "all reported pieces are pinned; their size is " + reportedSize);
   }
 
   /** Shortens a range from an end where it can. Returns -1 if all pieces are pinned or recent. */
   private long findLeastValuableKey(RetentionTable values) {
     long lowestKey = -1;
     int lowestScore = Integer.MAX_VALUE;
-    int remainingCount = reportedCount - capacity / RECENT_SHARE_DIVISOR;
-    for (int i = 0; i < reportedRuns.size() && remainingCount > 0; i++) {
+    long remainingSize = reportedSize - maxSize / RECENT_SHARE_DIVISOR;
+    for (int i = 0; i < reportedRuns.size() && remainingSize > 0; i++) {
       Run run = reportedRuns.get(i);
       int titleId = run.titleId;
       RangeSet pieces = getReportedPieces(titleId);
-      int runEnd = run.start + Math.min(run.end - run.start, remainingCount);
-      remainingCount -= runEnd - run.start;
+      int pieceSize = getPieceSize(titleId);
+      int runEnd =
+          run.start
+              + (int) Math.min(run.end - run.start, Numbers.ceilDiv(remainingSize, pieceSize));
+      remainingSize -= (long) (runEnd - run.start) * pieceSize;
       int end;
       for (int start = findUnpinnedPiece(titleId, run.start);
           start < runEnd;
@@ -357,13 +420,18 @@ public final class PieceInventory {
   }
 
   private void evictExpiringPieces() {
-    while (expiringCount > 0 && reportedCount + expiringCount > capacity) {
-      long key = expiringKeys[0];
-      removeExpiringKeys(key, key + 1);
-      if (listener != null) {
-        listener.onPieceEvicted(getTitleId(key), (int) key);
-      }
+    while (expiringCount > NOTICE_PIECE_COUNT
+        || (expiringCount > 0 && computeHeldSize() > maxSize)) {
+      evictPiece(getTitleId(expiringKeys[0]), (int) expiringKeys[0]);
     }
+  }
+
+  private long computeHeldSize() {
+    long size = reportedSize;
+    for (int i = 0; i < expiringCount; i++) {
+      size += getPieceSize(getTitleId(expiringKeys[i]));
+    }
+    return size;
   }
 
   private void removeExpiringKeys(long startKey, long endKey) {

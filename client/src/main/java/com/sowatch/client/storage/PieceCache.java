@@ -8,23 +8,23 @@ import com.sowatch.source.storage.FileIo;
 import com.sowatch.source.storage.StoredPiece;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,8 +33,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The files of a viewer's cache: {@code TITLE_ID/manifest}, {@code TITLE_ID/PIECE} and {@code
  * retention}. Nothing is synced, because every piece is hashed again at startup and when it is
- * read. The find methods are thread-safe and do not block; calls of the others must not overlap.
- * Whatever cannot be read or deleted counts as absent.
+ * read. Memory holds one hash for each piece, and no manifest. The find methods are thread-safe;
+ * calls of the others must not overlap. Whatever cannot be read or deleted counts as absent.
  */
 public final class PieceCache {
   private static final Pattern INDEX_PATTERN = Pattern.compile("0|[1-9][0-9]{0,6}");
@@ -53,12 +53,29 @@ public final class PieceCache {
   /** An unreadable file costs only the values, which trackers send again. */
   private record RetentionFile(List<RetentionValue> values) {}
 
+  private record PieceHash(int length, ByteBuffer hash) implements StoredPiece.HashSource {
+    @Override
+    public ByteBuffer readHash(FileChannel file, int piece) {
+      return hash.duplicate();
+    }
+  }
+
+  private record CachedTitle(String digest, int pieceBytes, Map<Integer, PieceHash> pieces) {
+    CachedTitle(Manifest manifest) {
+      this(manifest.getDigest(), manifest.getPieceBytes(), new ConcurrentHashMap<>());
+    }
+
+    void addPiece(Manifest manifest, int piece) {
+      // A slice would keep the whole manifest in memory.
+      ByteBuffer hash = ByteBuffer.allocate(Manifest.HASH_BYTES).put(manifest.getPieceHash(piece));
+      pieces.put(piece, new PieceHash(manifest.getPieceLength(piece), hash.flip()));
+    }
+  }
+
   private final Path directory;
-  private final Map<Integer, Manifest> manifests = new ConcurrentHashMap<>();
-  private final Set<PieceId> storedPieces = ConcurrentHashMap.newKeySet();
 
   /** The titles whose directory and manifest have been written. */
-  private final Set<Integer> writtenTitleIds = new HashSet<>();
+  private final Map<Integer, CachedTitle> titles = new ConcurrentHashMap<>();
 
   /** What the cache held at the latest failed write, which a quota may have caused. */
   private long failedBytes = Long.MAX_VALUE;
@@ -70,11 +87,14 @@ public final class PieceCache {
     this.directory = directory;
   }
 
-  /** Verifies every file, deletes the unusable ones, and returns the rest, oldest first. */
-  public List<PieceId> loadPieces() {
+  /** Verifies every file, deletes the damaged ones, and returns the intact ones, oldest first. */
+  public List<PieceId> loadPieces() throws InterruptedIOException {
     Map<PieceId, Long> modifiedTimes = new HashMap<>();
     for (int titleId : listIndexes(directory)) {
       loadTitle(titleId, modifiedTimes);
+      if (Thread.currentThread().isInterrupted()) {
+        throw new InterruptedIOException("interrupted while verifying the cache in " + directory);
+      }
     }
     return modifiedTimes.entrySet().stream()
         .sorted(
@@ -88,7 +108,7 @@ public final class PieceCache {
   public List<RetentionValue> loadRetentionValues() {
     try (InputStream input = Files.newInputStream(resolveRetention())) {
       return Json.MAPPER.readValue(input, RetentionFile.class).values().stream()
-          .filter(value -> manifests.containsKey(value.titleId()))
+          .filter(value -> titles.containsKey(value.titleId()))
           .toList();
     } catch (IOException | RuntimeException e) {
       LOGGER.debug("Starting without retention values", e);
@@ -106,38 +126,54 @@ public final class PieceCache {
     }
   }
 
+  /** Reads the title's manifest from the disk. */
   public @Nullable Manifest findManifest(int titleId) {
-    return manifests.get(titleId);
-  }
-
-  public @Nullable StoredPiece findPiece(int titleId, int piece) {
-    Manifest manifest = manifests.get(titleId);
-    PieceId id = new PieceId(titleId, piece);
-    return manifest != null && storedPieces.contains(id)
-        ? new StoredPiece(manifest, piece, resolvePiece(id), 0)
-        : null;
-  }
-
-  public int findMaxPieceBytes() {
-    return manifests.values().stream().mapToInt(Manifest::getPieceBytes).max().orElse(1);
-  }
-
-  /** Starts a title afresh, without the pieces that were stored under its id. */
-  public void storeManifest(int titleId, Manifest manifest) {
-    deleteTitle(titleId);
-    manifests.put(titleId, manifest);
     try {
-      writeManifest(titleId, manifest);
+      return readManifest(titleId);
     } catch (IOException e) {
-      LOGGER.debug("The manifest of title {} is written with its first piece", titleId, e);
+      return null;
     }
   }
 
+  /** Returns the digest of the manifest under which the title's pieces are stored. */
+  public @Nullable String findDigest(int titleId) {
+    CachedTitle title = titles.get(titleId);
+    return title == null ? null : title.digest();
+  }
+
+  public @Nullable StoredPiece findPiece(int titleId, int piece) {
+    CachedTitle title = titles.get(titleId);
+    PieceHash hash = title == null ? null : title.pieces().get(piece);
+    return hash == null
+        ? null
+        : new StoredPiece(piece, hash.length(), resolvePiece(new PieceId(titleId, piece)), 0, hash);
+  }
+
+  /** Returns the piece size of a title that has stored pieces. */
+  public int getPieceBytes(int titleId) {
+    return Objects.requireNonNull(titles.get(titleId)).pieceBytes();
+  }
+
+  /** Writes the manifest unless it is intact, and deletes other content that has the title's id. */
+  public void storeManifest(int titleId, Manifest manifest) throws IOException {
+    if (titles.containsKey(titleId) && !manifest.getDigest().equals(findDigest(titleId))) {
+      deleteTitle(titleId);
+    }
+    StatePaths.prepareDirectory(directory);
+    Path file = StatePaths.prepareDirectory(resolveTitle(titleId)).resolve("manifest");
+    // Rewriting an intact manifest on a full disk would lose it, and the title's pieces with it.
+    Manifest stored = findManifest(titleId);
+    if (stored == null || !stored.getEncoding().equals(manifest.getEncoding())) {
+      writeFile(StatePaths.prepareFile(file), manifest.getEncoding());
+    }
+    titles.computeIfAbsent(titleId, ignored -> new CachedTitle(manifest));
+  }
+
   /** Stores bytes that the caller has verified. Returns false if that needs a repair. */
-  public boolean tryStorePiece(PieceId id, byte[] bytes) {
+  public boolean tryStorePiece(PieceId id, Manifest manifest, byte[] bytes) {
     try {
-      if (writtenTitleIds.contains(id.titleId())) {
-        writePiece(id, bytes);
+      if (manifest.getDigest().equals(findDigest(id.titleId()))) {
+        writePiece(id, manifest, bytes);
         return true;
       }
     } catch (IOException e) {
@@ -146,12 +182,17 @@ public final class PieceCache {
     return false;
   }
 
-  /** As {@link #tryStorePiece}, after repairing the title's directory and manifest. */
+  /** Stores a piece under the manifest that {@link #storeManifest} has written. */
   public void storePiece(PieceId id, byte[] bytes) throws IOException {
+    writePiece(id, Objects.requireNonNull(readManifest(id.titleId())), bytes);
+  }
+
+  /** As {@link #tryStorePiece}, after creating or repairing the title's directory and manifest. */
+  public void storePiece(PieceId id, Manifest manifest, byte[] bytes) throws IOException {
     try {
-      writeManifest(id.titleId(), Objects.requireNonNull(manifests.get(id.titleId())));
+      storeManifest(id.titleId(), manifest);
       StatePaths.prepareFile(resolvePiece(id));
-      writePiece(id, bytes);
+      writePiece(id, manifest, bytes);
     } catch (IOException e) {
       failedBytes = countStoredBytes();
       failedMs = MonotonicClock.readMs();
@@ -162,15 +203,24 @@ public final class PieceCache {
 
   /** Forgets and returns the pieces whose files have vanished. */
   public List<PieceId> removeMissingPieces() {
-    List<PieceId> missingPieces =
-        storedPieces.stream().filter(id -> !Files.isRegularFile(resolvePiece(id))).toList();
-    missingPieces.forEach(storedPieces::remove);
+    List<PieceId> missingPieces = new ArrayList<>();
+    titles.forEach((titleId, title) -> {
+      for (int piece : List.copyOf(title.pieces().keySet())) {
+        var id = new PieceId(titleId, piece);
+        if (!Files.isRegularFile(resolvePiece(id))) {
+          title.pieces().remove(piece);
+          missingPieces.add(id);
+        }
+      }
+    });
     return missingPieces;
   }
 
   /** Returns how much the cache may hold, as far as its disk is concerned. */
   public long computeDiskBytes() {
-    long reservedBytes = (long) RESERVED_PIECE_COUNT * findMaxPieceBytes();
+    long reservedBytes =
+        RESERVED_PIECE_COUNT
+            * titles.values().stream().mapToLong(CachedTitle::pieceBytes).max().orElse(0);
     long limitBytes =
         MonotonicClock.readMs() - failedMs < FAILURE_MEMORY_MS ? failedBytes : Long.MAX_VALUE;
     try {
@@ -186,72 +236,88 @@ public final class PieceCache {
     return limitBytes - reservedBytes;
   }
 
+  /** A title's last piece takes the manifest with it. */
   public void deletePiece(PieceId id) {
-    storedPieces.remove(id);
     deleteTree(resolvePiece(id));
+    CachedTitle title = titles.get(id.titleId());
+    if (title != null) {
+      title.pieces().remove(id.piece());
+      if (title.pieces().isEmpty()) {
+        deleteTitle(id.titleId());
+      }
+    }
+  }
+
+  public void deleteEmptyTitles() {
+    titles.forEach((titleId, title) -> {
+      if (title.pieces().isEmpty()) {
+        deleteTitle(titleId);
+      }
+    });
   }
 
   public void deleteAllTitles() {
     listIndexes(directory).forEach(this::deleteTitle);
   }
 
-  /** Counts every piece at the largest size, as the inventory's capacity does. */
+  /** Counts a title's last piece as a whole one, as the inventory does. */
   private long countStoredBytes() {
-    return (long) storedPieces.size() * findMaxPieceBytes();
+    return titles.values().stream()
+        .mapToLong(title -> (long) title.pieceBytes() * title.pieces().size())
+        .sum();
   }
 
-  private void writeManifest(int titleId, Manifest manifest) throws IOException {
-    writtenTitleIds.remove(titleId);
-    StatePaths.prepareDirectory(directory);
-    Path file = StatePaths.prepareDirectory(resolveTitle(titleId)).resolve("manifest");
-    // Rewriting an intact manifest on a full disk would lose it, and the title's pieces with it.
-    Manifest stored = readManifest(titleId);
-    if (stored == null || !stored.getEncoding().equals(manifest.getEncoding())) {
-      writeFile(StatePaths.prepareFile(file), manifest.getEncoding());
-    }
-    writtenTitleIds.add(titleId);
-  }
-
-  private @Nullable Manifest readManifest(int titleId) {
+  /** Returns null if the manifest is missing or damaged. */
+  private @Nullable Manifest readManifest(int titleId) throws IOException {
     try {
       return Manifest.decode(Files.readAllBytes(resolveTitle(titleId).resolve("manifest")));
-    } catch (IOException | IllegalArgumentException e) {
+    } catch (NoSuchFileException | IllegalArgumentException e) {
       return null;
     }
   }
 
   /** A rename keeps the previous file intact for an upload that has it open. */
-  private void writePiece(PieceId id, byte[] bytes) throws IOException {
+  private void writePiece(PieceId id, Manifest manifest, byte[] bytes) throws IOException {
     writeFile(StatePaths.prepareFile(resolveIncoming(id)), ByteBuffer.wrap(bytes));
     Files.move(resolveIncoming(id), resolvePiece(id), StandardCopyOption.ATOMIC_MOVE);
-    storedPieces.add(id);
+    Objects.requireNonNull(titles.get(id.titleId())).addPiece(manifest, id.piece());
   }
 
+  /** A file that cannot be read now may be intact, so it stays for the next start. */
   private void loadTitle(int titleId, Map<PieceId, Long> modifiedTimes) {
-    Manifest manifest = readManifest(titleId);
+    Manifest manifest;
+    try {
+      manifest = readManifest(titleId);
+    } catch (IOException e) {
+      LOGGER.debug("Cannot read the manifest of title {}", titleId, e);
+      return;
+    }
     if (manifest == null) {
       deleteTitle(titleId);
       return;
     }
-    List<PieceId> pieces =
-        listIndexes(resolveTitle(titleId)).stream()
-            .map(piece -> new PieceId(titleId, piece))
-            .toList();
-    Set<PieceId> intactPieces =
-        pieces.parallelStream().filter(id -> isIntact(manifest, id)).collect(Collectors.toSet());
-    for (PieceId id : pieces) {
-      if (intactPieces.contains(id)) {
-        modifiedTimes.put(id, readModifiedMs(id));
-        storedPieces.add(id);
-      } else {
-        deletePiece(id);
-      }
+    var title = new CachedTitle(manifest);
+    Thread caller = Thread.currentThread();
+    listIndexes(resolveTitle(titleId)).parallelStream()
+        .filter(
+            piece -> !caller.isInterrupted() && verifyPiece(manifest, new PieceId(titleId, piece)))
+        .forEach(piece -> title.addPiece(manifest, piece));
+    for (int piece : title.pieces().keySet()) {
+      var id = new PieceId(titleId, piece);
+      modifiedTimes.put(id, readModifiedMs(id));
     }
-    if (intactPieces.isEmpty()) {
+    if (!title.pieces().isEmpty()) {
+      titles.put(titleId, title);
+    } else if (hasNoPieceFile(titleId)) {
       deleteTitle(titleId);
-    } else {
-      manifests.put(titleId, manifest);
-      writtenTitleIds.add(titleId);
+    }
+  }
+
+  private boolean hasNoPieceFile(int titleId) {
+    try {
+      return readIndexes(resolveTitle(titleId)).isEmpty();
+    } catch (IOException | UncheckedIOException e) {
+      return false;
     }
   }
 
@@ -263,19 +329,21 @@ public final class PieceCache {
     }
   }
 
-  private boolean isIntact(Manifest manifest, PieceId id) {
+  /** Returns whether the piece is intact, and deletes it if it is damaged. */
+  private boolean verifyPiece(Manifest manifest, PieceId id) {
     try {
       new StoredPiece(manifest, id.piece(), resolvePiece(id), 0).readVerifiedBytes();
       return true;
-    } catch (IOException | IllegalArgumentException e) {
-      return false;
+    } catch (StoredPiece.DamagedException | IllegalArgumentException e) {
+      deleteTree(resolvePiece(id));
+    } catch (IOException e) {
+      LOGGER.debug("Cannot read {}", id, e);
     }
+    return false;
   }
 
   private void deleteTitle(int titleId) {
-    manifests.remove(titleId);
-    writtenTitleIds.remove(titleId);
-    storedPieces.removeIf(id -> id.titleId() == titleId);
+    titles.remove(titleId);
     deleteTree(resolveTitle(titleId));
   }
 
@@ -315,14 +383,20 @@ public final class PieceCache {
   }
 
   private static List<Integer> listIndexes(Path parent) {
+    try {
+      return readIndexes(parent);
+    } catch (IOException | UncheckedIOException e) {
+      return List.of();
+    }
+  }
+
+  private static List<Integer> readIndexes(Path parent) throws IOException {
     try (Stream<Path> entries = Files.list(parent)) {
       return entries
           .map(entry -> entry.getFileName().toString())
           .filter(INDEX_PATTERN.asMatchPredicate())
           .map(Integer::valueOf)
           .toList();
-    } catch (IOException | UncheckedIOException e) {
-      return List.of();
     }
   }
 }

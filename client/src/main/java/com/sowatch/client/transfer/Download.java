@@ -4,11 +4,15 @@ import com.sowatch.protocol.FailureKind;
 import com.sowatch.source.http.PieceProtocol;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One GET of a resource whose length is known or bounded, from an offset to its end. */
 public final class Download {
+  /** Most overlapping requests are cancelled before they need more memory than this. */
+  private static final int INITIAL_CAPACITY_BYTES = 64 * 1_024;
+
   final SourceAddress source;
   final String path;
   final String authorization;
@@ -17,6 +21,10 @@ public final class Download {
   private int maxResourceLength;
   private final Consumer<@Nullable FailureKind> callback;
   private byte[] bytes = new byte[0];
+
+  /** The offset in the resource at which {@link #bytes} begins. */
+  private int bytesOffset;
+
   private int receivedBytes;
   private boolean isEnded;
   @Nullable Channel channel;
@@ -40,6 +48,7 @@ public final class Download {
     this.path = path;
     this.authorization = authorization;
     this.offset = offset;
+    bytesOffset = offset;
     this.resourceLength = resourceLength;
     maxResourceLength = resourceLength;
     this.callback = callback;
@@ -49,12 +58,23 @@ public final class Download {
     return receivedBytes;
   }
 
-  /**
-   * Returns an array of the resource's length that has the received bytes at their own offsets. It
-   * is empty until the first byte arrives.
-   */
+  /** Returns an array of the resource's length that has the received bytes at their own offsets. */
   public byte[] getBytes() {
+    resizeBuffer(0, resourceLength);
     return bytes;
+  }
+
+  /** Returns the first {@code length} of the received bytes. */
+  public ByteBuffer getFirstBytes(int length) {
+    return ByteBuffer.wrap(bytes, offset - bytesOffset, length);
+  }
+
+  /** Call after the end. Any number of attempts at one resource then together hold its length. */
+  public void releaseUnusedMemory() {
+    channel = null;
+    if (getRemainingBytes() > 0) {
+      resizeBuffer(offset, receivedBytes);
+    }
   }
 
   public boolean isConnected() {
@@ -98,11 +118,22 @@ public final class Download {
 
   void appendBytes(ByteBuf content) {
     int length = content.readableBytes();
-    if (bytes.length == 0) {
-      bytes = new byte[resourceLength];
+    if (receivedBytes + length <= INITIAL_CAPACITY_BYTES && length < getRemainingBytes()) {
+      resizeBuffer(offset, INITIAL_CAPACITY_BYTES);
+    } else {
+      resizeBuffer(0, resourceLength);
     }
-    content.readBytes(bytes, offset + receivedBytes, length);
+    content.readBytes(bytes, offset - bytesOffset + receivedBytes, length);
     receivedBytes += length;
+  }
+
+  private void resizeBuffer(int newBytesOffset, int length) {
+    if (newBytesOffset != bytesOffset || length != bytes.length) {
+      byte[] resized = new byte[length];
+      getFirstBytes(receivedBytes).get(resized, offset - newBytesOffset, receivedBytes);
+      bytes = resized;
+      bytesOffset = newBytesOffset;
+    }
   }
 
   void end(@Nullable FailureKind failure) {
