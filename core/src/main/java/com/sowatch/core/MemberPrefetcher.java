@@ -9,6 +9,7 @@ import com.sowatch.core.member.Member;
 import com.sowatch.core.member.MemberRegistry;
 import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Role;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads into the CPU's caches what the next exchanges will read. One exchange follows a chain of
@@ -109,7 +110,7 @@ public final class MemberPrefetcher {
   }
 
   private static int readIndexEntries(Member member, int depth) {
-    HolderIndex.Entry[] entries = member.index.indexEntries;
+    HolderIndex.@Nullable Entry[] entries = member.index.indexEntries;
     return entries == null || entries.length == 0
         ? 0
         : HolderIndex.readEntry(entries[entries.length - 1], depth);

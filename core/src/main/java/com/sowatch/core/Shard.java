@@ -11,8 +11,10 @@ import com.sowatch.core.lease.EndpointLedger;
 import com.sowatch.core.lease.LeaseLedger;
 import com.sowatch.core.member.ClockReading;
 import com.sowatch.core.member.HeartbeatScheduler;
+import com.sowatch.core.member.LargeRecordLimiter;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.member.MemberRegistry;
+import com.sowatch.core.member.PieceRanges;
 import com.sowatch.core.member.SessionGuard;
 import com.sowatch.core.ranking.Explanation;
 import com.sowatch.core.ranking.ListService;
@@ -38,6 +40,7 @@ import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Mapping;
 import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Purpose;
@@ -73,6 +76,9 @@ public final class Shard {
   /** A longer gap between calls means that the process was paused. */
   private static final int PAUSE_THRESHOLD_MS = 1_000;
 
+  /** A peer with a large record that sends more often yields to those that do not. */
+  private static final int LARGE_RECORD_SPACING_MS = 2_000;
+
   private final int shardId;
   private final RecordWriter writer = new RecordWriter();
   private final EndpointLedger endpoints = new EndpointLedger(writer);
@@ -92,6 +98,8 @@ public final class Shard {
   private final HeartbeatScheduler scheduler;
   private final CacheService caches;
   private final ShardCountRecord shardCount;
+  private final LargeRecordLimiter largeRecords = new LargeRecordLimiter();
+  private ShardCapacity capacity = ShardCapacity.UNLIMITED;
   private RoutingTable routing;
   private List<Batch.AddressedReply> replies = new ArrayList<>();
   private long batchOpenedMs;
@@ -180,10 +188,16 @@ public final class Shard {
    */
   public @Nullable Reply handleExchange(Sender sender, Exchange exchange, int paceMs, long nowMs) {
     detectPause(nowMs);
-    Member member = members.getOrAddMember(sender.getPeerId(), nowMs);
-    if (!isValid(member, sender, exchange)) {
+    Member known = members.findMember(sender.getPeerId());
+    if (!isValid(known, sender, exchange)) {
       return Reply.refuse(exchange, new Refusal(RefusalReason.INVALID, 5_000), null);
     }
+    if (known == null
+        && sender.getRole() != Role.SERVER
+        && members.getMemberCount() >= capacity.getMaxMemberCount()) {
+      return Reply.refuse(exchange, new Refusal(RefusalReason.OVERLOADED, 5_000), null);
+    }
+    Member member = members.getOrAddMember(sender.getPeerId(), nowMs);
     boolean isAudit = exchange.purpose() == Purpose.AUDIT;
     if (!isAudit && SessionGuard.isSuperseded(member, sender, exchange)) {
       return null;
@@ -195,6 +209,12 @@ public final class Shard {
     }
     if (!SessionGuard.tryChargeExchange(member, sender.getRole(), nowMs)) {
       return Reply.refuse(exchange, new Refusal(RefusalReason.RATE_LIMITED, 1_000), null);
+    }
+    boolean hasPriority = nowMs - member.session.lastExchangeMs >= LARGE_RECORD_SPACING_MS;
+    if (!largeRecords.tryChargeRanges(
+        member.record.ranges.length, hasPriority && !isAudit, nowMs)) {
+      return Reply.refuse(
+          exchange, new Refusal(RefusalReason.OVERLOADED, LARGE_RECORD_SPACING_MS), null);
     }
     if (isAudit) {
       List<Holding> page = MemberRegistry.getHoldingsPage(member, exchange.auditFirstScope());
@@ -280,6 +300,14 @@ public final class Shard {
     caches.setPolicy(policy);
   }
 
+  public void setCapacity(ShardCapacity newCapacity) {
+    capacity = newCapacity;
+    members.setMaxRangeCount(capacity.getMaxRangeCount());
+    swarms.setMaxSwarmCount(capacity.getMaxIndexedTitleCount());
+    ledger.setMaxLeaseCount(capacity.getMaxLeaseCount());
+    caches.setCapacity(capacity);
+  }
+
   /** Returns the load since the previous call. Call about every second. */
   public ShardLoad takeLoad(long nowMs) {
     return swarms.takeLoad(shardId, routing.splits().keySet(), nowMs);
@@ -323,20 +351,25 @@ public final class Shard {
     return inspector.findServers(address, titleId, nowMs);
   }
 
-  private static boolean isValid(Member member, Sender sender, Exchange exchange) {
+  private static boolean isValid(@Nullable Member member, Sender sender, Exchange exchange) {
     boolean isServer = sender.getRole() == Role.SERVER;
     if (sender.getRole() == Role.OPERATOR
         || (isServer && exchange.demand() != null)
         || (exchange.isCopier() && exchange.purpose() != Purpose.HEARTBEAT)
-        || ((member.record.hasRecord || member.session.sender != null)
+        || (member != null
+            && (member.record.hasRecord || member.session.sender != null)
             && member.isServer != isServer)) {
       return false;
     }
     Offer offer = exchange.offer();
+    if (offer == null) {
+      return true;
+    }
+    long[] ranges = member == null ? PieceRanges.NONE : member.record.ranges;
     // No echo verifies an alternate endpoint, so a peer could direct viewers to any host.
-    return offer == null
-        || ((isServer || offer.alternateEndpoint() == null)
-            && MemberRegistry.isUpdateValid(member, isServer, offer.update()));
+    return (isServer || offer.alternateEndpoint() == null)
+        && (offer.budget() < Limits.MAX_SLOT_COUNT || offer.budgetCells() == 0)
+        && MemberRegistry.isUpdateValid(ranges, isServer, offer.update());
   }
 
   /** Viewers move at a join or a refresh, which spreads a split or a merge over one refresh. */
@@ -382,19 +415,20 @@ public final class Shard {
     member.supply.listableUntilMs = Member.NEVER;
     member.session.lastEchoedStampMs = Math.max(member.session.lastEchoedStampMs, echoMs);
     if (exchange.offer() != null) {
-      members.applyUpdate(member, exchange.offer().update());
+      boolean hasRoom = members.applyUpdate(member, exchange.offer().update());
       if (isEchoFresh) {
         member.supply.overdueMs = nowMs + HeartbeatScheduler.computeOverdueMs(dueMs, returnDelayMs);
         long stampExpiryMs = echoMs + Timing.STAMP_VALIDITY_MS;
         // Lost heartbeats must not leave a shard without servers. An overdue one is ranked last.
         long listableUntilMs =
             member.isServer ? stampExpiryMs : Math.min(stampExpiryMs, member.supply.overdueMs);
-        acceptOffer(member, exchange.offer(), listableUntilMs, nowMs);
+        acceptOffer(member, exchange.offer(), hasRoom ? listableUntilMs : Member.NEVER, nowMs);
       }
     }
     members.refreshRecordEpoch(member);
     swarms.updateIndexes(member, nowMs);
     if (!isRetransmission) {
+      caches.recordDeliveries(member, exchange.usage());
       usageProcessor.processUsage(member, exchange.usage(), nowMs);
     }
     ledger.releaseOmittedLeases(member, exchange.usage().leases(), nowMs);

@@ -45,6 +45,7 @@ final class ScriptedClient {
 
   long minMapVersion;
   boolean isUrgent;
+  @Nullable Integer wakeShardId;
   Stamp stamp = Stamp.NONE;
   List<HeldLease> leases = List.of();
   Sender sender;
@@ -60,7 +61,7 @@ final class ScriptedClient {
   private long sequence;
   private int acceptedPieceCount;
   private int latePieceCount;
-  private HoldingsUpdate update = new HoldingsUpdate(0, 0, true, List.of());
+  HoldingsUpdate update = new HoldingsUpdate(0, 0, true, List.of());
   private List<SourceFailure> failures = List.of();
 
   ScriptedClient(ShardFixture fixture, long peerId, Role role, int group) {
@@ -193,7 +194,9 @@ final class ScriptedClient {
         reachability == null
             ? null
             : new Connectivity(
-                reachability, mappingCookie, isRendezvousRequested, localEndpoint, keyFingerprint));
+                reachability, mappingCookie, isRendezvousRequested, localEndpoint, keyFingerprint),
+        wakeShardId,
+        false);
   }
 
   Reply send(Exchange exchange) {

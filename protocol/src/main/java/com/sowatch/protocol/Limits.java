@@ -18,6 +18,9 @@ public final class Limits {
   /** The most ranges of one title that a peer may report. */
   public static final int MAX_PEER_RANGE_COUNT = 32;
 
+  /** The most ranges of all titles that a peer may register with one shard. */
+  public static final int MAX_PEER_RANGE_TOTAL = 8_192;
+
   /** The most bytes of holdings in one message, by {@link Holding#getEncodedLength}. */
   public static final int MAX_HOLDINGS_BYTES = 640;
 

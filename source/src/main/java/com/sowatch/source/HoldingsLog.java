@@ -15,6 +15,9 @@ final class HoldingsLog {
     RangeSet items = RangeSet.EMPTY;
     long sequence;
 
+    /** The most ranges of the scope that the shard may have stored. */
+    int maxRangeCount;
+
     Change(int scope) {
       this.scope = scope;
     }
@@ -34,7 +37,24 @@ final class HoldingsLog {
     restartRegistration();
   }
 
+  /**
+   * Registers as much of a peer's holding as keeps each prefix of the changes within the limits.
+   */
   void putHolding(Holding holding) {
+    int otherScopeCount = 0;
+    int freeRangeCount = Limits.MAX_PEER_RANGE_TOTAL;
+    for (Change change : changes) {
+      if (change.scope != holding.scope()) {
+        otherScopeCount++;
+        freeRangeCount -= change.maxRangeCount;
+      }
+    }
+    int rangeCount = otherScopeCount < Limits.MAX_SCOPE_COUNT ? Math.max(0, freeRangeCount) : 0;
+    putWholeHolding(new Holding(holding.scope(), holding.items().keepLongestRanges(rangeCount)));
+  }
+
+  /** Registers a holding regardless of the limits for peers, as a server may. */
+  void putWholeHolding(Holding holding) {
     int index = findIndex(holding.scope());
     if (holding.items().equals(index < 0 ? RangeSet.EMPTY : changes.get(index).items)) {
       return;
@@ -45,8 +65,10 @@ final class HoldingsLog {
       changes.add(changes.remove(index));
     }
     latestSequence = counter.takeNext();
-    changes.get(changes.size() - 1).items = holding.items();
-    changes.get(changes.size() - 1).sequence = latestSequence;
+    Change change = changes.get(changes.size() - 1);
+    change.items = holding.items();
+    change.sequence = latestSequence;
+    change.maxRangeCount = Math.max(change.maxRangeCount, change.items.getRangeCount());
   }
 
   /**
@@ -109,6 +131,11 @@ final class HoldingsLog {
     } else if (storedSequence > acknowledgedSequence && storedSequence >= firstSequence) {
       acknowledgedSequence = storedSequence;
       changes.removeIf(change -> change.sequence <= storedSequence && change.items.isEmpty());
+      for (Change change : changes) {
+        if (change.sequence <= storedSequence) {
+          change.maxRangeCount = change.items.getRangeCount();
+        }
+      }
     }
   }
 

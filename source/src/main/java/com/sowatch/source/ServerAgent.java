@@ -76,7 +76,7 @@ public final class ServerAgent implements TrackerClient.Delegate {
         if (isUrgent || link.pendingExchange != null) {
           registerHoldings(link, holdings, nowMs);
         } else {
-          holdings.forEach(link.holdings::putHolding);
+          holdings.forEach(link.holdings::putWholeHolding);
           link.schedule.requestSend(nowMs + random.nextInt(ADDITION_SPREAD_MS));
         }
       }
@@ -162,7 +162,7 @@ public final class ServerAgent implements TrackerClient.Delegate {
   }
 
   private static void registerHoldings(TrackerLink link, List<Holding> holdings, long nowMs) {
-    holdings.forEach(link.holdings::putHolding);
+    holdings.forEach(link.holdings::putWholeHolding);
     link.requestExchange(nowMs);
   }
 

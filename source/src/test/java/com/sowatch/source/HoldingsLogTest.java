@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,20 @@ class HoldingsLogTest {
   private final SequenceCounter counter = new SequenceCounter();
   private final HoldingsLog log = new HoldingsLog(counter);
   private final StoredHoldings stored = new StoredHoldings();
+
+  @Test
+  void peerStaysWithinTheLimitsOfAShard() {
+    RangeSet fragments = RangeSet.of(IntStream.range(0, 64).toArray());
+    for (RangeSet items : List.of(RangeSet.of(0, 1), fragments)) {
+      IntStream.range(0, 3_000).forEach(scope -> log.putHolding(new Holding(scope, items)));
+      while (!log.buildUpdate().holdings().isEmpty()) {
+        synchronizeLog(log, stored);
+      }
+      assertThat(stored.itemsByScope).hasSize(Limits.MAX_SCOPE_COUNT);
+    }
+    assertThat(stored.itemsByScope.values().stream().mapToInt(RangeSet::getRangeCount).sum())
+        .isEqualTo(8_192);
+  }
 
   @Test
   void sendsOnlyUnacknowledgedChanges() {

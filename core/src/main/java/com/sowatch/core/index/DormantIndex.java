@@ -1,5 +1,6 @@
 package com.sowatch.core.index;
 
+import com.sowatch.core.ShardCapacity;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.member.PieceRanges;
 import com.sowatch.protocol.Reachability;
@@ -21,6 +22,9 @@ public final class DormantIndex implements HolderIndex.Visitor {
   /** By {@link #createKey}. Open peers are apart, because some viewers can use no others. */
   private final Int2ObjectHashMap<HolderIndex> indexes = new Int2ObjectHashMap<>();
 
+  private ShardCapacity capacity = ShardCapacity.UNLIMITED;
+  private long rangeCount;
+
   // The search in progress.
   private Member viewer = new Member(0, 0);
   private int piece;
@@ -35,8 +39,17 @@ public final class DormantIndex implements HolderIndex.Visitor {
     this.locator = locator;
   }
 
-  /** Indexes the ranges of a peer that is not in the index. */
+  public void setCapacity(ShardCapacity newCapacity) {
+    capacity = newCapacity;
+  }
+
+  /** Indexes the ranges of a peer that is not in the index, as far as there is room. */
   public void addPeer(Member peer) {
+    // Inherited records may exceed this tracker's capacity.
+    if (rangeCount + peer.record.ranges.length > capacity.getMaxRangeCount()) {
+      return;
+    }
+    rangeCount += peer.record.ranges.length;
     locator.locateMember(peer);
     long[] ranges = peer.record.ranges;
     var entries = new HolderIndex.Entry[ranges.length];
@@ -45,19 +58,22 @@ public final class DormantIndex implements HolderIndex.Visitor {
       keys[i] =
           createKey(
               PieceRanges.getTitleId(ranges[i]), peer.cache.reachability == Reachability.OPEN);
-      entries[i] =
-          indexes
-              .computeIfAbsent(keys[i], _ -> new HolderIndex())
-              .addRange(peer, PieceRanges.getStart(ranges[i]), PieceRanges.getEnd(ranges[i]));
+      if (indexes.size() < capacity.getMaxIndexedTitleCount() || indexes.containsKey(keys[i])) {
+        entries[i] =
+            indexes
+                .computeIfAbsent(keys[i], _ -> new HolderIndex())
+                .addRange(peer, PieceRanges.getStart(ranges[i]), PieceRanges.getEnd(ranges[i]));
+      }
     }
     peer.index.dormantEntries = entries;
     peer.index.dormantKeys = keys;
   }
 
   public void removePeer(Member peer) {
-    HolderIndex.Entry[] entries = peer.index.dormantEntries;
+    HolderIndex.@Nullable Entry[] entries = peer.index.dormantEntries;
     int[] keys = peer.index.dormantKeys;
     for (int i = 0; entries != null && keys != null && i < entries.length; i++) {
+      rangeCount--;
       HolderIndex.removeRange(entries[i]);
       indexes.computeIfPresent(keys[i], (_, index) -> index.isEmpty() ? null : index);
     }

@@ -108,7 +108,10 @@ public final class HolderIndex {
     return entry;
   }
 
-  static void updateRange(Entry entry, int start, int end) {
+  static void updateRange(@Nullable Entry entry, int start, int end) {
+    if (entry == null) {
+      return;
+    }
     entry.leaf.ranges[entry.index * STRIDE + START] = start;
     entry.leaf.ranges[entry.index * STRIDE + END] = end;
     for (Node node = entry.leaf;
@@ -120,7 +123,10 @@ public final class HolderIndex {
   }
 
   /** For {@link MemberPrefetcher}: reads the entry, its leaf or its range, by {@code depth}. */
-  public static int readEntry(Entry entry, int depth) {
+  public static int readEntry(@Nullable Entry entry, int depth) {
+    if (entry == null) {
+      return 0;
+    }
     return switch (depth) {
       case 0 -> entry.index;
       case 1 -> entry.leaf.maxEnd;
@@ -128,7 +134,10 @@ public final class HolderIndex {
     };
   }
 
-  static void removeRange(Entry entry) {
+  static void removeRange(@Nullable Entry entry) {
+    if (entry == null) {
+      return;
+    }
     Node leaf = entry.leaf;
     int last = --leaf.size;
     leaf.entries[entry.index] = leaf.entries[last];

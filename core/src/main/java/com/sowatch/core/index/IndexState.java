@@ -4,8 +4,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Where a source is indexed: a peer by {@link SwarmRegistry}, a server by {@link ServerIndex}. */
 public final class IndexState {
-  /** One entry for each of the peer's ranges, in order, while it can take a lease. */
-  public HolderIndex.Entry @Nullable [] indexEntries;
+  /**
+   * One entry for each of the peer's ranges, in order, while it can take a lease. A range that
+   * found no room has null.
+   */
+  public HolderIndex.@Nullable Entry @Nullable [] indexEntries;
 
   /** Whether those entries are in the index of claimable peers, instead of that of free ones. */
   public boolean isIndexedAsClaimable;
@@ -14,7 +17,7 @@ public final class IndexState {
   public boolean isIndexKeyOutdated;
 
   /** One entry for each of the peer's ranges while it is in the {@link DormantIndex}. */
-  HolderIndex.Entry @Nullable [] dormantEntries;
+  HolderIndex.@Nullable Entry @Nullable [] dormantEntries;
 
   int @Nullable [] dormantKeys;
 

@@ -1,5 +1,6 @@
 package com.sowatch.core.index;
 
+import com.sowatch.core.member.LargeRecordLimiter;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.member.PieceRanges;
 import com.sowatch.core.routing.ShardLoad;
@@ -22,11 +23,18 @@ public final class SwarmRegistry {
 
   private final Locator locator;
   private final Int2ObjectHashMap<Swarm> swarms = new Int2ObjectHashMap<>();
+  private final LargeRecordLimiter largeRecords = new LargeRecordLimiter();
+  private long maxSwarmCount = Long.MAX_VALUE;
   private long loadWindowStartMs;
 
   public SwarmRegistry(Locator locator, long nowMs) {
     this.locator = locator;
     loadWindowStartMs = nowMs;
+  }
+
+  /** Beyond {@code count} swarms, only a demand adds one, which takes an access pass. */
+  public void setMaxSwarmCount(long count) {
+    maxSwarmCount = count;
   }
 
   public Swarm getSwarm(int titleId) {
@@ -60,12 +68,19 @@ public final class SwarmRegistry {
         || source.index.isIndexKeyOutdated) {
       removeFromIndexes(source);
     }
-    if (isIndexed && source.index.indexEntries == null) {
+    if (isIndexed
+        && source.index.indexEntries == null
+        && largeRecords.tryChargeRanges(source.record.ranges.length, false, nowMs)) {
       source.index.isIndexedAsClaimable = isBusy;
       source.index.isIndexKeyOutdated = false;
       HolderIndex.Entry[] entries = new HolderIndex.Entry[source.record.ranges.length];
       for (int i = 0; i < entries.length; i++) {
         long range = source.record.ranges[i];
+        if (swarms.size() >= maxSwarmCount && !swarms.containsKey(PieceRanges.getTitleId(range))) {
+          // The next call tries again, since the title may have a viewer by then.
+          source.index.isIndexKeyOutdated = true;
+          continue;
+        }
         entries[i] =
             getSwarm(PieceRanges.getTitleId(range))
                 .getHolders(source.family, source.path.reachability, isBusy)

@@ -11,6 +11,7 @@ import com.sowatch.protocol.HeldLease;
 import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.SlotTime;
 import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.Usage;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -37,6 +38,7 @@ public final class LeaseLedger {
   private final long idPrefix;
   private long idCounter;
   private int leaseCount;
+  private long maxLeaseCount = Long.MAX_VALUE;
 
   public LeaseLedger(
       int shardId,
@@ -114,6 +116,17 @@ public final class LeaseLedger {
 
   public int getLeaseCount() {
     return leaseCount;
+  }
+
+  public void setMaxLeaseCount(long count) {
+    maxLeaseCount = count;
+  }
+
+  /**
+   * A peer can offer any number of slots, whereas the operator's servers bound their own leases.
+   */
+  boolean hasRoomForPeerLease() {
+    return leaseCount < maxLeaseCount;
   }
 
   Lease grantLease(Member source, Member viewer, LeaseWindow window, long nowMs) {
@@ -245,7 +258,14 @@ public final class LeaseLedger {
     releaseLease(lease, nowMs);
   }
 
-  public static @Nullable HeldLease findHeldLease(List<HeldLease> heldLeases, Lease lease) {
+  /** Returns what {@code usage} reports for {@code lease}, whether it keeps or releases it. */
+  public static int findDeliveredKibibytes(Usage usage, Lease lease) {
+    HeldLease held = findHeldLease(usage.leases(), lease);
+    held = held == null ? findHeldLease(usage.releasedLeases(), lease) : held;
+    return held == null ? 0 : held.deliveredKibibytes();
+  }
+
+  private static @Nullable HeldLease findHeldLease(List<HeldLease> heldLeases, Lease lease) {
     for (HeldLease held : heldLeases) {
       if (held.leaseId() == lease.id) {
         return held;

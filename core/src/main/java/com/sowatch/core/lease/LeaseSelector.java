@@ -97,6 +97,7 @@ final class LeaseSelector {
     Lease lease =
         held.isEmpty() ? grantLease(ranker.findPeer(Float.POSITIVE_INFINITY)) : held.getFirst();
     if (lease != null && ClaimBroker.getBid(lease, nowMs) == 0) {
+      lease.role = Lease.Role.PLAYBACK;
       claims.setPrice(lease, 0, nowMs);
       selected.add(lease);
     }
@@ -224,6 +225,9 @@ final class LeaseSelector {
   }
 
   private @Nullable Member findSource() {
+    if (!ledger.hasRoomForPeerLease()) {
+      return ranker.findServer(Float.POSITIVE_INFINITY);
+    }
     Member server = demand.isUrgent() ? ranker.findServer(Float.POSITIVE_INFINITY) : null;
     return server != null ? server : ranker.findSource(Float.POSITIVE_INFINITY);
   }
@@ -275,7 +279,10 @@ final class LeaseSelector {
   private @Nullable Lease grantLease(@Nullable Member source) {
     LeaseWindow window =
         source == null || !ranker.isEligible(source) ? null : windows.findWindow(source);
-    if (source == null || window == null || viewer.account.leases.length >= MAX_LEASES_PER_VIEWER) {
+    if (source == null
+        || window == null
+        || viewer.account.leases.length >= MAX_LEASES_PER_VIEWER
+        || !(source.isServer || ledger.hasRoomForPeerLease())) {
       return null;
     }
     ClaimBroker.withdrawClaim(viewer);

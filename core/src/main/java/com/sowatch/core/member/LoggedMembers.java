@@ -10,6 +10,9 @@ import org.agrona.collections.Long2ObjectHashMap;
 public final class LoggedMembers {
   final Long2ObjectHashMap<Member> members;
 
+  /** Of all peers' records. */
+  long rangeCount;
+
   public LoggedMembers(int expectedCount) {
     members = new Long2ObjectHashMap<>(2 * expectedCount, 0.65f);
   }
@@ -44,11 +47,12 @@ public final class LoggedMembers {
     record.holdingsIncarnation = value.getLong();
     record.holdingsSequence = value.getLong();
     record.titles = source.isServer ? TitleSet.decode(value) : null;
-    int rangeCount = source.isServer ? 0 : value.remaining() / Long.BYTES;
-    if (rangeCount != record.ranges.length) {
-      record.ranges = new long[rangeCount];
+    int count = source.isServer ? 0 : value.remaining() / Long.BYTES;
+    if (count != record.ranges.length) {
+      rangeCount += count - record.ranges.length;
+      record.ranges = new long[count];
     }
-    for (int i = 0; i < rangeCount; i++) {
+    for (int i = 0; i < count; i++) {
       record.ranges[i] = value.getLong();
     }
   }

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +37,6 @@ public final class MemberRegistry {
 
   /** Bounds the memory of silent offenders. Further ones expire like any source. */
   private static final int MAX_SILENT_OFFENDER_COUNT = 20_000;
-
-  /** Bounds the record that each heartbeat of a peer rewrites. */
-  private static final int MAX_PEER_RANGE_TOTAL = 8_192;
 
   private static final Object[] NO_MEMBERS = {};
   private static final int MAX_EXPIRIES_PER_TICK = 1_000;
@@ -64,6 +62,12 @@ public final class MemberRegistry {
   private Object[] inheritedMembers;
 
   private int nextInheritedIndex;
+  private long maxRangeCount = Long.MAX_VALUE;
+
+  /** Of all peers' records. */
+  private long rangeCount;
+
+  private record RecordSize(int titleCount, int rangeCount) {}
 
   public MemberRegistry(
       ShardTable table,
@@ -80,6 +84,7 @@ public final class MemberRegistry {
     this.swarms = swarms;
     this.servers = servers;
     members = loggedMembers.members;
+    rangeCount = loggedMembers.rangeCount;
     expiries = new ExpiryWheel<>(nowMs);
     epoch = new RetentionEpoch(table, writer, nowMs);
     termStartMs = nowMs;
@@ -133,9 +138,18 @@ public final class MemberRegistry {
     return members.size();
   }
 
-  /** Returns whether {@code update} fits the member's role and the size limits. */
-  public static boolean isUpdateValid(Member member, boolean isServer, HoldingsUpdate update) {
-    boolean isAddingScope = false;
+  public void setMaxRangeCount(long count) {
+    maxRangeCount = count;
+  }
+
+  /**
+   * Returns whether {@code update} fits the sender's role and the size limits. A stored record that
+   * exceeds them may shrink.
+   *
+   * @param ranges the sender's stored ranges
+   */
+  public static boolean isUpdateValid(long[] ranges, boolean isServer, HoldingsUpdate update) {
+    int byteCount = 0;
     for (Holding holding : update.holdings()) {
       RangeSet items = holding.items();
       boolean isValid =
@@ -147,19 +161,58 @@ public final class MemberRegistry {
       if (!isValid) {
         return false;
       }
-      isAddingScope |=
-          !items.isEmpty() && !PieceRanges.containsTitle(member.record.ranges, holding.scope());
+      byteCount += holding.getEncodedLength();
     }
-    return isServer
-        || !isAddingScope
-        || update.baseSequence() == 0
-        || member.record.ranges.length < Limits.MAX_SCOPE_COUNT
-        || (member.record.ranges.length < MAX_PEER_RANGE_TOTAL
-            && PieceRanges.countTitles(member.record.ranges) < Limits.MAX_SCOPE_COUNT);
+    if (byteCount > Limits.MAX_HOLDINGS_BYTES) {
+      return false;
+    }
+    if (isServer || ranges.length + getMaxAddedRangeCount(update) <= Limits.MAX_SCOPE_COUNT) {
+      return true;
+    }
+    RecordSize size = computeUpdatedSize(ranges, update);
+    return size.rangeCount <= Math.max(Limits.MAX_PEER_RANGE_TOTAL, ranges.length)
+        && size.titleCount <= Math.max(Limits.MAX_SCOPE_COUNT, PieceRanges.countTitles(ranges));
   }
 
-  /** Stores {@code update} unless it is a replay or follows a gap. */
-  public void applyUpdate(Member source, HoldingsUpdate update) {
+  private static int getMaxAddedRangeCount(HoldingsUpdate update) {
+    return update.holdings().size() * Limits.MAX_PEER_RANGE_COUNT;
+  }
+
+  private static RecordSize computeUpdatedSize(long[] storedRanges, HoldingsUpdate update) {
+    long[] ranges = update.baseSequence() == 0 ? PieceRanges.NONE : storedRanges;
+    int titleCount = PieceRanges.countTitles(ranges);
+    int totalCount = ranges.length;
+    var titleIds = new IntHashSet();
+    for (Holding holding : update.holdings().reversed()) {
+      if (titleIds.add(holding.scope())) {
+        int oldCount = PieceRanges.countRanges(ranges, holding.scope());
+        int newCount = holding.items().getRangeCount();
+        titleCount += Integer.signum(newCount) - Integer.signum(oldCount);
+        totalCount += newCount - oldCount;
+      }
+    }
+    return new RecordSize(titleCount, totalCount);
+  }
+
+  /** Large records get half of the capacity, so that a few peers cannot displace all others. */
+  private boolean hasRoom(Member peer, HoldingsUpdate update) {
+    if (rangeCount + getMaxAddedRangeCount(update) <= maxRangeCount / 2) {
+      return true;
+    }
+    int newCount = computeUpdatedSize(peer.record.ranges, update).rangeCount;
+    int addedCount = newCount - peer.record.ranges.length;
+    boolean isLarge = newCount > LargeRecordLimiter.MAX_ORDINARY_RANGE_COUNT;
+    return addedCount <= 0
+        || rangeCount + addedCount <= (isLarge ? maxRangeCount / 2 : maxRangeCount);
+  }
+
+  /**
+   * Stores {@code update} unless it is a replay or follows a gap.
+   *
+   * @return false if the shard has no room for it. It is then not acknowledged, so the peer repeats
+   *     it
+   */
+  public boolean applyUpdate(Member source, HoldingsUpdate update) {
     long storedSequence = source.getHoldingsSequence(source.session.incarnation);
     // A process's first update replaces what its predecessor reported, whatever its number.
     boolean isFirstUpdate =
@@ -168,15 +221,21 @@ public final class MemberRegistry {
             : !update.holdings().isEmpty();
     if ((update.sequence() <= storedSequence && !isFirstUpdate)
         || update.baseSequence() > storedSequence) {
-      return;
+      return true;
+    }
+    if (!source.isServer && !hasRoom(source, update)) {
+      return false;
     }
     source.record.holdingsIncarnation = source.session.incarnation;
     source.record.holdingsSequence = update.sequence();
     if (source.isServer) {
       applyServerUpdate(source, update);
     } else {
+      rangeCount -= source.record.ranges.length;
       applyPeerUpdate(source, update);
+      rangeCount += source.record.ranges.length;
     }
+    return true;
   }
 
   /** Call before acknowledging an exchange, or a later leader would overestimate the silence. */
@@ -240,6 +299,7 @@ public final class MemberRegistry {
       return;
     }
     members.remove(member.peerId);
+    rangeCount -= member.record.ranges.length;
     silentOffenderIds.remove(member.peerId);
     endpoints.removeSource(member);
     paths.removeMember(member);

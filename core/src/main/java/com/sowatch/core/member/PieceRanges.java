@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  * end of one range. A heartbeat overwrites it in place, so no object survives the heartbeat.
  */
 public final class PieceRanges {
-  static final long[] NONE = {};
+  public static final long[] NONE = {};
 
   /** Holds a title id or a piece index, and the exclusive upper bound of each. */
   private static final int FIELD_BITS = 21;
@@ -44,13 +44,20 @@ public final class PieceRanges {
     return countRangesBelow(ranges, packRange(titleId, 0, 0));
   }
 
-  static boolean containsTitle(long[] ranges, int titleId) {
-    int index = findFirstIndex(ranges, titleId);
-    return index < ranges.length && getTitleId(ranges[index]) == titleId;
+  static int countRanges(long[] ranges, int titleId) {
+    return findFirstIndex(ranges, titleId + 1) - findFirstIndex(ranges, titleId);
   }
 
   static int countTitles(long[] ranges) {
-    return (int) Arrays.stream(ranges).mapToInt(PieceRanges::getTitleId).distinct().count();
+    int count = 0;
+    for (int i = 0; i < ranges.length; i++) {
+      count += isLastOfTitle(ranges, i) ? 1 : 0;
+    }
+    return count;
+  }
+
+  public static boolean isLastOfTitle(long[] ranges, int index) {
+    return index == ranges.length - 1 || getTitleId(ranges[index]) != getTitleId(ranges[index + 1]);
   }
 
   /** Returns {@code ranges}, overwritten, if the title keeps its range count; else a new array. */

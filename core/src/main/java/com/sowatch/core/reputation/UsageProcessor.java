@@ -9,7 +9,6 @@ import com.sowatch.core.member.Member;
 import com.sowatch.core.member.MemberRegistry;
 import com.sowatch.core.reachability.FailedPairs;
 import com.sowatch.protocol.FailureKind;
-import com.sowatch.protocol.HeldLease;
 import com.sowatch.protocol.SourceFailure;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Usage;
@@ -17,6 +16,9 @@ import java.util.Arrays;
 
 /** Turns what a viewer reports about its sources into reputations, bans and metrics. */
 public final class UsageProcessor {
+  /** More than one lease delivers between two exchanges. */
+  private static final int MAX_DELIVERED_KIBIBYTES = 1 << 20;
+
   private final MemberRegistry members;
   private final SwarmRegistry swarms;
   private final Locator locator;
@@ -41,10 +43,10 @@ public final class UsageProcessor {
   /** Call before the leases that {@code usage} omits are released. */
   public void processUsage(Member viewer, Usage usage, long nowMs) {
     for (Lease lease : viewer.account.leases) {
-      HeldLease held = LeaseLedger.findHeldLease(usage.leases(), lease);
-      held = held == null ? LeaseLedger.findHeldLease(usage.releasedLeases(), lease) : held;
-      if (held != null && held.deliveredKibibytes() > 0 && lease.source.session.sender != null) {
-        recordDelivery(viewer, lease.source, held.deliveredKibibytes() * 1_024L, usage, nowMs);
+      int kibibytes =
+          Math.min(LeaseLedger.findDeliveredKibibytes(usage, lease), MAX_DELIVERED_KIBIBYTES);
+      if (kibibytes > 0 && lease.source.session.sender != null) {
+        recordDelivery(viewer, lease.source, kibibytes * 1_024L, usage, nowMs);
       }
     }
     for (SourceFailure failure : usage.failures()) {

@@ -1,8 +1,11 @@
 package com.sowatch.core.retention;
 
+import com.sowatch.core.ShardCapacity;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.index.DormantIndex;
 import com.sowatch.core.index.Locator;
+import com.sowatch.core.lease.Lease;
+import com.sowatch.core.lease.LeaseLedger;
 import com.sowatch.core.member.ExpiryWheel;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.member.MemberRegistry;
@@ -14,11 +17,11 @@ import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.CacheAdvice;
 import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Exchange;
-import com.sowatch.protocol.HeldLease;
 import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.RetentionValue;
 import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.Usage;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +82,22 @@ public final class CacheService {
 
   public void setPolicy(ShardPolicy policy) {
     copyBudget.setPercent(policy.copyBudgetPercent());
+  }
+
+  public void setCapacity(ShardCapacity capacity) {
+    census.setMaxByteCount(capacity.getMaxCensusBytes());
+    dormant.setCapacity(capacity);
+  }
+
+  /** Call before the leases that {@code usage} omits are released. */
+  public void recordDeliveries(Member viewer, Usage usage) {
+    if (copyBudget.isEnabled()) {
+      for (Lease lease : viewer.account.leases) {
+        copyBudget.recordDelivery(
+            Math.min(LeaseLedger.findDeliveredKibibytes(usage, lease), MAX_DELIVERED_KIBIBYTES),
+            viewer.cache.isCopier);
+      }
+    }
   }
 
   /** Returns whether a copier's demand may be answered. */
@@ -200,17 +219,7 @@ public final class CacheService {
   }
 
   /** Returns whether the peer has given up an order. */
-  private boolean recordCopier(CacheState state, Exchange exchange) {
-    if (copyBudget.isEnabled()) {
-      long kibibytes = 0;
-      for (List<HeldLease> leases :
-          List.of(exchange.usage().leases(), exchange.usage().releasedLeases())) {
-        for (HeldLease lease : leases) {
-          kibibytes += Math.min(lease.deliveredKibibytes(), MAX_DELIVERED_KIBIBYTES);
-        }
-      }
-      copyBudget.recordDelivery(kibibytes, state.isCopier);
-    }
+  private static boolean recordCopier(CacheState state, Exchange exchange) {
     state.isCopier = exchange.isCopier();
     boolean hasOrderEnded = !state.isCopier && state.copyOrder != null;
     state.copyOrder = state.isCopier ? state.copyOrder : null;
@@ -259,6 +268,7 @@ public final class CacheService {
       int index = Math.floorMod(nowMs, ranges.length);
       copies.addCandidate(ispName, PieceRanges.getTitleId(ranges[index]));
     }
+    boolean hasCountableHoldings = ranges.length > 0;
     RetentionValue order = state.copyOrder;
     int missingPiece =
         order == null
@@ -271,6 +281,7 @@ public final class CacheService {
           PieceRanges.packRange(order.titleId(), missingPiece, order.endPiece());
     }
     census.replaceCopies(state, ranges, ispName, reachability == Reachability.OPEN);
+    state.areHoldingsCounted = hasCountableHoldings && state.countedRanges.length > 0;
     if (!state.isExpiryScheduled && (ranges.length > 0 || viewer.record.ranges.length > 0)) {
       state.isExpiryScheduled = true;
       expiries.schedule(viewer, findExpiryMs(viewer));
@@ -292,6 +303,7 @@ public final class CacheService {
     }
     peer.cache.isExpiryScheduled = false;
     peer.cache.copyOrder = null;
+    peer.cache.areHoldingsCounted = false;
     census.replaceCopies(peer.cache, CacheState.NO_RANGES, "", false);
     dormant.removePeer(peer);
     records.deleteRecord(peer);

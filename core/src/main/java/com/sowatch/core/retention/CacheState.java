@@ -42,6 +42,9 @@ public final class CacheState {
   boolean isCountedAsOpen;
   boolean isExpiryScheduled;
 
+  /** False if {@link #countedRanges} has at most a copy order. */
+  boolean areHoldingsCounted;
+
   /** The title id and block, packed like a range, at which the next values start. */
   long valuesCursor;
 

@@ -23,13 +23,14 @@ final class Census {
   private static final double NEGLIGIBLE_FETCH_COUNT = 100;
 
   private static final int SWEPT_TITLES_PER_TICK = 2;
-  private static final Tally EMPTY = new Tally();
 
-  private record TitleTallies(int titleId, Tally total, Map<String, Tally> byIspName) {
-    Tally getOrAddIsp(String ispName) {
-      return byIspName.computeIfAbsent(ispName, _ -> new Tally());
-    }
-  }
+  /** Bounds the tallies of one peer's titles in one ISP. It suffices for a cache of about 1 TB. */
+  private static final int MAX_PEER_BYTES = 256 << 10;
+
+  private static final Tally EMPTY = new Tally();
+  private static final TitleTallies NO_TITLE = new TitleTallies(-1, EMPTY, Map.of());
+
+  private record TitleTallies(int titleId, Tally total, Map<String, Tally> byIspName) {}
 
   /** The inputs of {@link RetentionModel} for the blocks of one title in one ISP. */
   record Estimate(
@@ -67,16 +68,25 @@ final class Census {
   private final FetchCounter allFetches = new FetchCounter();
   private final FetchCounter restrictedFetches = new FetchCounter();
   private final long startMs;
+  private long byteCount;
+  private long maxByteCount = Long.MAX_VALUE;
 
   Census(long nowMs) {
     startMs = nowMs;
   }
 
+  void setMaxByteCount(long count) {
+    maxByteCount = count;
+  }
+
   /** {@code isRestricted} is whether the viewer reaches only open peers. */
   void addFetches(int titleId, String ispName, boolean isRestricted, int pieceCount, long nowMs) {
+    if (byteCount >= maxByteCount) {
+      return;
+    }
     TitleTallies title = getOrAddTitle(titleId);
     title.total.fetches.addFetches(pieceCount, nowMs);
-    title.getOrAddIsp(ispName).fetches.addFetches(pieceCount, nowMs);
+    getOrAddIsp(title, ispName).fetches.addFetches(pieceCount, nowMs);
     fetchesByIspName
         .computeIfAbsent(ispName, _ -> new FetchCounter())
         .addFetches(pieceCount, nowMs);
@@ -87,9 +97,11 @@ final class Census {
   }
 
   /**
-   * Counts {@code ranges}, which {@link PieceRanges} reads, in place of the peer's earlier ones.
+   * Counts {@code heldRanges}, which {@link PieceRanges} reads, in place of the peer's earlier
+   * ones. Counts none if they are too large, or the census is full.
    */
-  void replaceCopies(CacheState peer, long[] ranges, String ispName, boolean isOpen) {
+  void replaceCopies(CacheState peer, long[] heldRanges, String ispName, boolean isOpen) {
+    long[] ranges = hasRoom(heldRanges) ? heldRanges : CacheState.NO_RANGES;
     long[] previous = peer.countedRanges;
     boolean isComparable =
         previous.length == ranges.length
@@ -116,7 +128,7 @@ final class Census {
   }
 
   Estimate estimateDemand(int titleId, String ispName, long nowMs) {
-    TitleTallies title = getOrAddTitle(titleId);
+    TitleTallies title = titles.getOrDefault(titleId, NO_TITLE);
     Tally isp = title.byIspName.getOrDefault(ispName, EMPTY);
     FetchCounter ispFetches = fetchesByIspName.get(ispName);
     double allCount = allFetches.getCount(nowMs) + 1;
@@ -142,8 +154,11 @@ final class Census {
   void sweepTitles(long nowMs) {
     for (int i = 0; i < SWEPT_TITLES_PER_TICK && !sweepQueue.isEmpty(); i++) {
       TitleTallies title = sweepQueue.remove();
+      int ispCount = title.byIspName.size();
       title.byIspName.values().removeIf(tally -> isUnused(tally, nowMs));
+      byteCount -= (long) (ispCount - title.byIspName.size()) * Tally.estimateBytes(0);
       if (isUnused(title.total, nowMs)) {
+        byteCount -= (1L + title.byIspName.size()) * Tally.estimateBytes(0);
         titles.remove(title.titleId);
       } else {
         sweepQueue.add(title);
@@ -174,15 +189,36 @@ final class Census {
     int endBlock = getEndBlock(range);
     if (startBlock < endBlock) {
       TitleTallies title = getOrAddTitle(PieceRanges.getTitleId(range));
+      Tally isp = getOrAddIsp(title, ispName);
+      byteCount -= Tally.estimateBytes(title.total.getEndBlock() + isp.getEndBlock());
       title.total.addCopies(startBlock, endBlock, isOpen, change);
-      title.getOrAddIsp(ispName).addCopies(startBlock, endBlock, isOpen, change);
+      isp.addCopies(startBlock, endBlock, isOpen, change);
+      byteCount += Tally.estimateBytes(title.total.getEndBlock() + isp.getEndBlock());
     }
+  }
+
+  private boolean hasRoom(long[] ranges) {
+    long peerBytes = 0;
+    for (int i = 0; i < ranges.length; i++) {
+      peerBytes +=
+          PieceRanges.isLastOfTitle(ranges, i) ? Tally.estimateBytes(getEndBlock(ranges[i])) : 0;
+    }
+    return peerBytes <= MAX_PEER_BYTES && byteCount + peerBytes <= maxByteCount;
+  }
+
+  private Tally getOrAddIsp(TitleTallies title, String ispName) {
+    return title.byIspName.computeIfAbsent(ispName, _ -> createTally());
+  }
+
+  private Tally createTally() {
+    byteCount += Tally.estimateBytes(0);
+    return new Tally();
   }
 
   private TitleTallies getOrAddTitle(int titleId) {
     TitleTallies title = titles.get(titleId);
     if (title == null) {
-      title = new TitleTallies(titleId, new Tally(), new HashMap<>());
+      title = new TitleTallies(titleId, createTally(), new HashMap<>());
       titles.put(titleId, title);
       sweepQueue.add(title);
     }

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 final class DormantRecords {
   private static final int RECORD_BYTES = 19;
   private static final int MAX_LOADS_PER_TICK = 1_000;
+  private static final int MAX_LOADED_RANGES_PER_TICK = 16_384;
 
   /** By stored code. */
   private static final List<Reachability> REACHABILITIES =
@@ -77,7 +78,12 @@ final class DormantRecords {
 
   /** Passes some more of the peers that only earlier leaders have heard to {@code listener}. */
   void loadInheritedPeers(Consumer<Member> listener) {
-    for (int i = 0; i < MAX_LOADS_PER_TICK && inherited.hasRemaining(); i++) {
+    int rangeCount = 0;
+    for (int i = 0;
+        i < MAX_LOADS_PER_TICK
+            && rangeCount < MAX_LOADED_RANGES_PER_TICK
+            && inherited.hasRemaining();
+        i++) {
       long peerId = inherited.getLong();
       var address = new Endpoint(inherited.getLong(), inherited.getLong(), 0);
       int wakeShardId = inherited.getShort();
@@ -88,6 +94,7 @@ final class DormantRecords {
         peer.cache.address = address;
         peer.cache.wakeShardId = wakeShardId;
         peer.cache.reachability = reachability;
+        rangeCount += peer.record.ranges.length;
         listener.accept(peer);
       } else if (peer == null || peer.cache.wakeShardId == CacheState.NO_SHARD) {
         writer.deleteRecord(ShardTable.Kind.DORMANT_PEER, peerId);

@@ -26,7 +26,10 @@ final class RetentionAdvisor {
   List<RetentionValue> takeValues(Member peer, RoutingTable routing, long nowMs) {
     CacheState state = peer.cache;
     List<RetentionValue> values = new ArrayList<>();
-    for (long range : peer.record.ranges) {
+    long[] ranges = peer.record.ranges;
+    int firstTitleId = (int) (state.valuesCursor >>> Integer.SIZE);
+    for (int i = PieceRanges.findFirstIndex(ranges, firstTitleId); i < ranges.length; i++) {
+      long range = ranges[i];
       int titleId = PieceRanges.getTitleId(range);
       int endBlock = Blocks.findBlock(PieceRanges.getEnd(range) - 1) + 1;
       Census.Estimate estimate = null;
@@ -60,7 +63,7 @@ final class RetentionAdvisor {
 
   private static int computeValue(Member peer, int titleId, int block, Census.Estimate estimate) {
     boolean isCounted =
-        peer.cache.countedRanges.length > 0 && peer.hasPiece(titleId, Blocks.getMiddlePiece(block));
+        peer.cache.areHoldingsCounted && peer.hasPiece(titleId, Blocks.getMiddlePiece(block));
     int value = estimate.computeValue(block, peer.cache.isCountedAsOpen, isCounted ? 1 : 0);
     int jitter = Math.floorMod(Hashing.mixBits(peer.peerId * 31 + titleId), JITTER_STEPS + 1);
     return Math.max(RetentionValue.MIN_VALUE, value - jitter);

@@ -28,6 +28,13 @@ final class Tally {
     }
   }
 
+  /**
+   * Returns about what a tally with {@code blockCount} blocks and its map entry take of the heap.
+   */
+  static int estimateBytes(int blockCount) {
+    return 160 + 2 * Integer.BYTES * blockCount;
+  }
+
   int getCopyCount(int block) {
     return 2 * block < counts.length ? counts[2 * block] : 0;
   }

@@ -188,6 +188,7 @@ public final class ShardLeader {
   @SuppressWarnings("ReferenceEquality") // Comparing by value would cost a scan in every cycle.
   private void applyNodeContext() {
     shard.setTopology(node.topology);
+    shard.setCapacity(node.capacity);
     appliedRouting = Objects.requireNonNull(node.routing);
     shard.setRouting(appliedRouting);
     ShardPolicy policy = node.policy;

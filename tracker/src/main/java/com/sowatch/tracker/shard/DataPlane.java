@@ -1,6 +1,7 @@
 package com.sowatch.tracker.shard;
 
 import com.sowatch.alto.Topology;
+import com.sowatch.core.ShardCapacity;
 import com.sowatch.core.ShardObserver;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.member.ClockReadings;
@@ -29,16 +30,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves viewers and servers from this node's shard replicas. Methods may be called from any
  * thread. Close the {@link ReplicationHost} first.
  */
 public final class DataPlane implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DataPlane.class);
+
   private final NodeState node;
   private final IntFunction<ShardObserver> observers;
   private final EventLoopGroup loops;
@@ -120,6 +126,7 @@ public final class DataPlane implements AutoCloseable {
     Replica replica = host.startGroup(getGroupId(shardId), initialMemberIds, shard);
     shard.setReplica(replica);
     node.replicas.put(shardId, shard);
+    divideHeap();
     startNodeRequests(host.getMessenger());
     return replica;
   }
@@ -127,6 +134,7 @@ public final class DataPlane implements AutoCloseable {
   /** Stops a replica and deletes its data. Remove this node from the members first. */
   public void removeShard(ReplicationHost host, int shardId) throws IOException {
     node.replicas.remove(shardId);
+    divideHeap();
     host.removeGroup(getGroupId(shardId));
     getThread(shardId).stopLeadership(shardId);
   }
@@ -237,14 +245,28 @@ public final class DataPlane implements AutoCloseable {
     if (!areNodeRequestsStarted) {
       areNodeRequestsStarted = true;
       var reader = new LeaderClockReader(node.replicas, messenger);
-      var _ =
-          loops.scheduleWithFixedDelay(
-              reader::requestReadings, 0, ClockReadings.INTERVAL_MS, TimeUnit.MILLISECONDS);
+      repeatTask(loops, reader::requestReadings, ClockReadings.INTERVAL_MS);
       var relay = new WakeRelay(this, node, messenger);
-      var _ =
-          loops.scheduleWithFixedDelay(
-              relay::sendRequests, 0, WakeRelay.INTERVAL_MS, TimeUnit.MILLISECONDS);
+      repeatTask(loops, relay::sendRequests, WakeRelay.INTERVAL_MS);
     }
+  }
+
+  /** An executor would cancel {@code task} at its first exception. */
+  static void repeatTask(ScheduledExecutorService executor, Runnable task, int intervalMs) {
+    Runnable guardedTask =
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException e) {
+            LOG.warn("A periodic task failed; it runs again in {} ms", intervalMs, e);
+          }
+        };
+    var _ = executor.scheduleWithFixedDelay(guardedTask, 0, intervalMs, TimeUnit.MILLISECONDS);
+  }
+
+  private synchronized void divideHeap() {
+    node.context.capacity =
+        new ShardCapacity(Runtime.getRuntime().maxMemory() / Math.max(1, node.replicas.size()));
   }
 
   private ServingThread getThread(int shardId) {

@@ -1,0 +1,108 @@
+package com.sowatch.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.core.table.ShardTable;
+import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.HoldingsUpdate;
+import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Refusal;
+import com.sowatch.protocol.RefusalReason;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ShardCapacityTest {
+  private final ShardFixture fixture = new ShardFixture();
+
+  @Test
+  void growingTitlesCannotExceedTheRangeTotal() {
+    ScriptedClient peer = addCachePeer(Limits.MAX_SCOPE_COUNT, createRanges(4));
+    assertThat(countStoredRanges()).isEqualTo(8_192);
+
+    peer.reportHoldings(new Holding(0, createRanges(5)));
+
+    assertThat(countStoredRanges()).isEqualTo(8_192);
+  }
+
+  @Test
+  void largeRecordsOfManyPeersShareOneLogRate() {
+    var peers = IntStream.range(0, 8).mapToObj(_ -> addCachePeer(2_000, createRanges(4))).toList();
+    long startBytes = fixture.loggedBytes;
+    for (int step = 1; step <= 100; step++) {
+      fixture.advanceTime(100);
+      for (ScriptedClient peer : peers) {
+        peer.update = new HoldingsUpdate(1, 1_000 + step, true, List.of());
+        peer.sendHeartbeat();
+      }
+    }
+    assertThat(fixture.loggedBytes - startBytes).isBetween(1L << 20, 12L << 20);
+  }
+
+  @Test
+  void largeRecordsLeaveRoomForOrdinaryPeers() {
+    var capacity = new ShardCapacity(4 << 20);
+    fixture.shard.setCapacity(capacity);
+    IntStream.range(0, 12).forEach(_ -> addCachePeer(2_000, createRanges(1)));
+
+    assertThat(countStoredRanges()).isLessThan(capacity.getMaxRangeCount());
+    long peerId = fixture.addPeer(0, 1, 0, 50).peerId;
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(peerId);
+  }
+
+  @Test
+  void fullShardRefusesOnlyNewViewers() {
+    fixture.shard.setCapacity(new ShardCapacity(100 << 10));
+    ScriptedClient first = fixture.addViewer(0);
+    first.sendHeartbeat();
+    IntStream.range(1, 100).forEach(_ -> fixture.addViewer(0).sendHeartbeat());
+    long serverId = fixture.addServer(0, 1).peerId;
+
+    assertThat(fixture.addViewer(0).sendHeartbeat().refusal())
+        .extracting(Refusal::reason)
+        .isEqualTo(RefusalReason.OVERLOADED);
+    assertThat(ScriptedClient.getSourceIds(first.requestList(Purpose.JOIN, 5)))
+        .containsExactly(serverId);
+  }
+
+  @Test
+  void newLeaderLoadsReportsOfTheLongestTitlesInLittleMemory() {
+    IntStream.range(0, 4).forEach(_ -> addCachePeer(2_048, RangeSet.of(0, Limits.MAX_PIECE_COUNT)));
+    fixture.electLeader();
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    fixture.advanceTime(1_000);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(8L << 20);
+  }
+
+  private ScriptedClient addCachePeer(int titleCount, RangeSet pieces) {
+    ScriptedClient peer = fixture.addViewer(0);
+    peer.slotCount = 0;
+    peer.wakeShardId = 0;
+    for (int start = 0; start < titleCount; start += 50) {
+      fixture.advanceTime(100);
+      peer.reportHoldings(
+          IntStream.range(start, Math.min(start + 50, titleCount))
+              .mapToObj(titleId -> new Holding(titleId, pieces))
+              .toArray(Holding[]::new));
+    }
+    return peer;
+  }
+
+  private static RangeSet createRanges(int rangeCount) {
+    return RangeSet.of(IntStream.range(0, 2 * rangeCount).toArray());
+  }
+
+  private long countStoredRanges() {
+    long[] count = {0};
+    fixture.table.forEachRecord(
+        ShardTable.Kind.SOURCE, (_, value) -> count[0] += (value.remaining() - 17) / Long.BYTES);
+    return count[0];
+  }
+}
