@@ -97,6 +97,10 @@ public final class Assigner {
               || (purpose == Purpose.REPAIR && lease.chargedWindow.isWhole()))) {
         ledger.widenLease(lease, nowMs);
       }
+      if (!LeaseLedger.isRenewable(lease) && lease.source.isListable(nowMs)) {
+        // Even if no list follows, so that the leases within the source's limit can be renewed.
+        LeaseLedger.setRetired(lease, true);
+      }
       if (!lease.isOfCurrentIncarnation()
           || !isUsable(lease)
           || viewer.isAvoiding(lease.source, nowMs)) {
@@ -121,6 +125,21 @@ public final class Assigner {
     }
     selector.selectForPlayback();
     List<Lease> selected = selector.getSelected();
+    if (selected.isEmpty()) {
+      // A server that the viewer has reported is the last choice, but is not excluded.
+      for (Lease lease : viewer.account.leases) {
+        if (lease.source.isServer
+            && lease.isOfCurrentIncarnation()
+            && isUsable(lease)
+            && viewer.isAvoiding(lease.source, nowMs)
+            && ranker.findEndPiece(lease.source) >= demand.getEndPiece()) {
+          held.add(lease);
+        }
+      }
+      if (!held.isEmpty()) {
+        selector.selectForPlayback();
+      }
+    }
     if (!demand.isUrgent()) {
       recordShortage(viewer, demand, swarm, selected, nowMs);
     }

@@ -229,7 +229,9 @@ final class LeaseSelector {
       return ranker.findServer(Float.POSITIVE_INFINITY);
     }
     Member server = demand.isUrgent() ? ranker.findServer(Float.POSITIVE_INFINITY) : null;
-    return server != null ? server : ranker.findSource(Float.POSITIVE_INFINITY);
+    return server != null && !ranker.isFailingServer(server)
+        ? server
+        : ranker.findSource(Float.POSITIVE_INFINITY);
   }
 
   /** Returns a new lease on a better source; or else {@code lease}, after trying to claim one. */
@@ -237,7 +239,7 @@ final class LeaseSelector {
     Member source = lease.source;
     float score = ranker.scoreSource(source);
     boolean isReranking = purpose.isListRequest();
-    if (demand.isUrgent()
+    if ((demand.isUrgent() && !ranker.isFailingServer(source))
         || lease.grantedSequence == viewer.session.lastSequence
         || !(isReranking
             || source.isServer
@@ -287,7 +289,10 @@ final class LeaseSelector {
     }
     ClaimBroker.withdrawClaim(viewer);
     source.supply.recentDemand++;
-    source.supply.minWindowCellCount = windows.countCells(source, 1);
+    int cellCount = windows.countCells(source, 1);
+    if (cellCount < LeaseWindow.CELLS_PER_FRAME) {
+      source.supply.minWindowCellCount = cellCount;
+    }
     Lease lease = ledger.grantLease(source, viewer, window, nowMs);
     lease.leadMs = Assignment.DEFAULT_LEAD_MS;
     return lease;

@@ -48,7 +48,7 @@ public final class Ranker implements HolderIndex.Visitor {
   private static final float HALF_WEIGHT_LEAD = 100;
 
   /** Makes a server that has been failing the last choice, without ever excluding it. */
-  private static final float FAILURE_PENALTY = 10;
+  private static final float FAILURE_PENALTY = 2 * CostScale.MAX_SCORE;
 
   /** What an exhausted budget adds to a server's demand weight; a grant adds 1. */
   private static final int UNMET_DEMAND = 4;
@@ -66,6 +66,7 @@ public final class Ranker implements HolderIndex.Visitor {
   private final ServerIndex servers;
   private final SwarmRegistry swarms;
   private final List<Member> staleHolders = new ArrayList<>();
+  private final List<ServerIndex.Site> exhaustedSites = new ArrayList<>();
   private final WindowPlanner windows = new WindowPlanner();
   private ShardPolicy policy = ShardPolicy.DEFAULT;
 
@@ -376,8 +377,7 @@ public final class Ranker implements HolderIndex.Visitor {
     }
     Member best = null;
     float lowestScore = scoreLimit;
-    ServerIndex.Site exhaustedSite = null;
-    float exhaustedScore = scoreLimit;
+
     ServerIndex.Site[] sites = servers.findSites(swarm);
     for (int i = 0; i < sites.length; i++) {
       if (scoreServerGroup(swarm.siteGroups[i]) >= lowestScore) {
@@ -388,20 +388,28 @@ public final class Ranker implements HolderIndex.Visitor {
       if (siteScore < lowestScore) {
         Member server = findServerInSite(site);
         if (server == null) {
-          if (siteScore < exhaustedScore) {
-            exhaustedSite = site;
-            exhaustedScore = siteScore;
-          }
+          exhaustedSites.add(site);
         } else if (siteScore + scoreServerInSite(server) < lowestScore) {
           best = server;
           lowestScore = siteScore + scoreServerInSite(server);
         }
       }
     }
-    if (exhaustedSite != null && exhaustedScore < lowestScore) {
-      exhaustedSite.servers.forEach(server -> server.supply.recentDemand += UNMET_DEMAND);
+    // The best such site may be full, drained or dead, while another has budget in other shards.
+    for (ServerIndex.Site site : exhaustedSites) {
+      if (scoreSite(site) < lowestScore) {
+        site.servers.forEach(server ->
+            server.supply.recentDemand =
+                Math.min(server.supply.recentDemand + UNMET_DEMAND, 65_535));
+      }
     }
+    exhaustedSites.clear();
     return best;
+  }
+
+  /** Returns whether {@code source} is a server that is only the last choice. */
+  public boolean isFailingServer(Member source) {
+    return source.isServer && scoreSource(source) >= FAILURE_PENALTY;
   }
 
   /** Returns the eligible sources that a search would meet, with one server for each site. */
@@ -427,7 +435,7 @@ public final class Ranker implements HolderIndex.Visitor {
     for (Member server : site.servers) {
       float score = scoreServerInSite(server);
       if (score < lowestScore
-          && server.hasFreeSlot()
+          && server.findFreeCells() != 0
           && isEligible(server)
           && findEndPiece(server) > demand.firstPiece()
           && windows.findWindow(server) != null) {
@@ -492,7 +500,9 @@ public final class Ranker implements HolderIndex.Visitor {
 
   private boolean isDrained(Member server) {
     return !policy.drainedGroupNames().isEmpty()
-        && policy.drainedGroupNames().contains(topology.getGroupName(locator.locateMember(server)));
+        && policy
+            .drainedGroupNames()
+            .contains(locator.getTopology().getGroupName(locator.locateMember(server)));
   }
 
   private boolean isServerOnly(Member peer) {

@@ -37,7 +37,7 @@ public final class PairRules {
   /** Returns whether {@code viewer} may get a new lease on the peer {@code source}. */
   public boolean canConnect(Member viewer, Member source, long nowMs) {
     return (canPair(viewer.path.getViewerClass(nowMs), source.path.reachability)
-            || isBehindSameRouter(viewer, source))
+            || canPairLocally(viewer, source))
         && !FailedPairs.hasFailed(viewer, source, nowMs);
   }
 
@@ -46,16 +46,17 @@ public final class PairRules {
    * trackers' datagrams causes for every peer at once.
    */
   public boolean canStayConnected(Member viewer, Member source) {
-    // A member that has never classified itself has no such path.
     Reachability viewerClass =
-        viewer.path.reported == Reachability.UNKNOWN && viewer.path.isTcpOnly
+        viewer.path.isTcpOnly && !viewer.path.canHaveUdpPath()
             ? Reachability.UDP_BLOCKED
             : viewer.path.reported;
     Reachability sourceClass =
-        source.path.reported == Reachability.UNKNOWN
-            ? source.path.reachability
-            : source.path.reported;
-    return canPair(viewerClass, sourceClass) || isBehindSameRouter(viewer, source);
+        source.path.canHaveUdpPath() ? source.path.reported : source.path.reachability;
+    return canPair(viewerClass, sourceClass) || canPairLocally(viewer, source);
+  }
+
+  private boolean canPairLocally(Member viewer, Member source) {
+    return traversal != Traversal.OFF && isBehindSameRouter(viewer, source);
   }
 
   /** Returns what a source's class adds to its score: the loss to the viewers that need it more. */

@@ -52,7 +52,10 @@ public final class PathRegistry {
     PathState path = member.path;
     Connectivity report = connectivity == null ? Connectivity.NONE : connectivity;
     Endpoint origin = connectivity == null || member.isServer ? null : sender.getOrigin();
-    updateDetails(member, computeAddressKey(sender.getAddress()), report, origin);
+    long addressKey = computeAddressKey(sender.getAddress());
+    boolean hasMoved = path.addressKey != 0 && path.addressKey != addressKey;
+    path.hasMovedWithoutUdp = origin == null && (hasMoved || path.hasMovedWithoutUdp);
+    updateDetails(member, addressKey, report, origin);
     // Storing even the same reference makes the collector scan the member.
     if (path.reported != report.reachability()) {
       path.reported = report.reachability();
