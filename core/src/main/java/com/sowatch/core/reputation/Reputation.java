@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class Reputation {
   private static final int INITIAL_BACKOFF_MS = 15_000;
   private static final int MAX_DOUBLING_COUNT = 6;
+  private static final int DEPARTURE_SPACING_MS = 600_000;
 
   /** A shard forgets a lease soon after its end, so a late report may be true without proof. */
   private static final int UNPROVEN_ACCUSER_COUNT = 4;
@@ -19,6 +20,7 @@ public final class Reputation {
   private @Nullable Long lastAccuserId;
   private @Nullable Long corruptionAccuserId;
   private int backoffCount;
+  private long nextDepartureMs = Member.NEVER;
   private long backedOffUntilMs = Member.NEVER;
 
   void recordFailure(long accuserId, long nowMs) {
@@ -47,6 +49,15 @@ public final class Reputation {
               .toArray();
     }
     return corruptionReporterIds.length == UNPROVEN_ACCUSER_COUNT;
+  }
+
+  /** Returns whether one report may unlist the peer. Repeated reports must not keep it so. */
+  boolean tryAssumeDeparture(long nowMs) {
+    if (nowMs < nextDepartureMs) {
+      return false;
+    }
+    nextDepartureMs = nowMs + DEPARTURE_SPACING_MS;
+    return true;
   }
 
   public boolean isAccusedOfCorruption() {

@@ -143,7 +143,7 @@ public final class UsageProcessor {
         && !source.isServer
         && source.reputation.recordCorruption(viewer.peerId)) {
       members.banPeer(source);
-    } else if (kind == FailureKind.UNREACHABLE) {
+    } else if (kind == FailureKind.UNREACHABLE && source.reputation.tryAssumeDeparture(nowMs)) {
       // It has probably left. Its next heartbeat, if there is one, lists it again.
       source.supply.listableUntilMs = Member.NEVER;
     }

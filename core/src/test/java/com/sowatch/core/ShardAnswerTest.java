@@ -1,0 +1,182 @@
+package com.sowatch.core;
+
+import static com.sowatch.core.ScriptedClient.getSourceIds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.alto.MapTopology;
+import com.sowatch.protocol.Cadence;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.Reachability;
+import com.sowatch.protocol.Role;
+import com.sowatch.testing.ExpectedFailure;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ShardAnswerTest {
+  private final ShardFixture fixture = new ShardFixture();
+
+  @Test
+  void unmetDemandReachesTheServerBeyondAFullOne() {
+    fixture.addServer(0, 0);
+    ScriptedClient distant = fixture.addServer(4, 0);
+    joinViewer();
+    assertThat(distant.sendHeartbeat().acknowledgement().demandWeight()).isGreaterThan(2);
+  }
+
+  @Test
+  void urgentRequestPrefersAPeerToAFailedServer() {
+    long serverId = fixture.addServer(0, 9).peerId;
+    ScriptedClient viewer = joinViewer();
+    long peerId = fixture.addPeer(0, 1, 0, 50).peerId;
+    viewer.isUrgent = true;
+    assertThat(getSourceIds(viewer.reportFailure(serverId, FailureKind.UNREACHABLE, 5)))
+        .containsExactly(peerId);
+  }
+
+  @Test
+  void oneViewerCannotKeepAPeerUnlisted() {
+    ScriptedClient peer = fixture.addPeer(0, 9, 0, 50);
+    ScriptedClient viewer = joinViewer();
+    viewer.reportFailure(peer.peerId, FailureKind.UNREACHABLE, 5);
+    peer.sendHeartbeat();
+    viewer.reportFailure(peer.peerId, FailureKind.UNREACHABLE, 5);
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(peer.peerId);
+  }
+
+  @Test
+  @ExpectedFailure("K19")
+  void viewersWithoutALeaseCannotBanAPeer() {
+    long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
+    for (int i = 0; i < 4; i++) {
+      fixture.addViewer(0).reportFailure(peerId, FailureKind.CORRUPT, 99);
+    }
+    fixture.advanceTime(60_000);
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(peerId);
+  }
+
+  @Test
+  @ExpectedFailure("core-5")
+  void accusersInDifferentTermsBanAPeer() {
+    long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
+    for (int i = 0; i < 2; i++) {
+      joinViewer().reportFailure(peerId, FailureKind.CORRUPT, 5);
+      fixture.electLeader();
+      fixture.advanceTime(60_000);
+    }
+    assertThat(fixture.findSourceId(0, 5)).isZero();
+  }
+
+  @Test
+  @ExpectedFailure("K10")
+  void twoLateAccusersBanAPeer() {
+    long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
+    List<ScriptedClient> viewers = List.of(joinViewer(), joinViewer());
+    fixture.advanceTime(40_000);
+    fixture.electLeader();
+    fixture.advanceTime(40_000);
+    viewers.forEach(viewer -> viewer.reportFailure(peerId, FailureKind.CORRUPT, 99));
+    assertThat(fixture.findSourceId(0, 5)).isZero();
+  }
+
+  @Test
+  @ExpectedFailure("K33")
+  void slotOfADeadViewerIsFreedInShortTerms() {
+    long peerId = fixture.addPeer(0, 1, 0, 50).peerId;
+    joinViewer();
+    for (int i = 0; i < 10; i++) {
+      fixture.electLeader();
+      fixture.advanceTime(20_000);
+    }
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(peerId);
+  }
+
+  @Test
+  void loweredLeaseLimitStillRenewsOneLease() {
+    ScriptedClient server = fixture.addServer(0, 2);
+    List<ScriptedClient> viewers = List.of(joinViewer(), joinViewer());
+    server.slotCount = 1;
+    server.sendHeartbeat();
+    assertThat(
+            viewers.stream()
+                .filter(viewer -> viewer.requestList(Purpose.REFRESH, 5).list() != null))
+        .hasSize(1);
+  }
+
+  @Test
+  void reportedServerIsRenewedAsTheLastChoice() {
+    long serverId = fixture.addServer(0, 1).peerId;
+    ScriptedClient viewer = joinViewer();
+    viewer.reportFailure(serverId, FailureKind.UNREACHABLE, 5);
+    assertThat(viewer.requestList(Purpose.REFRESH, 5).list()).isNotNull();
+  }
+
+  @Test
+  void freeWindowIsGrantedAfterAWholeSlot() {
+    ScriptedClient server = fixture.addServer(0, 2);
+    server.slotKilobitsPerSecond = 20_000;
+    server.sendHeartbeat();
+    var cadence = new Cadence(2_000_000, 4_000, 8_000, 200, 50, 100, 0);
+    for (int i = 0; i < 3; i++) {
+      ScriptedClient viewer = fixture.addViewer(0);
+      viewer.cadence = i == 1 ? null : cadence;
+      assertThat(viewer.requestList(Purpose.JOIN, 5).list()).isNotNull();
+    }
+  }
+
+  @Test
+  void peerBehindNatIsNotRenewedAtANewAddressWithoutUdp() {
+    long serverId = fixture.addServer(0, 1).peerId;
+    ScriptedClient peer = fixture.addPeer(0, 1, 0, 50);
+    peer.setReachability(Reachability.INDEPENDENT_MAPPING);
+    peer.sendHeartbeat();
+    ScriptedClient viewer = fixture.addViewer(0);
+    viewer.setReachability(Reachability.INDEPENDENT_MAPPING);
+    assertThat(getSourceIds(viewer.requestList(Purpose.JOIN, 5))).containsExactly(peer.peerId);
+    peer.moveTo(Role.VIEWER, 1);
+    peer.turnToHttps();
+    peer.sendHeartbeat();
+    peer.sendHeartbeat();
+    assertThat(getSourceIds(viewer.requestList(Purpose.REFRESH, 5))).containsExactly(serverId);
+  }
+
+  @Test
+  void traversalOffExcludesAPeerBehindTheSameRouter() {
+    fixture.shard.setPolicy(ShardPolicy.DEFAULT.withTraversal(Traversal.OFF));
+    ScriptedClient peer = fixture.addPeer(0, 1, 0, 50);
+    ScriptedClient viewer = fixture.addViewer(0);
+    viewer.shareAddress(peer);
+    for (ScriptedClient client : List.of(peer, viewer)) {
+      client.setReachability(Reachability.INDEPENDENT_MAPPING);
+      client.localEndpoint = Endpoint.parse("192.168.0.2:4000");
+      client.sendHeartbeat();
+    }
+    assertThat(viewer.requestList(Purpose.JOIN, 5).list()).isNull();
+  }
+
+  @Test
+  void drainedGroupIsFoundOnAMapThatNoRequestHasUsed() {
+    fixture.topology = MapTopology.EMPTY;
+    fixture.electLeader();
+    fixture.addServer(4, 1);
+    fixture.shard.setTopology(ShardFixture.createTopology(2));
+    fixture.shard.setPolicy(
+        new ShardPolicy(2, Set.of(), Set.of(), Set.of(), Set.of("isp2:metro4:group")));
+    assertThat(
+            fixture
+                .shard
+                .getServerInspector()
+                .listServers(null, fixture.nowMs)
+                .getFirst()
+                .isDrained())
+        .isTrue();
+  }
+
+  private ScriptedClient joinViewer() {
+    ScriptedClient viewer = fixture.addViewer(0);
+    viewer.requestList(Purpose.JOIN, 5);
+    return viewer;
+  }
+}
