@@ -65,13 +65,9 @@ final class LossDetector {
     return evidence > 0.75;
   }
 
-  /**
-   * Takes the recent loss for one that has other causes than this tracker's load.
-   *
-   * @param isIndependentOfRate whether a lower rate has left it unchanged
-   */
-  void acceptLoss(boolean isIndependentOfRate) {
-    usualLoss = isIndependentOfRate ? getLoss() : Math.min(getLoss(), MAX_USUAL_LOSS);
+  /** Takes the recent loss for one that has other causes than this tracker's load. */
+  void acceptLoss() {
+    usualLoss = Math.min(getLoss(), MAX_USUAL_LOSS);
     evidence = 0;
   }
 }

@@ -3,7 +3,6 @@ package com.sowatch.core.runtime;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Hashing;
 import com.sowatch.protocol.Timing;
-import java.util.Arrays;
 
 /** Selects the exchanges that show how many datagrams are being dropped in front of a socket. */
 final class LossSampler {
@@ -12,18 +11,8 @@ final class LossSampler {
    */
   private static final int REPETITION_MS = 700;
 
-  /** No viewer outweighs one that only refreshes its list. */
-  private static final int VIEWER_SPACING_MS = Timing.REFRESH_MS * 3 / 4;
-
   /** By a hash of the link, that hash plus the time of the link's latest urgent exchange. */
   private final long[] arrivalKeys = new long[1 << 14];
-
-  /** By a hash of the viewer. Ids that collide share one sample. */
-  private final long[] nextSampleTimesMs = new long[1 << 16];
-
-  LossSampler() {
-    Arrays.fill(nextSampleTimesMs, Long.MIN_VALUE);
-  }
 
   /** Counts {@code exchange} in {@code sample} if it qualifies. */
   void sampleExchange(
@@ -40,18 +29,9 @@ final class LossSampler {
     long gapMs = hash + nowMs - arrivalKeys[index];
     arrivalKeys[index] = hash + nowMs;
     // If the previous datagram arrived, its reply was late or lost, or the sender is lying.
-    if ((gapMs < 0 || gapMs > REPETITION_MS) && (isServer || trySampleViewer(peerId, nowMs))) {
+    if (gapMs < 0 || gapMs > REPETITION_MS) {
       sample.urgentCount++;
       sample.retryCount += exchange.isRetry() ? 1 : 0;
     }
-  }
-
-  private boolean trySampleViewer(long peerId, long nowMs) {
-    int index = (int) Hashing.mixBits(peerId) & (nextSampleTimesMs.length - 1);
-    if (nowMs < nextSampleTimesMs[index]) {
-      return false;
-    }
-    nextSampleTimesMs[index] = nowMs + VIEWER_SPACING_MS;
-    return true;
   }
 }

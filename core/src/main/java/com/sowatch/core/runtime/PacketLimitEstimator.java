@@ -111,7 +111,7 @@ final class PacketLimitEstimator {
       if (detector.isLossAbove(measuredLoss + TOLERANCE)) {
         measuredMs = 0;
       } else {
-        detector.acceptLoss(detector.getLoss() > measuredLoss - TOLERANCE);
+        detector.acceptLoss();
         forgetLimit();
       }
     }

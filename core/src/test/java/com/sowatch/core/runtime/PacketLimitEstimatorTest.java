@@ -95,34 +95,31 @@ class PacketLimitEstimatorTest {
 
   @Test
   void lossThatContinuesAtLowerRateIsIgnored() {
-    runFor(10, 1_000, 0.3);
+    runFor(10, 1_000, 0.16);
 
-    runFor(5, 800, 0.3);
+    runFor(5, 800, 0.16);
     assertThat(estimator.getLimit()).isInfinite();
 
-    runFor(100, 1_000, 0.3);
+    runFor(100, 1_000, 0.16);
     assertThat(estimator.getLimit()).isInfinite();
   }
 
   @Test
   void ignoredLossIsTestedAgain() {
-    runFor(10, 1_000, 0.3);
-    runFor(5, 800, 0.3);
+    runFor(10, 1_000, 0.16);
+    runFor(5, 800, 0.16);
 
-    runFor(600, 1_000, 0.3);
+    runFor(600, 1_000, 0.16);
 
     assertThat(estimator.isSaturated()).isTrue();
   }
 
   @Test
-  void limitIsFoundBesideHeavyRandomLoss() {
+  void heavyLossIsNeverIgnoredForLong() {
     runFor(10, 1_000, 0.35);
     runFor(5, 800, 0.35);
 
-    runFor(60, 1_000, 0.35);
-    assertThat(estimator.getLimit()).isInfinite();
-
-    runFor(5, 1_000, 0.55);
+    runFor(5, 1_000, 0.35);
 
     assertThat(estimator.isSaturated()).isTrue();
   }
