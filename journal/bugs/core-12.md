@@ -1,0 +1,5 @@
+# core-12: traversal off listed a peer behind NAT
+
+Status: fixed
+
+Found by a model testing the trackers. Pairs behind one router ignored the lever; now they obey it. Test: `ShardAnswerTest`. The test was not run without the fix.

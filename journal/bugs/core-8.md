@@ -1,0 +1,5 @@
+# core-8: an urgent request got a dead server
+
+Status: fixed
+
+Found by a model testing the trackers. Urgency ignored the failure penalty; a failing server is now ranked against peers. Test: `ShardAnswerTest`. The test was not run without the fix.

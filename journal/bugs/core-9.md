@@ -1,0 +1,5 @@
+# core-9: status showed live servers as down
+
+Status: fixed
+
+Found by a model testing the trackers. The drain check read the map of the last request; now the current one. Test: `ShardAnswerTest`. The test was not run without the fix.

@@ -1,0 +1,5 @@
+# guards-6: one viewer kept a peer unlisted
+
+Status: fixed
+
+Found by a model testing the trackers. Each UNREACHABLE unlisted the peer until its heartbeat; now at most one in 10 minutes does. Test: `ShardAnswerTest`. The test was not run without the fix.
