@@ -2,4 +2,4 @@
 
 Status: fixed
 
-Found by a model testing the trackers. A path was assumed to survive a move. The leader now notes the move; a later leader does not know of it. Test: `ShardAnswerTest`. The test was not run without the fix.
+Found by a model testing the trackers. A path was assumed to survive a move. The leader now notes the move; a later leader does not know of it. Test: `ShardAnswerTest`. It fails on ec8b68cd.

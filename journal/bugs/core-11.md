@@ -2,4 +2,4 @@
 
 Status: fixed
 
-Found by a model testing the trackers. One viewer's window size filtered servers for all; now each request's own does. Test: `ShardAnswerTest`. The test was not run without the fix.
+Found by a model testing the trackers. One viewer's window size filtered servers for all; now each request's own does. Test: `ShardAnswerTest`. It fails on ec8b68cd.

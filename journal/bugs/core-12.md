@@ -2,4 +2,4 @@
 
 Status: fixed
 
-Found by a model testing the trackers. Pairs behind one router ignored the lever; now they obey it. Test: `ShardAnswerTest`. The test was not run without the fix.
+Found by a model testing the trackers. Pairs behind one router ignored the lever; now they obey it. Test: `ShardAnswerTest`. It fails on ec8b68cd.

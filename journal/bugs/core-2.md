@@ -2,4 +2,4 @@
 
 Status: fixed
 
-Found by a model testing the trackers. Only the best exhausted site was credited with demand; now all are. Test: `ShardAnswerTest`. The test was not run without the fix.
+Found by a model testing the trackers. Only the best exhausted site was credited with demand; now all are. Test: `ShardAnswerTest`. It fails on ec8b68cd.

@@ -2,4 +2,4 @@
 
 Status: fixed
 
-Found by a model testing the trackers. Urgency ignored the failure penalty; a failing server is now ranked against peers. Test: `ShardAnswerTest`. The test was not run without the fix.
+Found by a model testing the trackers. Urgency ignored the failure penalty; a failing server is now ranked against peers. Test: `ShardAnswerTest`. It fails on ec8b68cd.

@@ -2,4 +2,4 @@
 
 Status: fixed
 
-Found by a model testing the trackers. The drain check read the map of the last request; now the current one. Test: `ShardAnswerTest`. The test was not run without the fix.
+Found by a model testing the trackers. The drain check read the map of the last request; now the current one. Test: `ShardAnswerTest`. It fails on ec8b68cd.

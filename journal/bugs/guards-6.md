@@ -2,4 +2,4 @@
 
 Status: fixed
 
-Found by a model testing the trackers. Each UNREACHABLE unlisted the peer until its heartbeat; now at most one in 10 minutes does. Test: `ShardAnswerTest`. The test was not run without the fix.
+Found by a model testing the trackers. Each UNREACHABLE unlisted the peer until its heartbeat; now at most one in 10 minutes does. Test: `ShardAnswerTest`. It fails on ec8b68cd.
