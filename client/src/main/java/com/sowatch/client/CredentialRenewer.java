@@ -125,7 +125,8 @@ final class CredentialRenewer extends RenewalTask {
     notifyAll();
   }
 
-  private void replaceCredential(TimedCredential previous) throws IOException {
+  /** Blocks for a new credential, unless {@code previous} has already been replaced. */
+  void replaceCredential(TimedCredential previous) throws IOException {
     try {
       renewalLock.lockInterruptibly();
     } catch (InterruptedException e) {

@@ -123,9 +123,11 @@ public final class HttpAccountClient implements AccountClient {
     int status = response.statusCode();
     if (status != 200) {
       String message = ServiceRequests.describeResponse(status, response.body());
-      throw status == 410
-          ? new TitleWithdrawnException(message)
-          : new IOException(prefix + message);
+      throw switch (status) {
+        case 401 -> new CredentialRejectedException(prefix + message);
+        case 410 -> new TitleWithdrawnException(message);
+        default -> new IOException(prefix + message);
+      };
     }
     try {
       return parser.apply(response.body());

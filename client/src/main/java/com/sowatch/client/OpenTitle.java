@@ -73,8 +73,8 @@ public final class OpenTitle implements AutoCloseable {
   }
 
   /** Call before any of the title's bytes go to the application. */
-  void awaitAccess() throws IOException {
-    grant.awaitAccess(readTimeout);
+  void awaitAccess(TitleChannel reader) throws IOException {
+    grant.awaitAccess(readTimeout, reader);
   }
 
   TitleGrant getGrant() {

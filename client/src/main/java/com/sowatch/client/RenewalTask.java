@@ -1,5 +1,7 @@
 package com.sowatch.client;
 
+import com.sowatch.protocol.Numbers;
+import com.sowatch.source.net.LogThrottle;
 import java.io.IOException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
@@ -19,8 +21,15 @@ abstract class RenewalTask implements AutoCloseable {
 
   private static final int MAX_BACKOFF_MS = 40_000;
 
+  /** Leaves time for the requests within the 20 s in which playback must resume. */
+  private static final int MAX_EXPIRED_BACKOFF_MS = 16_000;
+
+  private static final int MIN_BACKOFF_MS = 500;
+
   final LongSupplier clockMs;
   private final String subject;
+  private final LogThrottle warningThrottle = new LogThrottle();
+  private long attemptMs;
   private long retryMs = Long.MIN_VALUE;
   private int backoffMs;
   private @Nullable Thread thread;
@@ -73,6 +82,11 @@ abstract class RenewalTask implements AutoCloseable {
     }
   }
 
+  /** Ends a backoff {@code spacingMs} after the start of the failed attempt, at the latest. */
+  final synchronized void limitBackoff(int spacingMs) {
+    retryMs = Math.min(retryMs, attemptMs + spacingMs);
+  }
+
   /** Returns a random time from 0 to {@code maxMs}. */
   static long drawJitterMs(long maxMs) {
     return ThreadLocalRandom.current().nextLong(maxMs + 1);
@@ -85,10 +99,10 @@ abstract class RenewalTask implements AutoCloseable {
           renew();
           resetBackoff();
         } catch (IOException | RuntimeException e) {
-          if (!isClosed()) {
+          if (!isClosed() && warningThrottle.tryAcquire()) {
             LOGGER.warn("Cannot renew {}; retrying: {}", subject, e.getMessage());
-            extendBackoff();
           }
+          extendBackoff();
         }
       }
     } catch (InterruptedException e) {
@@ -101,6 +115,7 @@ abstract class RenewalTask implements AutoCloseable {
       long nowMs = clockMs.getAsLong();
       long dueMs = Math.max(getDueMs(), retryMs);
       if (dueMs <= nowMs) {
+        attemptMs = nowMs;
         return true;
       }
       wait(Math.min(dueMs - nowMs, MAX_WAIT_MS));
@@ -115,9 +130,13 @@ abstract class RenewalTask implements AutoCloseable {
   /** Only a viewer that cannot play retries quickly, as when its network returns after a wake. */
   private synchronized void extendBackoff() {
     long nowMs = clockMs.getAsLong();
-    boolean isExpired = nowMs >= getExpiryMs();
-    backoffMs = isExpired ? Math.min(Math.max(500, backoffMs * 3 / 2), MAX_BACKOFF_MS / 2) : 0;
-    int delayMs = isExpired ? backoffMs : MAX_BACKOFF_MS;
-    retryMs = nowMs + delayMs - drawJitterMs(delayMs / 2);
+    if (nowMs >= getExpiryMs()) {
+      backoffMs = Numbers.clamp(backoffMs * 3L / 2, MIN_BACKOFF_MS, MAX_EXPIRED_BACKOFF_MS);
+      // The service may have returned while the attempt was waiting for its timeout.
+      retryMs = attemptMs + backoffMs - drawJitterMs(backoffMs / 2);
+    } else {
+      backoffMs = 0;
+      retryMs = Math.min(getExpiryMs(), nowMs + MAX_BACKOFF_MS - drawJitterMs(MAX_BACKOFF_MS / 2));
+    }
   }
 }

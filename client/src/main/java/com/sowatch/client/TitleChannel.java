@@ -60,7 +60,7 @@ final class TitleChannel implements SeekableByteChannel {
       reportedPosition = position;
       reportedMs = MonotonicClock.readMs();
     }
-    openTitle.awaitAccess();
+    openTitle.awaitAccess(this);
     checkOpen();
     int offset = (int) (position % title.pieceBytes());
     int length = Math.min(destination.remaining(), loadedBytes.length - offset);
@@ -92,7 +92,7 @@ final class TitleChannel implements SeekableByteChannel {
   /** Also waits for the grant, which covers the files in the manifest too. */
   @Override
   public synchronized SeekableByteChannel position(long newPosition) throws IOException {
-    openTitle.awaitAccess();
+    openTitle.awaitAccess(this);
     checkOpen();
     Arguments.checkRange("position", newPosition, 0, Long.MAX_VALUE);
     position = newPosition;

@@ -7,6 +7,8 @@ import com.sowatch.protocol.content.TitleDescriptor;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.SocketTimeoutException;
+import java.nio.channels.AsynchronousCloseException;
+import java.nio.channels.Channel;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +32,7 @@ final class TitleGrant extends RenewalTask {
   private static final int HOLD_MS = 2_000;
 
   private static final int MIN_REQUEST_SPACING_MS = 5_000;
+  private static final int URGENT_REQUEST_SPACING_MS = 2_000;
 
   private final AccountClient account;
   private final CredentialRenewer credentials;
@@ -58,7 +61,16 @@ final class TitleGrant extends RenewalTask {
     this.credentials = credentials;
     CredentialRenewer.TimedCredential credential = credentials.getUnexpiredCredential();
     long requestMs = clockMs.getAsLong();
-    descriptor = account.fetchDescriptor(name, credential.credential());
+    try {
+      descriptor = account.fetchDescriptor(name, credential.credential());
+    } catch (CredentialRejectedException e) {
+      credentials.replaceCredential(credential);
+      credential = credentials.getUnexpiredCredential();
+      descriptor = account.fetchDescriptor(name, credential.credential());
+    } catch (IOException e) {
+      credentials.requestRenewal(); // An application's own client reports a rejection like this.
+      throw e;
+    }
     pass = parsePass(descriptor);
     scheduleRenewal(credential, requestMs);
   }
@@ -94,6 +106,13 @@ final class TitleGrant extends RenewalTask {
     notifyAll();
   }
 
+  /** Renews for a viewer that has no source, also if the previous attempt has failed. */
+  synchronized void requestUrgentRenewal() {
+    dueMs = Math.min(dueMs, fetchedMs + URGENT_REQUEST_SPACING_MS);
+    limitBackoff(URGENT_REQUEST_SPACING_MS);
+    notifyAll();
+  }
+
   /** Handles the reply to an exchange that carried the pass. */
   synchronized void recordReply(Reply reply) {
     RefusalReason reason = reply.refusal() == null ? null : reply.refusal().reason();
@@ -125,7 +144,7 @@ final class TitleGrant extends RenewalTask {
   }
 
   /** Returns once the title's bytes may be delivered, or the grant is closed. */
-  synchronized void awaitAccess(Duration timeout) throws IOException {
+  synchronized void awaitAccess(Duration timeout, Channel reader) throws IOException {
     long startNs = System.nanoTime();
     while (!isClosed()) {
       long nowMs = clockMs.getAsLong();
@@ -141,6 +160,10 @@ final class TitleGrant extends RenewalTask {
       }
       try {
         wait(MAX_WAIT_MS / 10);
+        if (!isClosed() && !reader.isOpen()) {
+          checkNotWithdrawn();
+          throw new AsynchronousCloseException();
+        }
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException("interrupted while waiting for the title's grant");

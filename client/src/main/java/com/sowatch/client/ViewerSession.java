@@ -93,6 +93,9 @@ final class ViewerSession
   private int loadPercent;
   private long highestSentSequence;
 
+  /** The peer id of the latest grant. Another id may be another cluster's. */
+  private long grantedPeerId;
+
   /** Exchanges from this one on carry the pass of the playing title. */
   private long firstTitleSequence;
 
@@ -110,6 +113,7 @@ final class ViewerSession
     this.state = state;
     this.cache = cache;
     this.credentials = credentials;
+    grantedPeerId = credentials.getPeerId();
     this.listener = listener;
     for (PieceId id : cache.loadPieces()) {
       inventory.setPieceSize(id.titleId(), cache.getPieceBytes(id.titleId()));
@@ -214,6 +218,7 @@ final class ViewerSession
         playing.reads().close(nowMs);
         playing = null;
         transport.setAccessPass(null);
+        evictUnconfirmedTitles();
       }
     });
   }
@@ -299,6 +304,7 @@ final class ViewerSession
       if (isNewPeerId && agent != null) {
         agent.holdSlots(nowMs);
       }
+      evictUnconfirmedTitles();
       transport.setCredential(credential);
     });
   }
@@ -440,7 +446,7 @@ final class ViewerSession
 
   @Override
   public void requestDescriptor() {
-    Objects.requireNonNull(playing).title().getGrant().requestRenewal();
+    Objects.requireNonNull(playing).title().getGrant().requestUrgentRenewal();
   }
 
   @Override
@@ -544,11 +550,24 @@ final class ViewerSession
 
   private void useGrant(TitleGrant grant, long nowMs) {
     TitleDescriptor descriptor = grant.getDescriptor();
+    if (grant.getPass().viewerId() != grantedPeerId) {
+      grantedPeerId = grant.getPass().viewerId();
+      inventory.evictTitles(titleId -> titleId != descriptor.title().id());
+      getAgent().resetCluster(descriptor.trackers());
+    }
     transport.setAccessPass(grant.getPass());
     anyTracker = descriptor.trackers().getRoute(0).replicas().get(0);
     transport.setUrls(descriptor.exchangeUrls());
     getAgent().applyDescriptor(descriptor.trackers(), descriptor.servers());
     getAgent().delayJoin(descriptor.joinDelayMs(), nowMs);
+  }
+
+  /** Under a new peer id, the cache's title ids may name other content. */
+  private void evictUnconfirmedTitles() {
+    if (credentials.getPeerId() != grantedPeerId) {
+      int playingTitleId = playing == null ? -1 : playing.title().getTitle().id();
+      inventory.evictTitles(titleId -> titleId != playingTitleId);
+    }
   }
 
   private void offerSlots(int slotCount) {

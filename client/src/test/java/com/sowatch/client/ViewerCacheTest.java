@@ -98,6 +98,19 @@ class ViewerCacheTest extends ViewerFixture {
   }
 
   @Test
+  void newPeerIdEvictsTheTitlesThatAreNotPlaying() throws IOException {
+    publishTitle(1, 1, 1_000);
+    publishTitle(2, 1, 1_000);
+    try (Viewer viewer = createBuilder().start()) {
+      readTitle(viewer, 1);
+      readTitle(viewer, 2);
+      peerId = 2;
+      renewCredential();
+    }
+    assertThat(loadCachedPieces()).containsExactly(new PieceId(2, 0));
+  }
+
+  @Test
   void interruptedVerificationDeletesNothing() throws IOException {
     publishTitle(1, 1, 1_000);
     try (Viewer viewer = createBuilder().start()) {

@@ -125,7 +125,9 @@ abstract class ViewerFixture implements AccountClient, ViewerListener {
         new TrackerDirectory(1, List.of(List.of(tracker))),
         List.of(),
         servers,
-        keyRing.deriveAccessKeys().issuePass(peerId, 5, credential.token().getExpiry()));
+        keyRing
+            .deriveAccessKeys()
+            .issuePass(credential.token().peerId(), 5, credential.token().getExpiry()));
   }
 
   @Override

@@ -61,6 +61,10 @@ final class LeaderSearch {
     return route;
   }
 
+  void replaceRoute(Route newRoute) {
+    route = newRoute;
+  }
+
   void updateRoute(Route newRoute) {
     if (newRoute.routingVersion() >= route.routingVersion()) {
       route = newRoute;

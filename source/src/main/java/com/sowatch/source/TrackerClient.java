@@ -106,6 +106,24 @@ public final class TrackerClient {
     }
   }
 
+  /** Adopts {@code newDirectory} and its routes, whatever their version. */
+  public void replaceDirectory(TrackerDirectory newDirectory) {
+    directory = newDirectory;
+    for (TrackerLink link : links) {
+      Route old = link.search.getRoute();
+      link.search.replaceRoute(
+          old.shardId() < directory.getShardCount()
+              ? directory.getRoute(old.shardId())
+              : new Route(old.shardId(), 0, old.shardCount(), old.replicas()));
+    }
+  }
+
+  /** Returns whether a newer directory lacks the link's shard, as after a restore. */
+  public boolean isShardRemoved(TrackerLink link) {
+    return link.getShardId() >= directory.getShardCount()
+        && link.search.getRoute().routingVersion() < directory.routingVersion();
+  }
+
   /** Returns the links, oldest first. The caller must not modify the list. */
   public List<TrackerLink> getLinks() {
     return links;

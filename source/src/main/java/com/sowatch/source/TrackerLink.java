@@ -100,6 +100,10 @@ public final class TrackerLink {
     share.priority = priority;
   }
 
+  public boolean isClosing() {
+    return isClosing;
+  }
+
   public boolean hasReservedSlots() {
     return share.hasReservedSlots();
   }

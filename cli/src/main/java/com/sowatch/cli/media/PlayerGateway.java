@@ -9,10 +9,10 @@ import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.http.HttpService.ClientLimits;
 import com.sowatch.http.HttpService.Handler;
-import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.content.FileIndex;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.source.http.ByteRange;
+import io.netty.util.NetUtil;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -113,7 +113,9 @@ final class PlayerGateway implements AutoCloseable {
 
   /** Returns the URL of the file, master playlist or MPD. */
   URI getUri() {
-    Endpoint address = Endpoint.fromSocketAddress(http.getLocalAddress());
+    InetSocketAddress local = http.getLocalAddress();
+    String address =
+        NetUtil.toSocketAddressString(NetUtil.toAddressString(local.getAddress()), local.getPort());
     return URI.create("http://" + address + "/" + entryUrlPath);
   }
 
@@ -159,18 +161,19 @@ final class PlayerGateway implements AutoCloseable {
     // The first read precedes the headers, so that its failure can still be an error status.
     readChunk(file, channel, position, end, buffer);
     // The wait for the piece is no credit, because dash.js measures from the first byte.
-    long startNs = System.nanoTime();
+    long sendNs = System.nanoTime();
     range.writeHeaders(call::setResponseHeader);
     call.setResponseHeader("ETag", entityTag);
     MediaTypes.writeHeaders(file.path(), call::setResponseHeader);
     call.sendHeaders(range.status(), range.length());
     while (position < end) {
+      int pacedBytes = position < file.head().limit() ? 0 : buffer.position();
       position += buffer.position();
       if (position == end) {
         // The viewer must not wait for a slow player to learn that this read is over.
         channel.close();
       }
-      delayResponse(startNs, position - Math.max(range.offset(), file.head().limit()));
+      sendNs = delayChunk(sendNs, pacedBytes);
       call.getResponseBody().write(buffer.array(), 0, buffer.position());
       if (buffer.position() < BUFFER_BYTES && position < end) {
         // The next read may wait for a piece. A whole buffer has been sent already.
@@ -186,13 +189,14 @@ final class PlayerGateway implements AutoCloseable {
   }
 
   /**
-   * Keeps a response's first {@code byteCount} bytes from pieces below the downlink's rate. A
-   * player that got a fetched segment at loopback speed would choose a rendition that the link
-   * cannot carry; see journal/adaptive-streaming.md.
+   * Waits until {@code byteCount} bytes have had their time at the downlink's current rate, from
+   * {@code previousNs}, and returns that time. A player that got a fetched segment at loopback
+   * speed would choose a rendition that the link cannot carry; see journal/adaptive-streaming.md.
    */
-  private void delayResponse(long startNs, long byteCount) throws InterruptedException {
-    long durationNs = (long) (byteCount * 8e9 / paceBitsPerSecond.getAsDouble());
-    TimeUnit.NANOSECONDS.sleep(startNs + durationNs - System.nanoTime());
+  private long delayChunk(long previousNs, int byteCount) throws InterruptedException {
+    long sendNs = previousNs + (long) (byteCount * 8e9 / paceBitsPerSecond.getAsDouble());
+    TimeUnit.NANOSECONDS.sleep(sendNs - System.nanoTime());
+    return sendNs;
   }
 
   /** Reads bytes of the file from {@code position}. After a timeout the buffer is empty. */

@@ -189,6 +189,45 @@ class PlayerGatewayTest {
   }
 
   @Test
+  void lowerRateDoesNotApplyToBytesThatWereSentEarlier() throws IOException {
+    // The last of six bytes takes 1 s.
+    readHook = position -> downlinkBitsPerSecond = position < 7 ? Double.POSITIVE_INFINITY : 8;
+    long startNs = System.nanoTime();
+    assertThat(sendRequest("GET", "v[1].m4s")).endsWith("\n0123456789");
+    assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isLessThan(Duration.ofSeconds(5));
+  }
+
+  /** The JVM reads the preference once, so {@link Ipv6Player} runs in its own. */
+  @Test
+  void answersItsOwnUrlIfTheJvmPrefersIpv6() throws Exception {
+    Process player =
+        new ProcessBuilder(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-Djava.net.preferIPv6Addresses=true",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Ipv6Player.class.getName())
+            .redirectErrorStream(true)
+            .start();
+    assertThat(new String(player.getInputStream().readAllBytes(), UTF_8)).contains("HTTP/1.1 200");
+  }
+
+  static final class Ipv6Player {
+    private Ipv6Player() {}
+
+    static void main() throws IOException {
+      var test = new PlayerGatewayTest();
+      test.startGateway();
+      try {
+        IO.println(
+            test.sendRequest("GET", "a.mpd", "Host: " + test.gateway.getUri().getAuthority()));
+      } finally {
+        test.closeGateway();
+      }
+    }
+  }
+
+  @Test
   void withdrawnTitleHasNoPlaylists() throws IOException {
     isWithdrawn = true;
 

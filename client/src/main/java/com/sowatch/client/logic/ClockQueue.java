@@ -167,6 +167,11 @@ final class ClockQueue extends JobQueue {
     PieceJob awaited = findAwaitedJob();
     if (awaited != null) {
       anchorTurnMs += Math.max(0, overdueMs - getTurnMs(awaited.piece));
+      for (PieceJob job : jobs) {
+        if (job.piece > awaited.piece && job.isAwaited()) {
+          job.neededMs = getTurnMs(job.piece);
+        }
+      }
     }
     long turnCount = Numbers.ceilDiv(overdueMs - anchorTurnMs, title.pieceDurationMs());
     int unplayedPiece =

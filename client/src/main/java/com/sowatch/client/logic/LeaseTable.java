@@ -36,6 +36,9 @@ final class LeaseTable implements SourceSelector {
   /** A due piece waits this long, and the guard, for a window before it asks for another. */
   private static final int MAX_WINDOW_WAIT_MS = Cadence.START_TOLERANCE_MS + LeaseWindow.CELL_MS;
 
+  /** As long as one piece of the default size waits for a list, from when it becomes due. */
+  private static final int LIST_TIMEOUT_MS = 1_800;
+
   private record FormerRange(int firstPiece, int endPiece, long expiryMs) {}
 
   /** An assignment, kept current by later lists and extensions. */
@@ -178,6 +181,9 @@ final class LeaseTable implements SourceSelector {
   /** A source was discarded, and no list has replaced it yet. */
   private boolean isReplacementNeeded;
 
+  /** Runs from when a due piece has no lease until the next list, across pieces and reads. */
+  private long listTimeoutMs = Long.MAX_VALUE;
+
   LeaseTable(PathTable paths) {
     this.paths = paths;
   }
@@ -211,9 +217,16 @@ final class LeaseTable implements SourceSelector {
         && blockedPiece < 0
         && (!isCovered || isReplacementNeeded)) {
       blockedPiece = piece;
+      listTimeoutMs = Math.min(listTimeoutMs, nowMs + LIST_TIMEOUT_MS);
       isBlockedPieceCritical = urgency == Urgency.CRITICAL;
     }
     return best;
+  }
+
+  @Override
+  public long findListTimeoutMs(int titleId, int piece, long nowMs) {
+    boolean isCovered = leases.stream().anyMatch(lease -> lease.canServe(titleId, piece, nowMs));
+    return isCovered ? Long.MAX_VALUE : listTimeoutMs;
   }
 
   /** A shard gives its cheaper sources the longer leads. */
@@ -307,8 +320,7 @@ final class LeaseTable implements SourceSelector {
 
   @Override
   public void discardSource(Source source, @Nullable FailureKind failure, long nowMs) {
-    discardCount++;
-    isReplacementNeeded = true;
+    requestSources();
     dropLeases(lease -> lease.getSourceId() == source.getSourceId());
     if (failure != null) {
       confirmFailure(source, failure, nowMs);
@@ -357,6 +369,7 @@ final class LeaseTable implements SourceSelector {
   /** Adopts a list. Its leases count from {@code firstSentMs}, which precedes their grant. */
   void applyList(int shardId, SourceList list, long firstSentMs, long nowMs) {
     boolean hasPeer = false;
+    listTimeoutMs = Long.MAX_VALUE;
     isReplacementNeeded = false;
     List<LeasedSource> listed = new ArrayList<>(list.assignments().size());
     for (Assignment assignment : list.assignments()) {

@@ -139,6 +139,11 @@ final class ListRequester implements TrackerClient.Delegate {
     }
   }
 
+  /** The stored version stays, because it belongs to the stored peer id. */
+  void resetMapVersion() {
+    mapVersion = 0;
+  }
+
   void delayJoin(int delayMs, long nowMs) {
     descriptorDueMs = delayMs == 0 ? Long.MAX_VALUE : nowMs + delayMs;
     joinNotBeforeMs = delayMs == 0 ? Long.MIN_VALUE : descriptorDueMs + DESCRIPTOR_TIMEOUT_MS;

@@ -30,6 +30,9 @@ public final class PieceFetcher {
   /** The selector always gets this long, enough for one repair request. */
   private static final int MIN_WAIT_MS = 300;
 
+  /** How long after its turn a piece of the default size waits for a list. */
+  private static final int PREFETCH_WAIT_MS = 800;
+
   /** After this many attempts at a late piece, lists alternate with the direct path. */
   private static final int MAX_LATE_ATTEMPT_COUNT = 4;
 
@@ -369,7 +372,12 @@ public final class PieceFetcher {
         cancelTransfer(job, nowMs);
         return Long.MAX_VALUE;
       }
-      long directMs = Math.max(job.waitingSinceMs + MIN_WAIT_MS, latestStartMs - DIRECT_SLACK_MS);
+      // A piece that was queued before its turn does not hold playback up yet.
+      long earliestMs = job.turnMs + (job.waitingSinceMs < job.turnMs ? PREFETCH_WAIT_MS : 0);
+      long directMs =
+          Math.min(
+              Math.max(job.waitingSinceMs + MIN_WAIT_MS, latestStartMs - DIRECT_SLACK_MS),
+              Math.max(earliestMs, selector.findListTimeoutMs(title.id(), job.piece, nowMs)));
       if (nowMs < directMs) {
         return directMs;
       }
@@ -536,6 +544,7 @@ public final class PieceFetcher {
     Source source = transfer.getSource();
     job.waitingSinceMs = nowMs;
     if (transfer.isDirect()) {
+      stopSearch(job);
       job.search = new ServerSearch(job, transfer, failure, directServers, environment);
     } else {
       attribution.discardSource(job, transfer, failure, nowMs);

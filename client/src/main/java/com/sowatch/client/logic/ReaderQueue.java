@@ -101,7 +101,10 @@ final class ReaderQueue extends JobQueue {
     stream.recordWait(nowMs);
     PieceJob job = findJob(stream.piece);
     job = job == null ? addJob(stream.piece, nowMs, nowMs) : job;
-    if (isNewStream && job.transfer == null && nextStartMs <= nowMs + START_BURST_MS) {
+    if (isNewStream
+        && job.transfer == null
+        && job.search == null
+        && nextStartMs <= nowMs + START_BURST_MS) {
       job.isStartPiece = true;
       nextStartMs = Math.max(nextStartMs, nowMs) + START_SPACING_MS;
     }

@@ -26,6 +26,11 @@ public interface SourceSelector {
    */
   @Nullable Source acquireSource(int titleId, int piece, Urgency urgency, long turnMs, long nowMs);
 
+  /** Returns when a due piece stops waiting for a list that earlier pieces have waited for too. */
+  default long findListTimeoutMs(int titleId, int piece, long nowMs) {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns how long before its turn some source may be given for a piece. */
   default int getLeadMs() {
     return Assignment.DEFAULT_LEAD_MS;

@@ -245,6 +245,9 @@ final class SwarmMembership {
     if (draining != null && nowMs >= drainEndMs) {
       endDrain(nowMs);
     }
+    if (leaveRemovedShards(nowMs)) {
+      return true;
+    }
     TrackerDirectory directory = client.getDirectory();
     if (primary == null || !primary.isShardDown(nowMs) || directory.getShardCount() == 1) {
       return false;
@@ -266,6 +269,22 @@ final class SwarmMembership {
     primary.startProbing();
     setPrimary(openLink(titleId, fallbackRank, nowMs), nowMs);
     return true;
+  }
+
+  /** Moves the titles of shards that no longer exist. Returns whether there was such a shard. */
+  private boolean leaveRemovedShards(long nowMs) {
+    boolean hasRemovedShard = false;
+    for (TrackerLink link : client.getLinks()) {
+      if (client.isShardRemoved(link) && !link.isClosing()) {
+        closeLink(link, nowMs);
+        hasRemovedShard = true;
+      }
+    }
+    if (hasRemovedShard) {
+      primary = primary != null && primary.isClosing() ? null : primary;
+      joinTitle(titleId, nowMs);
+    }
+    return hasRemovedShard;
   }
 
   void onReportedPiecesChanged(int changedTitleId) {
@@ -356,7 +375,11 @@ final class SwarmMembership {
       link.getScopes().stream()
           .filter(scope -> !sharedTitleIds.contains(scope))
           .forEach(scope -> link.putHolding(scope, RangeSet.EMPTY));
-      if (link != primary && !cacheLinks.contains(link)) {
+      if (link != primary
+          && link != unreachableHome
+          && link != draining
+          && link != copyLink
+          && !cacheLinks.contains(link)) {
         closeLink(link, nowMs);
       }
     }

@@ -113,6 +113,12 @@ public final class ViewerAgent {
     fetcher.setDirectServers(servers);
   }
 
+  /** Forgets the versions of maps and routes, because a new peer id may be another cluster's. */
+  public void resetCluster(TrackerDirectory directory) {
+    client.replaceDirectory(directory);
+    requester.resetMapVersion();
+  }
+
   /** Applies the {@code joinDelayMs} of the descriptor that was just adopted, also if it is 0. */
   public void delayJoin(int delayMs, long nowMs) {
     requester.delayJoin(delayMs, nowMs);

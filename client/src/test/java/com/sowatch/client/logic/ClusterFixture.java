@@ -3,7 +3,9 @@ package com.sowatch.client.logic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Title;
+import com.sowatch.protocol.content.Track;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Three shards, one server and a viewer that uploads nothing, once the leaders have warmed up. */
 abstract class ClusterFixture {
@@ -28,5 +30,22 @@ abstract class ClusterFixture {
         .noneMatch(Transfer::isDirect)
         .extracting(transfer -> transfer.getSource().getSourceId())
         .containsOnly(source.getPeerId());
+  }
+
+  void openTitle(Title title) {
+    viewer.followReaders(
+        title, List.of(new Track(0, title.getPieceCount(), title.pieceDurationMs())));
+  }
+
+  /** Reads the first {@code pieceCount} pieces as fast as they come, and returns the time in ms. */
+  long readPieces(Title title, int pieceCount) {
+    long startMs = cluster.nowMs;
+    openTitle(title);
+    IntStream.range(0, pieceCount)
+        .forEach(piece -> {
+          viewer.readAt((long) piece * title.pieceBytes());
+          cluster.runUntil(() -> viewer.containsPiece(title.id(), piece));
+        });
+    return cluster.nowMs - startMs;
   }
 }

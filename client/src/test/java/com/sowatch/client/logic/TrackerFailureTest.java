@@ -149,6 +149,16 @@ class TrackerFailureTest extends ClusterFixture {
   }
 
   @Test
+  void viewerOfAnotherClusterAcceptsItsLowerMapVersion() {
+    viewer.persistedMapVersion = 2;
+    viewer.restart();
+    viewer.agent.resetCluster(cluster.directory);
+    viewer.play(TITLE, 0);
+    assertAssignedSource(viewer.fetchPieces(3), seeder);
+    assertThat(viewer.persistedMapVersion).isEqualTo(2);
+  }
+
+  @Test
   void listFromOlderMapIsDiscarded() {
     viewer.persistedMapVersion = 2;
     viewer.restart();
