@@ -460,6 +460,11 @@ final class ViewerSession
   }
 
   @Override
+  public int getProgressBytes(Transfer transfer) {
+    return PieceTransfers.getDownload(transfer).getProgressBytes();
+  }
+
+  @Override
   public boolean isConnected(Transfer transfer) {
     return PieceTransfers.getDownload(transfer).isConnected();
   }

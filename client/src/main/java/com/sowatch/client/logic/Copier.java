@@ -82,7 +82,7 @@ final class Copier {
   /** Call before the links are polled. Returns when to poll next at the latest. */
   long poll(long nowMs) {
     if (link == null && nowMs >= dueMs) {
-      boolean isReady = updateBudget(nowMs) >= MIN_BUDGET_BYTES && fetcher.hasSpareDownlink();
+      boolean isReady = updateBudget(nowMs) >= MIN_BUDGET_BYTES && fetcher.hasSpareDownlink(0);
       link = isReady ? membership.openCopyLink(random, this::endOrder, nowMs) : null;
       dueMs = nowMs + (link == null ? MEAN_REQUEST_INTERVAL_MS / 4 : PROGRESS_TIMEOUT_MS);
     } else if (link != null && nowMs >= dueMs) {
@@ -93,7 +93,10 @@ final class Copier {
     }
     leases.beginPoll();
     leases.updatePaths(nowMs);
-    if (transfer != null && nowMs >= findTimeoutMs(transfer)) {
+    if (transfer != null
+        && (nowMs >= findTimeoutMs(transfer)
+            || !fetcher.hasSpareDownlink(
+                transfer.getLength() - environment.getReceivedBytes(transfer)))) {
       environment.cancelTransfer(transfer);
       endTransfer(transfer, nowMs);
     }
@@ -195,7 +198,7 @@ final class Copier {
       return;
     }
     Source source =
-        fetcher.hasSpareDownlink()
+        fetcher.hasSpareDownlink(copied.pieceBytes())
             ? leases.acquireSource(
                 copied.id(), nextPiece, SourceSelector.Urgency.SPECULATIVE, nowMs, nowMs)
             : null;

@@ -1,6 +1,7 @@
 package com.sowatch.client.logic;
 
 import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Timing;
 import org.jspecify.annotations.Nullable;
 
@@ -35,16 +36,24 @@ final class DeadlineMonitor {
 
   private static final int MIN_CHECK_SPACING_MS = 250;
   private static final int FINISH_MARGIN_MS = 150;
+  private static final int MAX_STALL_TIMEOUT_MS = 8 * FIRST_VERDICT_MS;
 
   final PathLatency latency = new PathLatency();
 
   private final Downlink downlink;
   private int connectTimeoutCount;
+  private boolean wasPieceLate;
 
   /** Two slow sources in a row suggest that the viewer's own link is the slow one. */
   private int slowSourceCount;
 
   private double slowBytesPerMs;
+
+  /**
+   * How long the transfer of a piece that cannot be on time may pause. It doubles with each pause
+   * that ends such a transfer, since a slow or long path pauses after every lost packet.
+   */
+  private int stallTimeoutMs;
 
   DeadlineMonitor(Downlink downlink) {
     this.downlink = downlink;
@@ -55,22 +64,21 @@ final class DeadlineMonitor {
    * which so excludes the handshake and most of TCP's slow start.
    */
   void onTransferStarted(PieceJob job, Transfer transfer, long nowMs) {
-    int verdictMs = computeFirstByteTimeoutMs(latency.getRoundTripMs());
+    int verdictMs = computeTimeoutMs(2 * latency.getRoundTripMs());
     // Once the piece is late, a very slow path must get the time to deliver something.
     boolean isVeryLate = nowMs > job.getDeadlineMs() + Timing.PIECE_DEADLINE_MS;
     job.firstVerdictMs = nowMs + (isVeryLate ? SLOW_PATH_FACTOR * FIRST_VERDICT_MS : verdictMs);
-    int connectMs =
-        transfer.getSource().isServer()
-            ? computeFirstByteTimeoutMs(latency.getServerRoundTripMs())
-            : verdictMs;
+    int roundTripMs =
+        transfer.getSource().isServer() ? latency.getServerRoundTripMs() : latency.getRoundTripMs();
+    int connectMs = computeTimeoutMs(latency.estimateFirstByteMs(roundTripMs));
     job.connectDeadlineMs = nowMs + Math.max(connectMs, computeSpareMs(job, transfer, nowMs));
     job.silentUntilMs = nowMs;
     job.checkMs = nowMs + FIRST_VERDICT_MS - MIN_CHECK_SPACING_MS;
     recordSample(job, 0, 0, nowMs);
   }
 
-  private static int computeFirstByteTimeoutMs(int roundTripMs) {
-    return Math.max(FIRST_VERDICT_MS, 2 * roundTripMs + 300);
+  private static int computeTimeoutMs(int expectedMs) {
+    return Math.max(FIRST_VERDICT_MS, expectedMs + 300);
   }
 
   /** Returns how long the deadline lets the transfer wait for its first byte. */
@@ -147,7 +155,15 @@ final class DeadlineMonitor {
     } else if (isInSlowStart) {
       job.checkMs = nowMs + spacingMs;
     } else if (bytesPerMs == 0) {
-      return FailureKind.UNREACHABLE;
+      if (timeLeftMs > (downlink.isSlow() ? downlink.estimateTimeMs(remainingBytes) : 0)) {
+        return FailureKind.UNREACHABLE;
+      }
+      if (nowMs - job.lastProgressMs >= stallTimeoutMs) {
+        stallTimeoutMs =
+            Numbers.clamp(2 * (nowMs - job.lastProgressMs), FIRST_VERDICT_MS, MAX_STALL_TIMEOUT_MS);
+        return FailureKind.UNREACHABLE;
+      }
+      job.checkMs = nowMs + spacingMs;
     } else {
       slowBytesPerMs = slowSourceCount++ == 0 ? bytesPerMs : Math.max(slowBytesPerMs, bytesPerMs);
       recordSample(job, receivedBytes, bytesPerMs, nowMs);
@@ -165,6 +181,8 @@ final class DeadlineMonitor {
 
   void onTransferFinished(PieceJob job, Transfer transfer, long nowMs) {
     connectTimeoutCount = 0;
+    stallTimeoutMs -= stallTimeoutMs / 4;
+    wasPieceLate = job.isLate(nowMs);
     // The first byte came before the check that followed the last silent one.
     latency.recordFirstByteDelay(
         job.silentUntilMs - transfer.startedMs + MIN_CHECK_SPACING_MS,
@@ -175,8 +193,20 @@ final class DeadlineMonitor {
     }
   }
 
+  /** Returns whether the job's transfer will be late at the rate of its latest check. */
+  boolean isLagging(PieceJob job, Transfer transfer, long nowMs) {
+    // A comparison would make a piece late that is only at risk.
+    long timeLeftMs = job.getDeadlineMs() - nowMs + (wasPieceLate ? 0 : FIRST_VERDICT_MS);
+    return nowMs >= job.firstVerdictMs
+        && job.lastBytesPerMs > 0
+        && !downlink.isSlotRate(job.lastBytesPerMs)
+        && transfer.getLength() - job.lastReceivedBytes
+            > Math.max(0, job.lastBytesPerMs * timeLeftMs);
+  }
+
   private static void recordSample(PieceJob job, int receivedBytes, double bytesPerMs, long nowMs) {
     job.lastCheckMs = nowMs;
+    job.lastProgressMs = receivedBytes == job.lastReceivedBytes ? job.lastProgressMs : nowMs;
     job.lastReceivedBytes = receivedBytes;
     job.lastBytesPerMs = bytesPerMs;
   }

@@ -5,6 +5,7 @@ import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.ServerAddress;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,9 @@ final class DirectServers {
   /** The servers that were recently unreachable, whether listed or direct. */
   private List<Failure> failures = List.of();
 
+  /** The servers that were slow or have lost a comparison, the least recent first. */
+  private List<Endpoint> slowEndpoints = List.of();
+
   /** An empty list is ignored: failures of the old servers are what prompts the next descriptor. */
   void setServers(List<ServerAddress> newServers) {
     if (!newServers.isEmpty() && !newServers.equals(servers)) {
@@ -80,6 +84,28 @@ final class DirectServers {
         && servers.stream().anyMatch(server -> !wasUnreachable(server.endpoint(), nowMs));
   }
 
+  /** Returns the server, other than {@code source}, that has not been slow for the longest. */
+  @Nullable DirectSource selectAlternative(Source source) {
+    return servers.stream()
+        .filter(server -> !server.endpoint().equals(source.getEndpoint()))
+        .min(Comparator.comparingInt(server -> slowEndpoints.indexOf(server.endpoint())))
+        .map(DirectSource::new)
+        .orElse(null);
+  }
+
+  void recordSlowServer(Source server) {
+    slowEndpoints = new ArrayList<>(slowEndpoints);
+    slowEndpoints.remove(server.getEndpoint());
+    slowEndpoints.add(server.getEndpoint());
+    if (slowEndpoints.size() > servers.size()) {
+      slowEndpoints.remove(0);
+    }
+  }
+
+  int getServerCount() {
+    return servers.size();
+  }
+
   /** Returns the index of the current server in the descriptor. */
   int getIndex() {
     return index;
@@ -106,6 +132,9 @@ final class DirectServers {
     if (failure == FailureKind.UNREACHABLE && !wasUnreachable(server.getEndpoint(), nowMs)) {
       failures = new ArrayList<>(failures);
       failures.add(new Failure(server.getEndpoint(), nowMs));
+    }
+    if (failure == FailureKind.SLOW) {
+      recordSlowServer(server);
     }
     if (server instanceof DirectSource direct && direct.address().equals(servers.get(index))) {
       index = (index + 1) % servers.size();

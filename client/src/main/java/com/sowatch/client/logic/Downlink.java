@@ -88,6 +88,12 @@ final class Downlink {
     return transferCount < Math.max(isOverlapSlow ? 1 : 2, countTimelyTransfers(pieceBytes));
   }
 
+  /** Returns whether the running transfers would end in time beside one of {@code addedBytes}. */
+  boolean canAddBytes(int pieceBytes, int addedBytes) {
+    return (long) transferCount * pieceBytes + Math.min(addedBytes, pieceBytes)
+        <= totalBytesPerMs * MAX_DEADLINE_SHARE * Timing.PIECE_DEADLINE_MS;
+  }
+
   /** Returns whether {@code bytesPerMs} is about what a source promises, or more. */
   boolean isSlotRate(double bytesPerMs) {
     return bytesPerMs >= MIN_FAST_SHARE * slotBytesPerMs;

@@ -36,8 +36,8 @@ final class LeaseTable implements SourceSelector {
   /** A due piece waits this long, and the guard, for a window before it asks for another. */
   private static final int MAX_WINDOW_WAIT_MS = Cadence.START_TOLERANCE_MS + LeaseWindow.CELL_MS;
 
-  /** As long as one piece of the default size waits for a list, from when it becomes due. */
-  private static final int LIST_TIMEOUT_MS = 1_800;
+  /** A list that takes longer than a reply may is not just delayed by a lost datagram. */
+  private static final int LIST_TIMEOUT_MS = Timing.REPLY_TIMEOUT_MS;
 
   private record FormerRange(int firstPiece, int endPiece, long expiryMs) {}
 

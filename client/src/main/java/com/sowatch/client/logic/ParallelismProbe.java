@@ -42,11 +42,18 @@ final class ParallelismProbe {
     return bytesPerMs == 0 ? 1 : (int) Math.ceil(targetBytesPerMs / bytesPerMs);
   }
 
-  /** Returns the most transfers that are known to gain, or one more if that is yet to be tried. */
-  int findUsefulCount(int minCount, long nowMs) {
+  /**
+   * Returns the most transfers that are known to gain, or one more if that is yet to be tried. A
+   * transfer below the slot rate may be limited by its round trip or by the downlink, so one more
+   * is tried only if all would be on time, or if they do not carry {@code playbackBytesPerMs}.
+   */
+  int findUsefulCount(int minCount, int pieceBytes, double playbackBytesPerMs, long nowMs) {
     int count = minCount;
     while (count < Limits.MAX_LIST_SIZE
-        && downlink.isSlotRate(totalBytesPerMs[count] / count)
+        && totalBytesPerMs[count] > 0
+        && (downlink.isSlotRate(totalBytesPerMs[count] / count)
+            || count < downlink.countTimelyTransfers(pieceBytes)
+            || totalBytesPerMs[count] < playbackBytesPerMs)
         && (totalBytesPerMs[count + 1] == 0
             || nowMs - sampledMs[count + 1] >= RETRY_MS
             || totalBytesPerMs[count + 1] >= totalBytesPerMs[count] * (1 + MIN_GAIN / count))) {

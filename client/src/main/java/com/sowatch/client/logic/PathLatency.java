@@ -23,19 +23,29 @@ final class PathLatency {
 
   private static final int LONG_ROUND_TRIP_MS = 400;
 
+  /** TCP, TLS and the request. */
+  private static final int FIRST_BYTE_ROUND_TRIP_COUNT = 3;
+
   private int trackerRoundTripMs = -1;
   private int sourceRoundTripMs;
 
   /** Kept apart, because transfers from near peers say nothing about the servers. */
   private int serverRoundTripMs = -1;
 
+  private int latestFirstByteMs;
+
+  /** The shorter of the last two delays. Unlike one, they cannot be a source's pause. */
+  private int repeatedFirstByteMs;
+
   void recordTrackerRoundTrip(long sampleMs) {
     int limitMs = trackerRoundTripMs < 0 ? MAX_ROUND_TRIP_MS : trackerRoundTripMs + MAX_INCREASE_MS;
     trackerRoundTripMs = Numbers.clamp(sampleMs, 0, limitMs);
   }
 
-  /** The first byte of a transfer takes two round trips. */
+  /** A first byte takes one round trip on an open connection and three on a new one: about two. */
   void recordFirstByteDelay(long delayMs, boolean isServer) {
+    repeatedFirstByteMs = (int) Math.min(delayMs, latestFirstByteMs);
+    latestFirstByteMs = Numbers.clamp(delayMs, 0, Integer.MAX_VALUE);
     sourceRoundTripMs = computeEstimateMs(sourceRoundTripMs, delayMs / 2);
     if (isServer) {
       serverRoundTripMs = computeEstimateMs(serverRoundTripMs, delayMs / 2);
@@ -45,6 +55,13 @@ final class PathLatency {
   /** The estimate is coarse: this holds once a first byte has taken 0.7 s. */
   boolean isPathLong() {
     return getRoundTripMs() > LONG_ROUND_TRIP_MS;
+  }
+
+  /** Returns how long a new connection needs for its first byte, if a round trip is as given. */
+  int estimateFirstByteMs(int roundTripMs) {
+    return Math.max(
+        Math.max(2 * roundTripMs, repeatedFirstByteMs),
+        FIRST_BYTE_ROUND_TRIP_COUNT * trackerRoundTripMs);
   }
 
   int getServerRoundTripMs() {

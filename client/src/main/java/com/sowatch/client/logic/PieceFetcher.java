@@ -49,6 +49,7 @@ public final class PieceFetcher {
   private final Downlink downlink;
   private final SilenceMonitor silenceMonitor;
   private final FailureAttribution attribution;
+  private final ServerComparison comparison;
 
   /** Null while no title is playing. */
   private @Nullable JobQueue queue;
@@ -70,6 +71,7 @@ public final class PieceFetcher {
     monitor = new DeadlineMonitor(downlink);
     silenceMonitor = new SilenceMonitor(downlink, monitor.latency, selector, environment);
     attribution = new FailureAttribution(downlink, selector, environment);
+    comparison = new ServerComparison(directServers, monitor.latency, environment);
   }
 
   /** Sets the servers for the direct path, best first. */
@@ -127,9 +129,14 @@ public final class PieceFetcher {
     return timing.buildCopyCadence(downlink, title.pieceBytes());
   }
 
-  /** Returns whether playback would not notice one more transfer. */
-  boolean hasSpareDownlink() {
-    return queue != null && downlink.hasSpareCapacity(queue.title.pieceBytes());
+  /** Returns whether {@code copyBytes} more on the downlink would make no piece late. */
+  boolean hasSpareDownlink(int copyBytes) {
+    if (queue == null || downlink.isSlow()) {
+      return false;
+    }
+    return downlink.getTransferCount() == 0
+        || (queue.getSteadyIntervalMs() > 0
+            && downlink.canAddBytes(queue.title.pieceBytes(), copyBytes));
   }
 
   /** Returns the new estimate of the round trip. */
@@ -191,6 +198,7 @@ public final class PieceFetcher {
   /** The transfer ended before its last byte. */
   public void onTransferFailed(Transfer transfer, FailureKind failure, long nowMs) {
     silenceMonitor.onTransferEnded(transfer, failure, nowMs);
+    comparison.onTransferEnded(transfer, nowMs);
     PieceJob job = findJob(transfer.getPiece());
     if (job != null && job.transfer == transfer) {
       if (!job.isWaiting()
@@ -218,6 +226,7 @@ public final class PieceFetcher {
     PieceJob job = findJob(transfer.getPiece());
     if (job != null) {
       adoptSearchRequest(job, transfer, nowMs);
+      adoptFasterRequest(job, transfer, nowMs);
     }
     if (queue == null || job == null || job.transfer != transfer) {
       return false;
@@ -262,6 +271,9 @@ public final class PieceFetcher {
     }
     for (PieceJob job : current.jobs) {
       checkSearch(job, nowMs);
+      if (job.transfer != null) {
+        adoptFasterRequest(job, comparison.findWinner(job.transfer, nowMs), nowMs);
+      }
       Transfer transfer = job.transfer;
       if (transfer != null && nowMs >= transfer.expiryMs) {
         cancelTransfer(job, nowMs);
@@ -286,6 +298,7 @@ public final class PieceFetcher {
           Math.min(nextMs, job.transfer == null ? jobMs : Math.min(jobMs, job.transfer.expiryMs));
     }
     nextMs = Math.min(nextMs, startEarlyTransfer(current, nowMs));
+    nextMs = Math.min(nextMs, comparison.findNextCheckMs(nowMs));
     return Math.min(nextMs, silenceMonitor.poll(nowMs));
   }
 
@@ -317,7 +330,7 @@ public final class PieceFetcher {
   }
 
   private void checkRate(JobQueue current, PieceJob job, Transfer transfer, long nowMs) {
-    int receivedBytes = environment.getReceivedBytes(transfer);
+    int receivedBytes = environment.getProgressBytes(transfer);
     FailureKind failure = monitor.checkTransfer(job, transfer, receivedBytes, nowMs);
     if (failure == FailureKind.SLOW
         && attribution.isSharingDownlink(current.jobs, job, transfer, nowMs)) {
@@ -329,6 +342,9 @@ public final class PieceFetcher {
         silenceMonitor.adoptTransfer(transfer, nowMs, false);
         detachTransfer(job, transfer, nowMs);
       }
+    }
+    if (!job.isWaiting() && monitor.isLagging(job, transfer, nowMs)) {
+      comparison.tryStart(job, transfer, nowMs);
     }
   }
 
@@ -419,7 +435,7 @@ public final class PieceFetcher {
     Transfer winner = job.search.findWinner();
     if (job.transfer != null
         && !job.isWaiting()
-        && environment.getReceivedBytes(job.transfer) > 0) {
+        && environment.getProgressBytes(job.transfer) > 0) {
       stopSearch(job);
     } else if (winner != null) {
       adoptSearchRequest(job, winner, nowMs);
@@ -428,9 +444,24 @@ public final class PieceFetcher {
 
   /** Makes {@code request} the job's transfer if it is open in the job's search. */
   private void adoptSearchRequest(PieceJob job, Transfer request, long nowMs) {
-    if (job.search == null || !job.search.removeRequest(request)) {
+    if (job.search != null && job.search.removeRequest(request)) {
+      adoptRequest(job, request, nowMs);
+    }
+  }
+
+  /** Replaces the job's transfer if {@code request} is that of the comparison. */
+  private void adoptFasterRequest(PieceJob job, @Nullable Transfer request, long nowMs) {
+    Transfer slow = job.transfer;
+    if (request == null || slow == null || !comparison.removeRequest(request)) {
       return;
     }
+    if (!job.isWaiting()) {
+      discardSource(job, slow, FailureKind.SLOW, nowMs);
+    }
+    adoptRequest(job, request, nowMs);
+  }
+
+  private void adoptRequest(PieceJob job, Transfer request, long nowMs) {
     stopSearch(job);
     cancelTransfer(job, nowMs);
     job.offset = request.getOffset();

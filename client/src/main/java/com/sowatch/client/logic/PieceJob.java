@@ -45,6 +45,12 @@ final class PieceJob {
   int lastReceivedBytes;
   double lastBytesPerMs;
 
+  /** The latest check that found new bytes. */
+  long lastProgressMs;
+
+  /** The servers that a {@link ServerComparison} has tried for this piece. */
+  int comparisonCount;
+
   /** Before this time, no check fails a transfer that has received a byte. */
   long firstVerdictMs;
 

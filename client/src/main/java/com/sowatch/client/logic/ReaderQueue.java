@@ -282,7 +282,9 @@ final class ReaderQueue extends JobQueue {
         starvedPiecesPerMs == 0
             ? 0
             : Math.min(
-                Math.max(starvedSlotCount, peakCount), probe.findUsefulCount(meanCount, nowMs));
+                Math.max(starvedSlotCount, peakCount),
+                probe.findUsefulCount(
+                    meanCount, title.pieceBytes(), piecesPerMs * title.pieceBytes(), nowMs));
     int awaitedCount = 0;
     long nextMs = Long.MAX_VALUE;
     for (PieceJob job : jobs) {

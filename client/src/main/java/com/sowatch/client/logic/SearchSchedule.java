@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
  * schedule, so their number does not multiply the requests. See journal/server-search.md.
  */
 final class SearchSchedule {
+  /** A request without a connection ends after this time. */
+  static final int TIMEOUT_MS = 2_800;
+
+  private static final int MAX_CONNECTED_TIMEOUT_MS = 8 * TIMEOUT_MS;
+
   /** The interval between checks, and between the first requests while one is unanswered. */
   private static final int CHECK_SPACING_MS = 250;
 
@@ -55,6 +60,9 @@ final class SearchSchedule {
   private long lastTrailingRequestMs;
 
   private long nextPollMs;
+
+  /** It doubles, so that any working path gets the time for its handshake and its first byte. */
+  private int connectedTimeoutMs = 2 * TIMEOUT_MS;
 
   SearchSchedule(long firstRequestMs) {
     lastRequestMs = firstRequestMs;
@@ -116,6 +124,15 @@ final class SearchSchedule {
     return servers.get(index);
   }
 
+  /** Returns whether {@code request}, which is older than {@link #TIMEOUT_MS}, must end now. */
+  boolean checkTimeout(Transfer request, boolean isConnected, long nowMs) {
+    if (isConnected && nowMs - request.startedMs >= connectedTimeoutMs) {
+      connectedTimeoutMs = Math.min(2 * connectedTimeoutMs, MAX_CONNECTED_TIMEOUT_MS);
+      return true;
+    }
+    return !isConnected;
+  }
+
   /** Records a request that was refused, timed out or was cancelled. */
   void recordFailure(Transfer request, boolean isOverloaded) {
     closeRequest(request, request.startedMs).isOverloaded = isOverloaded;
@@ -161,12 +178,15 @@ final class SearchSchedule {
   }
 
   private long computeDueMs(Candidate candidate, int index, int backoffMs) {
+    long earliestMs = candidate.requestedMs + MAX_BACKOFF_MS;
     if (!candidate.isOverloaded) {
-      return candidate.requestedMs + backoffMs;
+      return earliestMs;
     }
-    return index < MAX_OVERLOADED_INDEX
-        ? Math.min(lastBackoffRequestMs + backoffMs, candidate.requestedMs + PASS_MS)
-        : lastTrailingRequestMs + backoffMs;
+    return Math.max(
+        earliestMs,
+        index < MAX_OVERLOADED_INDEX
+            ? Math.min(lastBackoffRequestMs + backoffMs, candidate.requestedMs + PASS_MS)
+            : lastTrailingRequestMs + backoffMs);
   }
 
   private Candidate getCandidate(Endpoint endpoint) {

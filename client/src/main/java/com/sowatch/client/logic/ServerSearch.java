@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * first request that receives a byte wins.
  */
 final class ServerSearch {
-  /** Lets a server with a round trip of over 1 s answer. */
-  private static final int TIMEOUT_MS = 2_800;
 
   private final Title title;
   private final PieceJob job;
@@ -41,7 +39,7 @@ final class ServerSearch {
   /** Returns a request that has received a byte, or null. */
   @Nullable Transfer findWinner() {
     return openRequests.stream()
-        .filter(request -> environment.getReceivedBytes(request) > 0)
+        .filter(request -> environment.getProgressBytes(request) > 0)
         .findFirst()
         .orElse(null);
   }
@@ -75,9 +73,12 @@ final class ServerSearch {
 
   /** Times requests out and starts the next one. Returns when to poll next at the latest. */
   long poll(long nowMs) {
-    while (!openRequests.isEmpty() && nowMs >= openRequests.get(0).startedMs + TIMEOUT_MS) {
-      environment.cancelTransfer(openRequests.get(0));
-      onRequestFailed(openRequests.get(0), FailureKind.UNREACHABLE, nowMs);
+    for (Transfer request : List.copyOf(openRequests)) {
+      if (nowMs >= request.startedMs + SearchSchedule.TIMEOUT_MS
+          && schedule.checkTimeout(request, environment.isConnected(request), nowMs)) {
+        environment.cancelTransfer(request);
+        onRequestFailed(request, FailureKind.UNREACHABLE, nowMs);
+      }
     }
     if (schedule.hasRequested() && servers.tryRequestDescriptor(nowMs)) {
       environment.requestDescriptor();

@@ -14,6 +14,11 @@ public interface TransferEnvironment {
   /** Returns the bytes that {@code transfer} has received, also after it has ended. */
   int getReceivedBytes(Transfer transfer);
 
+  /** As {@link #getReceivedBytes}, with the bytes that have arrived but cannot be decrypted yet. */
+  default int getProgressBytes(Transfer transfer) {
+    return getReceivedBytes(transfer);
+  }
+
   /**
    * Returns whether the source refused {@code transfer} as busy, and not as overloaded or invalid.
    */

@@ -1,6 +1,7 @@
 package com.sowatch.client.transfer;
 
 import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Numbers;
 import com.sowatch.source.http.PieceProtocol;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -12,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 public final class Download {
   /** Most overlapping requests are cancelled before they need more memory than this. */
   private static final int INITIAL_CAPACITY_BYTES = 64 * 1_024;
+
+  /** Session tickets and response headers, which precede the body, stay below this. */
+  private static final int MAX_PREAMBLE_BYTES = 2_048;
+
+  private static final int MAX_TLS_RECORD_BYTES = 16_384;
 
   final SourceAddress source;
   final String path;
@@ -26,6 +32,10 @@ public final class Download {
   private int bytesOffset;
 
   private int receivedBytes;
+
+  /** The bytes of the body that TCP has delivered and TLS has not, by estimate. */
+  private long pendingBytes = -MAX_PREAMBLE_BYTES;
+
   private boolean isEnded;
   @Nullable Channel channel;
 
@@ -56,6 +66,12 @@ public final class Download {
 
   public int getReceivedBytes() {
     return receivedBytes;
+  }
+
+  /** Also counts an incomplete TLS record, which takes a second at 128 kbit/s. */
+  public int getProgressBytes() {
+    int maxPendingBytes = Numbers.clamp(getRemainingBytes() - 1L, 0, MAX_TLS_RECORD_BYTES);
+    return receivedBytes + Numbers.clamp(pendingBytes, 0, maxPendingBytes);
   }
 
   /** Returns an array of the resource's length that has the received bytes at their own offsets. */
@@ -116,6 +132,10 @@ public final class Download {
     return resourceLength - offset - receivedBytes;
   }
 
+  void countEncryptedBytes(int byteCount) {
+    pendingBytes += byteCount;
+  }
+
   void appendBytes(ByteBuf content) {
     int length = content.readableBytes();
     if (receivedBytes + length <= INITIAL_CAPACITY_BYTES && length < getRemainingBytes()) {
@@ -125,6 +145,7 @@ public final class Download {
     }
     content.readBytes(bytes, offset - bytesOffset + receivedBytes, length);
     receivedBytes += length;
+    pendingBytes = 0;
   }
 
   private void resizeBuffer(int newBytesOffset, int length) {

@@ -6,10 +6,12 @@ import com.sowatch.source.http.PieceProtocol;
 import com.sowatch.source.net.TcpChannels;
 import com.sowatch.source.tls.PinnedTls;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -130,12 +132,24 @@ public final class Downloader {
           @Override
           protected void initChannel(Channel channel) {
             var config = new HttpDecoderConfig().setMaxChunkSize(MAX_READ_BYTES);
+            SslHandler tls = PinnedTls.createHandler(channel.alloc(), fingerprint);
+            tls.setHandshakeTimeoutMillis(0);
+            var connection = new Connection(channel, source);
             channel
                 .pipeline()
                 .addLast(
-                    PinnedTls.createHandler(channel.alloc(), fingerprint),
+                    new ChannelInboundHandlerAdapter() {
+                      @Override
+                      public void channelRead(ChannelHandlerContext context, Object message) {
+                        if (tls.handshakeFuture().isSuccess()) {
+                          connection.countEncryptedBytes(((ByteBuf) message).readableBytes());
+                        }
+                        context.fireChannelRead(message);
+                      }
+                    },
+                    tls,
                     new HttpClientCodec(config, false, false),
-                    new Connection(channel, source));
+                    connection);
           }
         };
     return bootstrap.clone().handler(initializer).connect(source.endpoint().toSocketAddress());

@@ -51,6 +51,12 @@ class ResponseReader extends SimpleChannelInboundHandler<HttpObject> {
     interrupted.end(FailureKind.UNREACHABLE);
   }
 
+  void countEncryptedBytes(int byteCount) {
+    if (download != null) {
+      download.countEncryptedBytes(byteCount);
+    }
+  }
+
   void closeChannel() {
     var unused = channel.close();
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.protocol.Title;
+import com.sowatch.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,25 @@ class CopyTest {
 
     // Two viewers fetch 760 pieces. A lease that is running can exceed the budget by a few.
     assertThat(listCopies(copier)).hasSizeBetween(1, 760 * 2 / 100 + 4);
+  }
+
+  @Test
+  void copiesMakeNoPieceLate() {
+    startSwarms(100);
+    TestViewer copier = addCopier(UNLIMITED);
+    copier.downlinkBytesPerMs = 750;
+    cluster.runFor(1_500_000);
+    assertThat(copier.latePieceCount).isZero();
+  }
+
+  @Test
+  @ExpectedFailure("downlink-near-slot-rate")
+  void noPieceIsLateWithoutCopiesJustBelowTheSlotRate() {
+    startSwarms(100);
+    TestViewer viewer = addCopier(0);
+    viewer.downlinkBytesPerMs = 900;
+    cluster.runFor(1_500_000);
+    assertThat(viewer.latePieceCount).isZero();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Timing;
+import com.sowatch.testing.ExpectedFailure;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -168,6 +169,26 @@ class ServerSearchTest extends ClusterFixture {
     // second.
     int requestCount = crowd.stream().mapToInt(other -> other.startedTransfers.size()).sum();
     assertThat(requestCount / 10).isBetween(300, 300 * 10 / 7 + 10 * 100);
+  }
+
+  @Test
+  void asksOneServerAtMostOnceASecond() {
+    server.gate.setSlotCount(0);
+    cluster.shards.forEach(shard -> shard.isReachable = false);
+    viewer.play(TITLE, TITLE.getPieceCount() - 1);
+    cluster.runUntil(() -> !viewer.startedTransfers.isEmpty());
+    cluster.runFor(4_900);
+    assertThat(viewer.startedTransfers).hasSize(5);
+  }
+
+  @Test
+  @ExpectedFailure("K24")
+  void findsServerWhoseOverloadEndsAfterMoreThan64OverloadedOnes() {
+    addOtherServers(200).forEach(other -> other.isOverloaded = true);
+    server.isOverloaded = true;
+    cluster.runFor(30_000);
+    server.isOverloaded = false;
+    assertPieceArrivesWithin(STARVATION_MS);
   }
 
   @Test

@@ -1,0 +1,139 @@
+package com.sowatch.client.logic;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a slow source from a slow downlink, which one transfer's rate cannot. It requests the rest
+ * of a late piece from another server for a moment, beside the running transfer.
+ */
+final class ServerComparison {
+  private static final int CHECK_SPACING_MS = 100;
+
+  /** How long both transfers run, from the request's first byte. It must cover TCP's slow start. */
+  private static final int MIN_DURATION_MS = 400;
+
+  private static final int DURATION_ROUND_TRIP_COUNT = 6;
+
+  /**
+   * A request that only takes over the other's share of the downlink cannot be this much faster.
+   */
+  private static final double MIN_SPEEDUP = 1.5;
+
+  /** Comparisons delay transfers by at most the inverse of this share of the time. */
+  private static final int DELAY_COST_FACTOR = 40;
+
+  private static final int MIN_COST_MS = 2_000;
+  private static final int BURST_MS = 12_000;
+
+  private final DirectServers servers;
+  private final PathLatency latency;
+  private final TransferEnvironment environment;
+
+  /** The transfer that is being compared, and the server's request; both or neither are null. */
+  private @Nullable Transfer compared;
+
+  private @Nullable Transfer request;
+  private double comparedBytesPerMs;
+
+  /** The request's start, or the last check at which it had no byte. */
+  private long silentUntilMs;
+
+  /** The progress of the compared transfer at {@link #silentUntilMs}. */
+  private int comparedBytes;
+
+  /** Advances by the cost of each lost comparison, at most {@link #BURST_MS} ahead of the clock. */
+  private long budgetMs = Long.MIN_VALUE;
+
+  ServerComparison(DirectServers servers, PathLatency latency, TransferEnvironment environment) {
+    this.servers = servers;
+    this.latency = latency;
+    this.environment = environment;
+  }
+
+  /** Starts a comparison with the job's running {@code transfer}, unless a limit forbids it. */
+  void tryStart(PieceJob job, Transfer transfer, long nowMs) {
+    if (request != null
+        || budgetMs > nowMs + BURST_MS
+        || job.comparisonCount >= servers.getServerCount()) {
+      return;
+    }
+    Source server = servers.selectAlternative(transfer.getSource());
+    if (server == null) {
+      return;
+    }
+    int receivedBytes = environment.getReceivedBytes(transfer);
+    job.comparisonCount++;
+    compared = transfer;
+    comparedBytes = environment.getProgressBytes(transfer);
+    comparedBytesPerMs =
+        Math.max(
+            job.lastBytesPerMs, (double) comparedBytes / Math.max(1, nowMs - job.silentUntilMs));
+    silentUntilMs = nowMs;
+    request =
+        new Transfer(
+            transfer.getTitle(),
+            job.piece,
+            transfer.getOffset() + receivedBytes,
+            server,
+            receivedBytes > 0 ? transfer : transfer.getPrevious(),
+            nowMs);
+    environment.startTransfer(request);
+  }
+
+  /** Returns the request if it is faster than {@code transfer}, and cancels it if it has lost. */
+  @Nullable Transfer findWinner(Transfer transfer, long nowMs) {
+    if (request == null || transfer != compared) {
+      return null;
+    }
+    int requestBytes = environment.getProgressBytes(request);
+    if (requestBytes == 0) {
+      silentUntilMs = nowMs;
+      comparedBytes = environment.getProgressBytes(transfer);
+      if (nowMs - request.startedMs
+          > MIN_DURATION_MS + latency.estimateFirstByteMs(latency.getServerRoundTripMs())) {
+        onTransferEnded(transfer, nowMs);
+      }
+    } else if (nowMs - silentUntilMs
+        >= Math.max(MIN_DURATION_MS, DURATION_ROUND_TRIP_COUNT * latency.getTrackerRoundTripMs())) {
+      double expectedBytes =
+          Math.max(
+              comparedBytesPerMs * (nowMs - silentUntilMs),
+              environment.getProgressBytes(transfer) - comparedBytes);
+      if (requestBytes >= MIN_SPEEDUP * expectedBytes) {
+        return request;
+      }
+      onTransferEnded(transfer, nowMs);
+    }
+    return null;
+  }
+
+  /** Returns whether {@code transfer} was the request. It now belongs to the caller. */
+  boolean removeRequest(Transfer transfer) {
+    boolean wasRequest = transfer == request;
+    if (wasRequest) {
+      request = null;
+      compared = null;
+    }
+    return wasRequest;
+  }
+
+  /** The request has lost if {@code transfer} is either of the two. */
+  void onTransferEnded(Transfer transfer, long nowMs) {
+    if (request == null || compared == null || (transfer != request && transfer != compared)) {
+      return;
+    }
+    double usefulMs = (environment.getProgressBytes(compared) - comparedBytes) / comparedBytesPerMs;
+    long delayMs = nowMs - silentUntilMs - (long) usefulMs;
+    budgetMs = Math.max(budgetMs, nowMs) + Math.max(MIN_COST_MS, DELAY_COST_FACTOR * delayMs);
+    servers.recordSlowServer(request.getSource());
+    if (transfer == compared) {
+      environment.cancelTransfer(request);
+    }
+    removeRequest(request);
+  }
+
+  /** Returns when to call {@link #findWinner} next at the latest. */
+  long findNextCheckMs(long nowMs) {
+    return request == null ? Long.MAX_VALUE : nowMs + CHECK_SPACING_MS;
+  }
+}

@@ -1,0 +1,69 @@
+package com.sowatch.client.logic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.protocol.Title;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Paths and sources that work, but slowly. */
+class SlowPathTest extends ClusterFixture {
+  @ParameterizedTest
+  @ValueSource(ints = {3_000, 8_000})
+  void piecesArriveHoweverLateTheFirstByteIs(int firstByteDelayMs) {
+    viewer.firstByteDelayMs = firstByteDelayMs;
+    readPieces(TITLE, 3);
+    assertThat(viewer.acceptedTransfers).extracting(Transfer::getPiece).contains(0, 1, 2);
+  }
+
+  @Test
+  void slowFirstPieceDoesNotExcuseASlowPeer() {
+    TestViewer peer = cluster.addViewer(1);
+    peer.inventory.addPieces(TITLE.id(), 1, TITLE.getPieceCount());
+    peer.play(TITLE, 1);
+    cluster.runFor(1_000);
+    peer.uploadBytesPerMs = 312;
+    server.uploadBytesPerMs = 5_000;
+    viewer.agent.setStartDirect(true);
+    viewer.downlinkBytesPerMs = 250;
+    readPieces(TITLE, 1);
+    viewer.stop();
+    cluster.runFor(5_000);
+    openTitle(TITLE);
+    viewer.downlinkBytesPerMs = Integer.MAX_VALUE;
+    new TestReader(viewer, 0, 4_000, _ -> 500_000);
+    viewer.fetchPieces(1);
+    viewer.latePieceCount = 0;
+    viewer.fetchPieces(10);
+    assertThat(viewer.latePieceCount).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6})
+  void slowServersDoNotHideAFastOne(int slowCount) {
+    cluster.shards.forEach(shard -> shard.isReachable = false);
+    server.uploadBytesPerMs = 125;
+    IntStream.range(1, slowCount).forEach(_ -> cluster.addServer(4).uploadBytesPerMs = 125);
+    cluster.addServer(4).uploadBytesPerMs = 10_000;
+    viewer.restart();
+    viewer.agent.setStartDirect(true);
+    assertThat(readPieces(TITLE, 1)).isLessThan(1_000L * (slowCount + 1));
+  }
+
+  @Test
+  void comparisonsTakeLittleOfASlowDownlink() {
+    cluster.addServer(4);
+    viewer.restart();
+    viewer.downlinkBytesPerMs = 375;
+    assertThat(readPieces(createTitle(1, 8_000), 40))
+        .isLessThan(40L * TITLE.pieceBytes() / 375 * 108 / 100);
+  }
+
+  @Test
+  void readerThatTheRoundTripLimitsGetsMoreSlots() {
+    viewer.firstByteDelayMs = 400;
+    assertThat(readPieces(new Title(1, 250_000_000, 250_000, 333), 120)).isLessThan(120 * 333);
+  }
+}

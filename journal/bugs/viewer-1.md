@@ -1,0 +1,11 @@
+# viewer-1: at a round trip of 1 s, no byte arrived
+
+Status: fixed
+
+Found by a model testing the SDK and `watch`. Another found it too (swarm-8).
+
+**Cause.** TCP, TLS and the request take three round trips. Timeouts allowed two, and at most 2.8 s.
+
+**Fix.** The timeout covers three round trips to the tracker, or the shorter of the last two first-byte delays. A search's connected request gets 5.6 s, doubling to 22.4 s. One without a connection still gets 2.8 s, so a longer round trip than that does not work. Delaying the verdict on the rate too failed `DeadlineMonitorTest`, and was undone.
+
+**Test.** `SlowPathTest.piecesArriveHoweverLateTheFirstByteIs` failed without the fix.
