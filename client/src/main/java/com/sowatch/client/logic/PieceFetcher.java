@@ -30,6 +30,9 @@ public final class PieceFetcher {
   /** The selector always gets this long, enough for one repair request. */
   private static final int MIN_WAIT_MS = 300;
 
+  /** How long after its turn a piece of the default size waits for a list. */
+  private static final int PREFETCH_WAIT_MS = 800;
+
   /** After this many attempts at a late piece, lists alternate with the direct path. */
   private static final int MAX_LATE_ATTEMPT_COUNT = 4;
 
@@ -46,6 +49,7 @@ public final class PieceFetcher {
   private final Downlink downlink;
   private final SilenceMonitor silenceMonitor;
   private final FailureAttribution attribution;
+  private final ServerComparison comparison;
 
   /** Null while no title is playing. */
   private @Nullable JobQueue queue;
@@ -67,6 +71,7 @@ public final class PieceFetcher {
     monitor = new DeadlineMonitor(downlink);
     silenceMonitor = new SilenceMonitor(downlink, monitor.latency, selector, environment);
     attribution = new FailureAttribution(downlink, selector, environment);
+    comparison = new ServerComparison(directServers, monitor.latency, environment);
   }
 
   /** Sets the servers for the direct path, best first. */
@@ -124,9 +129,14 @@ public final class PieceFetcher {
     return timing.buildCopyCadence(downlink, title.pieceBytes());
   }
 
-  /** Returns whether playback would not notice one more transfer. */
-  boolean hasSpareDownlink() {
-    return queue != null && downlink.hasSpareCapacity(queue.title.pieceBytes());
+  /** Returns whether {@code copyBytes} more on the downlink would make no piece late. */
+  boolean hasSpareDownlink(int copyBytes) {
+    if (queue == null || downlink.isSlow()) {
+      return false;
+    }
+    return downlink.getTransferCount() == 0
+        || (queue.getSteadyIntervalMs() > 0
+            && downlink.canAddBytes(queue.title.pieceBytes(), copyBytes));
   }
 
   /** Returns the new estimate of the round trip. */
@@ -188,6 +198,7 @@ public final class PieceFetcher {
   /** The transfer ended before its last byte. */
   public void onTransferFailed(Transfer transfer, FailureKind failure, long nowMs) {
     silenceMonitor.onTransferEnded(transfer, failure, nowMs);
+    comparison.onTransferEnded(transfer, nowMs);
     PieceJob job = findJob(transfer.getPiece());
     if (job != null && job.transfer == transfer) {
       if (!job.isWaiting()
@@ -215,6 +226,7 @@ public final class PieceFetcher {
     PieceJob job = findJob(transfer.getPiece());
     if (job != null) {
       adoptSearchRequest(job, transfer, nowMs);
+      adoptFasterRequest(job, transfer, nowMs);
     }
     if (queue == null || job == null || job.transfer != transfer) {
       return false;
@@ -259,6 +271,9 @@ public final class PieceFetcher {
     }
     for (PieceJob job : current.jobs) {
       checkSearch(job, nowMs);
+      if (job.transfer != null) {
+        adoptFasterRequest(job, comparison.findWinner(job.transfer, nowMs), nowMs);
+      }
       Transfer transfer = job.transfer;
       if (transfer != null && nowMs >= transfer.expiryMs) {
         cancelTransfer(job, nowMs);
@@ -283,6 +298,7 @@ public final class PieceFetcher {
           Math.min(nextMs, job.transfer == null ? jobMs : Math.min(jobMs, job.transfer.expiryMs));
     }
     nextMs = Math.min(nextMs, startEarlyTransfer(current, nowMs));
+    nextMs = Math.min(nextMs, comparison.findNextCheckMs(nowMs));
     return Math.min(nextMs, silenceMonitor.poll(nowMs));
   }
 
@@ -314,7 +330,7 @@ public final class PieceFetcher {
   }
 
   private void checkRate(JobQueue current, PieceJob job, Transfer transfer, long nowMs) {
-    int receivedBytes = environment.getReceivedBytes(transfer);
+    int receivedBytes = environment.getProgressBytes(transfer);
     FailureKind failure = monitor.checkTransfer(job, transfer, receivedBytes, nowMs);
     if (failure == FailureKind.SLOW
         && attribution.isSharingDownlink(current.jobs, job, transfer, nowMs)) {
@@ -326,6 +342,9 @@ public final class PieceFetcher {
         silenceMonitor.adoptTransfer(transfer, nowMs, false);
         detachTransfer(job, transfer, nowMs);
       }
+    }
+    if (!job.isWaiting() && monitor.isLagging(job, transfer, nowMs)) {
+      comparison.tryStart(job, transfer, nowMs);
     }
   }
 
@@ -369,7 +388,12 @@ public final class PieceFetcher {
         cancelTransfer(job, nowMs);
         return Long.MAX_VALUE;
       }
-      long directMs = Math.max(job.waitingSinceMs + MIN_WAIT_MS, latestStartMs - DIRECT_SLACK_MS);
+      // A piece that was queued before its turn does not hold playback up yet.
+      long earliestMs = job.turnMs + (job.waitingSinceMs < job.turnMs ? PREFETCH_WAIT_MS : 0);
+      long directMs =
+          Math.min(
+              Math.max(job.waitingSinceMs + MIN_WAIT_MS, latestStartMs - DIRECT_SLACK_MS),
+              Math.max(earliestMs, selector.findListTimeoutMs(title.id(), job.piece, nowMs)));
       if (nowMs < directMs) {
         return directMs;
       }
@@ -411,7 +435,7 @@ public final class PieceFetcher {
     Transfer winner = job.search.findWinner();
     if (job.transfer != null
         && !job.isWaiting()
-        && environment.getReceivedBytes(job.transfer) > 0) {
+        && environment.getProgressBytes(job.transfer) > 0) {
       stopSearch(job);
     } else if (winner != null) {
       adoptSearchRequest(job, winner, nowMs);
@@ -420,9 +444,24 @@ public final class PieceFetcher {
 
   /** Makes {@code request} the job's transfer if it is open in the job's search. */
   private void adoptSearchRequest(PieceJob job, Transfer request, long nowMs) {
-    if (job.search == null || !job.search.removeRequest(request)) {
+    if (job.search != null && job.search.removeRequest(request)) {
+      adoptRequest(job, request, nowMs);
+    }
+  }
+
+  /** Replaces the job's transfer if {@code request} is that of the comparison. */
+  private void adoptFasterRequest(PieceJob job, @Nullable Transfer request, long nowMs) {
+    Transfer slow = job.transfer;
+    if (request == null || slow == null || !comparison.removeRequest(request)) {
       return;
     }
+    if (!job.isWaiting()) {
+      discardSource(job, slow, FailureKind.SLOW, nowMs);
+    }
+    adoptRequest(job, request, nowMs);
+  }
+
+  private void adoptRequest(PieceJob job, Transfer request, long nowMs) {
     stopSearch(job);
     cancelTransfer(job, nowMs);
     job.offset = request.getOffset();
@@ -536,6 +575,7 @@ public final class PieceFetcher {
     Source source = transfer.getSource();
     job.waitingSinceMs = nowMs;
     if (transfer.isDirect()) {
+      stopSearch(job);
       job.search = new ServerSearch(job, transfer, failure, directServers, environment);
     } else {
       attribution.discardSource(job, transfer, failure, nowMs);
