@@ -101,3 +101,62 @@ One file for each design decision: the problem, every option with its numbers, a
 - [The baseline commit](baseline.md)
 - [What release 0.1 measured](release-results.md)
 - [The duration of `.ci/run` on two cores](test-duration.md)
+
+## Bugs
+
+- [K10: late accusers do not ban](bugs/K10.md)
+- [K11: a stall made the viewer count later pieces as late](bugs/K11.md)
+- [K19: viewers without a lease ban a peer](bugs/K19.md)
+- [K24: a viewer can starve after more than 64 servers have answered 429](bugs/K24.md)
+- [K33: short terms never free a slot](bugs/K33.md)
+- [K9: a running viewer kept its cache and map version under a new peer id](bugs/K9.md)
+- [clients-1: the SDK drops the path of the account service's URL](bugs/clients-1.md)
+- [core-1: holdings reports put trackers in a restart loop](bugs/core-1.md)
+- [core-10: lists named a peer behind NAT over TCP](bugs/core-10.md)
+- [core-11: NO_SOURCE beside a free window](bugs/core-11.md)
+- [core-12: traversal off listed a peer behind NAT](bugs/core-12.md)
+- [core-2: NO_SOURCE beside an idle server](bugs/core-2.md)
+- [core-3: random loss causes false overload](bugs/core-3.md)
+- [core-4: false retries cause false overload](bugs/core-4.md)
+- [core-5: a new leader forgets an accuser](bugs/core-5.md)
+- [core-6: a copier made the leader throw](bugs/core-6.md)
+- [core-7: oversized records overloaded trackers](bugs/core-7.md)
+- [core-8: an urgent request got a dead server](bugs/core-8.md)
+- [core-9: status showed live servers as down](bugs/core-9.md)
+- [downlink-near-slot-rate: pieces are late on a downlink just below the slot rate](bugs/downlink-near-slot-rate.md)
+- [guards-2: a copier made the leader throw](bugs/guards-2.md)
+- [guards-6: one viewer kept a peer unlisted](bugs/guards-6.md)
+- [history-1: a tracker that clients cannot reach keeps small shards](bugs/history-1.md)
+- [lease-renewals: valid renewals were refused](bugs/lease-renewals.md)
+- [maps-1: adding one PID crashed a tracker with open update streams](bugs/maps-1.md)
+- [maps-10: a nested prefix in a feed inverted an ISP's costs](bugs/maps-10.md)
+- [maps-12: `map import` dropped all rows after an unbalanced quote](bugs/maps-12.md)
+- [maps-13: `map import` read one table with two decimal separators](bugs/maps-13.md)
+- [maps-14: `--max-groups` counted nested prefixes twice](bugs/maps-14.md)
+- [maps-15: failing JSON patches were published, and a valid one was refused](bugs/maps-15.md)
+- [maps-20: a patch within the PID limit was refused](bugs/maps-20.md)
+- [maps-5: a small JSON patch to a large PID blocked every push](bugs/maps-5.md)
+- [maps-7: one large cost made repairs name the failing server again](bugs/maps-7.md)
+- [maps-8: valid costs overflowed the score](bugs/maps-8.md)
+- [restore-7: viewers stayed with a shard that a restore had removed](bugs/restore-7.md)
+- [swarm-10: at 128 kbit/s, no piece arrived](bugs/swarm-10.md)
+- [swarm-11: the search had other rates than documented](bugs/swarm-11.md)
+- [swarm-2: a viewer whose uploads resumed on a fallback shard fell silent](bugs/swarm-2.md)
+- [swarm-6: a slow first piece excused a slow peer](bugs/swarm-6.md)
+- [swarm-7: three slow servers hid a fast one](bugs/swarm-7.md)
+- [swarm-9: copies made the playing title late](bugs/swarm-9.md)
+- [viewer-1: at a round trip of 1 s, no byte arrived](bugs/viewer-1.md)
+- [viewer-10: a seek during a search excluded servers](bugs/viewer-10.md)
+- [viewer-11: an idle viewer kept a removed key](bugs/viewer-11.md)
+- [viewer-12: without trackers, short reads never got their piece](bugs/viewer-12.md)
+- [viewer-13: one failure stopped a searching viewer's descriptor requests](bugs/viewer-13.md)
+- [viewer-14: each resumed transfer kept a whole piece of memory](bugs/viewer-14.md)
+- [viewer-15: closing a channel did not end a read that waited for a pass](bugs/viewer-15.md)
+- [viewer-16: the gateway refused its own IPv6 URL](bugs/viewer-16.md)
+- [viewer-2: the gateway froze a response when the downlink slowed](bugs/viewer-2.md)
+- [viewer-4: playback resumed up to 40 s after the account service](bugs/viewer-4.md)
+- [viewer-5: without trackers, small pieces arrived at a third of their bitrate](bugs/viewer-5.md)
+- [viewer-6: a viewer kept every manifest until its heap was full](bugs/viewer-6.md)
+- [viewer-7: a starved reader got no second slot on a long path](bugs/viewer-7.md)
+- [viewer-8: an interrupt during the start deleted the intact cache](bugs/viewer-8.md)
+- [viewer-9: a title with larger pieces shrank the cache](bugs/viewer-9.md)
