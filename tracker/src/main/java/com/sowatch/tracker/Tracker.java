@@ -22,7 +22,6 @@ import com.sowatch.tracker.admin.NodeWarnings;
 import com.sowatch.tracker.admin.PolicyRoutes;
 import com.sowatch.tracker.admin.TitleRoutes;
 import com.sowatch.tracker.admin.TrafficRecorder;
-import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.ControlBackup;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.ControlSettings;
@@ -140,8 +139,9 @@ public final class Tracker implements AutoCloseable {
                 admin.address().toSocketAddress(),
                 admin.tls(),
                 new AdminAuthenticator(keys::getKeyRing, admin.altoClientTrustFile())));
-    new TitleRoutes(plane, dataPlane, maps::getTopology).addRoutes(http);
     new CatalogueRoutes(config.clusterId(), plane, keys::getKeyRing, isRestart).addRoutes(http);
+    var titleRoutes = new TitleRoutes(plane, dataPlane, maps::getTopology);
+    titleRoutes.addRoutes(http);
     JoinRateRoutes.addRoutes(http, plane, dataPlane);
     CredentialRoutes.addRoutes(http, keys::getKeyRing);
     FleetMonitor fleet = addPart(new FleetMonitor(plane, dataPlane));
@@ -156,7 +156,7 @@ public final class Tracker implements AutoCloseable {
     http.start();
     addPart(new RepeatingTask("certificate", Duration.ofSeconds(5), certificateCheck)).start();
 
-    RepeatingTask.Step deleteTitles = new Catalogue(plane.getStore())::deleteExpiredTitles;
+    RepeatingTask.Step deleteTitles = titleRoutes.getReplacedTitles()::updateCatalogue;
     addPart(new RepeatingTask("title-deletion", Duration.ofSeconds(1), deleteTitles)).start();
     RepeatingTask.Step reloadKeys =
         () -> {

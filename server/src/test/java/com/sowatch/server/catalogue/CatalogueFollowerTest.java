@@ -23,7 +23,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
@@ -98,9 +97,9 @@ class CatalogueFollowerTest {
             1,
             InetAddress.getLoopbackAddress(),
             KeyRing.generate()::deriveAccessKeys,
-            () -> {
+            _ -> {
               roundCount.incrementAndGet();
-              return new BitSet();
+              return null;
             });
     resources.push(
         new TitleSynchronizer(
@@ -132,7 +131,8 @@ class CatalogueFollowerTest {
             true,
             Arrays.stream(records).mapToInt(TitleRecord::computeChecksum).sum(),
             1,
-            isCurrent);
+            isCurrent,
+            null);
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     HttpService http = resources.push(new HttpService(address, null, _ -> null));
     http.addRoute("GET", "/v1/catalogue/changes", Access.PUBLIC, call -> call.sendJson(changes));
