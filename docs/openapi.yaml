@@ -97,6 +97,18 @@ paths:
           description: OK
           content: {application/json: {schema: {type: array, items: {type: string}}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/revision:
+    get:
+      summary: The base revision for a write of titles or policy.
+      description: >
+        Send it as Sowatch-Base-Revision, with one random Sowatch-Request-Id, in every attempt at the write.
+        The write then takes effect at most once, and gets 409 if another has changed its subject since.
+      x-access: account
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: integer}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/backup:
     get:
       summary: The catalogue, the policy and the maps.
@@ -149,6 +161,8 @@ paths:
   /v1/titles:
     get:
       summary: The catalogue, by name.
+      parameters:
+        - {name: allow_stale, in: query, description: Answer without a quorum., schema: {type: boolean}}
       x-access: account
       responses:
         '200':
@@ -200,6 +214,9 @@ paths:
   /v1/catalogue/records:
     get:
       summary: The state of every title id.
+      parameters:
+        - {name: allow_stale, in: query, description: Answer without a quorum., schema: {type: boolean}}
+        - {name: name, in: query, schema: {type: string}}
       x-access: account
       responses:
         '200':
@@ -318,6 +335,8 @@ paths:
   /v1/policy:
     get:
       summary: The policy.
+      parameters:
+        - {name: allow_stale, in: query, description: Answer without a quorum., schema: {type: boolean}}
       responses:
         '200':
           description: OK
@@ -734,6 +753,7 @@ components:
         checksum: {type: integer}
         key_id: {type: integer}
         is_current: {type: boolean}
+        cluster_id: {type: string}
     Title:
       type: object
       properties:

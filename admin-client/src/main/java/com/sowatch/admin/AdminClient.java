@@ -19,6 +19,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,6 +33,10 @@ import tools.jackson.core.JacksonException;
  * it does not. Thread-safe. A tracker's refusal is thrown as {@link HttpError}.
  */
 public final class AdminClient implements AutoCloseable {
+  public static final String REQUEST_ID_HEADER = "Sowatch-Request-Id";
+  public static final String BASE_REVISION_HEADER = "Sowatch-Base-Revision";
+
+  private static final SecureRandom RANDOM = new SecureRandom();
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
@@ -98,18 +103,23 @@ public final class AdminClient implements AutoCloseable {
     return List.of(getJson("/v1/catalogue/records", TitleRecord[].class));
   }
 
+  /** Returns the record of every id that {@code name} has had, by id. */
+  public List<TitleRecord> listTitleRecords(String name) throws IOException {
+    return List.of(getJson("/v1/catalogue/records?name=" + encodeText(name), TitleRecord[].class));
+  }
+
   public CatalogueChanges fetchCatalogueChanges(long afterRevision) throws IOException {
     return getJson("/v1/catalogue/changes?after=" + afterRevision, CatalogueChanges.class);
   }
 
   /** Returns records to a catalogue that has lost them, and returns the ids that it rejects. */
   public List<Integer> returnRecords(List<SignedTitleRecord> records) throws IOException {
-    return List.of(sendJson("POST", "/v1/catalogue/records", records, Integer[].class));
+    return List.of(sendUnguardedJson("POST", "/v1/catalogue/records", records, Integer[].class));
   }
 
   /** Returns whether {@code credential} is an authentic viewer's, whatever its expiry. */
   public boolean verifyViewerCredential(String credential) throws IOException {
-    return sendJson(
+    return sendUnguardedJson(
         "POST", "/v1/viewer-verifications", new ViewerVerification(credential), Boolean.class);
   }
 
@@ -144,17 +154,46 @@ public final class AdminClient implements AutoCloseable {
     return readJson(sendRequest(path, request -> request.timeout(READ_TIMEOUT)), type);
   }
 
-  /** Sends a write, possibly more than once, so it must be idempotent. */
+  /** Sends a write with {@link #sendWrite}. */
   public <T> T sendJson(String method, String path, Object body, Class<T> type) throws IOException {
-    return readJson(
-        sendRequest(
-            path,
-            request ->
-                request
-                    .method(method, BodyPublishers.ofByteArray(Json.toBytes(body)))
-                    .header("Content-Type", "application/json")
-                    .timeout(WRITE_TIMEOUT)),
-        type);
+    return readJson(sendWrite(path, createJsonRequest(method, body)), type);
+  }
+
+  /** Sends a request that needs no quorum, or that is harmless if it runs late or twice. */
+  public <T> T sendUnguardedJson(String method, String path, Object body, Class<T> type)
+      throws IOException {
+    return readJson(sendRequest(path, createJsonRequest(method, body)), type);
+  }
+
+  /**
+   * Like {@link #sendRequest(String, Consumer)}, for a write. All attempts have one id and one base
+   * revision, so at most one takes effect, and none after a later write to the same subject.
+   */
+  public HttpResponse<InputStream> sendWrite(String path, Consumer<HttpRequest.Builder> customizer)
+      throws IOException {
+    long baseRevision;
+    try {
+      baseRevision =
+          readJson(
+              sendRequest("/v1/revision", request -> request.timeout(WRITE_TIMEOUT)), Long.class);
+    } catch (HttpError e) {
+      if (e.getStatus() != 404) {
+        throw e;
+      }
+      // During a rolling upgrade, a tracker of an earlier release lacks the route.
+      return sendRequest(path, customizer);
+    }
+    String requestId = createRequestId();
+    return sendRequest(
+        path,
+        customizer.andThen(request ->
+            request
+                .header(REQUEST_ID_HEADER, requestId)
+                .header(BASE_REVISION_HEADER, Long.toString(baseRevision))));
+  }
+
+  public static String createRequestId() {
+    return Long.toUnsignedString(RANDOM.nextLong(), Character.MAX_RADIX);
   }
 
   /**
@@ -215,6 +254,14 @@ public final class AdminClient implements AutoCloseable {
   @Override
   public void close() {
     client.shutdownNow();
+  }
+
+  private static Consumer<HttpRequest.Builder> createJsonRequest(String method, Object body) {
+    return request ->
+        request
+            .method(method, BodyPublishers.ofByteArray(Json.toBytes(body)))
+            .header("Content-Type", "application/json")
+            .timeout(WRITE_TIMEOUT);
   }
 
   private static void checkCertificate(HttpResponse<InputStream> response) throws IOException {

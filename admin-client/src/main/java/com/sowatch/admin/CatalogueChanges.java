@@ -1,6 +1,7 @@
 package com.sowatch.admin;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One page of the records that have changed after a revision.
@@ -9,6 +10,7 @@ import java.util.List;
  * @param checksum the sum of {@link TitleRecord#computeChecksum} over the whole catalogue
  * @param keyId the key that signed the records
  * @param isCurrent false if this tracker is cut off from the control group's leader
+ * @param clusterId the configured {@code cluster_id}; null from a tracker of an earlier release
  */
 public record CatalogueChanges(
     List<SignedTitleRecord> records,
@@ -16,4 +18,5 @@ public record CatalogueChanges(
     boolean isLast,
     int checksum,
     int keyId,
-    boolean isCurrent) {}
+    boolean isCurrent,
+    @Nullable String clusterId) {}

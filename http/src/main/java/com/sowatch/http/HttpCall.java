@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.sowatch.protocol.Json;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -48,6 +49,7 @@ public final class HttpCall {
   private final boolean isSecure;
   private final RequestBody requestBody;
   private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
+  private final long startNs = System.nanoTime();
   private String rawQuery = "";
   private Map<String, String> pathParameters = Map.of();
   private volatile @Nullable ResponseBody responseBody;
@@ -96,6 +98,16 @@ public final class HttpCall {
     } catch (SSLPeerUnverifiedException | CertificateException _) {
       return false;
     }
+  }
+
+  /** Returns the {@link System#nanoTime} at which the request's headers were read. */
+  public long getStartNs() {
+    return startNs;
+  }
+
+  /** Returns whether the client has closed the connection, or its own half. */
+  public boolean isInputClosed() {
+    return ((DuplexChannel) connection.channel).isInputShutdown();
   }
 
   public boolean isSecure() {

@@ -6,6 +6,7 @@ import com.sowatch.http.HttpService.CredentialVerifier;
 import com.sowatch.http.HttpService.Handler;
 import com.sowatch.protocol.Role;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URLDecoder;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -112,7 +113,14 @@ final class Router {
       if (route.method.equals(call.getMethod())) {
         checkAccess(call, route.access);
         call.setPathParameters(parameters);
-        route.handler.handleCall(call);
+        try {
+          route.handler.handleCall(call);
+        } catch (UncheckedIOException e) {
+          if (e.getCause() instanceof HttpError error) {
+            throw error;
+          }
+          throw e;
+        }
         return;
       }
       allowedMethods.add(route.method);

@@ -141,7 +141,7 @@ public final class Tracker implements AutoCloseable {
                 admin.tls(),
                 new AdminAuthenticator(keys::getKeyRing, admin.altoClientTrustFile())));
     new TitleRoutes(plane, dataPlane, maps::getTopology).addRoutes(http);
-    new CatalogueRoutes(plane.getStore(), keys::getKeyRing, isRestart).addRoutes(http);
+    new CatalogueRoutes(config.clusterId(), plane, keys::getKeyRing, isRestart).addRoutes(http);
     JoinRateRoutes.addRoutes(http, plane, dataPlane);
     CredentialRoutes.addRoutes(http, keys::getKeyRing);
     FleetMonitor fleet = addPart(new FleetMonitor(plane, dataPlane));

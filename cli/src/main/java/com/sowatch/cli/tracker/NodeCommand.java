@@ -82,7 +82,7 @@ public final class NodeCommand {
       var request =
           new ClusterRoutes.RecoveryRequest(lostIds == null ? Set.of() : Set.copyOf(lostIds));
       List<String> groupIds =
-          List.of(client.sendJson("POST", "/v1/recovery", request, String[].class));
+          List.of(client.sendUnguardedJson("POST", "/v1/recovery", request, String[].class));
       output.printResult(
           groupIds,
           "recovered groups %s; start a new tracker for each lost one".formatted(groupIds));

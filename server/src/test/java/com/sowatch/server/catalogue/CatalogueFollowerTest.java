@@ -132,7 +132,8 @@ class CatalogueFollowerTest {
             true,
             Arrays.stream(records).mapToInt(TitleRecord::computeChecksum).sum(),
             1,
-            isCurrent);
+            isCurrent,
+            "test");
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     HttpService http = resources.push(new HttpService(address, null, _ -> null));
     http.addRoute("GET", "/v1/catalogue/changes", Access.PUBLIC, call -> call.sendJson(changes));

@@ -14,7 +14,9 @@ import com.sowatch.http.HttpService;
 import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.tracker.control.Catalogue;
+import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.ControlStore;
+import com.sowatch.tracker.control.WriteGuard;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -34,39 +36,48 @@ public final class CatalogueRoutes {
    */
   private static final Duration RESTART_HOLD = Duration.ofSeconds(7);
 
+  private final String clusterId;
+  private final ControlStore store;
   private final Catalogue catalogue;
   private final Supplier<KeyRing> keyRing;
   private final long registrationStartNs;
 
   /** {@code isRestart} is whether the tracker has started with data. */
-  public CatalogueRoutes(ControlStore store, Supplier<KeyRing> keyRing, boolean isRestart) {
+  public CatalogueRoutes(
+      String clusterId, ControlPlane control, Supplier<KeyRing> keyRing, boolean isRestart) {
+    this.clusterId = clusterId;
     this.keyRing = keyRing;
+    store = control.getStore();
     catalogue = new Catalogue(store);
     registrationStartNs = System.nanoTime() + (isRestart ? RESTART_HOLD.toNanos() : 0);
   }
 
   public void addRoutes(HttpService http) {
-    addJsonRoute(
+    addReadRoute(
         http,
-        "GET",
         "/v1/titles",
-        Access.ACCOUNT,
         _ ->
             catalogue.listRecords().stream()
                 .filter(TitleRecord::isCurrent)
                 .map(TitleRecord::entry)
                 .toList());
-    addJsonRoute(http, "POST", "/v1/titles", Access.OPERATOR, this::registerTitle);
+    Routes.addWriteRoute(http, "POST", "/v1/titles", store, this::registerTitle);
     addJsonRoute(
         http,
         "GET",
         "/v1/titles/{name}",
         Access.ACCOUNT,
         call -> Routes.requireTitle(catalogue, call));
-    addJsonRoute(http, "DELETE", "/v1/titles/{name}", Access.OPERATOR, this::deleteTitle);
-    addJsonRoute(http, "POST", "/v1/catalogue/registrations", Access.OPERATOR, this::registerBatch);
-    addJsonRoute(
-        http, "GET", "/v1/catalogue/records", Access.ACCOUNT, _ -> catalogue.listRecords());
+    Routes.addWriteRoute(http, "DELETE", "/v1/titles/{name}", store, this::deleteTitle);
+    Routes.addWriteRoute(http, "POST", "/v1/catalogue/registrations", store, this::registerBatch);
+    addReadRoute(
+        http,
+        "/v1/catalogue/records",
+        call -> {
+          String name = call.getQueryParameter("name");
+          return name == null ? catalogue.listRecords() : catalogue.listRecords(name);
+        });
+    addJsonRoute(http, "GET", "/v1/revision", Access.ACCOUNT, _ -> store.readLatestRevision());
     addJsonRoute(http, "POST", "/v1/catalogue/records", Access.ACCOUNT, this::mergeRecords);
     addJsonRoute(
         http,
@@ -76,13 +87,18 @@ public final class CatalogueRoutes {
         call -> {
           String after = Objects.requireNonNullElse(call.getQueryParameter("after"), "0");
           return catalogue.readChanges(
-              Routes.parseNumber("after", after, 0, Long.MAX_VALUE), createSigner());
+              Routes.parseNumber("after", after, 0, Long.MAX_VALUE), createSigner(), clusterId);
         });
   }
 
-  private CatalogueEntry registerTitle(HttpCall call) throws IOException, InterruptedException {
+  private void addReadRoute(HttpService http, String pattern, Routes.JsonHandler handler) {
+    Routes.addReadRoute(http, pattern, Access.ACCOUNT, store, handler);
+  }
+
+  private CatalogueEntry registerTitle(HttpCall call, WriteGuard guard)
+      throws IOException, InterruptedException {
     TitleRegistration registration = call.readJson(TitleRegistration.class);
-    CatalogueEntry entry = registerTitles(List.of(registration), null).getFirst();
+    CatalogueEntry entry = registerTitles(guard, List.of(registration), null).getFirst();
     if (!entry.equals(registration.createEntry(entry.title().id()))) {
       throw new HttpError(
           409, "title \"" + entry.name() + "\" is registered with other content; use a new name");
@@ -90,24 +106,26 @@ public final class CatalogueRoutes {
     return entry;
   }
 
-  private List<CatalogueEntry> registerBatch(HttpCall call)
+  private List<CatalogueEntry> registerBatch(HttpCall call, WriteGuard guard)
       throws IOException, InterruptedException {
     RegistrationBatch batch = call.readJson(RegistrationBatch.class);
     Integer seconds = batch.replacedRetentionSeconds();
-    return registerTitles(batch.titles(), seconds == null ? null : Duration.ofSeconds(seconds));
+    return registerTitles(
+        guard, batch.titles(), seconds == null ? null : Duration.ofSeconds(seconds));
   }
 
   private List<CatalogueEntry> registerTitles(
-      List<TitleRegistration> registrations, @Nullable Duration retention)
+      WriteGuard guard, List<TitleRegistration> registrations, @Nullable Duration retention)
       throws InterruptedException {
     TimeUnit.NANOSECONDS.sleep(registrationStartNs - System.nanoTime());
-    return catalogue.registerTitles(registrations, retention);
+    return catalogue.registerTitles(guard, registrations, retention);
   }
 
   /** Succeeds for a name that is already deleted, so that it can be repeated. */
-  private List<TitleRecord> deleteTitle(HttpCall call) throws IOException, InterruptedException {
+  private List<TitleRecord> deleteTitle(HttpCall call, WriteGuard guard)
+      throws IOException, InterruptedException {
     String name = call.getPathParameter("name");
-    List<TitleRecord> records = catalogue.changeState(name, TitleRecord.State.DELETED);
+    List<TitleRecord> records = catalogue.changeState(guard, name, TitleRecord.State.DELETED);
     if (records.isEmpty()) {
       throw Routes.describeUnknownTitle(name);
     }

@@ -1,6 +1,6 @@
 package com.sowatch.tracker.admin;
 
-import static com.sowatch.tracker.admin.Routes.addJsonRoute;
+import static com.sowatch.tracker.admin.Routes.addWriteRoute;
 
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.alto.Topology;
@@ -14,7 +14,9 @@ import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Json;
 import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.ControlPlane;
+import com.sowatch.tracker.control.ControlStore;
 import com.sowatch.tracker.control.Setting;
+import com.sowatch.tracker.control.WriteGuard;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -33,6 +35,7 @@ public final class PolicyRoutes {
 
   private final Supplier<Topology> topology;
 
+  private final ControlStore store;
   private final Setting<ShardPolicy> policy;
   private final Catalogue catalogue;
   private final FleetMonitor fleet;
@@ -68,39 +71,25 @@ public final class PolicyRoutes {
     this.fleet = fleet;
     this.topology = topology;
     policy = control.getPolicy();
-    catalogue = new Catalogue(control.getStore());
+    store = control.getStore();
+    catalogue = new Catalogue(store);
   }
 
   public void addRoutes(HttpService http) {
-    addJsonRoute(
-        http, "GET", "/v1/policy", Access.OPERATOR, _ -> describePolicy(policy.getValue()));
-    addJsonRoute(
+    Routes.addReadRoute(
+        http, "/v1/policy", Access.OPERATOR, store, _ -> describePolicy(policy.getValue()));
+    addValueRoute(
         http,
-        "PUT",
-        "/v1/policy/server-price",
-        Access.OPERATOR,
-        call -> {
-          double price = call.readJson(PriceRequest.class).serverPrice;
-          return updateField("server_price", _ -> price);
-        });
-    addJsonRoute(
+        "server-price",
+        "server_price",
+        call -> call.readJson(PriceRequest.class).serverPrice);
+    addValueRoute(
+        http, "traversal", "traversal", call -> call.readJson(TraversalRequest.class).traversal);
+    addValueRoute(
         http,
-        "PUT",
-        "/v1/policy/traversal",
-        Access.OPERATOR,
-        call -> {
-          Traversal traversal = call.readJson(TraversalRequest.class).traversal;
-          return updateField("traversal", _ -> traversal);
-        });
-    addJsonRoute(
-        http,
-        "PUT",
-        "/v1/policy/copy-budget",
-        Access.OPERATOR,
-        call -> {
-          int percent = call.readJson(CopyBudgetRequest.class).copyBudgetPercent;
-          return updateField("copy_budget_percent", _ -> percent);
-        });
+        "copy-budget",
+        "copy_budget_percent",
+        call -> call.readJson(CopyBudgetRequest.class).copyBudgetPercent);
     addSetRoutes(http, "excluded-sources/{id}", "excluded_source_ids", this::parseSourceId);
     addWithdrawalRoute(http, "PUT", TitleRecord.State.WITHDRAWN);
     addWithdrawalRoute(http, "DELETE", TitleRecord.State.AVAILABLE);
@@ -116,14 +105,30 @@ public final class PolicyRoutes {
         call -> parseMapName(call, "PID", Topology::getGroupName, ShardPolicy::drainedGroupNames));
   }
 
+  private void addValueRoute(
+      HttpService http, String pattern, String field, Routes.JsonHandler valueParser) {
+    addWriteRoute(
+        http,
+        "PUT",
+        "/v1/policy/" + pattern,
+        store,
+        (call, guard) -> {
+          Object value = valueParser.computeBody(call);
+          return updateField(guard, field, field, _ -> value);
+        });
+  }
+
   private void addWithdrawalRoute(HttpService http, String method, TitleRecord.State state) {
-    addJsonRoute(
+    addWriteRoute(
         http,
         method,
         "/v1/policy/withdrawn-titles/{name}",
-        Access.OPERATOR,
-        call -> {
-          catalogue.changeState(Routes.requireTitle(catalogue, call).name(), state);
+        store,
+        (call, guard) -> {
+          String name = call.getPathParameter("name");
+          if (catalogue.changeState(guard, name, state).isEmpty()) {
+            throw Routes.describeUnknownTitle(name);
+          }
           return describePolicy(policy.getValue());
         });
   }
@@ -136,31 +141,39 @@ public final class PolicyRoutes {
   private void addSetRoutes(
       HttpService http, String pattern, String field, Routes.JsonHandler elementParser) {
     for (String method : List.of("PUT", "DELETE")) {
-      addJsonRoute(
+      addWriteRoute(
           http,
           method,
           "/v1/policy/" + pattern,
-          Access.OPERATOR,
-          call -> {
+          store,
+          (call, guard) -> {
             JsonNode element = Json.MAPPER.valueToTree(elementParser.computeBody(call));
-            return updateField(field, old -> changeSet(field, old, element, method.equals("PUT")));
+            return updateField(
+                guard,
+                field + "/" + element.asString(),
+                field,
+                old -> changeSet(field, old, element, method.equals("PUT")));
           });
     }
   }
 
   /** Changes one field in the policy's JSON form, so that every lever shares this code. */
-  private ShardPolicy updateField(String field, Function<JsonNode, Object> change)
+  private ShardPolicy updateField(
+      WriteGuard guard, String subject, String field, Function<JsonNode, Object> change)
       throws InterruptedException {
     return describePolicy(
-        policy.updateValue(old -> {
-          ObjectNode tree = Json.MAPPER.valueToTree(old);
-          tree.set(field, Json.MAPPER.valueToTree(change.apply(tree.required(field))));
-          try {
-            return Json.MAPPER.treeToValue(tree, ShardPolicy.class);
-          } catch (JacksonException e) {
-            throw new IllegalArgumentException(Json.describeError(e), e);
-          }
-        }));
+        policy.updateValue(
+            guard,
+            "policy/" + subject,
+            old -> {
+              ObjectNode tree = Json.MAPPER.valueToTree(old);
+              tree.set(field, Json.MAPPER.valueToTree(change.apply(tree.required(field))));
+              try {
+                return Json.MAPPER.treeToValue(tree, ShardPolicy.class);
+              } catch (JacksonException e) {
+                throw new IllegalArgumentException(Json.describeError(e), e);
+              }
+            }));
   }
 
   private static Set<JsonNode> changeSet(

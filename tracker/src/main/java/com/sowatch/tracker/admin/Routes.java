@@ -10,6 +10,8 @@ import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.replication.ReplicationException;
 import com.sowatch.tracker.control.Catalogue;
+import com.sowatch.tracker.control.ControlStore;
+import com.sowatch.tracker.control.WriteGuard;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.Objects;
@@ -26,6 +28,33 @@ final class Routes {
         pattern,
         access,
         reportUnavailability(call -> call.sendJson(handler.computeBody(call))));
+  }
+
+  /** Adds a route that answers only from a confirmed copy, unless {@code allow_stale} is set. */
+  static void addReadRoute(
+      HttpService http, String pattern, Access access, ControlStore store, JsonHandler handler) {
+    addJsonRoute(
+        http,
+        "GET",
+        pattern,
+        access,
+        call -> {
+          if (!parseFlag(call, "allow_stale")) {
+            store.confirmCopy();
+          }
+          return handler.computeBody(call);
+        });
+  }
+
+  /** Like {@link #addJsonRoute}, for an operator's write to the control table. */
+  static void addWriteRoute(
+      HttpService http, String method, String pattern, ControlStore store, WriteHandler handler) {
+    addJsonRoute(
+        http,
+        method,
+        pattern,
+        Access.OPERATOR,
+        call -> handler.computeBody(call, WriteGuard.fromCall(call, store)));
   }
 
   static HttpService.Handler reportUnavailability(HttpService.Handler handler) {
@@ -72,6 +101,11 @@ final class Routes {
 
   static String toLowerCase(Enum<?> value) {
     return value.name().toLowerCase(Locale.ROOT);
+  }
+
+  @FunctionalInterface
+  interface WriteHandler {
+    Object computeBody(HttpCall call, WriteGuard guard) throws IOException, InterruptedException;
   }
 
   @FunctionalInterface

@@ -43,26 +43,48 @@ public final class Catalogue {
    *     later. The new title inherits a withdrawal
    */
   public List<CatalogueEntry> registerTitles(
-      List<TitleRegistration> registrations, @Nullable Duration retention)
+      WriteGuard guard, List<TitleRegistration> registrations, @Nullable Duration retention)
       throws InterruptedException {
-    return runEdit(
-        edit -> registrations.stream().map(each -> edit.registerTitle(each, retention)).toList());
+    return runEdit(edit ->
+        registrations.stream()
+            .map(each ->
+                edit.claimName(guard, each.name())
+                    ? edit.registerTitle(each, retention)
+                    : findRegisteredEntry(each))
+            .toList());
   }
 
-  /** Changes the state of a name's title and of those that it replaced. Returns their records. */
-  public List<TitleRecord> changeState(String name, TitleRecord.State state)
+  /** The result of a request that has already committed, whatever became of the name since. */
+  private CatalogueEntry findRegisteredEntry(TitleRegistration registration) {
+    List<TitleRecord> records = index.listRecords(registration.name());
+    return records.reversed().stream()
+        .filter(record -> record.entry().equals(registration.createEntry(record.getId())))
+        .findFirst()
+        .orElseGet(records::getLast)
+        .entry();
+  }
+
+  /**
+   * Changes the state of a name's title and of those that it replaced. Returns their records, or
+   * none if the name has no title. A deleted name may be deleted again.
+   */
+  public List<TitleRecord> changeState(WriteGuard guard, String name, TitleRecord.State state)
       throws InterruptedException {
-    runEdit(edit -> {
-      TitleRecord current = edit.findCurrentRecord(name);
-      for (TitleRecord replaced : listReplacedRecords(name)) {
-        changeState(edit, replaced.getId(), state);
-      }
-      if (current != null) {
-        edit.changeState(current, state);
-      }
-      return true;
-    });
-    return index.listRecords().stream().filter(each -> each.entry().name().equals(name)).toList();
+    boolean isKnown =
+        runEdit(edit -> {
+          if (!edit.claimName(guard, name)) {
+            return true;
+          }
+          TitleRecord current = edit.findCurrentRecord(name);
+          for (TitleRecord replaced : listReplacedRecords(name)) {
+            changeState(edit, replaced.getId(), state);
+          }
+          if (current != null) {
+            edit.changeState(current, state);
+          }
+          return current != null || state == TitleRecord.State.DELETED;
+        });
+    return isKnown ? listRecords(name) : List.of();
   }
 
   /** Deletes the replaced titles whose retention has ended. Only the control leader acts. */
@@ -81,7 +103,7 @@ public final class Catalogue {
     }
   }
 
-  public CatalogueChanges readChanges(long afterRevision, DocumentSigner signer) {
+  public CatalogueChanges readChanges(long afterRevision, DocumentSigner signer, String clusterId) {
     boolean isCurrent = store.isFollowingLeader();
     CatalogueIndex.Page page = index.readPage(afterRevision, PAGE_RECORD_COUNT);
     List<SignedTitleRecord> records =
@@ -89,7 +111,13 @@ public final class Catalogue {
             .map(record -> new SignedTitleRecord(record, signer.signText(formatSignedText(record))))
             .toList();
     return new CatalogueChanges(
-        records, page.endRevision(), page.isLast(), page.checksum(), signer.getKeyId(), isCurrent);
+        records,
+        page.endRevision(),
+        page.isLast(),
+        page.checksum(),
+        signer.getKeyId(),
+        isCurrent,
+        clusterId);
   }
 
   /** Adopts the records that are new here. Returns the ids of forged and conflicting ones. */
@@ -130,10 +158,10 @@ public final class Catalogue {
     return ids;
   }
 
-  /** Returns a title's entry or null. A miss asks the leader, since the title may be new. */
+  /** Returns a title's entry or null. Only a miss needs the control group. */
   public @Nullable CatalogueEntry findTitle(String name) throws InterruptedException {
     if (store.getValue(CatalogueIndex.ENTRY_PREFIX + name) == null) {
-      store.refreshCopy();
+      store.confirmCopy();
     }
     String text = store.getValue(CatalogueIndex.ENTRY_PREFIX + name);
     return text == null ? null : Json.MAPPER.readValue(text, CatalogueEntry.class);
@@ -142,7 +170,7 @@ public final class Catalogue {
   /** As {@link #findTitle}, by id. */
   public @Nullable TitleRecord findRecord(int titleId) throws InterruptedException {
     if (index.findRecord(titleId) == null) {
-      store.refreshCopy();
+      store.confirmCopy();
     }
     return index.findRecord(titleId);
   }
@@ -152,13 +180,17 @@ public final class Catalogue {
   }
 
   /** Returns the record of every id, by name and then by id. */
-  public List<TitleRecord> listRecords() throws InterruptedException {
-    store.refreshCopy();
+  public List<TitleRecord> listRecords() {
     return index.listRecords().stream()
         .sorted(
             Comparator.comparing((TitleRecord record) -> record.entry().name())
                 .thenComparingInt(TitleRecord::getId))
         .toList();
+  }
+
+  /** Returns the record of every id that {@code name} has had, by id. */
+  public List<TitleRecord> listRecords(String name) {
+    return index.listRecords(name);
   }
 
   /** Returns the earlier titles of a name that are not deleted yet, by id. */

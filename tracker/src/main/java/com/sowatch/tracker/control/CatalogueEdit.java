@@ -37,6 +37,11 @@ final class CatalogueEdit {
     this.epoch = epoch;
   }
 
+  /** See {@link ControlStore.Draft#claimSubject}. */
+  boolean claimName(WriteGuard guard, String name) {
+    return draft.claimSubject(guard, "titles/" + name);
+  }
+
   @Nullable TitleRecord findRecord(int titleId) {
     // The index is at least as new as these reads, and a newer one fails the transaction.
     readValue(NAME_PREFIX + titleId);

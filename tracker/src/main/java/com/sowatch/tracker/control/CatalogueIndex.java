@@ -1,5 +1,7 @@
 package com.sowatch.tracker.control;
 
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.SetMultimap;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.core.ShardPolicy;
@@ -38,6 +40,8 @@ final class CatalogueIndex {
   private final Map<Integer, Change> changesById = new HashMap<>();
   private final TreeSet<Change> changes =
       new TreeSet<>(Comparator.comparingLong(Change::revision).thenComparingInt(Change::titleId));
+  private final SetMultimap<String, Integer> idsByName =
+      MultimapBuilder.hashKeys().treeSetValues().build();
   private final Set<Integer> replacedIds = new TreeSet<>();
   private final Set<Integer> unavailableIds = new HashSet<>();
   private @Nullable Set<Integer> unavailableIdsCopy;
@@ -60,12 +64,20 @@ final class CatalogueIndex {
     return changes.stream().map(Change::record).toList();
   }
 
+  /** Returns the records of one name, by id. */
+  synchronized List<TitleRecord> listRecords(String name) {
+    applyChanges();
+    return getRecords(idsByName.get(name));
+  }
+
   /** Returns the titles that have been replaced and not yet deleted, by id. */
   synchronized List<TitleRecord> listReplacedRecords() {
     applyChanges();
-    return replacedIds.stream()
-        .map(id -> Objects.requireNonNull(changesById.get(id)).record)
-        .toList();
+    return getRecords(replacedIds);
+  }
+
+  private List<TitleRecord> getRecords(Set<Integer> ids) {
+    return ids.stream().map(id -> Objects.requireNonNull(changesById.get(id)).record).toList();
   }
 
   /** Returns the withdrawn and deleted ids: the same instance while they do not change. */
@@ -106,6 +118,7 @@ final class CatalogueIndex {
       policyWithdrawnIds = readPolicyWithdrawals(page, Set.of());
       changesById.clear();
       changes.clear();
+      idsByName.clear();
       replacedIds.clear();
       unavailableIds.clear();
       unavailableIdsCopy = null;
@@ -151,6 +164,7 @@ final class CatalogueIndex {
     var change = new Change(recordRevision, titleId, record);
     changesById.put(titleId, change);
     changes.add(change);
+    idsByName.put(record.entry().name(), titleId);
     checksum += record.computeChecksum();
     if (record.isAvailable() ? unavailableIds.remove(titleId) : unavailableIds.add(titleId)) {
       unavailableIdsCopy = null;

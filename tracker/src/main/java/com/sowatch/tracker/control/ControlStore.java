@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 public final class ControlStore implements AutoCloseable {
 
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(8);
+
+  /** Below the 5 s that clients wait for a read, so that they get the 503. */
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(4);
+
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
 
   private final ControlTable copy = new ControlTable();
@@ -37,23 +41,25 @@ public final class ControlStore implements AutoCloseable {
   private final ReentrantLock writeLock = new ReentrantLock(true);
   private final ReentrantLock fileLock = new ReentrantLock();
   private final AtomicInteger contactIndex = new AtomicInteger();
-  private final RepeatingTask follower;
-  private final RepeatingTask saver;
+  private final ReadBarrier barrier = new ReadBarrier();
+  private final PauseMonitor pauseMonitor = new PauseMonitor();
+  private final List<RepeatingTask> tasks;
+  private volatile @Nullable Long confirmationNs;
   private volatile int lastLeaderId = Replica.NO_LEADER;
 
   /** The reads and writes of one attempt at a transaction. */
   public final class Draft {
     private final Map<String, Long> expectedRevisions = new HashMap<>();
     private final Map<String, @Nullable String> writes = new HashMap<>();
+    private final Map<String, String> guardWrites = new HashMap<>();
+    private @Nullable RuntimeException refusal;
     private @Nullable Long minEpoch;
 
     private Draft() {}
 
     /** Reads {@code key}. The transaction commits only if the value is still current then. */
     public @Nullable String getValue(String key) {
-      ControlTable.Entry entry = copy.getEntry(key);
-      expectedRevisions.putIfAbsent(key, entry.revision());
-      return entry.value();
+      return getEntry(key).value();
     }
 
     /** Writes {@code key}, or deletes it if {@code value} is null. */
@@ -61,7 +67,34 @@ public final class ControlStore implements AutoCloseable {
       writes.put(key, value);
     }
 
+    /**
+     * Records that {@code guard}'s request decides about {@code subject}, even if it changes
+     * nothing. If another request has done so since this one was sent, or an epoch has started, a
+     * transaction that writes anything throws an {@link java.io.UncheckedIOException} with the
+     * {@link com.sowatch.http.HttpError} for the client.
+     *
+     * @return false if the request has already committed, so that the body must not write again
+     */
+    public boolean claimSubject(WriteGuard guard, String subject) {
+      return guard.claimSubject(this, subject);
+    }
+
+    ControlTable.Entry getEntry(String key) {
+      ControlTable.Entry entry = copy.getEntry(key);
+      expectedRevisions.putIfAbsent(key, entry.revision());
+      return entry;
+    }
+
+    void putGuardValue(String key, String value) {
+      guardWrites.put(key, value);
+    }
+
+    void refuseWrites(RuntimeException cause) {
+      refusal = cause;
+    }
+
     void startEpoch(long newMinEpoch) {
+      writes.putAll(Transaction.createEpochStart(newMinEpoch).writes());
       minEpoch = newMinEpoch;
     }
   }
@@ -73,8 +106,15 @@ public final class ControlStore implements AutoCloseable {
     this.contactIds = contactIds;
     this.file.loadTable();
     server = new ControlServer(rpc, copy);
-    follower = new RepeatingTask("control-follower", RETRY_INTERVAL, this::followLeader);
-    saver = new RepeatingTask("control-saver", Duration.ofSeconds(1), this::saveCopy);
+    tasks =
+        List.of(
+            new RepeatingTask("control-follower", RETRY_INTERVAL, this::followLeader),
+            new RepeatingTask("control-barrier", RETRY_INTERVAL, this::serveBarrier),
+            new RepeatingTask("control-saver", Duration.ofSeconds(1), this::saveCopy),
+            new RepeatingTask(
+                "pause-monitor",
+                PauseMonitor.SAMPLE_INTERVAL,
+                () -> pauseMonitor.addSample(copy.getRevision(), System.nanoTime())));
   }
 
   /** Returns the local copy's value, which may be behind the leader's. */
@@ -100,8 +140,8 @@ public final class ControlStore implements AutoCloseable {
   /**
    * Runs {@code body} and commits its writes atomically, running it again whenever a value that it
    * read was stale. Afterwards the local copy has the writes. A lost response also causes a rerun,
-   * so {@code body} must recognize its own effect. An exception from {@code body} is rethrown once
-   * its reads have proved current.
+   * so {@code body} must recognize its own effect, as {@link Draft#claimSubject} does. An exception
+   * from {@code body} is rethrown once its reads have proved current.
    *
    * @throws ReplicationException if the control group is unavailable; the outcome is then unknown
    */
@@ -139,28 +179,52 @@ public final class ControlStore implements AutoCloseable {
     }
   }
 
-  /** Brings the local copy up to date if a leader is known and answers. */
-  public void refreshCopy() throws InterruptedException {
-    int leaderId = lastLeaderId;
-    try {
-      if (leaderId != Replica.NO_LEADER) {
-        fetchChanges(leaderId, false);
-      }
-    } catch (ReplicationException _) {
-      lastLeaderId = Replica.NO_LEADER;
+  /**
+   * Waits until the local copy has every write that was committed before the call.
+   *
+   * @throws ReplicationException if the control group does not confirm that
+   */
+  public void confirmCopy() throws InterruptedException {
+    confirmCopy(READ_TIMEOUT);
+  }
+
+  private void confirmCopy(Duration timeout) throws InterruptedException {
+    if (!barrier.awaitConfirmation(timeout)) {
+      throw new ReplicationException(
+          "the control group is unavailable, so this tracker's copy may be out of date");
     }
+  }
+
+  /** Returns the base revision for a write, and waits for the control group as a write does. */
+  public long readLatestRevision() throws InterruptedException {
+    confirmCopy(WRITE_TIMEOUT);
+    return copy.getRevision();
+  }
+
+  /** Returns how long ago the copy was known to equal a leader's table. */
+  public long getConfirmationAgeMs() {
+    Long timeNs = confirmationNs;
+    return timeNs == null
+        ? Long.MAX_VALUE
+        : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - timeNs);
   }
 
   @Override
   public void close() throws IOException {
-    follower.close();
-    saver.close();
+    tasks.forEach(RepeatingTask::close);
     saveCopy();
   }
 
   void start() {
-    follower.start();
-    saver.start();
+    tasks.forEach(RepeatingTask::start);
+  }
+
+  ReadBarrier getBarrier() {
+    return barrier;
+  }
+
+  PauseMonitor getPauseMonitor() {
+    return pauseMonitor;
   }
 
   ControlServer getServer() {
@@ -193,9 +257,14 @@ public final class ControlStore implements AutoCloseable {
   private static <T> Supplier<T> evaluateBody(Function<Draft, T> body, Draft draft) {
     try {
       T result = body.apply(draft);
+      if (draft.refusal != null && !draft.writes.isEmpty()) {
+        throw draft.refusal;
+      }
+      draft.writes.putAll(draft.guardWrites);
       return () -> result;
     } catch (RuntimeException e) {
       draft.writes.clear();
+      draft.minEpoch = null;
       return () -> {
         throw e;
       };
@@ -204,7 +273,36 @@ public final class ControlStore implements AutoCloseable {
 
   private void followLeader() throws InterruptedException {
     try {
-      fetchChanges(chooseContact(), true);
+      long startNs = System.nanoTime();
+      if (fetchChanges(chooseContact(), true)) {
+        confirmationNs = startNs;
+      }
+    } catch (ReplicationException _) {
+      lastLeaderId = Replica.NO_LEADER;
+      followMember();
+    }
+  }
+
+  /** A leader that reaches this node may be unreachable from it. Other copies have its writes. */
+  private void followMember() throws InterruptedException {
+    try {
+      fetchChanges(chooseNextMember(), false);
+    } catch (ReplicationException _) {
+      lastLeaderId = Replica.NO_LEADER;
+    }
+  }
+
+  /** Only a commit proves leadership: a deposed leader still answers fetches for a while. */
+  private void serveBarrier() throws InterruptedException {
+    try {
+      while (true) {
+        barrier.startAttempt();
+        int nodeId = chooseContact();
+        rpc.callNode(nodeId, ControlServer.COMMIT, new Transaction(Map.of(), Map.of()));
+        if (fetchChanges(nodeId, false)) {
+          barrier.confirmAttempt();
+        }
+      }
     } catch (ReplicationException _) {
       lastLeaderId = Replica.NO_LEADER;
     }
@@ -212,9 +310,10 @@ public final class ControlStore implements AutoCloseable {
 
   private int chooseContact() {
     int leaderId = server.getLeaderId() == Replica.NO_LEADER ? lastLeaderId : server.getLeaderId();
-    if (leaderId != Replica.NO_LEADER) {
-      return leaderId;
-    }
+    return leaderId == Replica.NO_LEADER ? chooseNextMember() : leaderId;
+  }
+
+  private int chooseNextMember() {
     List<Integer> nodeIds = contactIds.get();
     return nodeIds.get(Math.floorMod(contactIndex.getAndIncrement(), nodeIds.size()));
   }

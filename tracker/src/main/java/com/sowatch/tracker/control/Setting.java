@@ -45,14 +45,23 @@ public final class Setting<T> {
 
   /** Commits an idempotent change of the current value, and returns the result. */
   public T updateValue(UnaryOperator<T> change) throws InterruptedException {
-    return store.runTransaction(draft -> {
-      T oldValue = parseValue(draft.getValue(key));
-      T newValue = change.apply(oldValue);
-      if (!newValue.equals(oldValue)) {
-        draft.putValue(key, Json.toText(newValue));
-      }
-      return newValue;
-    });
+    return store.runTransaction(draft -> applyChange(draft, change));
+  }
+
+  /** Commits a request's change of {@code subject} at most once, and returns the current value. */
+  public T updateValue(WriteGuard guard, String subject, UnaryOperator<T> change)
+      throws InterruptedException {
+    return store.runTransaction(
+        draft -> applyChange(draft, draft.claimSubject(guard, subject) ? change : value -> value));
+  }
+
+  T applyChange(ControlStore.Draft draft, UnaryOperator<T> change) {
+    T oldValue = parseValue(draft.getValue(key));
+    T newValue = change.apply(oldValue);
+    if (!newValue.equals(oldValue)) {
+      draft.putValue(key, Json.toText(newValue));
+    }
+    return newValue;
   }
 
   /** Commits {@code value} unless the key has one. */

@@ -1,5 +1,6 @@
 package com.sowatch.tracker.control;
 
+import java.util.Collections;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,14 @@ record Transaction(
     Map<String, @Nullable String> writes,
     boolean startsEpoch,
     @Nullable Long minEpoch) {
+  /** Written by each start of an epoch, so a transaction that reads it commits in no later one. */
+  static final String EPOCH_KEY = "epoch";
+
   Transaction(Map<String, Long> expectedRevisions, Map<String, @Nullable String> writes) {
     this(expectedRevisions, writes, false, null);
+  }
+
+  static Transaction createEpochStart(long minEpoch) {
+    return new Transaction(Map.of(), Collections.singletonMap(EPOCH_KEY, ""), true, minEpoch);
   }
 }

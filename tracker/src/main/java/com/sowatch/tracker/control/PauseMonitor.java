@@ -1,0 +1,53 @@
+package com.sowatch.tracker.control;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Detects pauses of this process as gaps between periodic samples, to bound how long a request has
+ * waited in a socket. Thread-safe.
+ */
+final class PauseMonitor {
+  static final Duration SAMPLE_INTERVAL = Duration.ofMillis(50);
+
+  private static final long MIN_PAUSE_NS = Duration.ofMillis(300).toNanos();
+
+  /** After a pause, the listener has this many intervals to read what its sockets hold. */
+  private static final int BACKLOG_SAMPLE_COUNT = 60;
+
+  private static final int MAX_SAMPLE_COUNT = 20 * BACKLOG_SAMPLE_COUNT;
+
+  /** Newest first. */
+  private final Deque<Arrival> samples = new ArrayDeque<>();
+
+  /** When a request arrived at the earliest, and a revision that was committed before then. */
+  record Arrival(long earliestNs, long revision) {}
+
+  /** {@code revision} must have been read before {@code nowNs}. */
+  synchronized void addSample(long revision, long nowNs) {
+    samples.addFirst(new Arrival(nowNs, revision));
+    if (samples.size() > MAX_SAMPLE_COUNT) {
+      samples.removeLast();
+    }
+  }
+
+  /** Bounds the arrival of a request that was read from its socket at {@code readNs}. */
+  synchronized Arrival boundArrival(long readNs) {
+    var earlierSamples =
+        samples.stream()
+            .filter(sample -> sample.earliestNs - readNs <= 0)
+            .limit(BACKLOG_SAMPLE_COUNT)
+            .toList();
+    var bound =
+        new Arrival(readNs, earlierSamples.isEmpty() ? 0 : earlierSamples.getFirst().revision);
+    long nextNs = readNs;
+    for (Arrival sample : earlierSamples) {
+      if (nextNs - sample.earliestNs >= MIN_PAUSE_NS) {
+        bound = sample;
+      }
+      nextNs = sample.earliestNs;
+    }
+    return bound;
+  }
+}
