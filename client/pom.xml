@@ -40,10 +40,5 @@
       <version>1.3.1</version>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>com.sowatch</groupId>
-      <artifactId>sowatch-test-support</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

@@ -289,7 +289,7 @@ public final class HttpCall {
     return cancellableThread != null;
   }
 
-  boolean isResponseStarted() {
+  public boolean isResponseStarted() {
     return responseBody != null;
   }
 

@@ -212,4 +212,9 @@ public final class HttpService implements AutoCloseable {
   private void startCall(HttpCall call) {
     executor.execute(() -> router.answerCall(call));
   }
+
+  /** Checks the credential of a call again, for a response that lasts. */
+  public void checkAccess(HttpCall call, Access access) throws HttpError {
+    router.checkAccess(call, access);
+  }
 }

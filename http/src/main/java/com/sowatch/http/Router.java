@@ -132,7 +132,7 @@ final class Router {
     throw new HttpError(405, "expected one of the methods " + allowedMethods);
   }
 
-  private void checkAccess(HttpCall call, Access access) throws HttpError {
+  void checkAccess(HttpCall call, Access access) throws HttpError {
     if (access == Access.PUBLIC) {
       return;
     }

@@ -28,6 +28,7 @@ import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.ControlSettings;
 import com.sowatch.tracker.control.Layout;
 import com.sowatch.tracker.control.RepeatingTask;
+import com.sowatch.tracker.control.SplitRealigner;
 import com.sowatch.tracker.map.ControlMapCluster;
 import com.sowatch.tracker.map.MapService;
 import com.sowatch.tracker.shard.DataPlane;
@@ -158,6 +159,11 @@ public final class Tracker implements AutoCloseable {
 
     RepeatingTask.Step deleteTitles = new Catalogue(plane.getStore())::deleteExpiredTitles;
     addPart(new RepeatingTask("title-deletion", Duration.ofSeconds(1), deleteTitles)).start();
+    var realigner = new SplitRealigner(plane.getStore(), maps::getTopology);
+    addPart(
+            new RepeatingTask(
+                "split-realignment", Duration.ofMillis(200), realigner::realignSplits))
+        .start();
     RepeatingTask.Step reloadKeys =
         () -> {
           if (keys.reloadKeys()) {

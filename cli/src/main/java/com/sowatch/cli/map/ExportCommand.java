@@ -38,7 +38,7 @@ final class ExportCommand extends MapSubcommand {
     try (AdminClient client = admin.createClient()) {
       var maps = new MapClient(client);
       long version =
-          requestedVersion != null ? requestedVersion : maps.getActiveVersion().version();
+          requestedVersion != null ? requestedVersion : maps.getStatus().active().version();
       String written =
           new MapFiles(getErrorWriter())
               .writeMaps(

@@ -81,7 +81,11 @@ public final class AdminAuthenticator implements HttpService.CredentialVerifier 
       } else if (parts.length == 2 && parts[0].equalsIgnoreCase("Digest")) {
         Map<String, String> fields = parseFields(parts[1]);
         role = verifyDigest(call, fields);
-        isNonceStale = role != null && !isNonceFresh(fields.getOrDefault("nonce", ""));
+        // An update stream checks its credential again, long after the nonce was issued.
+        isNonceStale =
+            role != null
+                && !call.isResponseStarted()
+                && !isNonceFresh(fields.getOrDefault("nonce", ""));
       }
     } catch (IllegalArgumentException | RejectedException _) {
       role = null;

@@ -11,6 +11,7 @@ import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.tracker.control.ControlBackup;
 import com.sowatch.tracker.control.ControlPlane;
+import com.sowatch.tracker.control.WriteGuard;
 import com.sowatch.tracker.map.MapBackup;
 import com.sowatch.tracker.map.MapService;
 import java.io.BufferedInputStream;
@@ -90,6 +91,7 @@ public final class BackupRoutes {
 
   private void restoreBackup(HttpCall call) throws IOException, InterruptedException {
     call.checkQueryNames(List.of("overwrite"));
+    WriteGuard guard = WriteGuard.fromCall(call, control.getStore());
     try {
       ControlBackup table;
       MapBackup mapBackup;
@@ -102,7 +104,7 @@ public final class BackupRoutes {
       }
       checkTarget(table, Routes.parseFlag(call, "overwrite"));
       table.restoreInto(control);
-      long version = maps.restoreMaps(mapBackup).version();
+      long version = maps.restoreMaps(mapBackup, guard.rebaseOnEpoch(control.getStore())).version();
       call.sendJson(new RestoreResult(table.getTitleCount(), mapBackup.getVersion(), version));
     } finally {
       deleteStagingDirectory();

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /** One tracker's part in the control plane. It keeps the data plane in line with the layout. */
 public final class ControlPlane implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ControlPlane.class);
-  static final String LAYOUT_KEY = "layout";
+  public static final String LAYOUT_KEY = "layout";
 
   static final String POLICY_KEY = "policy";
 

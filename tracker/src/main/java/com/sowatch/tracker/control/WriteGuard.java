@@ -100,6 +100,15 @@ public final class WriteGuard {
     return guard;
   }
 
+  public String getRequestId() {
+    return requestId;
+  }
+
+  /** Returns the guard for the later steps of a request that has started an epoch. */
+  public WriteGuard rebaseOnEpoch(ControlStore store) {
+    return fromBase(requestId, store.getCopy().getEntry(Transaction.EPOCH_KEY).revision());
+  }
+
   /** See {@link ControlStore.Draft#claimSubject}. */
   boolean claimSubject(ControlStore.Draft draft, String subject) {
     ControlTable.Entry entry = draft.getEntry(KEY_PREFIX + subject);

@@ -20,6 +20,7 @@ import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
+import com.sowatch.tracker.control.WriteGuard;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -27,17 +28,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The operator's routes under /v1/maps; docs/maps.md lists their parameters. */
 record AdminRoutes(
+    MapCluster cluster,
     MapStore store,
     MapReplica replica,
     MapPublisher publisher,
     MapUpdater updater,
-    Subscriptions subscriptions) {
+    Subscriptions subscriptions,
+    PinnedVersions pins) {
   static final String PATH = "/v1/maps";
 
   private static final int MAX_DETAIL_COUNT = 100_000;
@@ -48,7 +50,7 @@ record AdminRoutes(
     http.addRoute("POST", PATH, access, pool.wrapHandler(this::handlePush));
     http.addRoute(
         "GET", PATH + "/version", access, call -> call.sendJson(replica.getActive().info()));
-    http.addRoute("GET", PATH + "/history", access, call -> call.sendJson(store.listVersions()));
+    http.addRoute("GET", PATH + "/history", access, this::sendHistory);
     http.addRoute("GET", PATH + "/diff", access, pool.wrapHandler(this::sendDiff));
     http.addRoute("GET", PATH + "/export/{name}", access, pool.wrapHandler(this::sendExport));
     http.addRoute("POST", PATH + "/revert", access, pool.wrapHandler(this::handleRevert));
@@ -57,8 +59,29 @@ record AdminRoutes(
     http.addRoute("DELETE", PATH + "/subscription", access, this::handleUnfollow);
   }
 
-  private void sendStatus(HttpCall call) throws IOException {
-    MapVersion version = replica.getActive();
+  /** A tracker that is cut off or behind answers 503, so that the client asks the next one. */
+  private MapVersion readCurrentVersion() throws IOException, InterruptedException {
+    cluster.confirmLocalValues();
+    return replica.awaitHead(
+        cluster.readLocalValues(MapPublisher.HEAD_KEY).get(MapPublisher.HEAD_KEY));
+  }
+
+  /** A version that this tracker has reached is immutable, and so needs no control group. */
+  private long selectVersion(HttpCall call, String parameterName)
+      throws IOException, InterruptedException {
+    Long version = findNumber(call, parameterName);
+    return version != null && version <= replica.getActive().getVersion()
+        ? version
+        : Objects.requireNonNullElse(version, readCurrentVersion().getVersion());
+  }
+
+  private void sendHistory(HttpCall call) throws IOException, InterruptedException {
+    readCurrentVersion();
+    call.sendJson(store.listVersions());
+  }
+
+  private void sendStatus(HttpCall call) throws IOException, InterruptedException {
+    MapVersion version = readCurrentVersion();
     Map<String, MapSummary> feeds = new TreeMap<>();
     version
         .sources()
@@ -75,9 +98,9 @@ record AdminRoutes(
   }
 
   /** Synchronized, because each call may load two full-size versions. */
-  private synchronized void sendDiff(HttpCall call) throws IOException {
+  private synchronized void sendDiff(HttpCall call) throws IOException, InterruptedException {
     call.checkQueryNames(List.of("from", "to", "limit"));
-    long to = Objects.requireNonNullElse(findNumber(call, "to"), replica.getActive().getVersion());
+    long to = selectVersion(call, "to");
     long from = Objects.requireNonNullElse(findNumber(call, "from"), Math.max(0, to - 1));
     long limit = Objects.requireNonNullElse(findNumber(call, "limit"), 0L);
     MapSources oldSources = from == 0 ? MapSources.EMPTY : replica.loadSources(from);
@@ -87,16 +110,22 @@ record AdminRoutes(
     call.sendJson(MapChanges.listChanges(diff, Math.clamp(limit, 0, MAX_DETAIL_COUNT)));
   }
 
-  private void sendExport(HttpCall call) throws IOException {
+  private void sendExport(HttpCall call) throws IOException, InterruptedException {
     call.checkQueryNames(List.of("version", "isp"));
-    String name = call.getPathParameter("name");
-    long version =
-        Objects.requireNonNullElse(findNumber(call, "version"), replica.getActive().getVersion());
-    String sourceName = getSourceName(call);
-    MapPair maps;
-    synchronized (this) {
-      maps = replica.loadSources(version).getSource(sourceName).maps();
+    long version = selectVersion(call, "version");
+    pins.pinVersions(version == replica.getActive().getVersion() ? List.of(version) : List.of());
+    try {
+      replica.useVersion(version, (_, content) -> writeExport(call, version, content.sources()));
+    } finally {
+      pins.unpinVersions();
     }
+  }
+
+  private static void writeExport(HttpCall call, long version, MapSources sources)
+      throws IOException {
+    String name = call.getPathParameter("name");
+    String sourceName = getSourceName(call);
+    MapPair maps = sources.getSource(sourceName).maps();
     if (maps.network().getPidCount() == 0) {
       throw new HttpError(404, "version " + version + " has no maps of " + sourceName);
     }
@@ -133,6 +162,11 @@ record AdminRoutes(
       Long version = findNumber(call, "as_version");
       checkArgument(
           version == null || sourceName.equals(MapSources.OPERATOR), "as_version excludes isp");
+      checkArgument(
+          version == null
+              || Stream.of("network", "costs")
+                  .allMatch(name -> "full".equals(findDocumentKind(call, name))),
+          "as_version needs a full network map and a full cost map");
       String dryRun = Objects.requireNonNullElse(call.getQueryParameter("dry_run"), "false");
       checkArgument(dryRun.matches("true|false"), "dry_run is neither true nor false");
       if (dryRun.equals("true")) {
@@ -216,6 +250,7 @@ record AdminRoutes(
 
   private void handleFollow(HttpCall call) throws IOException, InterruptedException {
     call.checkQueryNames(List.of("isp"));
+    WriteGuard guard = cluster.createGuard(call);
     String sourceName = getSourceName(call);
     Subscription subscription = call.readJson(Subscription.class);
     if (!sourceName.equals(MapSources.OPERATOR)) {
@@ -226,13 +261,13 @@ record AdminRoutes(
     } catch (IOException e) {
       throw new HttpError(502, String.valueOf(e.getMessage()));
     }
-    subscriptions.writeSubscription(sourceName, subscription);
+    subscriptions.writeSubscription(guard, sourceName, subscription);
     call.sendJson(Map.of());
   }
 
   private void handleUnfollow(HttpCall call) throws IOException {
     call.checkQueryNames(List.of("isp"));
-    subscriptions.writeSubscription(getSourceName(call), null);
+    subscriptions.writeSubscription(cluster.createGuard(call), getSourceName(call), null);
     call.sendJson(Map.of());
   }
 
@@ -252,11 +287,13 @@ record AdminRoutes(
             .toList());
   }
 
-  private static MapUpdater.Request readRequest(HttpCall call, String action) {
+  private MapUpdater.Request readRequest(HttpCall call, String action) throws IOException {
+    WriteGuard guard = cluster.createGuard(call);
     String message = call.getQueryParameter("message");
     return new MapUpdater.Request(
         Objects.requireNonNullElse(
-            findNumber(call, "request_id"), ThreadLocalRandom.current().nextLong()),
+            findNumber(call, "request_id"), RequestResults.deriveRequestId(guard)),
+        guard,
         findNumber(call, "if_version"),
         message == null ? action : action + ": " + AltoException.sanitizeText(message));
   }

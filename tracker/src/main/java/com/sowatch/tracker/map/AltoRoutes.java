@@ -15,10 +15,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
+import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /** Serves the active version under /alto, by RFC 7285 and RFC 8895. */
@@ -27,14 +24,12 @@ final class AltoRoutes {
 
   private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(15);
 
-  /** A response keeps its version in memory, so slow clients must not hold too many. */
-  private static final int MAX_PINNED_VERSION_COUNT = 4;
-
   private final MapReplica replica;
   private final MapSynchronizer synchronizer;
-  private final Map<Thread, Long> pinnedVersions = new HashMap<>();
+  private final PinnedVersions pins;
 
-  AltoRoutes(MapReplica replica, MapSynchronizer synchronizer) {
+  AltoRoutes(MapReplica replica, MapSynchronizer synchronizer, PinnedVersions pins) {
+    this.pins = pins;
     this.replica = replica;
     this.synchronizer = synchronizer;
   }
@@ -46,15 +41,15 @@ final class AltoRoutes {
           resource.getRequestMediaType() == null ? "GET" : "POST",
           PATH_PREFIX + resource.getId(),
           Access.SERVER,
-          pool.wrapHandler(call -> handleCall(resource, call)));
+          pool.wrapHandler(call -> handleCall(http, resource, call)));
     }
   }
 
-  private void handleCall(AltoResource resource, HttpCall call)
+  private void handleCall(HttpService http, AltoResource resource, HttpCall call)
       throws IOException, InterruptedException {
     try {
       if (resource == AltoResource.UPDATES) {
-        streamUpdates(new UpdateStream(readRequest(call)), call);
+        streamUpdates(http, new UpdateStream(readRequest(call)), call);
       } else {
         createResponse(resource, call).writeTo(call.startStream(resource.getMediaType()));
       }
@@ -63,13 +58,15 @@ final class AltoRoutes {
       AltoService.formatError(e).writeTo(body);
       call.sendBytes(400, AltoResource.ERROR_MEDIA_TYPE, body.toByteArray());
     } finally {
-      unpinVersion();
+      pins.unpinVersions();
     }
   }
 
   private ResponseBody createResponse(AltoResource resource, HttpCall call)
       throws IOException, InterruptedException {
-    AltoService service = pinVersion(synchronizer.awaitLocalHead());
+    MapVersion version = synchronizer.awaitLocalHead();
+    pins.pinVersions(List.of(version.getVersion()));
+    AltoService service = createService(version);
     return switch (resource) {
       case DIRECTORY -> service.getDirectory(getRequestUri(call));
       case NETWORK_MAP -> service.getNetworkMap();
@@ -95,7 +92,7 @@ final class AltoRoutes {
     return URI.create((host == null ? "" : scheme + "://" + host) + PATH_PREFIX);
   }
 
-  private void streamUpdates(UpdateStream stream, HttpCall call)
+  private void streamUpdates(HttpService http, UpdateStream stream, HttpCall call)
       throws IOException, InterruptedException {
     synchronizer.awaitLocalHead();
     OutputStream output = call.startStream(AltoResource.UPDATES.getMediaType());
@@ -103,31 +100,22 @@ final class AltoRoutes {
     long sentVersion = 0;
     while (true) {
       MapVersion version = replica.awaitVersion(sentVersion + 1, KEEP_ALIVE_INTERVAL);
+      // The credential may have expired, or its key may have been removed.
+      http.checkAccess(call, Access.SERVER);
       if (version.getVersion() > sentVersion) {
-        stream.writeUpdates(pinVersion(version), output);
+        pins.pinVersions(
+            List.of(sentVersion > 0 ? sentVersion : version.getVersion(), version.getVersion()));
+        stream.writeUpdates(createService(version), output);
         sentVersion = version.getVersion();
+        pins.pinVersions(List.of(sentVersion));
       } else {
         stream.writeKeepAlive(output);
       }
     }
   }
 
-  /** Disconnects the clients of the oldest version if too many versions are in use. */
-  private synchronized AltoService pinVersion(MapVersion version) {
-    pinnedVersions.put(Thread.currentThread(), version.getVersion());
-    if (Set.copyOf(pinnedVersions.values()).size() > MAX_PINNED_VERSION_COUNT) {
-      Long oldestVersion = Collections.min(pinnedVersions.values());
-      for (Thread thread : Set.copyOf(pinnedVersions.keySet())) {
-        if (pinnedVersions.remove(thread, oldestVersion)) {
-          thread.interrupt();
-        }
-      }
-    }
+  private static AltoService createService(MapVersion version) {
     return new AltoService(
         version.topology().getMaps(), version.getVersion(), version.info().formatTag());
-  }
-
-  private synchronized void unpinVersion() {
-    pinnedVersions.remove(Thread.currentThread());
   }
 }

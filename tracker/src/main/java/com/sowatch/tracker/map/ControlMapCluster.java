@@ -1,28 +1,33 @@
 package com.sowatch.tracker.map;
 
+import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
+import com.sowatch.protocol.Json;
 import com.sowatch.replication.ReplicationException;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.ControlStore;
+import com.sowatch.tracker.control.Layout;
 import com.sowatch.tracker.control.TrackerNode;
+import com.sowatch.tracker.control.WriteGuard;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link MapCluster} of a running tracker. */
 public record ControlMapCluster(ControlPlane plane) implements MapCluster {
   @Override
   public List<URI> getPeerUrls() {
-    if (!plane.getLayout().hasValue()) {
-      return List.of();
-    }
-    return plane.getLayout().getValue().getMembers().stream()
+    return plane.getLayout().hasValue() ? listPeerUrls(plane.getLayout().getValue()) : List.of();
+  }
+
+  private List<URI> listPeerUrls(Layout layout) {
+    return layout.getMembers().stream()
         .filter(node -> node.id() != plane.getNodeId())
         .map(TrackerNode::adminUrl)
         .toList();
@@ -44,17 +49,21 @@ public record ControlMapCluster(ControlPlane plane) implements MapCluster {
   }
 
   @Override
-  public boolean compareAndSet(String key, @Nullable String expected, @Nullable String value)
-      throws IOException {
-    return runTransaction(draft -> {
-      String current = draft.getValue(key);
-      if (!Objects.equals(current, expected)) {
-        // After a lost response, the transaction is rerun against its own write.
-        return Objects.equals(current, value);
-      }
-      draft.putValue(key, value);
-      return true;
+  public void confirmLocalValues() throws IOException {
+    callControlGroup(() -> {
+      plane.getStore().confirmCopy();
+      return this;
     });
+  }
+
+  @Override
+  public boolean hasConfirmedLocalValues() {
+    return plane.getStore().getConfirmationAgeMs() < Long.MAX_VALUE;
+  }
+
+  @Override
+  public WriteGuard createGuard(HttpCall call) throws IOException {
+    return callControlGroup(() -> WriteGuard.fromCall(call, plane.getStore()));
   }
 
   @Override
@@ -62,19 +71,65 @@ public record ControlMapCluster(ControlPlane plane) implements MapCluster {
     plane.reportMapProblem(problem);
   }
 
-  private <T> T runTransaction(Function<ControlStore.Draft, T> body) throws IOException {
+  @Override
+  public <T> T runTransaction(TransactionBody<T> body) throws IOException {
+    return callControlGroup(() ->
+        plane
+            .getStore()
+            .runTransaction(draft -> {
+              try {
+                return body.runAttempt(new DraftTable(this, draft));
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            }));
+  }
+
+  private <T> T callControlGroup(ControlCall<T> call) throws IOException {
     try {
-      T result = plane.getStore().runTransaction(body);
+      T result = call.runCall();
       // Without the layout, this tracker would take itself for a majority.
       if (!plane.getLayout().hasValue()) {
         throw new HttpError(503, "the cluster has not formed yet");
       }
       return result;
+    } catch (UncheckedIOException e) {
+      throw Objects.requireNonNull(e.getCause());
     } catch (ReplicationException e) {
       throw new HttpError(503, String.valueOf(e.getMessage()));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting for the control group");
+    }
+  }
+
+  private interface ControlCall<T> {
+    T runCall() throws IOException, InterruptedException;
+  }
+
+  private record DraftTable(ControlMapCluster cluster, ControlStore.Draft draft)
+      implements MapCluster.Table {
+    @Override
+    public @Nullable String getValue(String key) {
+      return draft.getValue(key);
+    }
+
+    @Override
+    public void putValue(String key, @Nullable String value) {
+      draft.putValue(key, value);
+    }
+
+    @Override
+    public boolean claimSource(WriteGuard guard, String sourceName) {
+      return draft.claimSubject(guard, "maps/" + sourceName);
+    }
+
+    @Override
+    public List<URI> getPeerUrls() {
+      String layout = draft.getValue(ControlPlane.LAYOUT_KEY);
+      return layout == null
+          ? List.of()
+          : cluster.listPeerUrls(Json.MAPPER.readValue(layout, Layout.class));
     }
   }
 }

@@ -7,6 +7,7 @@ import com.sowatch.protocol.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -170,10 +172,13 @@ public record MapClient(AdminClient client) {
   private <T> T sendRequest(String method, Query query, BodyPublisher body, Class<T> type)
       throws IOException {
     Duration timeout = TIMEOUT.plusSeconds(body.contentLength() / MIN_UPLOAD_BYTES_PER_SECOND);
+    Consumer<HttpRequest.Builder> customizer =
+        request -> request.method(method, body).timeout(timeout);
+    String path = query.formatPath();
     try (InputStream response =
-        client
-            .sendRequest(
-                query.formatPath(), request -> request.method(method, body).timeout(timeout))
+        (method.equals("GET")
+                ? client.sendRequest(path, customizer)
+                : client.sendWrite(path, customizer))
             .body()) {
       return Json.MAPPER.readValue(response, type);
     } catch (JacksonException e) {

@@ -1,5 +1,8 @@
 package com.sowatch.tracker.map;
 
+import com.sowatch.http.HttpCall;
+import com.sowatch.tracker.control.ControlStore;
+import com.sowatch.tracker.control.WriteGuard;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
@@ -8,6 +11,25 @@ import org.jspecify.annotations.Nullable;
 
 /** What the map service needs from the control group and the other trackers. */
 public interface MapCluster {
+  /** The control table in a transaction, which commits only if what it read is still current. */
+  interface Table {
+    @Nullable String getValue(String key);
+
+    /** Null deletes {@code key}. */
+    void putValue(String key, @Nullable String value);
+
+    /** See {@link ControlStore.Draft#claimSubject}. */
+    boolean claimSource(WriteGuard guard, String sourceName);
+
+    List<URI> getPeerUrls();
+  }
+
+  /** One attempt at a transaction. */
+  @FunctionalInterface
+  interface TransactionBody<T> {
+    T runAttempt(Table table) throws IOException;
+  }
+
   /** Returns the admin URL of every member except this tracker. */
   List<URI> getPeerUrls();
 
@@ -21,9 +43,16 @@ public interface MapCluster {
   /** Returns a value that reflects every write completed before the call. */
   @Nullable String readLatestValue(String key) throws IOException;
 
-  /** Null stands for an absent key. After an exception, the outcome is unknown. */
-  boolean compareAndSet(String key, @Nullable String expected, @Nullable String value)
-      throws IOException;
+  /** Waits until the local replica has every write completed before the call; 503 otherwise. */
+  void confirmLocalValues() throws IOException;
+
+  /** Returns whether a leader has confirmed the local replica since this tracker started. */
+  boolean hasConfirmedLocalValues();
+
+  WriteGuard createGuard(HttpCall call) throws IOException;
+
+  /** See {@link ControlStore#runTransaction}. After status 503, the outcome is unknown. */
+  <T> T runTransaction(TransactionBody<T> body) throws IOException;
 
   /** Says why this tracker lacks the committed map version; empty once it has that version. */
   void reportProblem(String problem);

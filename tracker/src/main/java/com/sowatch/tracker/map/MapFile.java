@@ -126,10 +126,17 @@ record MapFile(Path path, VersionInfo info, boolean isSnapshot) {
   }
 
   /** Every format must end with this checksum, which tells another format from a damaged header. */
-  private static boolean hasValidChecksum(Path path) throws IOException {
+  static boolean hasValidChecksum(Path path) throws IOException {
     try (var checked = new CheckedInputStream(Files.newInputStream(path), new CRC32C())) {
-      ByteStreams.exhaust(ByteStreams.limit(checked, Files.size(path) - Integer.BYTES));
+      ByteStreams.exhaust(
+          ByteStreams.limit(checked, Math.max(0, Files.size(path) - Integer.BYTES)));
       return (int) checked.getChecksum().getValue() == new DataInputStream(checked).readInt();
+    }
+  }
+
+  void checkChecksum() throws IOException {
+    if (!hasValidChecksum(path)) {
+      throw new IOException(path + " has a wrong checksum");
     }
   }
 

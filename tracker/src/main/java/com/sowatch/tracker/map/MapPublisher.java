@@ -5,9 +5,13 @@ import com.sowatch.http.HttpError;
 import com.sowatch.replication.storage.DurableFiles;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.URI;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Lock;
@@ -24,10 +28,27 @@ final class MapPublisher {
 
   private static final int MAX_ATTEMPT_COUNT = 5;
 
+  /** Long enough for the control group's leadership, and with it following, to move away. */
+  private static final Duration STORAGE_PROBLEM_DURATION = Duration.ofSeconds(35);
+
+  private record StorageFailure(String problem, long timeNs) {}
+
   /** Computes the sources of the next version. It is called again after a lost race. */
   @FunctionalInterface
   interface Change {
     MapSources applyChange(MapVersion base) throws IOException;
+  }
+
+  /** Supplies the sources of a snapshot. It is called again after a lost race. */
+  @FunctionalInterface
+  interface SourceReader {
+    MapSources readSources() throws IOException, InterruptedException;
+  }
+
+  /** Runs in the transaction that commits {@code info}, and throws to refuse it. */
+  @FunctionalInterface
+  interface CommitHook {
+    void prepareCommit(MapCluster.Table table, VersionInfo info) throws IOException;
   }
 
   private final MapStore store;
@@ -37,6 +58,7 @@ final class MapPublisher {
   private final Executor executor;
   private final SecureRandom random = new SecureRandom();
   private final Lock publishLock = new ReentrantLock(true);
+  private volatile @Nullable StorageFailure storageFailure;
 
   MapPublisher(
       MapStore store,
@@ -56,19 +78,39 @@ final class MapPublisher {
     return replica.awaitHead(cluster.readLatestValue(HEAD_KEY));
   }
 
+  /** Like {@link #readLatestVersion}, but accepts the loss of versions that no tracker offers. */
+  MapVersion readLatestSurvivingVersion() throws IOException, InterruptedException {
+    String head = cluster.readLatestValue(HEAD_KEY);
+    while (head != null && !replica.hasVersion(head)) {
+      MapVersion active = replica.getActive();
+      if (cluster.getPeerUrls().stream()
+          .noneMatch(peer -> peerClient.offersUpdate(peer, active.getVersion()))) {
+        return active;
+      }
+      replica.awaitRequiredVersion(active.getVersion() + 1);
+    }
+    return replica.awaitHead(head);
+  }
+
   /** Returns the version that the request {@code requestId} has already published, if any. */
   @Nullable VersionInfo findResult(long requestId) {
     return store.listVersions().stream()
         .filter(info -> info.requestId() == requestId)
         .findAny()
+        .or(() -> new RequestResults(cluster).findResult(requestId))
         .orElse(null);
   }
 
-  VersionInfo publishVersion(long requestId, String description, Change change)
+  VersionInfo publishVersion(long requestId, String description, Change change, CommitHook hook)
       throws IOException, InterruptedException {
     publishLock.lockInterruptibly();
-    try {
+    try (var lease = new PublicationLease(cluster)) {
       for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+        if (attempt == 0) {
+          lease.awaitRelease();
+        } else {
+          lease.acquireLease();
+        }
         String head = cluster.readLatestValue(HEAD_KEY);
         MapVersion base = replica.awaitHead(head);
         VersionInfo result = findResult(requestId);
@@ -84,11 +126,11 @@ final class MapPublisher {
                 System.currentTimeMillis(),
                 description);
         if (proposeVersion(
-            head, info, base.getContent(), base.deriveContent(change.applyChange(base)))) {
+            head, info, base.getContent(), base.deriveContent(change.applyChange(base)), hook)) {
           return info;
         }
       }
-      throw new HttpError(409, "concurrent updates took each version number; try again");
+      throw createContentionError();
     } finally {
       publishLock.unlock();
     }
@@ -99,27 +141,45 @@ final class MapPublisher {
    * the loss of every copy of it, or from a backup that is older than the versions viewers have
    * seen.
    */
-  VersionInfo publishSnapshot(long version, long requestId, String description, MapSources sources)
+  VersionInfo publishSnapshot(
+      long version, long requestId, String description, SourceReader sources, CommitHook hook)
       throws IOException, InterruptedException {
-    String head = cluster.readLatestValue(HEAD_KEY);
-    long currentVersion =
-        Math.max(VersionInfo.parseVersion(head), replica.getActive().getVersion());
-    VersionInfo info =
-        new VersionInfo(
-            version, random.nextLong(), 0, requestId, System.currentTimeMillis(), description);
-    if (version <= currentVersion
-        || !proposeVersion(head, info, null, MapVersion.EMPTY.deriveContent(sources))) {
-      throw new HttpError(409, "version " + version + " is not above the current map version");
+    try (var lease = new PublicationLease(cluster)) {
+      lease.acquireLease();
+      for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+        String head = cluster.readLatestValue(HEAD_KEY);
+        long currentVersion =
+            Math.max(VersionInfo.parseVersion(head), replica.getActive().getVersion());
+        VersionInfo info =
+            new VersionInfo(
+                version, random.nextLong(), 0, requestId, System.currentTimeMillis(), description);
+        if (version <= currentVersion) {
+          throw new HttpError(409, "version " + version + " is not above the current map version");
+        }
+        if (proposeVersion(
+            head, info, null, MapVersion.EMPTY.deriveContent(sources.readSources()), hook)) {
+          return info;
+        }
+      }
+      throw createContentionError();
     }
-    return info;
   }
 
-  /** Returns false if another version was committed first. */
+  private static HttpError createContentionError() {
+    return new HttpError(503, "concurrent updates took each version number; try again");
+  }
+
+  /** Returns false if another version was committed first, or the members have changed. */
   private boolean proposeVersion(
-      @Nullable String head, VersionInfo info, @Nullable MapContent base, MapContent content)
+      @Nullable String head,
+      VersionInfo info,
+      @Nullable MapContent base,
+      MapContent content,
+      CommitHook hook)
       throws IOException, InterruptedException {
+    List<URI> peers = cluster.getPeerUrls();
     try {
-      stageOnMajority(info, base, content);
+      stageOnMajority(info, base, content, peers);
     } catch (IOException e) {
       if (!Objects.equals(head, cluster.readLatestValue(HEAD_KEY))) {
         return false;
@@ -127,12 +187,31 @@ final class MapPublisher {
       throw e;
     }
     try {
-      boolean isCommitted = cluster.compareAndSet(HEAD_KEY, head, info.formatTag());
+      boolean isCommitted =
+          cluster.runTransaction(table -> {
+            String currentHead = table.getValue(HEAD_KEY);
+            if (!Objects.equals(currentHead, head)) {
+              // After a lost response, the transaction is rerun against its own write or a later
+              // one.
+              return info.formatTag().equals(currentHead)
+                  || info.equals(
+                      new RequestResults(cluster).findResult(info.requestId()).orElse(null));
+            }
+            if (!table.getPeerUrls().equals(peers)) {
+              return false;
+            }
+            hook.prepareCommit(table, info);
+            table.putValue(HEAD_KEY, info.formatTag());
+            return true;
+          });
       if (isCommitted) {
         replica.activateStagedVersion(info.formatTag());
       }
       return isCommitted;
     } catch (IOException e) {
+      if (e instanceof HttpError error && error.getStatus() != 503) {
+        throw e;
+      }
       throw new HttpError(
           503,
           "version %d may or may not be committed; see 'sowatch map history': %s"
@@ -140,20 +219,46 @@ final class MapPublisher {
     }
   }
 
-  private void stageOnMajority(VersionInfo info, @Nullable MapContent base, MapContent content)
+  private void stageOnMajority(
+      VersionInfo info, @Nullable MapContent base, MapContent content, List<URI> peers)
       throws IOException, InterruptedException {
+    CandidateSender sender;
+    try {
+      sender = stageLocally(info, base, content, peers);
+    } catch (HttpError | ClosedByInterruptException e) {
+      throw e;
+    } catch (IOException e) {
+      String problem = "cannot store map version " + info.version() + ": " + e.getMessage();
+      storageFailure = new StorageFailure(problem, System.nanoTime());
+      throw new HttpError(503, "this tracker " + problem);
+    }
+    sender.awaitMajority();
+  }
+
+  private CandidateSender stageLocally(
+      VersionInfo info, @Nullable MapContent base, MapContent content, List<URI> peers)
+      throws IOException {
     Path path = store.createTemporaryFile();
     try {
       try (OutputStream output = DurableFiles.openSyncedOutput(path)) {
         MapFile.writeVersion(info, base, content, output);
       }
       var file = new MapFile(path, info, base == null);
-      var sender = new CandidateSender(peerClient, executor, file, cluster.getPeerUrls());
+      var sender = new CandidateSender(peerClient, executor, file, peers);
       // Decoding the delta here too verifies it, and shares unchanged columns with the base.
       replica.stageVersion(file);
-      sender.awaitMajority();
+      return sender;
     } finally {
       Files.deleteIfExists(path);
     }
+  }
+
+  /** Returns why a recent version could not be stored here, or empty. */
+  String getStorageProblem() {
+    StorageFailure failure = storageFailure;
+    return failure != null
+            && System.nanoTime() - failure.timeNs() < STORAGE_PROBLEM_DURATION.toNanos()
+        ? failure.problem()
+        : "";
   }
 }

@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +30,16 @@ final class MapReplica {
 
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
 
+  /** Each earlier version in use is a whole copy in memory. */
+  private static final int MAX_LOADED_VERSION_COUNT = 2;
+
+  /** Receives the content of a version. */
+  @FunctionalInterface
+  interface VersionConsumer {
+    void acceptVersion(VersionInfo info, MapContent content) throws IOException;
+  }
+
+  private final Semaphore loadPermits = new Semaphore(MAX_LOADED_VERSION_COUNT);
   private final MapStore store;
   private final Consumer<Topology> listener;
   private volatile MapVersion active;
@@ -58,7 +69,11 @@ final class MapReplica {
 
   /** Returns the active version once it is at least the one tagged {@code head}. */
   MapVersion awaitHead(@Nullable String head) throws IOException, InterruptedException {
-    long headVersion = VersionInfo.parseVersion(head);
+    return awaitRequiredVersion(VersionInfo.parseVersion(head));
+  }
+
+  /** Returns the active version once it is at least {@code headVersion}; 503 after a timeout. */
+  MapVersion awaitRequiredVersion(long headVersion) throws IOException, InterruptedException {
     MapVersion version = awaitVersion(headVersion, CATCH_UP_TIMEOUT);
     if (version.getVersion() < headVersion) {
       throw new HttpError(503, "this tracker has not yet obtained map version " + headVersion);
@@ -156,7 +171,9 @@ final class MapReplica {
   void writeUpdate(long version, OutputStream output) throws IOException {
     MapVersion current = active;
     MapFile delta = store.findDelta(version + 1);
-    if (delta != null && current.getVersion() - version <= MAX_DELTA_LAG) {
+    if (delta != null
+        && current.getVersion() - version <= MAX_DELTA_LAG
+        && store.verifyFile(delta)) {
       Files.copy(delta.path(), output);
     } else {
       MapFile.writeVersion(current.info(), null, current.getContent(), output);
@@ -166,18 +183,51 @@ final class MapReplica {
   /** Returns the sources of a version in this tracker's history. */
   MapSources loadSources(long version) throws IOException {
     MapVersion current = active;
+    return version == current.getVersion()
+        ? current.sources()
+        : readChain(findIntactChain(version)).sources();
+  }
+
+  /** Passes a version in this tracker's history to a consumer that may wait for a client. */
+  void useVersion(long version, VersionConsumer consumer) throws IOException {
+    MapVersion current = active;
     if (version == current.getVersion()) {
-      return current.sources();
+      consumer.acceptVersion(current.info(), current.getContent());
+      return;
     }
+    if (!loadPermits.tryAcquire()) {
+      throw new HttpError(
+          503, MAX_LOADED_VERSION_COUNT + " earlier map versions are already being sent");
+    }
+    try {
+      List<MapFile> chain = findIntactChain(version);
+      consumer.acceptVersion(chain.getLast().info(), readChain(chain));
+    } finally {
+      loadPermits.release();
+    }
+  }
+
+  private List<MapFile> findIntactChain(long version) throws IOException {
     List<MapFile> chain = version < 1 ? List.of() : store.findChain(version);
     if (chain.isEmpty()) {
-      throw new IllegalArgumentException(
+      // Another tracker may retain a version that this one skipped or lost.
+      throw new HttpError(
+          version >= 1 && version <= active.getVersion() ? 503 : 400,
           "version " + version + " is not in this tracker's history; see 'sowatch map history'");
     }
+    for (MapFile file : chain) {
+      if (!store.verifyFile(file)) {
+        return findIntactChain(version);
+      }
+    }
+    return chain;
+  }
+
+  private static MapContent readChain(List<MapFile> chain) throws IOException {
     MapContent content = MapContent.EMPTY;
     for (MapFile file : chain) {
       content = file.readContent(content);
     }
-    return content.sources();
+    return content;
   }
 }

@@ -1,22 +1,25 @@
 package com.sowatch.tracker.map;
 
+import com.google.common.primitives.Longs;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.alto.Topology;
 import com.sowatch.alto.service.ResponseBody;
 import com.sowatch.http.HttpService;
 import com.sowatch.source.runtime.FatalErrors;
 import com.sowatch.tracker.control.RepeatingTask;
+import com.sowatch.tracker.control.WriteGuard;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
 /** The map subsystem of one tracker. All its work runs on its own threads. */
@@ -62,15 +65,17 @@ public final class MapService implements AutoCloseable {
   /** Adds the routes to {@code http}, and starts replicating and following. */
   public void start(HttpService http) {
     MapUpdater updater = new MapUpdater(publisher, replica, subscriptions);
+    var pins = new PinnedVersions();
     // Separate pools, so that no kind of request can starve another.
-    new AdminRoutes(store, replica, publisher, updater, subscriptions)
+    new AdminRoutes(cluster, store, replica, publisher, updater, subscriptions, pins)
         .addRoutes(http, new HandlerPool(executor, 16));
     new ReplicaRoutes(replica, receiver, cluster, peerClient).addRoutes(http, executor);
-    new AltoRoutes(replica, synchronizer)
+    new AltoRoutes(replica, synchronizer, pins)
         .addRoutes(http, new HandlerPool(executor, 16), new HandlerPool(executor, 16));
     repeatTask("activation", 20, synchronizer::activateHead);
     repeatTask("catch-up", 100, synchronizer::fetchUpdates);
-    repeatTask("health", 100, synchronizer::reportHealth);
+    repeatTask("health", 100, () -> synchronizer.reportHealth(publisher.getStorageProblem()));
+    repeatTask("repair", 2_000, () -> synchronizer.repairHistory(store));
     repeatTask("subscriptions", 200, this::updateFollowers);
     repeatTask("compaction", 2_000, () -> store.compactHistory(replica.getActive()));
   }
@@ -96,24 +101,32 @@ public final class MapService implements AutoCloseable {
    * Publishes a backup's maps under a number above any that a viewer has seen. No version exceeds
    * the Unix time in milliseconds, since publishing takes longer than one, so that time is used.
    */
-  public VersionInfo restoreMaps(MapBackup backup) throws IOException, InterruptedException {
-    for (String name : subscriptions.listLocalSubscriptions().keySet()) {
-      subscriptions.writeSubscription(name, null);
+  public VersionInfo restoreMaps(MapBackup backup, WriteGuard guard)
+      throws IOException, InterruptedException {
+    long headVersion = VersionInfo.parseVersion(cluster.readLatestValue(MapPublisher.HEAD_KEY));
+    long requestId = RequestResults.deriveRequestId(guard);
+    VersionInfo result = publisher.findResult(requestId);
+    if (result != null) {
+      return result;
     }
     long version =
         Math.max(
             System.currentTimeMillis(),
-            Math.max(backup.getVersion(), replica.getActive().getVersion()) + 1);
-    VersionInfo info =
-        publisher.publishSnapshot(
-            version,
-            ThreadLocalRandom.current().nextLong(),
-            "restore of version " + backup.getVersion(),
-            backup.version.sources());
-    for (Map.Entry<String, Subscription> each : backup.subscriptions.entrySet()) {
-      subscriptions.writeSubscription(each.getKey(), each.getValue());
-    }
-    return info;
+            Longs.max(backup.getVersion(), replica.getActive().getVersion(), headVersion) + 1);
+    return publisher.publishSnapshot(
+        version,
+        requestId,
+        "restore of version " + backup.getVersion(),
+        backup.version::sources,
+        (table, info) -> {
+          Set<String> names = new HashSet<>(backup.subscriptions.keySet());
+          names.addAll(backup.version.sources().sourcesByName().keySet());
+          names.addAll(subscriptions.listLocalSubscriptions().keySet());
+          names.addAll(replica.getActive().sources().sourcesByName().keySet());
+          names.forEach(name ->
+              Subscriptions.putSubscription(table, guard, name, backup.subscriptions.get(name)));
+          RequestResults.putResult(table, info);
+        });
   }
 
   private void repeatTask(String name, long intervalMs, RepeatingTask.Step step) {
@@ -127,7 +140,9 @@ public final class MapService implements AutoCloseable {
         cluster.isControlLeader() ? subscriptions.listLocalSubscriptions() : Map.of();
     for (String name : Map.copyOf(followers).keySet()) {
       RunningFollower running = followers.get(name);
-      if (running != null && !running.subscription().equals(required.get(name))) {
+      if (running != null
+          && (!running.subscription().equals(required.get(name))
+              || running.follower().isSuperseded())) {
         running.follower().stopFollowing();
         running.task().cancel(true);
         followers.remove(name);

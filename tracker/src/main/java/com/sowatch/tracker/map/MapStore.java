@@ -1,9 +1,14 @@
 package com.sowatch.tracker.map;
 
+import com.google.common.primitives.Longs;
+import com.sowatch.http.HttpError;
 import com.sowatch.replication.storage.DurableFiles;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -13,9 +18,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +43,7 @@ final class MapStore {
   private final NavigableMap<Long, MapFile> snapshots = new TreeMap<>();
   private final NavigableMap<Long, MapFile> deltas = new TreeMap<>();
   private final SequencedMap<String, MapFile> stagedByTag = new LinkedHashMap<>();
+  private final NavigableSet<Long> damagedVersions = new TreeSet<>();
 
   MapStore(Path directory) throws IOException {
     this.directory = Files.createDirectories(directory);
@@ -58,6 +66,7 @@ final class MapStore {
   private void indexFile(Path path, List<MapFile> stagedFiles) throws IOException {
     try {
       MapFile file = MapFile.openFile(path);
+      file.checkChecksum();
       if (path.toString().endsWith(".staged")) {
         stagedFiles.add(file);
       } else {
@@ -74,10 +83,64 @@ final class MapStore {
     return file.isSnapshot() ? snapshots : deltas;
   }
 
-  private static void quarantineFile(Path path, IOException cause) throws IOException {
+  private void quarantineFile(Path path, IOException cause) throws IOException {
     LOG.error("Map file {} is unreadable and is renamed to .corrupt: {}", path, cause.toString());
-    Files.move(
-        path, path.resolveSibling(path.getFileName() + ".corrupt"), StandardCopyOption.ATOMIC_MOVE);
+    String name = path.getFileName().toString();
+    Long version = Longs.tryParse(name.substring(0, name.indexOf('.')));
+    if (version != null) {
+      damagedVersions.add(version);
+    }
+    if (Files.exists(path)) {
+      Files.move(path, path.resolveSibling(name + ".corrupt"), StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
+  /** Returns whether a committed file is intact, and removes it from the history otherwise. */
+  boolean verifyFile(MapFile file) throws IOException {
+    IOException damage;
+    try {
+      if (MapFile.hasValidChecksum(file.path())) {
+        return true;
+      }
+      damage = new IOException("wrong checksum");
+    } catch (NoSuchFileException | EOFException e) {
+      damage = e;
+    } catch (IOException e) {
+      throw new HttpError(503, "this tracker cannot read " + file.path() + ": " + e);
+    }
+    synchronized (this) {
+      if (getIndex(file).remove(file.info().version(), file)) {
+        quarantineFile(file.path(), damage);
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns the versions up to {@code lastVersion} that a corrupt file has removed from the
+   * history.
+   */
+  synchronized List<Long> listDamagedVersions(long lastVersion) {
+    damagedVersions.removeIf(version ->
+        !findChain(version).isEmpty()
+            || (snapshots.size() == RETAINED_SNAPSHOT_COUNT && version < snapshots.firstKey()));
+    return List.copyOf(damagedVersions.headSet(lastVersion, true));
+  }
+
+  /** Adds another tracker's {@code snapshot} of {@code version} to the history. */
+  void repairVersion(long version, InputStream snapshot) throws IOException {
+    Path path = createTemporaryFile();
+    try {
+      MapFile file = MapFile.receiveFile(snapshot, path);
+      file.checkChecksum();
+      if (file.info().version() != version) {
+        throw new IOException(
+            "received version " + file.info().version() + "; expected " + version);
+      }
+      commitFile(file);
+    } finally {
+      Files.deleteIfExists(path);
+    }
   }
 
   /** Returns the latest version that the files yield. Other trackers supply any that was lost. */
@@ -168,14 +231,17 @@ final class MapStore {
     }
   }
 
-  /** Writes a snapshot once the deltas since the last one would take longer to load. */
+  /**
+   * Writes a snapshot once the deltas since the last one would take longer to load, or are damaged.
+   */
   void compactHistory(MapVersion version) throws IOException {
     List<MapFile> chain = findChain(version.getVersion());
     long deltaByteCount = 0;
     for (MapFile file : chain.stream().skip(1).toList()) {
       deltaByteCount += Files.size(file.path());
     }
-    if (chain.size() > MAX_DELTAS_PER_SNAPSHOT
+    if ((chain.isEmpty() && version.getVersion() > 0)
+        || chain.size() > MAX_DELTAS_PER_SNAPSHOT
         || (deltaByteCount > MIN_DELTA_BYTES_PER_SNAPSHOT
             && deltaByteCount > Files.size(chain.getFirst().path()))) {
       Path path = createTemporaryFile();

@@ -33,6 +33,7 @@ final class MapSynchronizer {
   private volatile String lastFailure = "";
 
   // Confined to the thread that calls reportHealth.
+  private boolean hasBeenCurrent;
   private long awaitedVersion;
   private long awaitedDeadlineNs;
 
@@ -86,7 +87,7 @@ final class MapSynchronizer {
       return;
     }
     lastProbeNs = System.nanoTime();
-    URI peer = peers.get(ThreadLocalRandom.current().nextInt(peers.size()));
+    URI peer = selectPeer(peers);
     try {
       boolean hasAdvanced = true;
       while (hasAdvanced) {
@@ -102,8 +103,9 @@ final class MapSynchronizer {
     }
   }
 
-  /** Reports a committed version that stays missing. */
-  void reportHealth() {
+  /** Reports a committed version that stays missing, or else {@code otherProblem}. */
+  void reportHealth(String otherProblem) {
+    boolean isHeadConfirmed = cluster.hasConfirmedLocalValues();
     long headVersion = VersionInfo.parseVersion(readLocalHead());
     long activeVersion = replica.getActive().getVersion();
     long nowNs = System.nanoTime();
@@ -112,9 +114,31 @@ final class MapSynchronizer {
       awaitedVersion = headVersion;
       lastFailure = "";
     }
+    // A tracker on a new disk gets no grace period: once it is ready, the next disk may be
+    // replaced.
+    hasBeenCurrent |= isHeadConfirmed && activeVersion >= headVersion;
     cluster.reportProblem(
-        activeVersion < awaitedVersion && nowNs - awaitedDeadlineNs >= 0
+        activeVersion < awaitedVersion && (!hasBeenCurrent || nowNs - awaitedDeadlineNs >= 0)
             ? "has map version %d of %d%s".formatted(activeVersion, headVersion, lastFailure)
-            : "");
+            : otherProblem);
+  }
+
+  /** Asks one random peer for each version whose file was found corrupt. */
+  void repairHistory(MapStore store) {
+    List<URI> peers = cluster.getPeerUrls();
+    if (peers.isEmpty()) {
+      return;
+    }
+    for (long version : store.listDamagedVersions(replica.getActive().getVersion())) {
+      try (InputStream snapshot = peerClient.fetchSnapshot(selectPeer(peers), version)) {
+        store.repairVersion(version, snapshot);
+      } catch (IOException e) {
+        LOG.debug("Cannot repair map version {}: {}", version, e.toString());
+      }
+    }
+  }
+
+  private static URI selectPeer(List<URI> peers) {
+    return peers.get(ThreadLocalRandom.current().nextInt(peers.size()));
   }
 }

@@ -11,7 +11,12 @@ import com.sowatch.alto.MapSummary;
 import com.sowatch.alto.SourceMaps;
 import com.sowatch.alto.json.MapDraft;
 import com.sowatch.http.HttpError;
+import com.sowatch.tracker.control.WriteGuard;
 import java.io.IOException;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +46,7 @@ final class MapUpdater {
    *
    * @param expectedVersion if not null, the update applies only while this version is current
    */
-  record Request(long id, @Nullable Long expectedVersion, String description) {}
+  record Request(long id, WriteGuard guard, @Nullable Long expectedVersion, String description) {}
 
   private final MapPublisher publisher;
   private final MapReplica replica;
@@ -79,12 +84,12 @@ final class MapUpdater {
 
   VersionInfo pushMaps(Request request, String sourceName, DraftEditor editor)
       throws IOException, InterruptedException {
-    return publishUpdate(request, start -> preparePush(start, sourceName, editor));
+    return publishUpdate(request, sourceName, start -> preparePush(start, sourceName, editor));
   }
 
   private MapPublisher.Change preparePush(MapVersion start, String sourceName, DraftEditor editor)
       throws IOException {
-    checkNotFollowed(sourceName);
+    checkNotFollowed(sourceName, subscriptions.readSubscription(sourceName));
     SourceMaps original = start.sources().getSource(sourceName);
     MapDraft draft = new MapDraft(original);
     LOG.info("Map upload started for {}", sourceName);
@@ -109,15 +114,26 @@ final class MapUpdater {
         version <= System.currentTimeMillis(), "as_version exceeds the Unix time in milliseconds");
     updateLock.lockInterruptibly();
     try {
+      MapVersion start = publisher.readLatestSurvivingVersion();
       VersionInfo result = publisher.findResult(request.id());
       if (result != null) {
         return result;
       }
-      MapDraft draft = new MapDraft(SourceMaps.EMPTY);
+      checkNotFollowed(MapSources.OPERATOR, subscriptions.readSubscription(MapSources.OPERATOR));
+      MapDraft draft = new MapDraft(start.sources().getSource(MapSources.OPERATOR));
       editor.editDraft(draft);
-      MapSources sources =
-          replica.getActive().sources().withSource(MapSources.OPERATOR, draft.buildMaps());
-      return publisher.publishSnapshot(version, request.id(), request.description(), sources);
+      SourceMaps maps = draft.buildMaps();
+      List<String> names = List.of(MapSources.OPERATOR);
+      return publisher.publishSnapshot(
+          version,
+          request.id(),
+          request.description(),
+          () ->
+              publisher
+                  .readLatestSurvivingVersion()
+                  .sources()
+                  .withSource(MapSources.OPERATOR, maps),
+          (table, info) -> prepareCommit(table, request, info, names, names));
     } finally {
       updateLock.unlock();
     }
@@ -126,6 +142,7 @@ final class MapUpdater {
   VersionInfo removeFeed(Request request, String ispName) throws IOException, InterruptedException {
     return publishUpdate(
         request,
+        ispName,
         start -> {
           if (!start.sources().getFeeds().containsKey(ispName)) {
             throw new HttpError(404, "the ISP " + ispName + " has no feed");
@@ -137,13 +154,16 @@ final class MapUpdater {
   VersionInfo revertMaps(Request request, long version) throws IOException, InterruptedException {
     return publishUpdate(
         request,
+        null,
         _ -> {
           MapSources sources = replica.loadSources(version);
           return _ -> sources;
         });
   }
 
-  private VersionInfo publishUpdate(Request request, Preparation preparation)
+  /** A null {@code sourceName} stands for all sources. */
+  private VersionInfo publishUpdate(
+      Request request, @Nullable String sourceName, Preparation preparation)
       throws IOException, InterruptedException {
     updateLock.lockInterruptibly();
     try {
@@ -154,24 +174,46 @@ final class MapUpdater {
       }
       checkExpectedVersion(request, start);
       MapPublisher.Change change = preparation.prepareChange(start);
+      Set<String> claimedNames = new HashSet<>();
+      Set<String> changedNames = new HashSet<>();
       return publisher.publishVersion(
           request.id(),
           request.description(),
           base -> {
             checkExpectedVersion(request, base);
             MapSources sources = change.applyChange(base);
-            for (String name :
-                Sets.union(
-                    sources.sourcesByName().keySet(), base.sources().sourcesByName().keySet())) {
-              if (!sources.getSource(name).equals(base.sources().getSource(name))) {
-                checkNotFollowed(name);
-              }
-            }
+            claimedNames.addAll(
+                sourceName != null
+                    ? Set.of(sourceName)
+                    : Sets.union(
+                        sources.sourcesByName().keySet(), base.sources().sourcesByName().keySet()));
+            claimedNames.stream()
+                .filter(name -> !sources.getSource(name).equals(base.sources().getSource(name)))
+                .forEach(changedNames::add);
             return sources;
-          });
+          },
+          (table, info) -> prepareCommit(table, request, info, claimedNames, changedNames));
     } finally {
       updateLock.unlock();
     }
+  }
+
+  private static void prepareCommit(
+      MapCluster.Table table,
+      Request request,
+      VersionInfo info,
+      Collection<String> claimedNames,
+      Collection<String> changedNames)
+      throws HttpError {
+    for (String name : changedNames) {
+      checkNotFollowed(name, Subscriptions.getSubscription(table, name));
+    }
+    for (String name : claimedNames) {
+      if (!table.claimSource(request.guard(), name)) {
+        throw new HttpError(409, "this request was already published under another request_id");
+      }
+    }
+    RequestResults.putResult(table, info);
   }
 
   private static void checkExpectedVersion(Request request, MapVersion base) throws HttpError {
@@ -183,8 +225,8 @@ final class MapUpdater {
   }
 
   /** The next update from the upstream server would silently undo the operator's. */
-  private void checkNotFollowed(String sourceName) throws IOException {
-    Subscription subscription = subscriptions.readSubscription(sourceName);
+  private static void checkNotFollowed(String sourceName, @Nullable Subscription subscription)
+      throws HttpError {
     if (subscription != null) {
       throw new HttpError(
           409,

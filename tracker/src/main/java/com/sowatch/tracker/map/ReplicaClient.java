@@ -2,6 +2,7 @@ package com.sowatch.tracker.map;
 
 import com.google.common.util.concurrent.RateLimiter;
 import com.sowatch.admin.AdminClient;
+import com.sowatch.http.HttpError;
 import com.sowatch.http.IdleWatchdog;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -85,5 +86,23 @@ record ReplicaClient(AdminClient client) {
       return null;
     }
     return IdleWatchdog.guardInput(response.body(), FETCH_TIMEOUT);
+  }
+
+  /** Returns whether {@code peer} answers and has a version after {@code version}. */
+  boolean offersUpdate(URI peer, long version) {
+    try (InputStream update = fetchUpdate(peer, version)) {
+      return update != null;
+    } catch (IOException e) {
+      // Only a peer that has an update refuses for lack of capacity.
+      return e instanceof HttpError error && error.getStatus() == 503;
+    }
+  }
+
+  /** Returns a snapshot of a version in the history of {@code peer}. */
+  InputStream fetchSnapshot(URI peer, long version) throws IOException {
+    String path = UPDATE_PATH + "?after=" + (version - 1) + "&version=" + version;
+    return IdleWatchdog.guardInput(
+        client.sendRequest(peer, path, request -> request.timeout(STAGE_TIMEOUT)).body(),
+        FETCH_TIMEOUT);
   }
 }

@@ -80,6 +80,12 @@ record ReplicaRoutes(
   }
 
   private void sendUpdate(HttpCall call) throws IOException {
+    if (call.getQueryParameter("version") != null) {
+      replica.useVersion(
+          AdminRoutes.getNumber(call, "version"),
+          (info, content) -> MapFile.writeVersion(info, null, content, startFileStream(call)));
+      return;
+    }
     OutputStream output = startFileStream(call);
     replica.writeUpdate(AdminRoutes.getNumber(call, "after"), output);
   }

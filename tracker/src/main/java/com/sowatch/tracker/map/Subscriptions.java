@@ -2,9 +2,11 @@ package com.sowatch.tracker.map;
 
 import com.sowatch.http.HttpError;
 import com.sowatch.protocol.Json;
+import com.sowatch.tracker.control.WriteGuard;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 record Subscriptions(MapCluster cluster) {
   private static final String SUBSCRIPTION_PREFIX = "maps/subscriptions/";
   private static final String STATUS_PREFIX = "maps/statuses/";
+  private static final String SESSION_PREFIX = "maps/sessions/";
 
   Map<String, Subscription> listLocalSubscriptions() {
     return parseSubscriptions(cluster::readLocalValues);
@@ -30,16 +33,64 @@ record Subscriptions(MapCluster cluster) {
   }
 
   @Nullable Subscription readSubscription(String sourceName) throws IOException {
-    String value = cluster.readLatestValue(SUBSCRIPTION_PREFIX + sourceName);
+    return parseSubscription(cluster.readLatestValue(SUBSCRIPTION_PREFIX + sourceName));
+  }
+
+  static @Nullable Subscription getSubscription(MapCluster.Table table, String sourceName) {
+    return parseSubscription(table.getValue(SUBSCRIPTION_PREFIX + sourceName));
+  }
+
+  private static @Nullable Subscription parseSubscription(@Nullable String value) {
     return value == null ? null : Json.MAPPER.readValue(value, Subscription.class);
   }
 
   /** Null ends the subscription. */
-  void writeSubscription(String sourceName, @Nullable Subscription subscription)
+  void writeSubscription(WriteGuard guard, String sourceName, @Nullable Subscription subscription)
       throws IOException {
-    writeValue(STATUS_PREFIX + sourceName, null);
-    writeValue(
+    cluster.runTransaction(table -> putSubscription(table, guard, sourceName, subscription));
+  }
+
+  /** Also ends the follower's session. Returns false if the request has already committed. */
+  static boolean putSubscription(
+      MapCluster.Table table,
+      WriteGuard guard,
+      String sourceName,
+      @Nullable Subscription subscription) {
+    if (!table.claimSource(guard, sourceName)) {
+      return false;
+    }
+    table.putValue(STATUS_PREFIX + sourceName, null);
+    table.putValue(SESSION_PREFIX + sourceName, null);
+    table.putValue(
         SUBSCRIPTION_PREFIX + sourceName, subscription == null ? null : Json.toText(subscription));
+    return true;
+  }
+
+  /**
+   * Returns a fencing token for one connection to the upstream server. Whatever an earlier
+   * connection has received, on any tracker, can no longer be published.
+   */
+  String startSession(String sourceName, Subscription subscription) throws IOException {
+    String sessionId = UUID.randomUUID().toString();
+    return cluster.runTransaction(table -> {
+      if (!subscription.equals(getSubscription(table, sourceName))) {
+        throw new HttpError(409, "the subscription of " + sourceName + " has changed");
+      }
+      table.putValue(SESSION_PREFIX + sourceName, sessionId);
+      return sessionId;
+    });
+  }
+
+  static void checkSession(MapCluster.Table table, String sourceName, String sessionId)
+      throws HttpError {
+    if (!sessionId.equals(table.getValue(SESSION_PREFIX + sourceName))) {
+      throw new HttpError(409, "the subscription of " + sourceName + " has another follower");
+    }
+  }
+
+  boolean isLocalSession(String sourceName, String sessionId) {
+    String key = SESSION_PREFIX + sourceName;
+    return sessionId.equals(cluster.readLocalValues(key).get(key));
   }
 
   String getLocalStatus(String sourceName) {
@@ -47,13 +98,11 @@ record Subscriptions(MapCluster cluster) {
     return cluster.readLocalValues(key).getOrDefault(key, "connecting");
   }
 
-  void writeStatus(String sourceName, String status) throws IOException {
-    writeValue(STATUS_PREFIX + sourceName, status);
-  }
-
-  private void writeValue(String key, @Nullable String value) throws IOException {
-    if (!cluster.compareAndSet(key, cluster.readLatestValue(key), value)) {
-      throw new HttpError(409, key + " was changed concurrently; try again");
-    }
+  void writeStatus(String sourceName, String sessionId, String status) throws IOException {
+    cluster.runTransaction(table -> {
+      checkSession(table, sourceName, sessionId);
+      table.putValue(STATUS_PREFIX + sourceName, status);
+      return status;
+    });
   }
 }

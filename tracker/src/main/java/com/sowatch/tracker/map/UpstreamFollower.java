@@ -31,7 +31,9 @@ final class UpstreamFollower {
   private long retryDelayMs = MIN_RETRY_DELAY_MS;
   private long nextPollNs = System.nanoTime();
   private boolean needsFullMaps;
-  private String status = "";
+
+  /** Empty until a session has started. */
+  private volatile String sessionId = "";
 
   /** The source as this follower last read or published it. */
   private SourceMaps current = SourceMaps.EMPTY;
@@ -54,6 +56,12 @@ final class UpstreamFollower {
     if (connection != null) {
       connection.close();
     }
+  }
+
+  /** Returns whether a restore or another tracker has ended this follower's session. */
+  boolean isSuperseded() {
+    String id = sessionId;
+    return !id.isEmpty() && !subscriptions.isLocalSession(sourceName, id) && id.equals(sessionId);
   }
 
   void followUpstream() {
@@ -83,6 +91,8 @@ final class UpstreamFollower {
   }
 
   private void runSession(UpstreamConnection connection) throws IOException, InterruptedException {
+    sessionId = "";
+    sessionId = subscriptions.startSession(sourceName, subscription);
     current = publisher.readLatestVersion().sources().getSource(sourceName);
     UpstreamResources resources = connection.readDirectory();
     URI streamUrl = resources.updateStreamUri();
@@ -95,23 +105,21 @@ final class UpstreamFollower {
       return;
     }
 
-    try (InputStream stream = openStreamOrPoll(connection, streamUrl, resources)) {
+    boolean hasReceivedMaps = false;
+    try (InputStream stream =
+        connection.openUpdateStream(streamUrl, resources, selectResumeBase())) {
       reportStatus("streaming");
       UpdateStreamClient client = new UpdateStreamClient(resources, selectResumeBase(), stream);
       for (SourceMaps maps = client.readNextMaps(); maps != null; maps = client.readNextMaps()) {
+        hasReceivedMaps = true;
         publishMaps(maps);
       }
-    }
-    throw new IOException("the server closed the update stream");
-  }
-
-  /** A server may advertise a stream that it refuses, or that a proxy blocks. */
-  private InputStream openStreamOrPoll(
-      UpstreamConnection connection, URI streamUrl, UpstreamResources resources)
-      throws IOException, InterruptedException {
-    try {
-      return connection.openUpdateStream(streamUrl, resources, selectResumeBase());
+      throw new IOException("the server closed the update stream");
     } catch (IOException e) {
+      if (hasReceivedMaps) {
+        throw e;
+      }
+      // A server may advertise a stream that it refuses, or that a proxy blocks or buffers.
       if (System.nanoTime() - nextPollNs >= 0) {
         publishMaps(connection.fetchMaps(resources));
         nextPollNs = System.nanoTime() + SECONDS.toNanos(subscription.pollIntervalSeconds());
@@ -132,15 +140,8 @@ final class UpstreamFollower {
       publisher.publishVersion(
           ThreadLocalRandom.current().nextLong(),
           "follow " + sourceName + " from " + AltoException.sanitizeText(subscription.toString()),
-          base -> {
-            // A follower on a deposed control leader must not overwrite its successor's maps.
-            if (!base.sources().getSource(sourceName).equals(current)
-                || !subscription.equals(subscriptions.readSubscription(sourceName))) {
-              throw new IOException(
-                  "the source or its subscription was changed by another tracker");
-            }
-            return base.sources().withSource(sourceName, maps);
-          });
+          base -> base.sources().withSource(sourceName, maps),
+          (table, _) -> Subscriptions.checkSession(table, sourceName, sessionId));
       current = maps;
     }
     needsFullMaps = false;
@@ -148,11 +149,10 @@ final class UpstreamFollower {
   }
 
   private void reportStatus(String newStatus) {
-    if (!isStopped && !newStatus.equals(status)) {
+    if (!isStopped && !newStatus.equals(subscriptions.getLocalStatus(sourceName))) {
       LOG.info("Following {} for {}: {}", subscription, sourceName, newStatus);
       try {
-        subscriptions.writeStatus(sourceName, newStatus);
-        status = newStatus;
+        subscriptions.writeStatus(sourceName, sessionId, newStatus);
       } catch (IOException e) {
         LOG.debug("Cannot record the subscription's status: {}", e.toString());
       }

@@ -14,7 +14,10 @@ import com.sowatch.http.Access;
 import com.sowatch.http.HttpService;
 import com.sowatch.tracker.map.MapClient.ChangeOptions;
 import com.sowatch.tracker.map.TestCluster.Node;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -22,6 +25,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +104,11 @@ class MapFollowTest {
           String json = documents.get(call.getPathParameter("name")).replace('\'', '"');
           call.sendBytes(200, "application/json", json.getBytes(UTF_8));
         });
+    upstream.addRoute(
+        "POST",
+        "/empty/stream",
+        Access.PUBLIC,
+        call -> call.sendBytes(200, "text/event-stream", new byte[0]));
     upstream.start();
     URI url = URI.create("http://127.0.0.1:" + upstream.getLocalAddress().getPort() + "/directory");
     node.client.setSubscription(null, new Subscription("s", url, 1, null, null));
@@ -147,5 +156,70 @@ class MapFollowTest {
             node.admin.sendRequest(
                 "/alto/updates", request -> request.POST(BodyPublishers.ofString("{}"))))
         .hasMessage("{\"meta\":{\"code\":\"E_MISSING_FIELD\",\"field\":\"add\"}}\n");
+  }
+
+  @Test
+  void serverWhoseStreamDeliversNothingIsPolled() throws Exception {
+    try (var _ =
+        followStaticServer(
+            ",'u':{'uri':'empty/stream','media-type':'text/event-stream','uses':['n','c'],"
+                + "'accepts':'application/alto-updatestreamparams+json'}")) {
+      cluster.assertConverges(1, 3);
+    }
+  }
+
+  @Test
+  void numberedPushDoesNotReplaceAFollowedSource() throws Exception {
+    try (var _ = followStaticServer("")) {
+      cluster.assertConverges(1, 3);
+      assertThatThrownBy(() ->
+              node.client.pushMaps(
+                  createDocument(NETWORK, false),
+                  createDocument(formatCosts(4), false),
+                  null,
+                  new ChangeOptions(null, 10L, null)))
+          .hasMessageContaining("follow --stop");
+    }
+  }
+
+  @Test
+  void deposedFollowerCannotPublishWhatItReceivedEarlier() throws Exception {
+    try (var _ = followStaticServer("")) {
+      cluster.assertConverges(1, 3);
+      waitUntil(() -> getFollowStatus().equals("polling"));
+      Node deposed = cluster.nodes.getFirst();
+      try {
+        deposed.pauseLatch = new CountDownLatch(1);
+        documents.put("c", formatCosts(200));
+        waitUntil(() -> deposed.isReadPaused);
+        cluster.leaderIndex = 1;
+        cluster.assertConverges(2, 200);
+        documents.put("c", formatCosts(3));
+        cluster.assertConverges(3, 3);
+        // Only a new connection is left to tell that the deposed follower has finished its attempt.
+        documents.put("directory", "{}");
+      } finally {
+        deposed.pauseLatch.countDown();
+      }
+
+      waitUntil(
+          () -> node.getTopology().getVersion() > 3 || getFollowStatus().startsWith("retrying"));
+      cluster.assertConverges(3, 3);
+    }
+  }
+
+  @Test
+  void updateStreamEndsWithItsCredential() throws Exception {
+    node.pushFullMaps(3);
+    var body = createDocument("{'add':{'c':{'resource-id':'cost-map'}}}", false).body();
+    try (var reader =
+        new BufferedReader(
+            new InputStreamReader(
+                node.admin.sendRequest("/alto/updates", request -> request.POST(body)).body(),
+                UTF_8))) {
+      cluster.isCredentialValid = false;
+      assertThatThrownBy(() -> reader.lines().anyMatch(": keep-alive"::equals))
+          .isInstanceOf(UncheckedIOException.class);
+    }
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Futures;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
 import com.sowatch.http.HttpError;
@@ -20,6 +21,8 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -285,5 +288,130 @@ class MapReplicationTest {
 
     first.client.removeFeed("a", ChangeOptions.NONE);
     assertThat(first.getTopology().getCost(1, 0)).isEqualTo(9);
+  }
+
+  @Test
+  void requestIsRecognizedAfterACatchUpBySnapshot() throws Exception {
+    third.stopNode();
+    sendRequestWithId(first);
+    for (int cost = 5; cost <= 22; cost++) {
+      first.pushCostPatch(cost);
+    }
+    third.startNode();
+    cluster.assertConverges(20, 22);
+
+    sendRequestWithId(third);
+
+    cluster.assertConverges(20, 22);
+  }
+
+  private static void sendRequestWithId(Node node) throws IOException {
+    node.admin
+        .sendRequest(
+            AdminRoutes.PATH + "?costs=full&request_id=4711",
+            request -> request.POST(createDocument(formatCosts(4), false).body()))
+        .body()
+        .close();
+  }
+
+  @Test
+  void copyOnATrackerThatIsRemovedBeforeTheCommitDoesNotCount() throws Exception {
+    third.stopNode();
+    first.beforeTransaction = () -> second.isMember = false;
+
+    assertThatThrownBy(() -> first.pushCostPatch(4)).hasMessageContaining("only 1 of 2 trackers");
+    cluster.assertConverges(1, 3);
+  }
+
+  @Test
+  void pushThatLosesARaceMakesOtherPublishersWait() throws Exception {
+    var feedCosts = createDocument(formatCosts(17), false);
+    try (var executor = Executors.newSingleThreadExecutor()) {
+      // Unless it has to wait, a feed takes the version number before each commit of the push.
+      first.beforeTransaction =
+          () -> {
+            if (!cluster.table.containsKey("maps/publisher")) {
+              Futures.getUnchecked(
+                  executor.submit(() ->
+                      second.client.pushMaps(
+                          createDocument(NETWORK, false), feedCosts, "a", ChangeOptions.NONE)));
+            } else {
+              Future<?> feed =
+                  executor.submit(
+                      () -> second.client.pushMaps(null, feedCosts, "a", ChangeOptions.NONE));
+              assertThatThrownBy(() -> feed.get(500, TimeUnit.MILLISECONDS))
+                  .isInstanceOf(TimeoutException.class);
+            }
+          };
+      long version = first.pushCostPatch(4);
+      assertThat(first.client.listVersions())
+          .anyMatch(
+              info -> info.version() == version && info.description().equals("push (operator)"));
+    }
+  }
+
+  @Test
+  void trackerThatCannotStoreAMapReportsThatAndPassesThePushOn() throws Exception {
+    MoreFiles.deleteRecursively(first.directory);
+    var settings = new AdminSettings(List.of(first.url, second.url), null);
+    try (AdminClient admin = new AdminClient(settings, () -> TestCluster.CREDENTIAL)) {
+      assertThatThrownBy(() -> first.pushCostPatch(4)).hasMessageContaining(first.url.toString());
+      TestCluster.waitUntil(() -> first.problem.startsWith("cannot store map version 2"));
+      assertThat(
+              new MapClient(admin)
+                  .pushMaps(null, createDocument(formatCosts(4), false), null, ChangeOptions.NONE)
+                  .version())
+          .isEqualTo(2);
+    }
+  }
+
+  @Test
+  void runningTrackerRepairsACorruptFileOfItsHistory() throws Exception {
+    first.pushCostPatch(4);
+    first.pushCostPatch(5);
+    cluster.assertConverges(3, 5);
+    Path file = first.directory.resolve("2.delta");
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length - 12] ^= 1;
+    Files.write(file, bytes);
+
+    assertThatThrownBy(() -> first.client.revertMaps(2, ChangeOptions.NONE))
+        .hasMessageContaining("no tracker could answer");
+    TestCluster.waitUntil(() -> first.client.listVersions().size() == 3);
+    first.client.revertMaps(2, ChangeOptions.NONE);
+    cluster.assertConverges(4, 4);
+  }
+
+  @Test
+  void exportsOfEarlierVersionsAreLimited() throws Exception {
+    first.pushCostPatch(4);
+    first.stopNode();
+    var replica = new MapReplica(new MapStore(first.directory), _ -> {});
+
+    assertThatThrownBy(() ->
+            replica.useVersion(
+                1, (_, _) -> replica.useVersion(1, (_, _) -> replica.useVersion(1, (_, _) -> {}))))
+        .isInstanceOfSatisfying(
+            HttpError.class, error -> assertThat(error.getStatus()).isEqualTo(503));
+    replica.useVersion(1, (info, _) -> assertThat(info.version()).isEqualTo(1));
+  }
+
+  @Test
+  void numberedPushAsksBeforeDroppingPrefixes() {
+    var network = createDocument(NETWORK.replace("192.0.2", "198.51.100"), false);
+    var costs = createDocument(formatCosts(4), false);
+    assertThatThrownBy(() ->
+            first.client.pushMapsWithinLimit(
+                network, costs, null, new ChangeOptions(null, 10L, null), 50))
+        .hasMessageContaining("drops 2 of the 2");
+  }
+
+  @Test
+  void trackerWithoutTheControlGroupDoesNotShowItsMapsAsCurrent() {
+    third.isControlUnreachable = true;
+    assertThatThrownBy(third.client::getStatus).hasMessageContaining("control group");
+    assertThatThrownBy(third.client::listVersions).hasMessageContaining("control group");
+    assertThatThrownBy(() -> third.client.listChanges(null, null, 0))
+        .hasMessageContaining("control group");
   }
 }

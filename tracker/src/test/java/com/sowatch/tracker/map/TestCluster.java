@@ -3,12 +3,15 @@ package com.sowatch.tracker.map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
 import com.sowatch.alto.MapTopology;
 import com.sowatch.alto.Topology;
+import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Role;
+import com.sowatch.tracker.control.WriteGuard;
 import com.sowatch.tracker.map.MapClient.ChangeOptions;
 import com.sowatch.tracker.map.MapClient.Document;
 import java.io.IOException;
@@ -19,6 +22,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.Collectors;
 
 /** Map services with real HTTP and disks, and a control table in memory. */
@@ -38,6 +43,7 @@ final class TestCluster implements AutoCloseable {
   final Map<String, String> table = new ConcurrentHashMap<>();
   final List<Node> nodes = new ArrayList<>();
   volatile int leaderIndex;
+  volatile boolean isCredentialValid = true;
 
   /** Runs once, after the next write of the head is applied. */
   volatile Callable<?> afterCommit;
@@ -96,6 +102,14 @@ final class TestCluster implements AutoCloseable {
     final List<Topology> topologies = new CopyOnWriteArrayList<>();
     volatile URI url;
     volatile boolean isControlUnreachable;
+    volatile boolean isMember = true;
+    volatile String problem = "";
+
+    /** While set, this node takes itself for the leader, and its reads wait for the latch. */
+    volatile CountDownLatch pauseLatch;
+
+    volatile boolean isReadPaused;
+    volatile Runnable beforeTransaction = () -> {};
     MapService service;
     AdminClient admin;
     MapClient client;
@@ -111,7 +125,8 @@ final class TestCluster implements AutoCloseable {
           new HttpService(
               new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
               null,
-              credential -> credential.equals(CREDENTIAL) ? Role.OPERATOR : null);
+              credential ->
+                  credential.equals(CREDENTIAL) && isCredentialValid ? Role.OPERATOR : null);
       url = URI.create("http://127.0.0.1:" + http.getLocalAddress().getPort());
       admin = new AdminClient(new AdminSettings(List.of(url), null), () -> CREDENTIAL);
       client = new MapClient(admin);
@@ -148,29 +163,37 @@ final class TestCluster implements AutoCloseable {
     @Override
     public List<URI> getPeerUrls() {
       return nodes.stream()
-          .filter(node -> node != this)
+          .filter(node -> node != this && node.isMember)
           .map(node -> node.url)
           .filter(Objects::nonNull)
           .toList();
     }
 
     @Override
-    public void reportProblem(String problem) {}
+    public void reportProblem(String problem) {
+      this.problem = problem;
+    }
 
     @Override
     public boolean isControlLeader() {
-      return index == leaderIndex;
+      return index == leaderIndex || pauseLatch != null;
     }
 
     @Override
     public Map<String, String> readLocalValues(String prefix) {
-      return table.entrySet().stream()
-          .filter(entry -> !isControlUnreachable && entry.getKey().startsWith(prefix))
-          .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+      synchronized (table) {
+        return table.entrySet().stream()
+            .filter(entry -> !isControlUnreachable && entry.getKey().startsWith(prefix))
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+      }
     }
 
     @Override
     public String readLatestValue(String key) throws IOException {
+      if (pauseLatch != null) {
+        isReadPaused = true;
+        Uninterruptibles.awaitUninterruptibly(pauseLatch);
+      }
       if (isControlUnreachable) {
         throw new IOException("the control group is unreachable");
       }
@@ -178,15 +201,57 @@ final class TestCluster implements AutoCloseable {
     }
 
     @Override
-    public boolean compareAndSet(String key, String expected, String value) throws IOException {
+    public void confirmLocalValues() throws IOException {
+      readLatestValue(MapPublisher.HEAD_KEY);
+    }
+
+    @Override
+    public boolean hasConfirmedLocalValues() {
+      return !isControlUnreachable;
+    }
+
+    /** Tests of guards need real trackers. */
+    @Override
+    public WriteGuard createGuard(HttpCall call) {
+      return WriteGuard.fromBase(AdminClient.createRequestId(), 0);
+    }
+
+    private final class Draft implements MapCluster.Table {
+      final Map<String, String> writes = new HashMap<>();
+
+      @Override
+      public String getValue(String key) {
+        return table.get(key);
+      }
+
+      @Override
+      public void putValue(String key, String value) {
+        writes.put(key, value);
+      }
+
+      @Override
+      public boolean claimSource(WriteGuard guard, String sourceName) {
+        return true;
+      }
+
+      @Override
+      public List<URI> getPeerUrls() {
+        return Node.this.getPeerUrls();
+      }
+    }
+
+    @Override
+    public <T> T runTransaction(TransactionBody<T> body) throws IOException {
+      confirmLocalValues();
+      beforeTransaction.run();
+      var draft = new Draft();
+      T result;
       synchronized (table) {
-        if (!Objects.equals(readLatestValue(key), expected)) {
-          return false;
-        }
-        table.compute(key, (_, _) -> value);
+        result = body.runAttempt(draft);
+        draft.writes.forEach((key, value) -> table.compute(key, (_, _) -> value));
       }
       Callable<?> action = afterCommit;
-      if (action != null && key.equals(MapPublisher.HEAD_KEY)) {
+      if (action != null && draft.writes.containsKey(MapPublisher.HEAD_KEY)) {
         afterCommit = null;
         try {
           action.call();
@@ -194,7 +259,7 @@ final class TestCluster implements AutoCloseable {
           throw new IOException(e);
         }
       }
-      return true;
+      return result;
     }
   }
 }
