@@ -180,6 +180,8 @@
     <field id="2" name="incarnation" type="int64"/>
     <field id="3" name="sequence" type="int64"/>
     <field id="4" name="paceMs" type="uint16"/>
+    <!-- Omitted from the block if false. -->
+    <field id="5" name="isCatalogueStale" type="BooleanCode"/>
     <group id="10" name="acknowledgement">
       <field id="11" name="stamp" type="Stamp"/>
       <field id="12" name="isEchoFresh" type="BooleanCode"/>

@@ -123,6 +123,7 @@ final class TitleGrant extends RenewalTask {
       requestRenewal();
     } else if (reason != RefusalReason.NOT_LEADER
         && reason != RefusalReason.NO_QUORUM
+        && !reply.isCatalogueStale()
         && !detectGap(nowMs)) {
       // A non-leader may be cut off from the cluster, and after a gap the reply may predate it.
       checkedMs = nowMs;

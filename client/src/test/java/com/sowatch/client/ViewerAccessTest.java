@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SeekableByteChannel;
@@ -93,6 +95,21 @@ class ViewerAccessTest extends ViewerFixture {
 
     await().until(() -> !channel.isOpen());
     assertThatThrownBy(() -> readFirstByte(channel)).isInstanceOf(TitleWithdrawnException.class);
+  }
+
+  @Test
+  void replyWithAStaleCatalogueDoesNotPostponeTheWithdrawalCheck() throws Exception {
+    startServer(Behavior.HONEST);
+    TitleGrant grant = startViewer().openTitle("title").getGrant();
+    long dueMs = grant.getDueMs();
+    var reply = new Reply(0, 1, 1, null, null, new Refusal(RefusalReason.NO_SOURCE, 0), null);
+    suspendedMs.addAndGet(5_000);
+
+    grant.recordReply(reply.withStaleCatalogue());
+    assertThat(grant.getDueMs()).isEqualTo(dueMs);
+
+    grant.recordReply(reply);
+    assertThat(grant.getDueMs()).isGreaterThan(dueMs);
   }
 
   @Test

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     viewer's swarm
  * @param paceMs the client sends this shard nothing but a leave notice for this long; 0 unless the
  *     tracker is overloaded
+ * @param isCatalogueStale whether the tracker may have missed a withdrawal, so that this reply does
+ *     not show that the title of the exchange's pass is still available
  */
 public record Reply(
     int shardId,
@@ -23,7 +25,9 @@ public record Reply(
     @Nullable Refusal refusal,
     @Nullable Route route,
     @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT) int paceMs,
-    @JsonSetter(nulls = Nulls.SET) @Nullable CacheAdvice cacheAdvice)
+    @JsonSetter(nulls = Nulls.SET) @Nullable CacheAdvice cacheAdvice,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        boolean isCatalogueStale)
     implements TrackerMessage {
   public Reply {
     Arguments.checkRange("paceMs", paceMs, 0, 65_535);
@@ -56,7 +60,31 @@ public record Reply(
       @Nullable Refusal refusal,
       @Nullable Route route,
       int paceMs) {
-    this(shardId, incarnation, sequence, acknowledgement, list, refusal, route, paceMs, null);
+    this(
+        shardId, incarnation, sequence, acknowledgement, list, refusal, route, paceMs, null, false);
+  }
+
+  public Reply(
+      int shardId,
+      long incarnation,
+      long sequence,
+      @Nullable Acknowledgement acknowledgement,
+      @Nullable SourceList list,
+      @Nullable Refusal refusal,
+      @Nullable Route route,
+      int paceMs,
+      @Nullable CacheAdvice cacheAdvice) {
+    this(
+        shardId,
+        incarnation,
+        sequence,
+        acknowledgement,
+        list,
+        refusal,
+        route,
+        paceMs,
+        cacheAdvice,
+        false);
   }
 
   /** Returns a reply that says that nothing in {@code exchange} was applied. */
@@ -81,7 +109,22 @@ public record Reply(
         refusal,
         route,
         newPaceMs,
-        cacheAdvice);
+        cacheAdvice,
+        isCatalogueStale);
+  }
+
+  public Reply withStaleCatalogue() {
+    return new Reply(
+        shardId,
+        incarnation,
+        sequence,
+        acknowledgement,
+        list,
+        refusal,
+        route,
+        paceMs,
+        cacheAdvice,
+        true);
   }
 
   Reply withRoute(Route newRoute) {
@@ -94,6 +137,7 @@ public record Reply(
         refusal,
         newRoute,
         paceMs,
-        cacheAdvice);
+        cacheAdvice,
+        isCatalogueStale);
   }
 }

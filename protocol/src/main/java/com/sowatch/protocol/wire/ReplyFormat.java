@@ -41,6 +41,9 @@ final class ReplyFormat {
   private static final EnumMapping<PathKind, PathCode> PATH_KINDS =
       new EnumMapping<>(PathKind.class, PathCode.class);
 
+  /** The fixed fields of a reply without {@code isCatalogueStale}. */
+  private static final int SHORT_BLOCK_LENGTH = ReplyEncoder.isCatalogueStaleEncodingOffset();
+
   private final MessageHeaderEncoder headerEncoder = new MessageHeaderEncoder();
   private final MessageHeaderDecoder headerDecoder = new MessageHeaderDecoder();
   private final ReplyEncoder encoder = new ReplyEncoder();
@@ -55,6 +58,12 @@ final class ReplyFormat {
         .incarnation(reply.incarnation())
         .sequence(reply.sequence())
         .paceMs(reply.paceMs());
+    if (reply.isCatalogueStale()) {
+      encoder.isCatalogueStale(Fields.encodeBoolean(true));
+    } else {
+      headerEncoder.blockLength(SHORT_BLOCK_LENGTH);
+      encoder.limit(encoder.offset() + SHORT_BLOCK_LENGTH);
+    }
     encodeAcknowledgement(reply.acknowledgement());
     encodeList(reply.list());
     encodeRefusal(reply.refusal());
@@ -88,7 +97,9 @@ final class ReplyFormat {
         decodeRefusal(),
         decodeRoute(),
         decoder.paceMs(),
-        decodeCacheAdvice());
+        decodeCacheAdvice(),
+        headerDecoder.blockLength() > SHORT_BLOCK_LENGTH
+            && Fields.decodeBoolean(decoder.isCatalogueStale()));
   }
 
   private void encodeAcknowledgement(@Nullable Acknowledgement acknowledgement) {

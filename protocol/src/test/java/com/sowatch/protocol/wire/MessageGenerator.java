@@ -124,9 +124,8 @@ final class MessageGenerator {
             : null,
         isPresent() ? generateRoute() : null,
         pickInt(0, 65_535),
-        isAcknowledged && hasOffer && !isAudit && isPresent()
-            ? generateCacheAdvice(hasList)
-            : null);
+        isAcknowledged && hasOffer && !isAudit && isPresent() ? generateCacheAdvice(hasList) : null,
+        isPresent());
   }
 
   private CacheAdvice generateCacheAdvice(boolean hasList) {

@@ -18,6 +18,7 @@ import com.sowatch.replication.Messenger;
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicationHost;
 import com.sowatch.source.net.UdpSocket;
+import com.sowatch.source.runtime.MonotonicClock;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -160,6 +161,16 @@ public final class DataPlane implements AutoCloseable {
 
   public void setPolicy(ShardPolicy policy) {
     node.context.policy = policy;
+  }
+
+  /**
+   * Sets a policy that was current {@code ageMs} ago. Replies have {@link Reply#isCatalogueStale}
+   * while the latest such policy is too old.
+   */
+  public void setPolicy(ShardPolicy policy, long ageMs) {
+    setPolicy(policy);
+    node.policyExpiryMs =
+        MonotonicClock.readMs() + Math.max(0, NodeState.MAX_POLICY_AGE_MS - ageMs);
   }
 
   public void setKeyRing(KeyRing keyRing) {

@@ -12,11 +12,17 @@ import org.jspecify.annotations.Nullable;
 
 /** What all serving threads of a node share. The control plane replaces the volatile fields. */
 final class NodeState {
+  /** With a viewer's 40 s between checks, a withdrawal then takes effect within 60 s. */
+  static final int MAX_POLICY_AGE_MS = 10_000;
+
   final NodeContext context;
   final DataPlaneMetrics metrics = new DataPlaneMetrics();
   final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
   volatile KeyRing keyRing;
   volatile Map<Integer, List<Endpoint>> endpointsByNodeId = Map.of();
+
+  /** From then on, the policy may lack a withdrawal. */
+  volatile long policyExpiryMs = Long.MAX_VALUE;
 
   NodeState(DataPlaneSettings settings, KeyRing keyRing) {
     this.keyRing = keyRing;

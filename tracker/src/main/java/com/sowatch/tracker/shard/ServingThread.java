@@ -138,7 +138,9 @@ final class ServingThread implements Scheduler, ClientTransport<Request> {
     FutureSender sender = new FutureSender(request.getCredential(), origin, future);
     node.metrics.exchanges.incrementCount(exchange.purpose());
     if (!callPermits.tryAcquire()) {
-      sendReply(sender, ShardRuntime.refuseAsOverloaded(exchange, ThreadLocalRandom.current()));
+      Reply refusal = ShardRuntime.refuseAsOverloaded(exchange, ThreadLocalRandom.current());
+      // The catalogue has not been consulted.
+      sendReply(sender, refusal.withStaleCatalogue());
       return;
     }
     codecThread.submitGrantCheck(
@@ -177,7 +179,8 @@ final class ServingThread implements Scheduler, ClientTransport<Request> {
   }
 
   @Override
-  public void sendReply(Sender recipient, Reply reply) {
+  public void sendReply(Sender recipient, Reply shardReply) {
+    Reply reply = readMs() < node.policyExpiryMs ? shardReply : shardReply.withStaleCatalogue();
     node.metrics.recordReply(reply);
     switch ((ClientSender) recipient) {
       case FutureSender sender -> sender.completeReply(reply);

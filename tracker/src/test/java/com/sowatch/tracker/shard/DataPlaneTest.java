@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.core.Shard;
+import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.ShardStatistics;
 import com.sowatch.core.retention.WakeRequest;
 import com.sowatch.core.routing.RoutingTable;
@@ -36,6 +37,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -81,6 +85,35 @@ class DataPlaneTest {
     cluster.close();
     cluster.startNodes();
     assertStateIsIntact(peer);
+  }
+
+  @Test
+  void repliesAreFlaggedWhileThePolicyIsUnconfirmed() throws Exception {
+    startCluster(10_000);
+    TestClient peer = startClient(1);
+    for (long ageMs : List.of(Long.MAX_VALUE, 0L, 10_000L)) {
+      cluster.waitForLeader().dataPlane().setPolicy(ShardPolicy.DEFAULT, ageMs);
+
+      Reply reply = peer.callLeader(cluster, Purpose.HEARTBEAT, TestClient.OFFER);
+
+      assertThat(reply.isCatalogueStale()).isEqualTo(ageMs > 0);
+    }
+  }
+
+  @Test
+  void periodicTaskRunsAgainAfterAnException() throws Exception {
+    var runs = new CountDownLatch(2);
+    try (var executor = Executors.newSingleThreadScheduledExecutor()) {
+      DataPlane.repeatTask(
+          executor,
+          () -> {
+            runs.countDown();
+            throw new IllegalStateException("expected by the test");
+          },
+          50);
+
+      assertThat(runs.await(30, TimeUnit.SECONDS)).isTrue();
+    }
   }
 
   @Test
