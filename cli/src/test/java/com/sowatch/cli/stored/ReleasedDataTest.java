@@ -58,11 +58,14 @@ class ReleasedDataTest {
 
   @Test
   void archiveIsUnchanged() throws Exception {
-    byte[] digest =
-        MessageDigest.getInstance("SHA-256").digest(Files.readAllBytes(ReleasedData.ARCHIVE));
+    checkDigest(ReleasedData.ARCHIVE, ARCHIVE_SHA256);
+  }
+
+  static void checkDigest(Path archive, String expectedSha256) throws Exception {
+    byte[] digest = MessageDigest.getInstance("SHA-256").digest(Files.readAllBytes(archive));
     assertThat(HexFormat.of().formatHex(digest))
         .as("released data is never regenerated; write a migration instead")
-        .isEqualTo(ARCHIVE_SHA256);
+        .isEqualTo(expectedSha256);
   }
 
   @Test
@@ -153,7 +156,7 @@ class ReleasedDataTest {
         List.of(new Holding(0, RangeSet.of(0, 6))));
   }
 
-  private static void checkSource(
+  static void checkSource(
       Acknowledgement audit, int expectedLeaseCount, List<Holding> expectedHoldings) {
     assertThat(audit.storedHoldings()).isEqualTo(expectedHoldings);
     assertThat(audit.leaseCount()).isEqualTo(expectedLeaseCount);
@@ -181,15 +184,7 @@ class ReleasedDataTest {
   }
 
   private void checkMaps(ReleasedCluster cluster) throws IOException {
-    for (String name : List.of("network-map", "cost-map")) {
-      JsonNode expected = Json.MAPPER.readTree(readText("served-" + name + ".json"));
-      await()
-          .atMost(ReleasedCluster.TIMEOUT)
-          .ignoreExceptions()
-          .untilAsserted(() ->
-              assertThat(cluster.client.getJson("/alto/" + name, JsonNode.class))
-                  .isEqualTo(expected));
-    }
+    checkServedMaps(cluster, directory);
     assertThat(cluster.client.getJson("/v1/maps/history", JsonNode.class))
         .map(version -> version.path("version").asInt())
         .containsExactly(1, 5, 6, 7);
@@ -197,7 +192,19 @@ class ReleasedDataTest {
         .containsExactly("acme");
   }
 
-  private static byte[] readPieces(IntFunction<StoredPiece> pieces) throws IOException {
+  static void checkServedMaps(ReleasedCluster cluster, Path directory) {
+    for (String name : List.of("network-map", "cost-map")) {
+      JsonNode expected = Json.MAPPER.readTree(directory.resolve("served-" + name + ".json"));
+      await()
+          .atMost(ReleasedCluster.TIMEOUT)
+          .ignoreExceptions()
+          .untilAsserted(() ->
+              assertThat(cluster.client.getJson("/alto/" + name, JsonNode.class))
+                  .isEqualTo(expected));
+    }
+  }
+
+  static byte[] readPieces(IntFunction<StoredPiece> pieces) throws IOException {
     var bytes = new ByteArrayOutputStream();
     for (int index = 0; pieces.apply(index) != null; index++) {
       bytes.write(pieces.apply(index).readVerifiedBytes());
