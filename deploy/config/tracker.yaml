@@ -14,6 +14,8 @@ datagram_address: 10.0.0.1:7400
 replication_address: 10.0.0.1:7401
 admin:
   address: 10.0.0.1:7402
+  # A copy of tls.pem, to which a renewal appends the next certificate.
+  # trust_file: /etc/sowatch/trust.pem
   tls:
     certificate_file: /etc/sowatch/tls.pem
     key_file: /etc/sowatch/tls.key

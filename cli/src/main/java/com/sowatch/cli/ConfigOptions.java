@@ -1,6 +1,7 @@
 package com.sowatch.cli;
 
 import com.sowatch.configuration.ConfigLoader;
+import com.sowatch.source.runtime.FatalErrors;
 import com.sowatch.source.runtime.Shutdown;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -52,6 +53,7 @@ public final class ConfigOptions {
       JsonNode values = describer.describeConfig(config);
       output.printResult(values, ConfigLoader.formatYaml(values));
     } else {
+      FatalErrors.installHandler(); // A role starts threads that would outlast a failed start.
       Shutdown.runUntilSignal(starter.startRole(config));
     }
     return 0;

@@ -1,6 +1,7 @@
 package com.sowatch.launcher;
 
 import com.sowatch.configuration.ConfigLoader;
+import com.sowatch.source.runtime.FatalErrors;
 import com.sowatch.source.runtime.Shutdown;
 import com.sowatch.tracker.Tracker;
 import com.sowatch.tracker.TrackerConfig;
@@ -12,6 +13,7 @@ final class TrackerProcess {
   private TrackerProcess() {}
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
+    FatalErrors.installHandler();
     Shutdown.runUntilSignal(
         Tracker.start(
             ConfigLoader.loadConfig(

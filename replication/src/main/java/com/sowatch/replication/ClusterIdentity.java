@@ -7,6 +7,7 @@ import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyPair;
+import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.security.spec.EdECPrivateKeySpec;
 import java.security.spec.NamedParameterSpec;
@@ -63,7 +64,7 @@ public final class ClusterIdentity {
     return identity;
   }
 
-  /** Applies {@code secrets} to later handshakes. Established connections stay open. */
+  /** Applies {@code secrets} to later handshakes, and to {@link #isTrusted}. */
   public synchronized void replaceSecrets(List<byte[]> secrets) {
     if (secrets.isEmpty() || secrets.stream().anyMatch(each -> each.length < MIN_SECRET_BYTES)) {
       throw new IllegalArgumentException(
@@ -88,6 +89,11 @@ public final class ClusterIdentity {
    */
   public SSLContext getSslContext() {
     return sslContext;
+  }
+
+  /** Returns whether {@code key} is derived from one of the current secrets. */
+  public boolean isTrusted(PublicKey key) {
+    return pinnedKeys.isTrusted(key);
   }
 
   private static KeyPair deriveKeyPair(byte[] secret) throws GeneralSecurityException, IOException {

@@ -12,6 +12,10 @@ import javax.net.ssl.X509ExtendedTrustManager;
 final class PinnedKeys extends X509ExtendedTrustManager {
   private volatile List<PublicKey> keys = List.of();
 
+  boolean isTrusted(PublicKey key) {
+    return keys.contains(key);
+  }
+
   void replaceKeys(List<PublicKey> newKeys) {
     keys = List.copyOf(newKeys);
   }
@@ -19,7 +23,7 @@ final class PinnedKeys extends X509ExtendedTrustManager {
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
-    if (!keys.contains(chain[0].getPublicKey())) {
+    if (!isTrusted(chain[0].getPublicKey())) {
       throw new CertificateException("the peer uses a different cluster secret");
     }
   }

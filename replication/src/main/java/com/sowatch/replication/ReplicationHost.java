@@ -11,13 +11,16 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /** Hosts one node's replicas of many Raft groups. Methods may be called from any thread. */
 public final class ReplicationHost implements AutoCloseable {
@@ -39,6 +42,8 @@ public final class ReplicationHost implements AutoCloseable {
   private final ExecutorService messengerThreads =
       Executors.newFixedThreadPool(
           MESSENGER_THREAD_COUNT, new DefaultThreadFactory("replication-messenger", true));
+  private final long startNanos = System.nanoTime();
+  private final Map<String, Long> stopNanosByGroupId = new HashMap<>();
   private boolean isClosed;
 
   private ReplicationHost(HostSettings settings, DataDirectory dataDirectory, Transport transport) {
@@ -64,6 +69,16 @@ public final class ReplicationHost implements AutoCloseable {
 
   public InetSocketAddress getLocalAddress() {
     return context.transport().getLocalAddress();
+  }
+
+  /** From now on, refuses all traffic with nodes that have set another non-empty id. */
+  public void setFoundingId(String foundingId) {
+    context.transport().getFoundingGuard().setFoundingId(foundingId);
+  }
+
+  /** Returns a node with another founding id that has recently called this one, or null. */
+  public @Nullable Integer findConflictingNodeId() {
+    return context.transport().getFoundingGuard().findConflictingNodeId();
   }
 
   public Messenger getMessenger() {
@@ -98,7 +113,8 @@ public final class ReplicationHost implements AutoCloseable {
               dataDirectory.openReplica(groupId, segmentBytes),
               initialMemberIds,
               stateMachine);
-      replica.start(!dataDirectory.hasDiscardedData(groupId));
+      long idleNanos = System.nanoTime() - stopNanosByGroupId.getOrDefault(groupId, startNanos);
+      replica.start(!dataDirectory.hasDiscardedData(groupId), Duration.ofNanos(idleNanos));
       replicas.put(groupId, replica);
       return replica;
     } catch (IOException e) {
@@ -121,6 +137,7 @@ public final class ReplicationHost implements AutoCloseable {
     RaftReplica replica = replicas.remove(groupId);
     if (replica != null) {
       replica.stop();
+      stopNanosByGroupId.put(groupId, System.nanoTime());
     }
   }
 

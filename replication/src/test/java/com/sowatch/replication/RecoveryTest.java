@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.replication.ReplicaStatus.Role;
 import com.sowatch.replication.raft.RaftReplicas;
+import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -258,6 +261,72 @@ class RecoveryTest extends ClusterFixture {
 
     cluster.commitEntries(1);
     cluster.waitForConvergence(1, 2, 3);
+  }
+
+  @Test
+  void damagedLastBatchLosesNoCommittedEntry() throws Exception {
+    commitWithoutNode3();
+    cluster.stopNodes(1, 2, 3);
+    Path segment = cluster.listSegments(2)[0].toPath();
+    byte[] content = Files.readAllBytes(segment);
+    content[content.length - 1] ^= 1;
+    Files.write(segment, content);
+    cluster.unblockTraffic();
+
+    cluster.startNodes(2, 3);
+    cluster.assertNoLeaderIsElected();
+
+    cluster.startNodes(1);
+    cluster.commitEntries(1);
+    cluster.waitForConvergence(1, 2, 3);
+  }
+
+  @Test
+  void restartedReplicaWaitsUntilItsForgottenVotesHaveExpired() throws Exception {
+    cluster.useElectionTimeout(Duration.ofSeconds(1));
+    cluster.startNodes(1, 2, 3);
+    cluster.commitEntries(1);
+    cluster.moveLeadership(1);
+    cluster.stopNodes(2);
+
+    long startNanos = System.nanoTime();
+    cluster.startNodes(2);
+    cluster.waitUntil("node 2 votes", () -> cluster.getStatus(2).role() != Role.RECOVERING);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  @ExpectedFailure("K12")
+  void intactReplicaRestartsBesideDeadVoter() throws Exception {
+    commitAndBackUpNode2();
+    cluster.stopNodes(1, 2);
+
+    cluster.startNodes(2);
+
+    assertLeaderIsElected();
+  }
+
+  @Test
+  @ExpectedFailure("K13")
+  void fencedReplicaReturnsAsAnotherDies() throws Exception {
+    commitAndBackUpNode2();
+    cluster.blockTraffic(3, 1);
+    cluster.blockTraffic(3, 2);
+    cluster.runOnLeader(leader -> leader.changeMembers(Set.of(1, 2), WAIT_TIMEOUT));
+
+    cluster.stopNodes(1);
+    cluster.unblockTraffic();
+
+    // A leader without a quorum steps down after 6 election timeouts.
+    Thread.sleep(TestCluster.ELECTION_TIMEOUT.multipliedBy(10));
+    assertLeaderIsElected();
+  }
+
+  private void assertLeaderIsElected() throws InterruptedException {
+    Thread.sleep(TestCluster.ELECTION_TIMEOUT.multipliedBy(15));
+    assertThat(cluster.findLeaders()).isNotEmpty();
   }
 
   /** Leaves 100 entries on all nodes and in a copy of node 2's disk, with node 1 leading. */

@@ -213,9 +213,9 @@ final class TestCluster implements AutoCloseable {
     waitUntil("node " + nodeId + " leads", () -> findLeaders().equals(List.of(getNode(nodeId))));
   }
 
-  /** Watches for several election timeouts. */
+  /** Watches for 5 election timeouts beyond the 2.2 that precede a started replica's survey. */
   void assertNoLeaderIsElected() throws InterruptedException {
-    for (int check = 0; check < 50; check++) {
+    for (int check = 0; check < 72; check++) {
       assertThat(findLeaders()).isEmpty();
       Thread.sleep(ELECTION_TIMEOUT.dividedBy(10));
     }

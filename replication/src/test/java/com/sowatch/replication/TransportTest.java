@@ -99,6 +99,30 @@ class TransportTest {
   }
 
   @Test
+  void establishedConnectionEndsWithItsSecret() throws IOException {
+    HostSettings settings = createSettings("test", 1, TestCluster.ANY_LOOPBACK_PORT, 'a');
+    startNode(settings);
+    Messenger outdated = startNode("test", 2, 'a');
+    assertThat(outdated.sendRequest(1, "echo", REQUEST, TIMEOUT).join()).isEqualTo(REQUEST);
+
+    settings.identity().replaceSecrets(List.of(createSecret('b')));
+
+    assertFails(outdated.sendRequest(1, "echo", REQUEST, TIMEOUT), "unreachable");
+  }
+
+  @Test
+  void establishedConnectionEndsOnceFoundingIdsDiffer() throws IOException {
+    Messenger client = startNode("test", 1, 'a');
+    startNode("test", 2, 'a');
+    hosts.getFirst().setFoundingId("first");
+    assertThat(client.sendRequest(2, "echo", REQUEST, TIMEOUT).join()).isEqualTo(REQUEST);
+
+    hosts.getLast().setFoundingId("second");
+
+    assertFails(client.sendRequest(2, "echo", REQUEST, TIMEOUT), "unreachable");
+  }
+
+  @Test
   void shortSecretIsRefused() {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> ClusterIdentity.deriveFromSecrets(List.of(new byte[31])));

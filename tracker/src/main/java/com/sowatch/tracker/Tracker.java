@@ -52,6 +52,7 @@ public final class Tracker implements AutoCloseable {
 
   private final TrackerConfig config;
   private final KeyFile keys;
+  private final SeedResolver seeds;
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
   private volatile @Nullable ControlPlane control;
   private Map<String, Access> adminRoutes = Map.of();
@@ -59,6 +60,7 @@ public final class Tracker implements AutoCloseable {
   private Tracker(TrackerConfig config) throws IOException {
     this.config = config;
     keys = new KeyFile(config.keyFile());
+    seeds = new SeedResolver(config.seeds());
   }
 
   /** Binds every listener and starts the replicas, without waiting for other trackers. */
@@ -109,6 +111,8 @@ public final class Tracker implements AutoCloseable {
   }
 
   private void startParts() throws IOException {
+    seeds.resolveSeeds();
+    addPart(new RepeatingTask("seed-resolver", Duration.ofSeconds(5), seeds::resolveSeeds)).start();
     var traffic = new TrafficRecorder();
     DataPlane dataPlane =
         addPart(
@@ -229,7 +233,7 @@ public final class Tracker implements AutoCloseable {
 
   /** The seeds override the layout, so that an operator can move every tracker at once. */
   private @Nullable InetSocketAddress resolveAddress(int nodeId) {
-    Endpoint address = config.seeds().get(nodeId);
+    Endpoint address = seeds.findAddress(nodeId);
     ControlPlane plane = control;
     if (address == null && nodeId == config.nodeId()) {
       address = config.replicationAddress();

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * A tracker's configuration file. docs/configuration.md describes each key.
  *
  * @param zone the failure domain; if null, the tracker shares one with no other
- * @param seeds replication addresses by node id
+ * @param seeds replication addresses as HOST:PORT, by node id
  * @param publicAddress the datagram address that clients use, if it differs from the bound one
  * @param alternateAddress the same in the other address family, for a dual-stack tracker
  * @param exchange if null, clients can use UDP only
@@ -38,7 +38,7 @@ public record TrackerConfig(
     @Nullable String zone,
     Path dataDirectory,
     Path keyFile,
-    Map<Integer, Endpoint> seeds,
+    Map<Integer, String> seeds,
     @Default("127.0.0.1:7400") Endpoint datagramAddress,
     @Nullable Endpoint publicAddress,
     @Nullable Endpoint alternateAddress,
@@ -107,6 +107,7 @@ public record TrackerConfig(
     if (seeds.isEmpty() || seeds.values().stream().anyMatch(Objects::isNull)) {
       throw new IllegalArgumentException("seeds must map at least one node id to its HOST:PORT");
     }
+    seeds.values().forEach(SeedResolver::parseSeed);
     seeds = Collections.unmodifiableMap(new TreeMap<>(seeds));
     checkPort("datagramAddress", datagramAddress);
     checkPort("replicationAddress", replicationAddress);
@@ -123,7 +124,7 @@ public record TrackerConfig(
                 + "; expected another address family than that of publicAddress");
       }
     }
-    Endpoint seedAddress = seeds.getOrDefault(nodeId, replicationAddress);
+    Endpoint seedAddress = resolveOwnAddress(seeds.get(nodeId), replicationAddress);
     if (isWildcard(seedAddress)
         || (!isWildcard(replicationAddress) && !seedAddress.equals(replicationAddress))) {
       throw new IllegalArgumentException(
@@ -157,7 +158,7 @@ public record TrackerConfig(
             nodeId,
             TrackerNode.State.ACTIVE,
             zone,
-            seeds.getOrDefault(nodeId, replicationAddress),
+            resolveOwnAddress(seeds.get(nodeId), replicationAddress),
             IntStream.range(0, servingThreadCount)
                 .mapToObj(i -> first.withPort(first.port() + i))
                 .toList(),
@@ -165,10 +166,18 @@ public record TrackerConfig(
             admin.createClientSettings().urls().getFirst());
     return new ControlSettings(
         self,
-        seeds,
+        seeds.keySet(),
         dataDirectory.resolve("control-table.gz"),
         Objects.requireNonNullElse(shardCount, DEFAULT_SHARD_COUNT),
         Duration.ofSeconds(replacementTimeoutSeconds));
+  }
+
+  private static Endpoint resolveOwnAddress(@Nullable String seed, Endpoint replicationAddress) {
+    Endpoint address = seed == null ? replicationAddress : SeedResolver.resolveSeed(seed);
+    if (address == null) {
+      throw new IllegalArgumentException("seeds: cannot resolve " + seed + ", this node's address");
+    }
+    return address;
   }
 
   private static void checkListener(Endpoint address, @Nullable TlsFiles tls) {

@@ -85,7 +85,9 @@ public final class NodeCommand {
           List.of(client.sendUnguardedJson("POST", "/v1/recovery", request, String[].class));
       output.printResult(
           groupIds,
-          "recovered groups %s; start a new tracker for each lost one".formatted(groupIds));
+          groupIds.isEmpty()
+              ? "every group has a quorum; none was forced"
+              : "recovered groups %s; start a new tracker for each lost one".formatted(groupIds));
     }
   }
 

@@ -84,8 +84,13 @@ public final class RaftReplica implements Replica {
     storage.setFailureHandler(failure -> quarantine.enter("storage failure", failure));
   }
 
-  /** Restores the snapshot. {@code mayCreateGroup} is false if the group is known to exist. */
-  public void start(boolean mayCreateGroup) {
+  /**
+   * Restores the snapshot.
+   *
+   * @param mayCreateGroup false if the group is known to exist
+   * @param idleDuration for how long this node is known not to have run the group
+   */
+  public void start(boolean mayCreateGroup, Duration idleDuration) {
     boolean isFounder = mayCreateGroup && initialMemberIds.contains(host.settings().nodeId());
     var rpcClient = new ReplicaRpcClient(host, gate, preVotes, snapshots);
     if (!node.start(isFounder ? initialMemberIds : Set.of(), applier, rpcClient)) {
@@ -93,7 +98,7 @@ public final class RaftReplica implements Replica {
       throw new ReplicationException(
           "cannot start group " + groupId + ": " + quarantine.getReason());
     }
-    host.workers().execute(this::runTimers);
+    host.workers().execute(() -> runTimers(idleDuration));
   }
 
   /** Waits for the apply thread to end, and closes the files. */
@@ -280,9 +285,13 @@ public final class RaftReplica implements Replica {
     GroupOperations.checkStatus(getNode().resetPeers(Peers.toConfiguration(memberIds)));
   }
 
-  private void runTimers() {
+  private void runTimers(Duration idleDuration) {
     BooleanSupplier isRunning = () -> !isStopped && quarantine.getReason() == null;
     try {
+      if (initialMemberIds.size() != 1) {
+        Thread.sleep(
+            VoteWindow.computeSurveyDelay(host.settings().electionTimeout()).minus(idleDuration));
+      }
       recovery.runUntilRecovered(isRunning);
       new ElectionTimer(node, detector, host.settings().electionTimeout())
           .runUntilStopped(isRunning);

@@ -19,6 +19,7 @@ import com.sowatch.replication.transport.Transport;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one replica's JRaft requests through the host's transport. */
@@ -30,6 +31,7 @@ final class ReplicaRpcClient implements RpcClient {
   private final RecoveryGate gate;
   private final PreVoteFilter preVotes;
   private final Snapshots snapshots;
+  private final VoteWindow voteWindow;
 
   /** JRaft sets this while the node starts, before it sends any request. */
   private volatile @Nullable ReplicatorGroup replicators;
@@ -42,6 +44,7 @@ final class ReplicaRpcClient implements RpcClient {
     this.gate = gate;
     this.preVotes = preVotes;
     this.snapshots = snapshots;
+    voteWindow = new VoteWindow(host.settings().electionTimeout(), System::nanoTime);
   }
 
   @Override
@@ -70,7 +73,7 @@ final class ReplicaRpcClient implements RpcClient {
           if (vote.getPreVote()) {
             workers.execute(() -> sendPreVote(call, vote));
           } else {
-            sendCall(call, RaftMethod.REQUEST_VOTE, Lane.CONTROL, workers);
+            sendVote(call, vote);
           }
         }
         case TimeoutNowRequest _ -> sendCall(call, RaftMethod.TIMEOUT_NOW, Lane.CONTROL, workers);
@@ -127,6 +130,23 @@ final class ReplicaRpcClient implements RpcClient {
                       Objects.requireNonNull(replicators), call.nodeId());
                 });
     sendCall(call, RaftMethod.APPEND_ENTRIES, Lane.CONTROL, responseExecutor);
+  }
+
+  private void sendVote(Call call, RequestVoteRequest request) {
+    BooleanSupplier isTimely = voteWindow.recordRequest(request.getTerm());
+    InvokeCallback callback =
+        (response, failure) -> {
+          if (isTimely.getAsBoolean()) {
+            call.callback().complete(response, failure);
+          } else {
+            call.callback().complete(null, new ReplicationException("the vote arrived too late"));
+          }
+        };
+    sendCall(
+        new Call(call.nodeId(), request, callback, call.timeout()),
+        RaftMethod.REQUEST_VOTE,
+        Lane.CONTROL,
+        host.workers());
   }
 
   private void sendPreVote(Call call, RequestVoteRequest request) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.commons.io.FileUtils;
@@ -21,6 +22,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * identity               format version, cluster id and node id
+ * identity.copy          the same, from which a damaged identity is repaired
  * groups/ID/             see {@link ReplicaStorage}
  * groups/ID.discarded    marks that this node once deleted or set aside data of the group
  * groups/ID.corrupt/     the latest data that failed verification, kept for inspection
@@ -118,18 +120,28 @@ public final class DataDirectory implements AutoCloseable {
 
   private void bindIdentity(String expected) throws IOException {
     Path file = root.resolve("identity");
+    Path copy = root.resolve("identity.copy");
+    byte[] content = (expected + "\n").getBytes(ISO_8859_1);
+    boolean isCopyIntact = Files.exists(copy) && Arrays.equals(Files.readAllBytes(copy), content);
     if (!Files.exists(file)) {
       if (Files.exists(groupsDirectory)) {
         throw new IOException("data directory " + root + " has groups but no identity file");
       }
-      DurableFiles.writeAtomically(file, (expected + "\n").getBytes(ISO_8859_1));
+      DurableFiles.writeAtomically(file, content);
     }
     String actual = Files.readString(file, ISO_8859_1).strip();
-    if (!actual.equals(expected)) {
+    boolean isOtherFormat = actual.matches("format (?!" + FORMAT_VERSION + ",)[0-9]+,.*");
+    if (!actual.equals(expected) && isCopyIntact && !isOtherFormat) {
+      LOGGER.error("{} is damaged. Restoring it from {}.", file, copy);
+      DurableFiles.writeAtomically(file, content);
+    } else if (!actual.equals(expected)) {
       throw new IOException(
           "data directory %s is for \"%s\", expected \"%s\""
               .formatted(
                   root, StringUtils.truncate(actual, 200).replaceAll("[^ -~]", "?"), expected));
+    }
+    if (!isCopyIntact) {
+      DurableFiles.writeAtomically(copy, content);
     }
     DurableFiles.createDirectories(groupsDirectory);
   }

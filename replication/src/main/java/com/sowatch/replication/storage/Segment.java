@@ -13,6 +13,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.commons.io.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One file of consecutive log records. One thread writes; any thread may read.
@@ -22,6 +24,7 @@ import org.apache.commons.io.IOUtils;
  * valid record of a later batch proves that the invalid one had been synced.
  */
 final class Segment {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Segment.class);
   private static final int LENGTH_OFFSET = 4;
   private static final int INDEX_OFFSET = 8;
   private static final int BATCH_OFFSET = 16;
@@ -69,6 +72,7 @@ final class Segment {
         if (!isLast || hasLaterBatch(content, offset, index)) {
           throw new CorruptDataException(file, "checksum mismatch at index " + index);
         }
+        LOGGER.warn("{}: dropping a torn or damaged last batch from index {}", file, index);
         channel.truncate(offset);
         break;
       }

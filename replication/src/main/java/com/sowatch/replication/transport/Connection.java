@@ -1,5 +1,6 @@
 package com.sowatch.replication.transport;
 
+import com.sowatch.replication.ClusterIdentity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -9,9 +10,10 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
-import javax.net.ssl.SSLContext;
+import java.security.PublicKey;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /** What both ends of a connection share: TLS, framing and detection of a dead peer. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
@@ -23,14 +25,25 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   /** TCP alone takes minutes to notice a peer that lost power, or to resume after a partition. */
   private static final int READ_TIMEOUT_SECONDS = 4;
 
+  private final ClusterIdentity identity;
+  private final FoundingGuard guard;
+  private volatile String sentFoundingId = "";
+  private String peerFoundingId = "";
+  private @Nullable PublicKey peerKey;
+
+  Connection(ClusterIdentity identity, FoundingGuard guard) {
+    this.identity = identity;
+    this.guard = guard;
+  }
+
   /** Called on the event loop for each frame other than a keepalive. */
   abstract void handleFrame(Channel channel, Frame frame);
 
   /** Called on the event loop just before the channel is closed because of {@code reason}. */
   abstract void handleFailure(Channel channel, String reason);
 
-  final void installPipeline(Channel channel, SSLContext context, boolean isClient) {
-    SSLEngine engine = context.createSSLEngine();
+  final void installPipeline(Channel channel, boolean isClient) {
+    SSLEngine engine = identity.getSslContext().createSSLEngine();
     engine.setUseClientMode(isClient);
     engine.setNeedClientAuth(!isClient);
     engine.setEnabledProtocols(new String[] {"TLSv1.3"});
@@ -47,7 +60,13 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     channel.pipeline().addLast(idleTimer, tls, Frame.createSplitter(), this);
   }
 
-  static ChannelFuture writeFrame(Channel channel, Frame frame) {
+  /** A new founding id precedes {@code frame} in a keepalive, which earlier releases ignore. */
+  final ChannelFuture writeFrame(Channel channel, Frame frame) {
+    String foundingId = guard.getFoundingId();
+    if (!foundingId.equals(sentFoundingId)) {
+      channel.write(new Frame(Frame.Kind.KEEPALIVE, 0, foundingId).encode());
+      sentFoundingId = foundingId;
+    }
     return channel.writeAndFlush(frame.encode());
   }
 
@@ -57,10 +76,25 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   @Override
-  protected final void channelRead0(ChannelHandlerContext context, ByteBuf buffer) {
+  protected final void channelRead0(ChannelHandlerContext context, ByteBuf buffer)
+      throws SSLException {
     Frame frame = Frame.decode(buffer);
-    if (frame.kind() != Frame.Kind.KEEPALIVE) {
+    if (peerKey == null) {
+      SSLEngine engine = context.pipeline().get(SslHandler.class).engine();
+      peerKey = engine.getSession().getPeerCertificates()[0].getPublicKey();
+    }
+    if (!identity.isTrusted(peerKey)) {
+      closeChannel(context.channel(), "the connection's cluster secret was removed");
+    } else if (frame.kind() == Frame.Kind.KEEPALIVE) {
+      peerFoundingId = frame.text().isEmpty() ? peerFoundingId : frame.text();
+    } else if (guard.isCompatible(peerFoundingId)) {
       handleFrame(context.channel(), frame);
+    } else {
+      if (frame.kind() == Frame.Kind.HELLO && this instanceof InboundConnection) {
+        guard.recordConflict(Math.toIntExact(frame.id()));
+        handleFrame(context.channel(), frame); // The response tells the client the cause.
+      }
+      closeChannel(context.channel(), "it belongs to a cluster that was founded separately");
     }
   }
 

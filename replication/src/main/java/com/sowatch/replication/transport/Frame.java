@@ -12,7 +12,8 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
  * The unit on a connection: length (4 bytes), kind (1), id (8), text length (2), text, payload.
  *
  * @param id the request id, or the sender's node id in a hello
- * @param text the handler name of a request, the message of a failure or the greeting of a hello
+ * @param text the handler name of a request, the message of a failure, the greeting of a hello, or
+ *     in a keepalive the sender's new founding id
  */
 @SuppressWarnings("ArrayRecordComponent") // Payloads are passed on, never compared or copied.
 record Frame(Kind kind, long id, String text, byte[] payload) {

@@ -1,5 +1,6 @@
 package com.sowatch.replication.transport;
 
+import com.sowatch.replication.ClusterIdentity;
 import com.sowatch.replication.Messenger;
 import com.sowatch.replication.ReplicationException;
 import io.netty.channel.Channel;
@@ -18,7 +19,12 @@ final class InboundConnection extends Connection {
   private final Map<String, Messenger.Handler> handlers;
   private int senderId = UNKNOWN_SENDER;
 
-  InboundConnection(String greeting, Map<String, Messenger.Handler> handlers) {
+  InboundConnection(
+      ClusterIdentity identity,
+      FoundingGuard guard,
+      String greeting,
+      Map<String, Messenger.Handler> handlers) {
+    super(identity, guard);
     this.greeting = greeting;
     this.handlers = handlers;
   }

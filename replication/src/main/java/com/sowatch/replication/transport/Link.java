@@ -21,6 +21,7 @@ final class Link {
   private static final int REQUEST_OVERHEAD_BYTES = 1024;
 
   private final HostSettings settings;
+  private final FoundingGuard guard;
   private final int nodeId;
   private final Lane lane;
   private final EventLoop loop;
@@ -31,7 +32,8 @@ final class Link {
   private long nextConnectNanos = System.nanoTime();
   private long nextWarningNanos = System.nanoTime();
 
-  Link(HostSettings settings, int nodeId, Lane lane, EventLoop loop) {
+  Link(HostSettings settings, FoundingGuard guard, int nodeId, Lane lane, EventLoop loop) {
+    this.guard = guard;
     this.settings = settings;
     this.nodeId = nodeId;
     this.lane = lane;
@@ -86,8 +88,7 @@ final class Link {
     nextConnectNanos = nowNanos + RECONNECT_INTERVAL_NANOS;
     String greeting = Frame.formatGreeting(settings.clusterId(), nodeId);
     var hello = new Frame(Frame.Kind.HELLO, settings.nodeId(), greeting);
-    connection =
-        new OutboundConnection(loop, settings.identity().getSslContext(), address, nodeId, hello);
+    connection = new OutboundConnection(loop, settings.identity(), guard, address, nodeId, hello);
     return connection;
   }
 }

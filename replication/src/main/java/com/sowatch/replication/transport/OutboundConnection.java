@@ -2,6 +2,7 @@ package com.sowatch.replication.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.sowatch.replication.ClusterIdentity;
 import com.sowatch.replication.ReplicationException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -14,7 +15,6 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** The connecting end of one connection, and its pending requests. Confined to its event loop. */
@@ -35,7 +35,13 @@ final class OutboundConnection extends Connection {
   private @Nullable String closeReason;
 
   OutboundConnection(
-      EventLoop loop, SSLContext context, InetSocketAddress address, int nodeId, Frame hello) {
+      EventLoop loop,
+      ClusterIdentity identity,
+      FoundingGuard guard,
+      InetSocketAddress address,
+      int nodeId,
+      Frame hello) {
+    super(identity, guard);
     this.nodeId = nodeId;
     this.greeting = hello.text();
     connectFuture =
@@ -47,7 +53,7 @@ final class OutboundConnection extends Connection {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    installPipeline(channel, context, true);
+                    installPipeline(channel, true);
                   }
                 })
             .connect(address);

@@ -53,6 +53,7 @@ public final class Transport implements AutoCloseable {
   private record LinkKey(int nodeId, Lane lane) {}
 
   private final HostSettings settings;
+  private final FoundingGuard guard = new FoundingGuard();
   private final Map<String, Messenger.Handler> handlers = new ConcurrentHashMap<>();
   private final Map<LinkKey, Link> links = new ConcurrentHashMap<>();
   private final EventLoopGroup loops =
@@ -95,6 +96,10 @@ public final class Transport implements AutoCloseable {
     return localAddress;
   }
 
+  public FoundingGuard getFoundingGuard() {
+    return guard;
+  }
+
   /** Registers a handler that runs on an event loop, so it must not block. */
   public void registerHandler(String name, Messenger.Handler handler) {
     if (handlers.putIfAbsent(name, handler) != null) {
@@ -115,7 +120,7 @@ public final class Transport implements AutoCloseable {
     }
     links
         .computeIfAbsent(
-            new LinkKey(nodeId, lane), _ -> new Link(settings, nodeId, lane, loops.next()))
+            new LinkKey(nodeId, lane), _ -> new Link(settings, guard, nodeId, lane, loops.next()))
         .sendRequest(name, checkMessageSize(request), timeout, callback);
   }
 
@@ -201,7 +206,11 @@ public final class Transport implements AutoCloseable {
       return;
     }
     inboundChannels.add(channel);
-    new InboundConnection(Frame.formatGreeting(settings.clusterId(), settings.nodeId()), handlers)
-        .installPipeline(channel, settings.identity().getSslContext(), false);
+    new InboundConnection(
+            settings.identity(),
+            guard,
+            Frame.formatGreeting(settings.clusterId(), settings.nodeId()),
+            handlers)
+        .installPipeline(channel, false);
   }
 }

@@ -31,6 +31,16 @@ class DataDirectoryTest {
     assertRefused("main", 1, "no identity file");
   }
 
+  @Test
+  void damagedIdentityIsRepaired() throws IOException {
+    DataDirectory.open(directory, "main", 1).close();
+    Files.writeString(directory.resolve("identity"), "format 1, cluster maio, node 1\n");
+
+    DataDirectory.open(directory, "main", 1).close();
+
+    assertRefused("maio", 1, "is for \"format 1, cluster main, node 1\"");
+  }
+
   private void assertRefused(String clusterId, int nodeId, String message) {
     assertThatIOException()
         .isThrownBy(() -> DataDirectory.open(directory, clusterId, nodeId))

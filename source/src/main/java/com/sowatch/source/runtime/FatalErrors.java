@@ -36,7 +36,7 @@ public final class FatalErrors {
     };
   }
 
-  static void installHandler() {
+  public static void installHandler() {
     Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
       try {
         LOGGER.error("The thread '{}' has failed", thread.getName(), failure);

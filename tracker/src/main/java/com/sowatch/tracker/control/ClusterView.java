@@ -6,6 +6,7 @@ import com.sowatch.tracker.control.IsolationDetector.ClientContact;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -20,12 +21,7 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
   /** Returns the status of a node's replica, or null if the node or the replica is down. */
   public @Nullable ReplicaStatus findReplica(int nodeId, Placement group) {
     NodeReport report = reports.get(nodeId);
-    return report == null
-        ? null
-        : report.replicas().stream()
-            .filter(replica -> replica.groupId().equals(group.groupId()))
-            .findAny()
-            .orElse(null);
+    return report == null ? null : report.findReplica(group);
   }
 
   /** Returns the status of the leader with the highest term, or null. */
@@ -97,6 +93,7 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
     NodeReport report = reports.get(nodeId);
     return report != null
         && !report.isStopping()
+        && !hasDiskFailure(nodeId)
         && layout.getNode(nodeId).state() == TrackerNode.State.ACTIVE;
   }
 
@@ -149,7 +146,8 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
         });
   }
 
-  private List<Integer> findFollowerIds(Placement group) {
+  /** Returns the intended members that could take over from the leader. */
+  List<Integer> findFollowerIds(Placement group) {
     int leaderId = findLeaderId(group);
     return findAvailableVoterIds(group).stream()
         .filter(id -> id != leaderId && !isMapStale(id))
@@ -180,6 +178,11 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
     return report != null && report.clientContact() == ClientContact.ISOLATED;
   }
 
+  boolean hasDiskFailure(int nodeId) {
+    NodeReport report = reports.get(nodeId);
+    return report != null && Objects.requireNonNullElse(report.hasDiskFailure(), false);
+  }
+
   boolean isMapStale(int nodeId) {
     NodeReport report = reports.get(nodeId);
     return report != null && report.isMapStale();
@@ -192,7 +195,7 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
         .toList();
   }
 
-  private long getMapVersion(int nodeId) {
+  long getMapVersion(int nodeId) {
     NodeReport report = reports.get(nodeId);
     return report == null ? 0 : report.mapVersion();
   }

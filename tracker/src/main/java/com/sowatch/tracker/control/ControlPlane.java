@@ -54,11 +54,15 @@ public final class ControlPlane implements AutoCloseable {
     this.dataPlane = dataPlane;
     rpc = new NodeRpc(host.getMessenger());
     store = new ControlStore(settings.copyFile(), rpc, this::listContactIds);
+    store.getServer().guardHost(host);
+    store.addListener(store.getServer()::publishFoundingId);
     layout = new Setting<>(store, LAYOUT_KEY, Layout.class, null);
     policy = new Setting<>(store, POLICY_KEY, ShardPolicy.class, ShardPolicy.DEFAULT);
-    replicas = new LocalReplicas(getNodeId(), host, dataPlane, store.getServer(), rpc);
-    reporter = new NodeReporter(settings.self(), host, dataPlane, store, layout, rpc);
-    controller = new Controller(settings, store.getServer(), layout, reporter, rpc);
+    replicas = new LocalReplicas(getNodeId(), host, dataPlane, store.getServer(), layout, rpc);
+    var diskProbe =
+        new DiskProbe(settings.copyFile().resolveSibling("disk-probe"), System::nanoTime);
+    reporter = new NodeReporter(settings.self(), host, dataPlane, store, layout, rpc, diskProbe);
+    controller = new Controller(settings, store, layout, reporter, rpc);
     announcer = new NodeAnnouncer(settings.self(), layout, rpc);
     var reconciler = new RepeatingTask("reconciler", STEP_INTERVAL, this::applyState);
     store.addListener(reconciler::wakeUp);
@@ -68,6 +72,7 @@ public final class ControlPlane implements AutoCloseable {
             new RepeatingTask("controller", STEP_INTERVAL, controller::runStep),
             new RepeatingTask("registration", Duration.ofMillis(500), this::registerNode),
             new RepeatingTask("announcer", Duration.ofMillis(500), announcer::announceNode),
+            new RepeatingTask("disk-probe", DiskProbe.INTERVAL, diskProbe::writeFile),
             new RepeatingTask("load-sampler", Duration.ofSeconds(1), reporter::sampleShards));
   }
 
@@ -105,8 +110,7 @@ public final class ControlPlane implements AutoCloseable {
 
   /** Returns the replication address of a node, from the layout or the node itself, or null. */
   public @Nullable Endpoint findAddress(int nodeId) {
-    TrackerNode node = layout.hasValue() ? layout.getValue().nodes().get(nodeId) : null;
-    return node == null ? announcer.findAddress(nodeId) : node.replicationAddress();
+    return announcer.findAddress(nodeId);
   }
 
   /** Returns the best known leader of a shard, or {@link Replica#NO_LEADER}. */
@@ -154,7 +158,8 @@ public final class ControlPlane implements AutoCloseable {
     LeaderPlanner.planTransfers(view)
         .forEach((group, targetId) -> {
           if (view.findLeaderId(group) == getNodeId()) {
-            var command = new LocalReplicas.GroupCommand(group.groupId(), List.of(targetId));
+            var command =
+                LocalReplicas.GroupCommand.create(view, getNodeId(), group, List.of(targetId));
             transfers.add(
                 () -> rpc.callNode(getNodeId(), LocalReplicas.TRANSFER_LEADERSHIP, command));
           }
@@ -184,12 +189,12 @@ public final class ControlPlane implements AutoCloseable {
       nodeIds.addAll(layout.getValue().getMemberIds());
     }
     nodeIds.addAll(announcer.getAnnouncedIds());
-    nodeIds.addAll(settings.seeds().keySet());
+    nodeIds.addAll(settings.seedIds());
     return List.copyOf(nodeIds);
   }
 
   private void foundControlGroup() {
-    List<Integer> founderIds = Layout.chooseControlFounders(settings.seeds().keySet());
+    List<Integer> founderIds = Layout.chooseControlFounders(settings.seedIds());
     if (!layout.hasValue() && founderIds.contains(getNodeId())) {
       replicas.foundControlGroup(founderIds);
     }

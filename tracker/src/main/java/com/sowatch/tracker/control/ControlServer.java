@@ -7,7 +7,6 @@ import com.sowatch.replication.ReplicationException;
 import com.sowatch.replication.ReplicationHost;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +33,7 @@ final class ControlServer {
   private final AtomicReference<CompletableFuture<Boolean>> nextChange =
       new AtomicReference<>(new CompletableFuture<>());
   private volatile @Nullable Voter voter;
+  private volatile @Nullable ReplicationHost guardedHost;
 
   /** With {@code waitsForChange}, a leader that has nothing new holds the request for a while. */
   record FetchRequest(long afterRevision, boolean waitsForChange) {}
@@ -52,6 +52,37 @@ final class ControlServer {
     this.copy = copy;
     rpc.registerHandler(FETCH, this::handleFetch);
     rpc.registerHandler(COMMIT, this::handleCommit);
+  }
+
+  /** Makes {@code host} refuse the nodes of another founding, once this node knows its own. */
+  void guardHost(ReplicationHost host) {
+    guardedHost = host;
+    publishFoundingId();
+  }
+
+  /** The replica's id counts first, because its log must never meet that of another founding. */
+  void publishFoundingId() {
+    ReplicationHost host = guardedHost;
+    Voter current = voter;
+    String id =
+        current == null
+            ? null
+            : current.machine.getTable().getEntry(TermOpening.FOUNDING_ID_KEY).value();
+    if (id == null) {
+      id = copy.getEntry(TermOpening.FOUNDING_ID_KEY).value();
+    }
+    if (host != null && id != null) {
+      host.setFoundingId(id);
+    }
+  }
+
+  /** Describes a second founding that has called this node, or returns an empty string. */
+  String findFoundingConflict() {
+    ReplicationHost host = guardedHost;
+    Integer nodeId = host == null ? null : host.findConflictingNodeId();
+    return nodeId == null
+        ? ""
+        : "the cluster was founded twice, and node " + nodeId + " belongs to the other founding";
   }
 
   synchronized Replica startReplica(ReplicationHost host, Set<Integer> founderIds) {
@@ -83,25 +114,26 @@ final class ControlServer {
     return current == null ? Replica.NO_LEADER : current.replica.getLeaderId();
   }
 
-  /**
-   * Lets a new leader accept writes. Copies hold only committed writes, so one that is ahead of the
-   * leader proves that the group lost some, by a forced recovery. They are taken back first.
-   */
-  void openLeadership(Map<Integer, Long> copyRevisions) throws InterruptedException {
+  /** Returns the table of this node's replica, which must be running. */
+  ControlTable getReplicatedTable() {
+    return requireNonNull(voter).machine.getTable();
+  }
+
+  /** Lets a new leader accept writes, after the entries of {@link TermOpening}. */
+  void openLeadership(ControlTable bestCopy, @Nullable String recoveryId)
+      throws InterruptedException {
     Voter current = requireNonNull(voter);
     long term = current.machine.getLeaderTerm();
     ControlTable table = current.machine.getTable();
-    for (Map.Entry<Integer, Long> each : copyRevisions.entrySet()) {
-      while (table.getRevision() < each.getValue()) {
-        var request = new FetchRequest(table.getRevision(), false);
-        ControlTable.Page page = rpc.callNode(each.getKey(), FETCH, request).page;
-        if (page.endRevision() <= request.afterRevision) {
-          break;
-        }
-        LOG.warn("restoring control revision {} from node {}", page.endRevision(), each.getKey());
-        NodeRpc.awaitResult(current.machine.proposePage(current.replica, term, page));
-      }
+    for (ControlTable.Page page : TermOpening.planAdoption(table, bestCopy, PAGE_CHAR_COUNT)) {
+      LOG.warn(
+          "restoring {} keys from control revision {}",
+          page.entries().size(),
+          bestCopy.getRevision());
+      NodeRpc.awaitResult(current.machine.proposePage(current.replica, term, page));
     }
+    Transaction opening = TermOpening.createTransaction(table, term, recoveryId);
+    NodeRpc.awaitResult(current.machine.proposeTransaction(current.replica, term, opening));
     synchronized (this) {
       if (current.equals(voter)) { // The replica may have been restarted meanwhile.
         voter = new Voter(current.machine, current.replica, term);
@@ -128,11 +160,16 @@ final class ControlServer {
     if (current == null || !current.isOpen()) {
       throw new ReplicationException("not the leader of the control group");
     }
+    String conflict = findFoundingConflict();
+    if (!conflict.isEmpty()) {
+      throw new ReplicationException(conflict);
+    }
     return NodeRpc.awaitResult(
         current.machine.proposeTransaction(current.replica, current.openTerm, transaction));
   }
 
   private void signalChange() {
+    publishFoundingId();
     nextChange.getAndSet(new CompletableFuture<>()).complete(true);
   }
 }

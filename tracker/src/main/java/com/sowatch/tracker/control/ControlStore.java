@@ -319,7 +319,7 @@ public final class ControlStore implements AutoCloseable {
   }
 
   /** Adopts what {@code nodeId} has beyond the local copy, and returns whether that node leads. */
-  private boolean fetchChanges(int nodeId, boolean waitsForChange) throws InterruptedException {
+  boolean fetchChanges(int nodeId, boolean waitsForChange) throws InterruptedException {
     long startRevision = copy.getRevision();
     ControlServer.FetchResponse response = fetchPage(nodeId, startRevision, waitsForChange);
     lastLeaderId = response.isLeader() ? nodeId : Replica.NO_LEADER;

@@ -4,10 +4,13 @@ import com.sowatch.core.routing.ShardLoad;
 import com.sowatch.core.routing.SplitPlanner;
 import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.replication.Replica;
+import com.sowatch.tracker.map.ControlMapCluster;
+import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.Callable;
@@ -33,7 +36,9 @@ final class Controller implements AutoCloseable {
   private static final int SUCCESSOR_INTERVAL_MS = 15_000;
 
   private final ControlSettings settings;
+  private final ControlStore store;
   private final ControlServer server;
+  private final ControlRecovery recovery;
   private final Setting<Layout> layout;
   private final NodeReporter reporter;
   private final NodeRpc rpc;
@@ -54,31 +59,33 @@ final class Controller implements AutoCloseable {
 
   Controller(
       ControlSettings settings,
-      ControlServer server,
+      ControlStore store,
       Setting<Layout> layout,
       NodeReporter reporter,
       NodeRpc rpc) {
     this.settings = settings;
-    this.server = server;
+    this.store = store;
+    server = store.getServer();
+    recovery = new ControlRecovery(settings, server, rpc);
     this.layout = layout;
     this.reporter = reporter;
     this.rpc = rpc;
     voterPlanner = new VoterPlanner(settings.replacementTimeout());
   }
 
-  void runStep() throws InterruptedException {
+  void runStep() throws IOException, InterruptedException {
     long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     if (!server.isElected() || nowMs < nextPollMs) {
       return;
     }
     Collection<Integer> nodeIds =
-        layout.hasValue() ? layout.getValue().getMemberIds() : settings.seeds().keySet();
+        layout.hasValue() ? layout.getValue().getMemberIds() : settings.seedIds();
     SortedMap<Integer, NodeReport> reports = reporter.collectReports(nodeIds, leaderHints);
     if (!server.isLeader()) {
       beginTerm(reports);
     }
     if (!layout.hasValue()) {
-      if (reports.keySet().containsAll(settings.seeds().keySet())) {
+      if (reports.keySet().containsAll(settings.seedIds())) {
         List<TrackerNode> founders = reports.values().stream().map(NodeReport::node).toList();
         layout.createValue(Layout.foundCluster(founders, settings.shardCount()));
       }
@@ -94,19 +101,33 @@ final class Controller implements AutoCloseable {
       nextSplitMs = nowMs + 1_000;
       updateSplits(view, nowMs);
     }
+    String mapHead = store.getValue(ControlMapCluster.HEAD_KEY);
     Layout planned =
         new ReplicaPlanner(view, findFailedIds(view, nowMs))
-            .planLayout()
+            .planLayout(ControlMapCluster.parseHeadVersion(mapHead))
             .withSuccessors(chooseSuccessors(view, nowMs));
     if (!planned.equals(view.layout())) {
-      layout.updateValue(current -> current.equals(view.layout()) ? planned : current);
+      boolean keepsMembers = planned.nodes().equals(view.layout().nodes());
+      store.runTransaction(draft ->
+          layout.applyChange(
+              draft,
+              current ->
+                  current.equals(view.layout())
+                          && (keepsMembers
+                              || Objects.equals(
+                                  mapHead, draft.getValue(ControlMapCluster.HEAD_KEY)))
+                      ? planned
+                      : current));
     }
     transferLeaders(view, nowMs);
     voterPlanner
         .planVoters(view, nowMs)
         .forEach((group, voterIds) -> changeVoters(view, group, voterIds));
+    voterPlanner
+        .planForcedStarts(view, nowMs)
+        .forEach((group, ids) -> forceStart(view, group, ids));
     view.layout().groups().stream()
-        .filter(Placement::isChanging)
+        .filter(group -> ReplicaPlanner.isChangeDue(view, group))
         .forEach(group -> changeMembers(view, group));
   }
 
@@ -115,14 +136,13 @@ final class Controller implements AutoCloseable {
     commands.shutdownNow();
   }
 
-  private void beginTerm(Map<Integer, NodeReport> reports) throws InterruptedException {
+  private void beginTerm(Map<Integer, NodeReport> reports)
+      throws IOException, InterruptedException {
     lastSeenMs.clear();
     observedAddition = null;
     splitPlanner = new SplitPlanner();
     voterPlanner = new VoterPlanner(settings.replacementTimeout());
-    server.openLeadership(
-        reports.values().stream()
-            .collect(Collectors.toMap(report -> report.node().id(), NodeReport::controlRevision)));
+    recovery.openLeadership(reports);
   }
 
   private List<Integer> chooseSuccessors(ClusterView view, long nowMs) {
@@ -134,7 +154,9 @@ final class Controller implements AutoCloseable {
   }
 
   private Set<Integer> findFailedIds(ClusterView view, long nowMs) {
-    view.reports().keySet().forEach(nodeId -> lastSeenMs.put(nodeId, nowMs));
+    view.reports().keySet().stream()
+        .filter(nodeId -> !view.hasDiskFailure(nodeId))
+        .forEach(nodeId -> lastSeenMs.put(nodeId, nowMs));
     return view.layout().getMemberIds().stream()
         .filter(id ->
             nowMs - lastSeenMs.computeIfAbsent(id, _ -> nowMs)
@@ -187,7 +209,9 @@ final class Controller implements AutoCloseable {
     }
     for (var transfer : transferPacer.selectTransfers(view, nowMs).entrySet()) {
       Placement group = transfer.getKey();
-      var command = new LocalReplicas.GroupCommand(group.groupId(), List.of(transfer.getValue()));
+      var command =
+          LocalReplicas.GroupCommand.create(
+              view, view.findLeaderId(group), group, List.of(transfer.getValue()));
       startCommand(
           group,
           transferringGroupIds,
@@ -196,7 +220,8 @@ final class Controller implements AutoCloseable {
   }
 
   private void changeVoters(ClusterView view, Placement group, List<Integer> voterIds) {
-    var command = new LocalReplicas.GroupCommand(group.groupId(), voterIds);
+    var command =
+        LocalReplicas.GroupCommand.create(view, view.findLeaderId(group), group, voterIds);
     startCommand(
         group,
         changingGroupIds,
@@ -208,19 +233,22 @@ final class Controller implements AutoCloseable {
         });
   }
 
-  /** Waits for a leader that stays, since one that removes itself causes an election. */
+  private void forceStart(ClusterView view, Placement group, List<Integer> voterIds) {
+    var command = LocalReplicas.GroupCommand.create(view, voterIds.getFirst(), group, voterIds);
+    startCommand(
+        group,
+        changingGroupIds,
+        () -> rpc.callNode(voterIds.getFirst(), LocalReplicas.FORCE_RECOVERY, command));
+  }
+
   private void changeMembers(ClusterView view, Placement group) {
     int leaderId = view.findLeaderId(group);
-    if (!group.replicaIds().contains(leaderId)
-        || !group.replicaIds().stream()
-            .allMatch(id -> view.findReplica(id, group) != null || !view.isAvailable(id))) {
-      return;
-    }
     startCommand(
         group,
         changingGroupIds,
         () -> {
-          var command = new LocalReplicas.GroupCommand(group.groupId(), group.replicaIds());
+          var command =
+              LocalReplicas.GroupCommand.create(view, leaderId, group, group.replicaIds());
           rpc.callNode(leaderId, LocalReplicas.CHANGE_MEMBERS, command);
           LOG.info("{} is now on nodes {}", group.groupId(), group.replicaIds());
           return layout.updateValue(current ->

@@ -3,6 +3,7 @@ package com.sowatch.tracker.control;
 import static java.util.Objects.requireNonNull;
 
 import com.sowatch.replication.Replica;
+import com.sowatch.replication.ReplicaStatus;
 import com.sowatch.replication.ReplicationException;
 import com.sowatch.replication.ReplicationHost;
 import com.sowatch.tracker.shard.DataPlane;
@@ -18,6 +19,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,18 +41,41 @@ final class LocalReplicas {
   private final ReplicationHost host;
   private final DataPlane dataPlane;
   private final ControlServer controlServer;
+  private final Setting<Layout> layoutSetting;
   private final Map<String, Replica> replicas = new ConcurrentHashMap<>();
   private final Map<String, Long> quarantinedSinceNs = new HashMap<>();
 
-  /** {@code nodeIds} holds the new members, or the new leader. */
-  record GroupCommand(String groupId, List<Integer> nodeIds) {}
+  /**
+   * A command applies only to the state for which it was planned, since a pause can delay it.
+   *
+   * @param nodeIds the new members, or the new leader
+   * @param placement the group in the sender's layout; null from an earlier release
+   * @param term the term that the receiver had reported; null from an earlier release
+   */
+  record GroupCommand(
+      String groupId, List<Integer> nodeIds, @Nullable Placement placement, @Nullable Long term) {
+    static GroupCommand create(
+        ClusterView view, int receiverId, Placement group, List<Integer> nodeIds) {
+      ReplicaStatus replica = view.findReplica(receiverId, group);
+      return new GroupCommand(
+          group.groupId(), nodeIds, group, replica == null ? -1 : replica.term());
+    }
+
+    boolean isCurrent(Layout layout, long currentTerm) {
+      return placement == null
+          || term == null
+          || (term == currentTerm && layout.groups().contains(placement));
+    }
+  }
 
   LocalReplicas(
       int nodeId,
       ReplicationHost host,
       DataPlane dataPlane,
       ControlServer controlServer,
+      Setting<Layout> layoutSetting,
       NodeRpc rpc) {
+    this.layoutSetting = layoutSetting;
     this.nodeId = nodeId;
     this.host = host;
     this.dataPlane = dataPlane;
@@ -149,6 +174,10 @@ final class LocalReplicas {
           Replica replica = replicas.get(command.groupId);
           if (replica == null) {
             throw new ReplicationException("node " + nodeId + " does not run " + command.groupId);
+          }
+          if (!command.isCurrent(layoutSetting.getValue(), replica.getStatus().term())) {
+            throw new ReplicationException(
+                "node " + nodeId + " has another term or placement of " + command.groupId);
           }
           NodeRpc.awaitResult(operation.apply(replica, new TreeSet<>(command.nodeIds)));
           return true;

@@ -2,8 +2,10 @@ package com.sowatch.tracker.control;
 
 import com.sowatch.protocol.Endpoint;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +19,18 @@ final class NodeAnnouncer {
       new NodeRpc.Method<>(
           "node.announce", TrackerNode.class, Boolean.class, Duration.ofSeconds(1));
 
+  private static final NodeRpc.Method<Boolean, Relocation[]> LIST_RELOCATIONS =
+      new NodeRpc.Method<>(
+          "node.relocations", Boolean.class, Relocation[].class, Duration.ofSeconds(1));
+
   private final TrackerNode self;
   private final Setting<Layout> layout;
   private final NodeRpc rpc;
-  private final Map<Integer, Endpoint> announcedAddresses = new ConcurrentHashMap<>();
+  private final Map<Integer, Relocation> relocations = new ConcurrentHashMap<>();
   private int nextIndex;
+
+  /** An announced address. It applies for as long as the layout has {@code layoutAddress}. */
+  private record Relocation(int nodeId, Endpoint address, @Nullable Endpoint layoutAddress) {}
 
   NodeAnnouncer(TrackerNode self, Setting<Layout> layout, NodeRpc rpc) {
     this.self = self;
@@ -31,9 +40,14 @@ final class NodeAnnouncer {
     rpc.registerHandler(
         ANNOUNCE,
         node -> {
-          announcedAddresses.put(node.id(), node.replicationAddress());
+          relocations.put(
+              node.id(),
+              new Relocation(node.id(), node.replicationAddress(), findLayoutAddress(node.id())));
           return true;
         });
+    rpc.registerHandler(
+        LIST_RELOCATIONS,
+        _ -> relocations.values().stream().filter(this::isEffective).toArray(Relocation[]::new));
   }
 
   /** Calls the next member, if this node is one. */
@@ -41,15 +55,35 @@ final class NodeAnnouncer {
     List<Integer> memberIds = layout.hasValue() ? layout.getValue().getMemberIds() : List.of();
     if (memberIds.contains(self.id())) {
       int nodeId = memberIds.get(Math.floorMod(nextIndex++, memberIds.size()));
-      rpc.callNodes(List.of(nodeId), ANNOUNCE, self);
+      Set<Integer> reachedIds = rpc.callNodes(List.of(nodeId), ANNOUNCE, self).keySet();
+      // Two nodes that have both moved find each other only through a third.
+      rpc.callNodes(reachedIds, LIST_RELOCATIONS, true).values().stream()
+          .flatMap(Arrays::stream)
+          .filter(this::isEffective)
+          .forEach(each ->
+              relocations.merge(each.nodeId, each, (own, other) -> isEffective(own) ? own : other));
     }
   }
 
   Set<Integer> getAnnouncedIds() {
-    return announcedAddresses.keySet();
+    return relocations.keySet();
   }
 
+  /** An announcement overrides the layout, whose update may need the vote of the moved node. */
   @Nullable Endpoint findAddress(int nodeId) {
-    return announcedAddresses.get(nodeId);
+    Relocation relocation = relocations.get(nodeId);
+    return relocation != null && isEffective(relocation)
+        ? relocation.address
+        : findLayoutAddress(nodeId);
+  }
+
+  private boolean isEffective(Relocation relocation) {
+    Endpoint current = findLayoutAddress(relocation.nodeId);
+    return Objects.equals(current, relocation.layoutAddress) && !relocation.address.equals(current);
+  }
+
+  private @Nullable Endpoint findLayoutAddress(int nodeId) {
+    TrackerNode node = layout.hasValue() ? layout.getValue().nodes().get(nodeId) : null;
+    return node == null ? null : node.replicationAddress();
   }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param isMapStale whether it has failed to obtain the committed map version
  * @param keyIds the active key first
  * @param shards those that it leads
+ * @param hasDiskFailure whether its writes fail or hang; null from an earlier release
  */
 public record NodeReport(
     TrackerNode node,
@@ -27,9 +28,17 @@ public record NodeReport(
     List<ReplicaStatus> replicas,
     List<LedShard> shards,
     NodeLoad load,
-    IsolationDetector.@Nullable ClientContact clientContact) {
+    IsolationDetector.@Nullable ClientContact clientContact,
+    @Nullable Boolean hasDiskFailure) {
   public NodeReport {
     load = Objects.requireNonNullElse(load, NodeLoad.IDLE); // Release 0.1 sends none.
+  }
+
+  @Nullable ReplicaStatus findReplica(Placement group) {
+    return replicas.stream()
+        .filter(replica -> replica.groupId().equals(group.groupId()))
+        .findAny()
+        .orElse(null);
   }
 
   /** The last second of a shard. */

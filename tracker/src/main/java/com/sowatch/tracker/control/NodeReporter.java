@@ -25,6 +25,7 @@ final class NodeReporter {
   private final ControlStore store;
   private final Setting<Layout> layout;
   private final NodeRpc rpc;
+  private final DiskProbe diskProbe;
   private final LoadHistory loadHistory = new LoadHistory();
   private final IsolationDetector isolationDetector = new IsolationDetector();
   private volatile ClientContact clientContact = ClientContact.UNKNOWN;
@@ -46,7 +47,9 @@ final class NodeReporter {
       DataPlane dataPlane,
       ControlStore store,
       Setting<Layout> layout,
-      NodeRpc rpc) {
+      NodeRpc rpc,
+      DiskProbe diskProbe) {
+    this.diskProbe = diskProbe;
     this.self = self;
     this.host = host;
     this.dataPlane = dataPlane;
@@ -113,18 +116,23 @@ final class NodeReporter {
         replicas,
         ledShards,
         load,
-        clientContact);
+        clientContact,
+        !diskProbe.findProblem().isEmpty());
   }
 
   private String findProblem(List<ReplicaStatus> replicas) {
     if (isStopping) {
       return "stopping";
     }
-    if (!certificateProblem.isEmpty()) {
-      return certificateProblem;
-    }
-    if (!mapProblem.isEmpty()) {
-      return mapProblem;
+    for (String problem :
+        List.of(
+            store.getServer().findFoundingConflict(),
+            diskProbe.findProblem(),
+            certificateProblem,
+            mapProblem)) {
+      if (!problem.isEmpty()) {
+        return problem;
+      }
     }
     if (!layout.hasValue()) {
       return "waiting for the cluster to form";

@@ -6,13 +6,17 @@ import com.sowatch.core.routing.TitleSplit;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.replication.ReplicaStatus;
+import com.sowatch.replication.ReplicationException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,8 +77,8 @@ public final class Operations {
   }
 
   /**
-   * Restarts every leaderless group from its surviving replicas, even empty ones, and removes the
-   * permanently lost nodes. What only those held is lost.
+   * Restarts every group without a quorum from its surviving replicas, even empty ones, and removes
+   * the permanently lost nodes. What only those held is lost.
    *
    * @return the ids of the groups that were forced
    */
@@ -87,18 +91,76 @@ public final class Operations {
     }
     Map<String, List<Integer>> survivorsByGroupId = new LinkedHashMap<>();
     for (Placement group : view.layout().groups()) {
-      if (view.findLeader(group) == null) {
+      if (needsRecovery(view, group, lostIds)) {
         survivorsByGroupId.put(group.groupId(), findSurvivors(view, group, lostIds));
       }
+    }
+    if (lostIds.isEmpty() && survivorsByGroupId.isEmpty()) {
+      return List.of();
+    }
+    List<Integer> controlSurvivorIds = survivorsByGroupId.get(Layout.CONTROL_GROUP_ID);
+    if (controlSurvivorIds == null) {
+      control.getStore().runTransaction(_ -> true);
+    } else {
+      prepareControlRecovery(view, lostIds, controlSurvivorIds);
+    }
+    if (!control.getLayout().getValue().groups().equals(view.layout().groups())) {
+      throw new ReplicationException("the placement of the groups has changed; try again");
     }
     for (Map.Entry<String, List<Integer>> each : survivorsByGroupId.entrySet()) {
       List<Integer> survivorIds = each.getValue();
       LOG.warn("forcing the recovery of {} from nodes {}", each.getKey(), survivorIds);
-      var command = new LocalReplicas.GroupCommand(each.getKey(), survivorIds);
+      var command =
+          LocalReplicas.GroupCommand.create(
+              view, survivorIds.getFirst(), view.layout().getGroup(each.getKey()), survivorIds);
       control.getRpc().callNode(survivorIds.getFirst(), LocalReplicas.FORCE_RECOVERY, command);
     }
-    control.getLayout().updateInNewEpoch(layout -> dropNodes(layout, lostIds, survivorsByGroupId));
+    control
+        .getLayout()
+        .updateValue(layout -> dropNodes(layout, view.layout(), lostIds, survivorsByGroupId));
     return List.copyOf(survivorsByGroupId.keySet());
+  }
+
+  /** A leader notices the loss of its quorum only after seconds, and an election needs no help. */
+  static boolean needsRecovery(ClusterView view, Placement group, Set<Integer> lostIds) {
+    ReplicaStatus leader = view.findLeader(group);
+    if (leader != null) {
+      return !hasRecoveredMajority(view, group, leader.memberIds());
+    }
+    return !Collections.disjoint(group.getHostIds(), lostIds)
+        || !hasRecoveredMajority(view, group, group.getHostIds());
+  }
+
+  private static boolean hasRecoveredMajority(
+      ClusterView view, Placement group, List<Integer> nodeIds) {
+    long count =
+        nodeIds.stream()
+            .map(id -> view.findReplica(id, group))
+            .filter(replica ->
+                replica != null
+                    && replica.role() != ReplicaStatus.Role.RECOVERING
+                    && replica.role() != ReplicaStatus.Role.QUARANTINED)
+            .count();
+    return 2 * count > nodeIds.size();
+  }
+
+  /** Any member's copy may be the only one with an acknowledged write, so all must answer. */
+  private void prepareControlRecovery(
+      ClusterView view, Set<Integer> lostIds, List<Integer> survivorIds)
+      throws InterruptedException {
+    for (int nodeId : view.layout().getMemberIds()) {
+      if (!lostIds.contains(nodeId) && !view.reports().containsKey(nodeId)) {
+        throw new IllegalArgumentException(
+            "node %d may have the latest catalogue but does not answer; start it, or name it as lost"
+                .formatted(nodeId));
+      }
+    }
+    int sourceId = ControlRecovery.findMostRecent(view.reports()).node().id();
+    control.getStore().fetchChanges(sourceId, false);
+    var preparation = new ControlRecovery.Preparation(UUID.randomUUID().toString(), sourceId);
+    for (int nodeId : survivorIds) {
+      control.getRpc().callNode(nodeId, ControlRecovery.PREPARE, preparation);
+    }
   }
 
   static Layout addShards(Layout layout, int shardCount, List<Integer> hostIds) {
@@ -164,16 +226,26 @@ public final class Operations {
   }
 
   private static Layout dropNodes(
-      Layout layout, Set<Integer> lostIds, Map<String, List<Integer>> survivorsByGroupId) {
+      Layout layout,
+      Layout plannedLayout,
+      Set<Integer> lostIds,
+      Map<String, List<Integer>> survivorsByGroupId) {
     Layout result = layout;
     for (Placement group : layout.groups()) {
       List<Integer> survivorIds = survivorsByGroupId.get(group.groupId());
-      if (survivorIds != null) {
+      if (survivorIds != null && plannedLayout.groups().contains(group)) {
         result = result.withGroup(group.startChange(survivorIds).finishChange());
       }
     }
     for (int nodeId : lostIds) {
-      result = result.withNode(layout.getNode(nodeId).withState(TrackerNode.State.REMOVING));
+      result =
+          result.withNode(
+              layout
+                  .getNode(nodeId)
+                  .withState(
+                      result.countReplicas(nodeId) == 0
+                          ? TrackerNode.State.REMOVED
+                          : TrackerNode.State.REMOVING));
     }
     return result;
   }

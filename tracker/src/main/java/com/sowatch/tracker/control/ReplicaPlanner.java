@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Chooses the next replica moves: repairs first, then toward distinct zones and equal counts. */
 final class ReplicaPlanner {
@@ -16,7 +17,10 @@ final class ReplicaPlanner {
   private final Set<Integer> failedIds;
   private Layout layout;
 
-  /** {@code failedIds} are the nodes that have been unreachable for long enough to be replaced. */
+  /**
+   * {@code failedIds} are the nodes that have been unreachable or unable to write for long enough
+   * to be replaced.
+   */
   ReplicaPlanner(ClusterView view, Set<Integer> failedIds) {
     this.view = view;
     this.failedIds = failedIds;
@@ -25,8 +29,17 @@ final class ReplicaPlanner {
 
   /** Returns the next layout, which equals the current one if nothing is to be started. */
   Layout planLayout() {
+    return planLayout(0);
+  }
+
+  /**
+   * Like {@link #planLayout()}, for a cluster whose committed map version is {@code mapVersion}.
+   */
+  Layout planLayout(long mapVersion) {
     for (TrackerNode node : layout.getMembers()) {
-      if (node.state() == TrackerNode.State.REMOVING && layout.countReplicas(node.id()) == 0) {
+      if (isRemoving(node.id())
+          && layout.countReplicas(node.id()) == 0
+          && isMapRetained(mapVersion)) {
         layout = layout.withNode(node.withState(TrackerNode.State.REMOVED));
       }
     }
@@ -34,6 +47,35 @@ final class ReplicaPlanner {
     listMovableGroups().forEach(this::repairGroup);
     listMovableGroups().stream().filter(view::isHealthy).forEach(this::balanceGroup);
     return layout;
+  }
+
+  /** Maps are outside Raft: a majority of the remaining members must have the committed version. */
+  private boolean isMapRetained(long mapVersion) {
+    List<Integer> memberIds = view.layout().getMemberIds();
+    List<Integer> remainingIds = memberIds.stream().filter(id -> !isRemoving(id)).toList();
+    Predicate<Integer> hasMap = id -> view.getMapVersion(id) >= mapVersion;
+    boolean isLost =
+        memberIds.stream().noneMatch(hasMap)
+            && memberIds.stream()
+                .allMatch(id -> view.isMapStale(id) || (isRemoving(id) && failedIds.contains(id)));
+    return isLost || 2 * remainingIds.stream().filter(hasMap).count() > remainingIds.size();
+  }
+
+  private boolean isRemoving(int nodeId) {
+    return view.layout().getNode(nodeId).state() == TrackerNode.State.REMOVING;
+  }
+
+  /**
+   * Returns whether a group's leader should now be told its intended members. One that removes
+   * itself causes an election, so it first hands over, if any member can take over.
+   */
+  static boolean isChangeDue(ClusterView view, Placement group) {
+    return group.isChanging()
+        && view.findLeader(group) != null
+        && (group.replicaIds().contains(view.findLeaderId(group))
+            || view.findFollowerIds(group).isEmpty())
+        && group.replicaIds().stream()
+            .allMatch(id -> view.findReplica(id, group) != null || !view.isAvailable(id));
   }
 
   /** Returns the groups with a leader and no change in progress. */
@@ -56,11 +98,14 @@ final class ReplicaPlanner {
 
   private void repairGroup(Placement group) {
     List<Integer> keptIds = new ArrayList<>(group.replicaIds());
-    // The unreachable replica goes first, since only the others make a quorum.
+    // The unreachable replica goes first, since only the others make a quorum. The leader is last.
     keptIds.stream()
         .filter(
             id -> failedIds.contains(id) || layout.getNode(id).state() != TrackerNode.State.ACTIVE)
-        .min(Comparator.comparing(id -> view.reports().containsKey(id)))
+        .min(
+            Comparator.<Integer, Boolean>comparing(
+                    id -> view.reports().containsKey(id) && !view.hasDiskFailure(id))
+                .thenComparing(id -> id == view.findLeaderId(group)))
         .filter(_ -> keptIds.size() >= Placement.REPLICA_COUNT)
         .ifPresent(keptIds::remove);
     if (keptIds.size() < Placement.REPLICA_COUNT) {

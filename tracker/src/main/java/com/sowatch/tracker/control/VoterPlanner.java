@@ -55,12 +55,42 @@ final class VoterPlanner {
     return changes;
   }
 
+  /**
+   * Returns the running founders of each added shard that waits for a dead one. No client knows
+   * such a shard yet, so it has acknowledged nothing that a forced start could lose. Call after
+   * {@link #planVoters}.
+   */
+  Map<Placement, List<Integer>> planForcedStarts(ClusterView view, long nowMs) {
+    ShardAddition addition = view.layout().addition();
+    if (addition == null || addition.isAnnounced()) {
+      return Map.of();
+    }
+    Map<Placement, List<Integer>> starts = new LinkedHashMap<>();
+    List<Placement> shards = view.layout().getShards();
+    for (Placement group : shards.subList(addition.previousCount(), shards.size())) {
+      List<Integer> voterIds =
+          group.getHostIds().stream()
+              .filter(id ->
+                  nowMs - downSinceMs.getOrDefault(new ReplicaKey(group.groupId(), id), nowMs)
+                      < timeoutMs)
+              .toList();
+      if (view.findLeader(group) == null
+          && voterIds.size() >= MIN_VOTER_COUNT
+          && voterIds.size() == group.getHostIds().size() - 1) {
+        starts.put(group, voterIds);
+      }
+    }
+    return starts;
+  }
+
   private void recordView(ClusterView view, long nowMs) {
     Map<ReplicaKey, Long> newDownSinceMs = new HashMap<>();
     for (Placement group : view.layout().groups()) {
       for (int nodeId : group.replicaIds()) {
         ReplicaStatus replica = view.findReplica(nodeId, group);
-        if (replica == null || replica.role() == ReplicaStatus.Role.QUARANTINED) {
+        if (replica == null
+            || replica.role() == ReplicaStatus.Role.QUARANTINED
+            || view.hasDiskFailure(nodeId)) {
           var key = new ReplicaKey(group.groupId(), nodeId);
           newDownSinceMs.put(key, downSinceMs.getOrDefault(key, nowMs));
         }

@@ -21,6 +21,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link MapCluster} of a running tracker. */
 public record ControlMapCluster(ControlPlane plane) implements MapCluster {
+
+  /** The key of the control table that names the committed version. */
+  public static final String HEAD_KEY = MapPublisher.HEAD_KEY;
+
+  /** Returns the version that a value of {@link #HEAD_KEY} names, or 0 for null. */
+  public static long parseHeadVersion(@Nullable String head) {
+    return VersionInfo.parseVersion(head);
+  }
+
   @Override
   public List<URI> getPeerUrls() {
     return plane.getLayout().hasValue() ? listPeerUrls(plane.getLayout().getValue()) : List.of();

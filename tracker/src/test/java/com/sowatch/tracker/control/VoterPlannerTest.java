@@ -61,6 +61,15 @@ class VoterPlannerTest extends ModelCluster {
     assertThat(runPlanner(0)).isEmpty();
   }
 
+  @Test
+  void replicaOnFailedDiskIsFenced() {
+    foundCluster(3, 1);
+    failedDiskIds.add(2);
+    runPlanner(0);
+
+    assertThat(runPlanner(TIMEOUT_MS).values()).containsExactly(List.of(0, 1), List.of(0, 1));
+  }
+
   private Map<Placement, List<Integer>> runPlanner(long nowMs) {
     Map<Placement, List<Integer>> changes = planner.planVoters(createView(), nowMs);
     changes.forEach((group, ids) -> voterIds.put(group.groupId(), ids));

@@ -1,0 +1,111 @@
+package com.sowatch.cli.tracker;
+
+import static com.sowatch.cli.tracker.ControlFailureTest.createRegistration;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.sowatch.cli.CommandRunner;
+import com.sowatch.launcher.LocalCluster;
+import com.sowatch.launcher.LocalTracker;
+import com.sowatch.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Faults during foundings and recoveries, on real processes. */
+@Timeout(300)
+class MembershipFaultTest {
+  @TempDir Path directory;
+  private LocalCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    cluster =
+        LocalCluster.start(
+            new LocalCluster.Settings(directory, 3, 1),
+            _ -> Map.of("replacement_timeout_seconds", 3));
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void secondFoundingIsReportedAndRefusesWrites() throws Exception {
+    cluster.getAdminClient().registerTitle(createRegistration("first"));
+    addFourthTracker();
+    restartFoundersEmpty();
+    cluster.waitUntilReady();
+
+    cluster.getTracker(4).start();
+
+    cluster.waitForStatus(
+        s -> s.nodes().stream().allMatch(node -> node.health().contains("founded twice")));
+    assertThatIOException()
+        .isThrownBy(() -> cluster.getAdminClient().registerTitle(createRegistration("second")));
+  }
+
+  @Test
+  @ExpectedFailure("control-1")
+  void emptiedFoundersAcknowledgeNoWriteWhileMemberWithDataIsDown() throws Exception {
+    addFourthTracker();
+    restartFoundersEmpty();
+    cluster.waitUntilReady();
+
+    assertThatIOException()
+        .isThrownBy(() ->
+            cluster
+                .getAdminClient()
+                .sendJson("PUT", "/v1/policy/server-price", Map.of("server_price", 7), Map.class));
+  }
+
+  @Test
+  void recoveryNeedsEveryCopyThatIsNotLost() throws Exception {
+    addFourthTracker();
+    cluster.getTracker(1).kill();
+    cluster.getTracker(2).kill();
+    cluster.getTracker(4).kill();
+    var runner = CommandRunner.forCluster(cluster);
+
+    assertThat(runner.tryCommand("node", "recover", 1, 2, "--accept-data-loss").errors())
+        .contains("node 4 may have the latest catalogue");
+    assertThat(runner.runCommand("node", "recover", 1, 2, 4, "--accept-data-loss"))
+        .contains("[shard-0, control]");
+  }
+
+  @Test
+  void trackerRestartsWhileSeedDoesNotResolve() throws Exception {
+    LocalTracker tracker = cluster.getTracker(1);
+    Path file = tracker.getLogFile().resolveSibling("tracker.yaml");
+    tracker.kill();
+    // An invalid literal fails to resolve without a DNS query.
+    Files.writeString(
+        file,
+        Files.readString(file).replace(tracker.getConfig().seeds().get(3), "'[1::2::3]:7401'"));
+
+    tracker.start();
+
+    assertThat(cluster.waitUntilReady().nodes()).allMatch(node -> node.health().equals("ready"));
+  }
+
+  private void addFourthTracker() throws Exception {
+    cluster.addTracker();
+    cluster.waitForStatus(s -> s.nodes().size() == 4 && s.areTrackersReady() && s.isBalanced());
+  }
+
+  private void restartFoundersEmpty() throws Exception {
+    cluster.getTracker(4).stop();
+    cluster.getTrackers().forEach(LocalTracker::kill);
+    for (LocalTracker tracker : cluster.getTrackers().subList(0, 3)) {
+      tracker.emptyDisk();
+      tracker.start();
+    }
+  }
+}

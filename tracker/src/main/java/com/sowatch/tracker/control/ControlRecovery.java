@@ -1,0 +1,114 @@
+package com.sowatch.tracker.control;
+
+import com.sowatch.protocol.Json;
+import com.sowatch.replication.ReplicaStatus;
+import com.sowatch.replication.ReplicationException;
+import com.sowatch.replication.storage.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the copy of the control table that a new leader must consider. Before a forced recovery,
+ * each survivor stores the most recent one, so the recovery completes whichever tracker stops
+ * meanwhile.
+ */
+final class ControlRecovery {
+  static final NodeRpc.Method<Preparation, Boolean> PREPARE =
+      new NodeRpc.Method<>(
+          "control.prepare-recovery", Preparation.class, Boolean.class, Duration.ofSeconds(20));
+
+  private static final String FILE_NAME = "control-recovery.gz";
+  private static final String ID_KEY = "control/prepared-recovery";
+
+  private final int nodeId;
+  private final Path file;
+  private final ControlServer server;
+  private final NodeRpc rpc;
+
+  /** {@code sourceId} is the node with the most recent copy. */
+  record Preparation(String recoveryId, int sourceId) {}
+
+  ControlRecovery(ControlSettings settings, ControlServer server, NodeRpc rpc) {
+    nodeId = settings.self().id();
+    file = settings.copyFile().resolveSibling(FILE_NAME);
+    this.server = server;
+    this.rpc = rpc;
+    rpc.registerHandler(PREPARE, this::prepareRecovery);
+  }
+
+  /** Copies hold only committed writes, so their revisions are comparable. */
+  static NodeReport findMostRecent(Map<Integer, NodeReport> reports) {
+    return Collections.max(reports.values(), Comparator.comparingLong(NodeReport::controlRevision));
+  }
+
+  /**
+   * Lets a new leader accept writes. A copy that is ahead of it proves that the group lost some.
+   */
+  synchronized void openLeadership(Map<Integer, NodeReport> reports)
+      throws IOException, InterruptedException {
+    ControlTable table = server.getReplicatedTable();
+    var copy = new ControlTable();
+    new TableFile(file, copy).loadTable();
+    String recoveryId = copy.getEntry(ID_KEY).value();
+    if (recoveryId == null || TermOpening.hasRecovery(table, recoveryId)) {
+      recoveryId = null;
+      copy = table;
+    }
+    NodeReport source = findMostRecent(reports);
+    if (source.controlRevision() > copy.getRevision()) {
+      copy = fetchCopy(source.node().id());
+      if (recoveryId == null && table.getRevision() == 0) {
+        checkFounders(copy, reports.get(nodeId));
+      }
+    }
+    server.openLeadership(copy, recoveryId);
+    Files.deleteIfExists(file);
+  }
+
+  /** Emptied founders create the group again, although it may still exist on other nodes. */
+  private static void checkFounders(ControlTable copy, @Nullable NodeReport ownReport) {
+    String layout = copy.getEntry(ControlPlane.LAYOUT_KEY).value();
+    if (layout == null) {
+      return;
+    }
+    Placement group = Json.MAPPER.readValue(layout, Layout.class).getGroup(Layout.CONTROL_GROUP_ID);
+    ReplicaStatus replica = ownReport == null ? null : ownReport.findReplica(group);
+    if (replica == null || !group.getHostIds().containsAll(replica.memberIds())) {
+      throw new ReplicationException(
+          "the control group already exists on nodes " + group.getHostIds());
+    }
+  }
+
+  private synchronized boolean prepareRecovery(Preparation preparation)
+      throws IOException, InterruptedException {
+    ControlTable copy = fetchCopy(preparation.sourceId);
+    var id = new ControlTable.Entry(ID_KEY, preparation.recoveryId, copy.getRevision());
+    copy.applyPage(new ControlTable.Page(List.of(id), id.revision(), id.revision()), false);
+    DurableFiles.writeAtomically(file, TableFormat.encodeTable(copy.readAll()));
+    return true;
+  }
+
+  private ControlTable fetchCopy(int sourceId) throws InterruptedException {
+    var copy = new ControlTable();
+    long epoch = -1;
+    ControlTable.Page page;
+    do {
+      var request = new ControlServer.FetchRequest(copy.getRevision(), false);
+      page = rpc.callNode(sourceId, ControlServer.FETCH, request).page();
+      if (page.tableRevision() < copy.getRevision()
+          || (epoch >= 0 && epoch != ControlTable.getEpoch(page.tableRevision()))) {
+        throw new ReplicationException("node " + sourceId + " changed its table during a transfer");
+      }
+      epoch = ControlTable.getEpoch(page.tableRevision());
+      copy.applyPage(page, false);
+    } while (!page.isLast());
+    return copy;
+  }
+}

@@ -1,0 +1,83 @@
+package com.sowatch.tracker.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ReplicaPlannerTest extends ModelCluster {
+
+  @Test
+  void removalWaitsUntilMajorityOfRemainingMembersHasMap() {
+    foundCluster(3, 1);
+    layout = layout.withNode(createNode(3).withState(TrackerNode.State.REMOVING));
+    mapVersions.put(3, 2L);
+    mapVersions.put(0, 2L);
+    assertThat(new ReplicaPlanner(createView(), Set.of()).planLayout(2).getMemberIds()).contains(3);
+
+    mapVersions.put(1, 2L);
+    assertThat(new ReplicaPlanner(createView(), Set.of()).planLayout(2).getMemberIds())
+        .doesNotContain(3);
+  }
+
+  @Test
+  void leaderRemovesItselfOnlyIfNoMemberCanTakeOver() {
+    foundCluster(4, 1);
+    createView();
+    Placement group = layout.groups().getFirst().startChange(List.of(1, 2));
+    layout = layout.withGroup(group);
+    ClusterView view = createViewLedByNode0(group);
+    assertThat(ReplicaPlanner.isChangeDue(view, group)).isFalse();
+
+    for (int nodeId : List.of(1, 2)) {
+      layout = layout.withNode(createNode(nodeId).withState(TrackerNode.State.REMOVING));
+    }
+    assertThat(ReplicaPlanner.isChangeDue(createViewLedByNode0(group), group)).isTrue();
+  }
+
+  @Test
+  void rebuildLeavesTargetWhoseDiskFails() {
+    foundCluster(5, 1);
+    deadIds.add(2);
+    layout = new ReplicaPlanner(createView(), Set.of(2)).planLayout();
+    assertThat(layout.groups().getFirst().replicaIds()).contains(3);
+
+    failedDiskIds.add(3);
+    runUntilBalanced(Set.of(2));
+
+    assertThat(layout.groups()).allMatch(group -> group.replicaIds().equals(List.of(0, 1, 4)));
+  }
+
+  @Test
+  void commandExpiresWithItsTermOrPlacement() {
+    foundCluster(4, 1);
+    Placement group = layout.groups().getFirst();
+    var command = LocalReplicas.GroupCommand.create(createView(), 0, group, List.of(0, 1));
+
+    assertThat(command.isCurrent(layout, 1)).isTrue();
+    assertThat(command.isCurrent(layout, 2)).isFalse();
+    assertThat(command.isCurrent(layout.withGroup(group.startChange(List.of(0, 2, 3))), 1))
+        .isFalse();
+  }
+
+  @Test
+  void groupWhoseLeaderHasNotYetSteppedDownNeedsRecovery() {
+    foundCluster(3, 1);
+    Placement group = layout.groups().getFirst();
+    deadIds.add(2);
+    assertThat(Operations.needsRecovery(createView(), group, deadIds)).isFalse();
+
+    deadIds.add(1);
+    assertThat(Operations.needsRecovery(createView(), group, deadIds)).isTrue();
+  }
+
+  /** The model would replace a leaving leader at once. */
+  private ClusterView createViewLedByNode0(Placement group) {
+    Layout changing = layout;
+    layout = layout.withGroup(Placement.foundGroup(group.groupId(), group.founderIds()));
+    var view = new ClusterView(changing, createView().reports());
+    layout = changing;
+    return view;
+  }
+}
