@@ -62,23 +62,23 @@ final class ControlRecovery {
       copy = table;
     }
     NodeReport source = findMostRecent(reports);
+    boolean continuesCopy = false;
     if (source.controlRevision() > copy.getRevision()) {
       copy = fetchCopy(source.node().id());
-      if (recoveryId == null && table.getRevision() == 0) {
-        checkFounders(copy, reports.get(nodeId));
+      String layoutText = copy.getEntry(ControlPlane.LAYOUT_KEY).value();
+      if (recoveryId == null && table.getRevision() == 0 && layoutText != null) {
+        Layout layout = Json.MAPPER.readValue(layoutText, Layout.class);
+        checkFounders(layout, reports.get(nodeId));
+        continuesCopy = reports.keySet().containsAll(layout.getMemberIds());
       }
     }
-    server.openLeadership(copy, recoveryId);
+    server.openLeadership(copy, continuesCopy, recoveryId);
     Files.deleteIfExists(file);
   }
 
   /** Emptied founders create the group again, although it may still exist on other nodes. */
-  private static void checkFounders(ControlTable copy, @Nullable NodeReport ownReport) {
-    String layout = copy.getEntry(ControlPlane.LAYOUT_KEY).value();
-    if (layout == null) {
-      return;
-    }
-    Placement group = Json.MAPPER.readValue(layout, Layout.class).getGroup(Layout.CONTROL_GROUP_ID);
+  private static void checkFounders(Layout layout, @Nullable NodeReport ownReport) {
+    Placement group = layout.getGroup(Layout.CONTROL_GROUP_ID);
     ReplicaStatus replica = ownReport == null ? null : ownReport.findReplica(group);
     if (replica == null || !group.getHostIds().containsAll(replica.memberIds())) {
       throw new ReplicationException(

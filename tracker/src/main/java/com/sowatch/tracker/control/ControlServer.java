@@ -119,13 +119,21 @@ final class ControlServer {
     return requireNonNull(voter).machine.getTable();
   }
 
-  /** Lets a new leader accept writes, after the entries of {@link TermOpening}. */
-  void openLeadership(ControlTable bestCopy, @Nullable String recoveryId)
+  /**
+   * Lets a new leader accept writes, after the entries of {@link TermOpening}.
+   *
+   * @param continuesCopy whether the table is empty and no member has more than {@code bestCopy},
+   *     so that its revisions continue without a new epoch
+   */
+  void openLeadership(ControlTable bestCopy, boolean continuesCopy, @Nullable String recoveryId)
       throws InterruptedException {
     Voter current = requireNonNull(voter);
     long term = current.machine.getLeaderTerm();
     ControlTable table = current.machine.getTable();
-    for (ControlTable.Page page : TermOpening.planAdoption(table, bestCopy, PAGE_CHAR_COUNT)) {
+    for (ControlTable.Page page :
+        continuesCopy
+            ? TermOpening.planContinuation(bestCopy, PAGE_CHAR_COUNT)
+            : TermOpening.planAdoption(table, bestCopy, PAGE_CHAR_COUNT)) {
       LOG.warn(
           "restoring {} keys from control revision {}",
           page.entries().size(),

@@ -71,6 +71,15 @@ final class TermOpening {
     return pages;
   }
 
+  /** Returns the pages that give an empty table the content and the revision of {@code copy}. */
+  static List<ControlTable.Page> planContinuation(ControlTable copy, int pageCharCount) {
+    List<ControlTable.Page> pages = new ArrayList<>(List.of(copy.readPage(0, pageCharCount)));
+    while (!pages.getLast().isLast()) {
+      pages.add(copy.readPage(pages.getLast().endRevision(), pageCharCount));
+    }
+    return pages;
+  }
+
   /** Returns the transaction that follows the pages. It completes {@code recoveryId}, if given. */
   static Transaction createTransaction(ControlTable table, long term, @Nullable String recoveryId) {
     Map<String, @Nullable String> writes = new HashMap<>();
@@ -86,7 +95,7 @@ final class TermOpening {
       writes.put(RECOVERY_PREFIX + recoveryId, "");
     }
     writes.put(PENDING_EPOCH_KEY, null);
-    writes.put("epoch", "");
+    writes.put(Transaction.EPOCH_KEY, "");
     // The layout's revision is the routing version, which must exceed every lost one.
     writes.put(ControlPlane.LAYOUT_KEY, table.getEntry(ControlPlane.LAYOUT_KEY).value());
     return new Transaction(Map.of(), writes, true, pendingEpoch);
