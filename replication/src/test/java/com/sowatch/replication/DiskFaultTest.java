@@ -1,5 +1,7 @@
 package com.sowatch.replication;
 
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+import java.nio.file.StandardOpenOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -70,6 +72,26 @@ class DiskFaultTest extends ClusterFixture {
         "the leader is quarantined",
         () -> Stream.of(1, 2).anyMatch(id -> cluster.getStatus(id).detail().contains("corrupt")));
     assertThat(cluster.getStatus(3).role()).isEqualTo(Role.RECOVERING);
+  }
+
+  /** JRaft throws under a replicator's lock if it cannot read the term for a probe. */
+  @Test
+  void leaderThatCannotReadItsLogCanRestart() throws Exception {
+    cluster.startNodes(1, 2, 3);
+    cluster.commitEntries(10);
+    cluster.moveLeadership(1);
+    cluster.waitForConvergence(1, 2, 3);
+    cluster.stopNodes(3);
+    cluster.commitEntries(10);
+
+    Path segment = cluster.listSegments(1)[0].toPath();
+    Files.write(segment, new byte[(int) Files.size(segment)], StandardOpenOption.WRITE);
+    cluster.waitUntil("node 1 fails", () -> cluster.getStatus(1).role() == Role.QUARANTINED);
+
+    assertTimeoutPreemptively(TestCluster.WAIT_TIMEOUT, () -> cluster.stopNodes(1));
+    cluster.startNodes(1, 3);
+    cluster.commitEntries(1);
+    cluster.waitForConvergence(1, 2, 3);
   }
 
   @Test

@@ -1,5 +1,9 @@
 package com.sowatch.replication.internal;
 
+import com.alipay.sofa.jraft.util.ThreadId;
+import com.alipay.sofa.jraft.ReplicatorGroup;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.List;
 import static java.lang.invoke.MethodType.methodType;
 
 import com.alipay.sofa.jraft.FSMCaller;
@@ -49,6 +53,10 @@ public final class JraftInternals {
       findMethod(Replicator.class, "setState", methodType(void.class, Replicator.State.class));
   private static final MethodHandle SEND_PROBE =
       findMethod(Replicator.class, "sendProbeRequest", methodType(void.class));
+  private static final VarHandle REPLICATOR_GROUP =
+      findField(NodeImpl.class, "replicatorGroup", ReplicatorGroup.class);
+  private static final VarHandle REPLICATOR_LOCK =
+      findField(ThreadId.class, "lock", ReentrantLock.class);
   private static final VarHandle DOWNLOAD_FUTURE =
       findField(LocalSnapshotCopier.class, "future", Future.class);
 
@@ -84,6 +92,16 @@ public final class JraftInternals {
     Failable.run(() -> {
       HANDLE_ELECTION_TIMEOUT.invokeExact(node);
     });
+  }
+
+  /** Returns the replicators of a leader, without taking the node's lock. */
+  public static List<ThreadId> listReplicators(NodeImpl node) {
+    var group = (ReplicatorGroup) REPLICATOR_GROUP.getVolatile(node);
+    return group == null ? List.of() : group.listReplicators();
+  }
+
+  public static boolean isLockedByCurrentThread(ThreadId replicator) {
+    return ((ReentrantLock) REPLICATOR_LOCK.get(replicator)).isHeldByCurrentThread();
   }
 
   /** Returns whether a locked replicator waits for no response, timer or new entry. */

@@ -1,5 +1,6 @@
 package com.sowatch.replication.raft;
 
+import com.alipay.sofa.jraft.util.ThreadId;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.StateMachine;
 import com.alipay.sofa.jraft.Status;
@@ -112,6 +113,21 @@ final class JraftNode {
   /** Becomes a follower in {@code term}, unless the current term is higher. */
   void stepDown(long term, String reason) {
     JraftInternals.increaseTerm(node, term, new Status(RaftError.EPERM, "%s", reason));
+  }
+
+  /** Returns whether a replicator may be reading the log, which it does only under its lock. */
+  boolean hasLockedReplicator() {
+    return JraftInternals.listReplicators(node).stream().anyMatch(ThreadId::isLocked);
+  }
+
+  /**
+   * Ends the replicator whose lock the calling thread holds, if any. After a failed read, JRaft
+   * 1.4.1 throws without releasing that lock, and the node could neither step down nor stop.
+   */
+  void destroyCurrentReplicator() {
+    JraftInternals.listReplicators(node).stream()
+        .filter(JraftInternals::isLockedByCurrentThread)
+        .forEach(ThreadId::unlockAndDestroy);
   }
 
   boolean isFollower() {

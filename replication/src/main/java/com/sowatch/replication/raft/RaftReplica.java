@@ -81,7 +81,11 @@ public final class RaftReplica implements Replica {
     applier = new ApplyAdapter(host, node, stateMachine, snapshots, quarantine);
     recovery = new Recovery(selfId, node, gate, members, this.initialMemberIds);
     operations = new GroupOperations(selfId, node, members, applier::getLeaderId);
-    storage.setFailureHandler(failure -> quarantine.enter("storage failure", failure));
+    storage.setFailureHandler(failure -> {
+      node.destroyCurrentReplicator();
+      quarantine.enter("storage failure", failure);
+    });
+    storage.setReaderDetector(node::hasLockedReplicator);
   }
 
   /**

@@ -1,5 +1,6 @@
 package com.sowatch.replication.storage;
 
+import java.util.function.BooleanSupplier;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -30,8 +31,9 @@ final class CompactedSegments {
         .orElse(null);
   }
 
-  void closeExpired(long nowNanos) {
-    while (!items.isEmpty() && nowNanos - items.element().expiryNanos() >= 0) {
+  /** A pause of the process or a slow disk can make a read outlast any grace period. */
+  void closeExpired(long nowNanos, BooleanSupplier mayHaveReader) {
+    while (!items.isEmpty() && nowNanos - items.element().expiryNanos() >= 0 && !mayHaveReader.getAsBoolean()) {
       items.remove().segment().close();
     }
   }

@@ -1,5 +1,6 @@
 package com.sowatch.replication.storage;
 
+import java.util.function.BooleanSupplier;
 import com.alipay.sofa.jraft.JRaftServiceFactory;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
@@ -52,6 +53,11 @@ public final class ReplicaStorage implements JRaftServiceFactory, AutoCloseable 
   public void setFailureHandler(Consumer<IOException> handler) {
     voteFile.setFailureHandler(handler);
     log.setFailureHandler(handler);
+  }
+
+  /** Compacted entries stay readable while {@code mayHaveReader} is true. */
+  public void setReaderDetector(BooleanSupplier mayHaveReader) {
+    log.setReaderDetector(mayHaveReader);
   }
 
   /** Returns the replica's current term without taking a lock. */

@@ -1,5 +1,6 @@
 package com.sowatch.replication.storage;
 
+import java.util.function.BooleanSupplier;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
@@ -37,6 +38,7 @@ final class SegmentLog implements LogStorage {
   private final CompactedSegments compactedSegments = new CompactedSegments();
   private final List<ConfigurationEntry> loadedConfigurations = new ArrayList<>();
   private Consumer<IOException> failureHandler = _ -> {};
+  private BooleanSupplier mayHaveReader = () -> false;
 
   /** JRaft reads the whole previous entry for its term, on each append and heartbeat. */
   private volatile @Nullable LogEntry lastEntry;
@@ -74,6 +76,10 @@ final class SegmentLog implements LogStorage {
 
   void setFailureHandler(Consumer<IOException> handler) {
     failureHandler = handler;
+  }
+
+  void setReaderDetector(BooleanSupplier detector) {
+    mayHaveReader = detector;
   }
 
   /** Returns the term of the last entry when the log was opened, or 0. */
@@ -144,7 +150,7 @@ final class SegmentLog implements LogStorage {
           selectSegment(entries.getFirst().getId().getIndex())
               .appendRecords(entries.stream().map(V2Encoder.INSTANCE::encode).toList());
           lastEntry = entries.getLast();
-          compactedSegments.closeExpired(nanoClock.getAsLong());
+          compactedSegments.closeExpired(nanoClock.getAsLong(), mayHaveReader);
         };
     return runOperation(append) ? entries.size() : 0;
   }

@@ -83,6 +83,23 @@ class SegmentLogTest {
   }
 
   @Test
+  void compactedEntryStaysReadableForStalledReader() throws IOException {
+    openLog(ENTRY_BYTES);
+    appendBatch(1, ENTRY_BYTES);
+    appendBatch(1, ENTRY_BYTES);
+    log.setReaderDetector(() -> true);
+
+    log.truncatePrefix(2);
+    nowNanos += CompactedSegments.GRACE_PERIOD.multipliedBy(10).toNanos();
+    appendBatch(1, ENTRY_BYTES);
+    assertThat(log.getEntry(1)).isEqualTo(expectedEntries.get(1L));
+
+    log.setReaderDetector(() -> false);
+    appendBatch(1, ENTRY_BYTES);
+    assertThat(log.getEntry(1)).isNull();
+  }
+
+  @Test
   void tornBatchIsDroppedEvenIfItsLaterRecordsSurvive() throws IOException {
     openLog(100_000);
     appendBatch(2, ENTRY_BYTES);

@@ -108,7 +108,11 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
         isMapStale(leaderId)
             ? voterIds.stream().mapToLong(this::getMapVersion).max().orElse(0)
             : getMapVersion(leaderId);
-    return voterIds.stream().filter(nodeId -> getMapVersion(nodeId) >= minMapVersion).toList();
+    List<Integer> currentIds =
+        voterIds.stream().filter(nodeId -> getMapVersion(nodeId) >= minMapVersion).toList();
+    // One that cannot store the next version still has the same as the others.
+    List<Integer> healthyIds = currentIds.stream().filter(nodeId -> !isMapStale(nodeId)).toList();
+    return healthyIds.isEmpty() ? currentIds : healthyIds;
   }
 
   /** Returns the successor that each shard's leader should have. */
@@ -183,6 +187,11 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
     return report != null && Objects.requireNonNullElse(report.hasDiskFailure(), false);
   }
 
+  private boolean isCopyStale(int nodeId) {
+    NodeReport report = reports.get(nodeId);
+    return report != null && Objects.requireNonNullElse(report.isCopyStale(), false);
+  }
+
   boolean isMapStale(int nodeId) {
     NodeReport report = reports.get(nodeId);
     return report != null && report.isMapStale();
@@ -190,7 +199,7 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
 
   private List<Integer> findAvailableVoterIds(Placement group) {
     return group.replicaIds().stream()
-        .filter(nodeId -> isAvailable(nodeId) && isVoting(nodeId, group))
+        .filter(nodeId -> isAvailable(nodeId) && isVoting(nodeId, group) && !isCopyStale(nodeId))
         .filter(nodeId -> group.isControlGroup() || !isIsolated(nodeId))
         .toList();
   }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param keyIds the active key first
  * @param shards those that it leads
  * @param hasDiskFailure whether its writes fail or hang; null from an earlier release
+ * @param isCopyStale see {@link StaleCopyDetector}; null from an earlier release
  */
 public record NodeReport(
     TrackerNode node,
@@ -29,7 +30,8 @@ public record NodeReport(
     List<LedShard> shards,
     NodeLoad load,
     IsolationDetector.@Nullable ClientContact clientContact,
-    @Nullable Boolean hasDiskFailure) {
+    @Nullable Boolean hasDiskFailure,
+    @Nullable Boolean isCopyStale) {
   public NodeReport {
     load = Objects.requireNonNullElse(load, NodeLoad.IDLE); // Release 0.1 sends none.
   }

@@ -28,6 +28,7 @@ final class NodeReporter {
   private final DiskProbe diskProbe;
   private final LoadHistory loadHistory = new LoadHistory();
   private final IsolationDetector isolationDetector = new IsolationDetector();
+  private final StaleCopyDetector staleCopyDetector = new StaleCopyDetector();
   private volatile ClientContact clientContact = ClientContact.UNKNOWN;
   private volatile NodeLoad load = NodeLoad.IDLE;
   private volatile List<NodeReport.LedShard> ledShards = List.of();
@@ -61,6 +62,7 @@ final class NodeReporter {
         request -> {
           if (!request.leaderHints.isEmpty()) {
             leaderHints = request.leaderHints;
+            staleCopyDetector.recordPoll(MonotonicClock.readMs());
           }
           return createReport();
         });
@@ -117,7 +119,12 @@ final class NodeReporter {
         ledShards,
         load,
         clientContact,
-        !diskProbe.findProblem().isEmpty());
+        !diskProbe.findProblem().isEmpty(),
+        isCopyStale());
+  }
+
+  private boolean isCopyStale() {
+    return staleCopyDetector.isStale(store.getConfirmationAgeMs(), MonotonicClock.readMs());
   }
 
   private String findProblem(List<ReplicaStatus> replicas) {
@@ -140,6 +147,9 @@ final class NodeReporter {
     Layout current = layout.getValue();
     if (!current.getMemberIds().contains(self.id())) {
       return "not a member";
+    }
+    if (isCopyStale()) {
+      return "cannot fetch from the control leader";
     }
     if (replicas.size() < current.countReplicas(self.id())) {
       return "a replica has not started";

@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
 public final class Operations {
   private static final Logger LOG = LoggerFactory.getLogger(Operations.class);
 
+  /** Even an idle replica takes threads and CPU time: 256 on each of 3 trackers took 4 cores. */
+  private static final int MAX_HOST_REPLICA_COUNT = 64;
+
   private final ControlPlane control;
 
   public Operations(ControlPlane control) {
@@ -83,7 +86,7 @@ public final class Operations {
    * @return the ids of the groups that were forced
    */
   public List<String> recoverQuorum(Set<Integer> lostIds) throws InterruptedException {
-    ClusterView view = control.collectView();
+    ClusterView view = collectLatestView();
     for (int nodeId : lostIds) {
       if (view.reports().containsKey(view.layout().getNode(nodeId).id())) {
         throw new IllegalArgumentException("node " + nodeId + " is running, so it is not lost");
@@ -121,6 +124,13 @@ public final class Operations {
     return List.copyOf(survivorsByGroupId.keySet());
   }
 
+  /** This tracker's layout may be out of date, and there may be no leader to confirm it. */
+  private ClusterView collectLatestView() throws InterruptedException {
+    ClusterView view = control.collectView();
+    control.getStore().fetchChanges(ControlRecovery.findMostRecent(view.reports()).node().id(), false);
+    return control.getLayout().getValue().equals(view.layout()) ? view : control.collectView();
+  }
+
   /** A leader notices the loss of its quorum only after seconds, and an election needs no help. */
   static boolean needsRecovery(ClusterView view, Placement group, Set<Integer> lostIds) {
     ReplicaStatus leader = view.findLeader(group);
@@ -156,7 +166,6 @@ public final class Operations {
       }
     }
     int sourceId = ControlRecovery.findMostRecent(view.reports()).node().id();
-    control.getStore().fetchChanges(sourceId, false);
     var preparation = new ControlRecovery.Preparation(UUID.randomUUID().toString(), sourceId);
     for (int nodeId : survivorIds) {
       control.getRpc().callNode(nodeId, ControlRecovery.PREPARE, preparation);
@@ -178,6 +187,12 @@ public final class Operations {
       throw new IllegalArgumentException(
           "only trackers %s are active and running; expected at least %d"
               .formatted(hostIds, replicaCount));
+    }
+    int maxShardCount = MAX_HOST_REPLICA_COUNT * hostIds.size() / replicaCount;
+    if (shardCount > maxShardCount) {
+      throw new IllegalArgumentException(
+          "shard_count is %d; expected at most %d for %d active trackers, since shards cannot be removed"
+              .formatted(shardCount, maxShardCount, hostIds.size()));
     }
     return layout.withShardCount(shardCount, hostIds, replicaCount);
   }

@@ -31,6 +31,7 @@ abstract class ModelCluster {
   final Map<Integer, Double> exchangeRates = new HashMap<>();
   final Map<String, List<Integer>> voterIds = new HashMap<>();
   final Set<Integer> failedDiskIds = new HashSet<>();
+  final Set<Integer> staleCopyIds = new HashSet<>();
   final Set<Integer> staleMapIds = new HashSet<>();
   final Map<Integer, NodeLoad> loads = new HashMap<>();
   final Map<Integer, IsolationDetector.ClientContact> clientContacts = new HashMap<>();
@@ -119,7 +120,8 @@ abstract class ModelCluster {
                   node.id(),
                   new NodeLoad(List.of(new ThreadLoad(0, exchangeRates)), List.of(), 0, 0)),
               clientContacts.get(node.id()),
-              failedDiskIds.contains(node.id())));
+              failedDiskIds.contains(node.id()),
+ staleCopyIds.contains(node.id())));
     }
     reports.keySet().removeAll(deadIds);
     return new ClusterView(layout, reports);

@@ -50,6 +50,18 @@ class ReplicaPlannerTest extends ModelCluster {
   }
 
   @Test
+  void trackerThatCannotStoreNextMapLeadsNothing() {
+    foundCluster(3, 6);
+    runUntilBalanced(Set.of());
+    int nodeId = leaderIds.get(Layout.CONTROL_GROUP_ID);
+
+    staleMapIds.add(nodeId);
+    runUntilBalanced(Set.of());
+
+    assertThat(leaderIds).doesNotContainValue(nodeId);
+  }
+
+  @Test
   void commandExpiresWithItsTermOrPlacement() {
     foundCluster(4, 1);
     Placement group = layout.groups().getFirst();

@@ -74,6 +74,9 @@ class ShardAdditionTest extends ModelCluster {
         .isThrownBy(() -> Operations.addShards(layout, 8, List.of(0, 1)))
         .withMessageContaining("expected at least 3");
     assertThatIllegalArgumentException()
+        .isThrownBy(() -> Operations.addShards(layout, 4096, nodeIds))
+        .withMessageContaining("expected at most 64 for 3 active trackers");
+    assertThatIllegalArgumentException()
         .isThrownBy(() -> Operations.addShards(growing, 9, nodeIds))
         .withMessageContaining("has not finished");
   }
