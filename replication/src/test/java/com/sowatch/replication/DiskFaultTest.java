@@ -1,9 +1,8 @@
 package com.sowatch.replication;
 
-import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
-import java.nio.file.StandardOpenOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.sowatch.replication.ReplicaStatus.Role;
 import com.sowatch.replication.TestCluster.Node;
@@ -13,6 +12,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;

@@ -1,9 +1,9 @@
 package com.sowatch.replication.storage;
 
-import java.util.function.BooleanSupplier;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,9 @@ final class CompactedSegments {
 
   /** A pause of the process or a slow disk can make a read outlast any grace period. */
   void closeExpired(long nowNanos, BooleanSupplier mayHaveReader) {
-    while (!items.isEmpty() && nowNanos - items.element().expiryNanos() >= 0 && !mayHaveReader.getAsBoolean()) {
+    while (!items.isEmpty()
+        && nowNanos - items.element().expiryNanos() >= 0
+        && !mayHaveReader.getAsBoolean()) {
       items.remove().segment().close();
     }
   }

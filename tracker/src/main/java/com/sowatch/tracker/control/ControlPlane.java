@@ -214,8 +214,11 @@ public final class ControlPlane implements AutoCloseable {
       routing = newRouting;
       dataPlane.setRouting(newRouting);
     }
+    // Read first, so that the policy is at least as new as this age says.
+    long ageMs = store.getConfirmationAgeMs();
     dataPlane.setPolicy(
-        policy.getValue().withWithdrawnTitleIds(store.getCatalogueIndex().getUnavailableIds()));
+        policy.getValue().withWithdrawnTitleIds(store.getCatalogueIndex().getUnavailableIds()),
+        ageMs);
     if (current.number() != appliedRevision) {
       dataPlane.setNodeEndpoints(
           current.value().getMembers().stream()

@@ -28,7 +28,6 @@ final class ControlServer {
   private static final int PAGE_CHAR_COUNT = 256 << 10;
   private static final int LONG_POLL_MS = 1_000;
 
-  private final NodeRpc rpc;
   private final ControlTable copy;
   private final AtomicReference<CompletableFuture<Boolean>> nextChange =
       new AtomicReference<>(new CompletableFuture<>());
@@ -48,7 +47,6 @@ final class ControlServer {
   }
 
   ControlServer(NodeRpc rpc, ControlTable copy) {
-    this.rpc = rpc;
     this.copy = copy;
     rpc.registerHandler(FETCH, this::handleFetch);
     rpc.registerHandler(COMMIT, this::handleCommit);

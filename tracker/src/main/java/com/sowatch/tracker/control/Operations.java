@@ -127,7 +127,9 @@ public final class Operations {
   /** This tracker's layout may be out of date, and there may be no leader to confirm it. */
   private ClusterView collectLatestView() throws InterruptedException {
     ClusterView view = control.collectView();
-    control.getStore().fetchChanges(ControlRecovery.findMostRecent(view.reports()).node().id(), false);
+    control
+        .getStore()
+        .fetchChanges(ControlRecovery.findMostRecent(view.reports()).node().id(), false);
     return control.getLayout().getValue().equals(view.layout()) ? view : control.collectView();
   }
 

@@ -121,7 +121,7 @@ abstract class ModelCluster {
                   new NodeLoad(List.of(new ThreadLoad(0, exchangeRates)), List.of(), 0, 0)),
               clientContacts.get(node.id()),
               failedDiskIds.contains(node.id()),
- staleCopyIds.contains(node.id())));
+              staleCopyIds.contains(node.id())));
     }
     reports.keySet().removeAll(deadIds);
     return new ClusterView(layout, reports);
