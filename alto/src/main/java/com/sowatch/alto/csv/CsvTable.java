@@ -28,7 +28,7 @@ final class CsvTable {
   private static final int MAX_TITLE_ROW_COUNT = 50;
   private static final Pattern ADDRESS =
       Pattern.compile("(\\d+\\.[\\d.]+|\\p{XDigit}*:\\p{XDigit}*:[\\p{XDigit}:.]*)(/\\d*)?");
-  private static final Pattern NUMBER = Pattern.compile("[.,]?\\d[-+\\d.,eE]*");
+  private static final Pattern NUMBER = Pattern.compile("[-+]?[.,]?\\d[-+\\d.,eE'\u2019\\h]*");
   private static final Map<String, String> COLUMN_ALIASES =
       Map.of(
           "cidr", "prefix",
@@ -45,7 +45,7 @@ final class CsvTable {
   private final boolean isNumbered;
 
   private record Header(
-      char separator, long lineNumber, int columnCount, List<Integer> columnIndexes) {}
+      char separator, long lineNumber, List<String> names, List<Integer> columnIndexes) {}
 
   /** The trimmed values of the requested columns, none of them empty. */
   record Row(List<String> values, char separator) {}
@@ -84,10 +84,16 @@ final class CsvTable {
   /**
    * A cell may have several lines, but an unbalanced quote would join whole rows into one record.
    */
-  private static void checkQuotes(CsvRecord record, Header header) {
+  private void checkQuotes(CsvRecord record, Header header) {
     String text = String.join(String.valueOf(header.separator()), record.getFields());
     List<String> lines = text.lines().toList();
-    if (lines.size() > 1 && lines.stream().filter(line -> resemblesRow(line, header)).count() > 1) {
+    if (lines.size() == 1) {
+      return;
+    }
+    List<String> fields = listFields(record, header.separator());
+    int expectedRowCount =
+        record.getStartingLineNumber() > header.lineNumber() && isDataRow(fields, header) ? 1 : 0;
+    if (lines.stream().filter(line -> resemblesRow(line, header)).count() > expectedRowCount) {
       throw AltoException.forSyntax(
           "a quote opens a value that encloses the next "
               + (lines.size() - 1)
@@ -112,22 +118,39 @@ final class CsvTable {
   }
 
   private void readRow(List<String> fields, Header header, Consumer<Row> consumer) {
-    List<String> values = selectValues(fields, header);
-    if (values.stream().allMatch(String::isEmpty)
-        || fields.getFirst().startsWith("# ")
-        || (header.separator() == ' ' && fields.getFirst().equals("#"))
-        || isHeader(values)) {
+    if (!isDataRow(fields, header)) {
       return;
     }
+    List<String> values = selectValues(fields, header);
     if (values.contains("")) {
       throw AltoException.forMissingField(
           (isNumbered ? "column " : "") + columnNames.get(values.indexOf("")));
     }
-    // An unquoted decimal comma would otherwise lose its fraction silently.
-    if (fields.stream().skip(header.columnCount()).anyMatch(value -> !trimValue(value).isEmpty())) {
+    if (!isNumbered && hasSurplusValue(fields, header)) {
       throw AltoException.forSyntax("the row has more values than the header has columns");
     }
     consumer.accept(new Row(values, header.separator()));
+  }
+
+  private boolean isDataRow(List<String> fields, Header header) {
+    List<String> values = selectValues(fields, header);
+    return !(values.stream().allMatch(String::isEmpty)
+        || fields.getFirst().startsWith("# ")
+        || (header.separator() == ' ' && fields.getFirst().equals("#"))
+        || isHeader(values));
+  }
+
+  /** A number with an unquoted comma would otherwise lose its last digits silently. */
+  private static boolean hasSurplusValue(List<String> fields, Header header) {
+    int columnCount = header.names().size();
+    int nextIndex = header.columnIndexes().getLast() + 1;
+    return fields.stream().skip(columnCount).anyMatch(value -> !trimValue(value).isEmpty())
+        || (header.separator() == ','
+            && nextIndex < Math.min(fields.size(), columnCount)
+            && (fields.size() > columnCount || header.names().get(nextIndex).isEmpty())
+            && (fields.get(nextIndex - 1) + "," + fields.get(nextIndex))
+                .strip()
+                .matches("\\d+,[\\d.]+"));
   }
 
   private boolean isHeader(List<String> values) {
@@ -163,7 +186,7 @@ final class CsvTable {
     }
     checkUniqueColumns(names);
     List<Integer> indexes = columnNames.stream().map(names::indexOf).toList();
-    return new Header(separator, record.getStartingLineNumber(), names.size(), indexes);
+    return new Header(separator, record.getStartingLineNumber(), names, indexes);
   }
 
   private @Nullable Header matchFirstRow(CsvRecord record, char separator) {
@@ -172,7 +195,7 @@ final class CsvTable {
     List<String> fields = listFields(record, separator);
     return fields.size() > addressIndex
             && ADDRESS.matcher(trimValue(fields.get(addressIndex))).matches()
-        ? new Header(separator, record.getStartingLineNumber() - 1, Integer.MAX_VALUE, indexes)
+        ? new Header(separator, record.getStartingLineNumber() - 1, List.of(), indexes)
         : null;
   }
 

@@ -228,6 +228,11 @@ final class CostMapReader extends DocumentReader {
     }
   }
 
+  @Override
+  boolean isImplicitMember(List<String> path) {
+    return path.size() == 1;
+  }
+
   private void moveRowToTree(int source, ObjectNode rows) {
     ObjectNode row = rows.withObjectProperty(network.getPidName(source));
     for (int destination = 0; destination < network.getPidCount(); destination++) {

@@ -191,10 +191,26 @@ abstract class DocumentReader {
     if (operand.isMissingNode() && !name.equals("add")) {
       throw createFailure(operation, "the map has no such member to " + name);
     }
+    List<String> operandPath = paths.getLast();
+    if (operandPath.getFirst().equals(dataMember)) {
+      // If the publisher's document lacks the member, the operation must fail instead of erasing
+      // data.
+      if (hasSource
+          && operand.isEmpty()
+          && isImplicitMember(operandPath.subList(1, operandPath.size()))
+          && !document.at(JsonFields.getString(operation, "path")).isEmpty()) {
+        throw createFailure(operation, "the member to " + name + " is absent or empty");
+      }
+      // The library takes 5 and 5.0 for different values inside an object.
+      if (name.equals("test")
+          && operand.equals(DocumentReader::compareValues, operation.path("value"))) {
+        return;
+      }
+    }
     uncheckedValueCount += countValues(name.equals("copy") ? operand : operation.path("value"));
     try {
       Jackson3JsonPatch.applyInPlace(JsonInput.MAPPER.createArrayNode().add(operation), document);
-    } catch (JsonPatchApplicationException | IllegalArgumentException e) {
+    } catch (JsonPatchApplicationException | IllegalArgumentException | IllegalStateException e) {
       throw createFailure(operation, String.valueOf(e.getMessage()));
     }
     setMeta(document.path("meta"));
@@ -216,6 +232,16 @@ abstract class DocumentReader {
     readData(JsonInput.fromTree(dataTree));
     dataTree = JsonFields.createObject();
     uncheckedValueCount = 0;
+  }
+
+  /** Returns whether the stored map cannot tell an empty member at {@code path} from none. */
+  abstract boolean isImplicitMember(List<String> path);
+
+  private static int compareValues(JsonNode first, JsonNode second) {
+    if (first.isNumber() && second.isNumber()) {
+      return Float.compare(first.numberValue().floatValue(), second.numberValue().floatValue());
+    }
+    return first.equals(second) ? 0 : 1;
   }
 
   private static long countValues(JsonNode node) {

@@ -112,6 +112,11 @@ final class NetworkMapReader extends DocumentReader {
   }
 
   @Override
+  boolean isImplicitMember(List<String> path) {
+    return path.size() == 2;
+  }
+
+  @Override
   void applyOperation(JsonNode operation) {
     if (operation.path("op").asString("").equals("test")
         && getPath(operation, "path").getFirst().equals(DATA_MEMBER)) {
