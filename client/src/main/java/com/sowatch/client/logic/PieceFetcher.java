@@ -543,6 +543,7 @@ public final class PieceFetcher {
 
   /** Keeps the received bytes for the next transfer to resume. */
   private void detachTransfer(PieceJob job, Transfer transfer, long nowMs) {
+    comparison.onTransferEnded(transfer, nowMs);
     // The last byte is left to the next transfer, whose completion triggers verification.
     int keptBytes = Math.min(environment.getReceivedBytes(transfer), transfer.getLength() - 1);
     if (keptBytes > 0) {

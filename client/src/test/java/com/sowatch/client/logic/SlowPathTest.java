@@ -52,6 +52,23 @@ class SlowPathTest extends ClusterFixture {
     assertThat(readPieces(TITLE, 1)).isLessThan(1_000L * (slowCount + 1));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1_500, 2_000, 2_500, 3_000, 3_500, 4_000})
+  void changeOfTitleEndsAComparison(int changeMs) {
+    cluster.addServer(4);
+    viewer.restart();
+    viewer.agent.setStartDirect(true);
+    viewer.downlinkBytesPerMs = 375;
+    openTitle(TITLE);
+    viewer.readAt(0);
+    cluster.runFor(changeMs);
+    Title nextTitle = createTitle(2, 4_000);
+
+    readPieces(nextTitle, 1);
+
+    assertThat(viewer.acceptedTransfers).extracting(Transfer::getTitle).containsOnly(nextTitle);
+  }
+
   @Test
   void comparisonsTakeLittleOfASlowDownlink() {
     cluster.addServer(4);
