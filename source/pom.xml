@@ -61,6 +61,12 @@
       <groupId>io.netty</groupId>
       <artifactId>netty-tcnative-boringssl-static</artifactId>
     </dependency>
+    <!-- The JDK's HTTP client connects only to the first address of a host name. -->
+    <dependency>
+      <groupId>org.apache.httpcomponents.client5</groupId>
+      <artifactId>httpclient5</artifactId>
+      <version>5.6.5</version>
+    </dependency>
     <!-- The JDK cannot build a certificate. -->
     <dependency>
       <groupId>org.bouncycastle</groupId>

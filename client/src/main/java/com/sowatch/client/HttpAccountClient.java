@@ -8,7 +8,7 @@ import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.content.CredentialGrant;
 import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.protocol.tls.ClientTls;
-import com.sowatch.source.net.BoundedBody;
+import com.sowatch.source.net.MultiAddressClient;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -21,13 +21,18 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The client of the reference account service. */
+/**
+ * The client of the reference account service. The path of its URI, if any, precedes that of each
+ * request, and every address of its host name is tried.
+ */
 public final class HttpAccountClient implements AccountClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration NEXT_ADDRESS_DELAY = Duration.ofSeconds(2);
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
 
   private final URI serviceUri;
   private final HttpClient httpClient;
+  private final MultiAddressClient sender;
   private final @Nullable AddressFamily family;
 
   /** Uses the JDK's default trust store. */
@@ -41,22 +46,31 @@ public final class HttpAccountClient implements AccountClient {
    * another, only the response is refused.
    */
   public HttpAccountClient(URI serviceUri, HttpClient httpClient) {
-    this(serviceUri, httpClient, null);
+    this(
+        serviceUri,
+        httpClient,
+        new MultiAddressClient(httpClient, NEXT_ADDRESS_DELAY, MAX_RESPONSE_BYTES),
+        null);
   }
 
-  private HttpAccountClient(URI serviceUri, HttpClient httpClient, @Nullable AddressFamily family) {
+  private HttpAccountClient(
+      URI serviceUri,
+      HttpClient httpClient,
+      MultiAddressClient sender,
+      @Nullable AddressFamily family) {
     if (serviceUri.getHost() == null || !String.valueOf(serviceUri.getScheme()).matches("https?")) {
       throw new IllegalArgumentException(
-          "account service URI is " + serviceUri + "; expected http(s)://HOST:PORT");
+          "account service URI is " + serviceUri + "; expected http(s)://HOST[:PORT][/PATH]");
     }
     this.serviceUri = serviceUri;
     this.httpClient = httpClient;
+    this.sender = sender;
     this.family = family;
   }
 
   @Override
   public AccountClient selectFamily(AddressFamily newFamily) {
-    return new HttpAccountClient(serviceUri, httpClient, newFamily);
+    return new HttpAccountClient(serviceUri, httpClient, sender, newFamily);
   }
 
   @Override
@@ -103,10 +117,11 @@ public final class HttpAccountClient implements AccountClient {
   private <T> T sendRequest(
       String method, String path, @Nullable Credential credential, Function<byte[], T> parser)
       throws IOException {
+    String basePath = serviceUri.getRawPath().replaceFirst("/+$", "");
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(serviceUri.resolve(path))
-            .version(HttpClient.Version.HTTP_1_1)
-            .method(method, HttpRequest.BodyPublishers.noBody());
+        HttpRequest.newBuilder(
+            URI.create(
+                serviceUri.getScheme() + "://" + serviceUri.getRawAuthority() + basePath + path));
     if (credential != null) {
       request.header("Authorization", "Bearer " + credential.toText());
     }
@@ -114,8 +129,7 @@ public final class HttpAccountClient implements AccountClient {
     HttpResponse<byte[]> response;
     try {
       ServiceRequests.checkConfidential(serviceUri);
-      var handler = BoundedBody.createHandler(MAX_RESPONSE_BYTES);
-      response = Futures.awaitResult(httpClient.sendAsync(request.build(), handler), TIMEOUT);
+      response = Futures.awaitResult(sender.sendAsync(request, method, new byte[0]), TIMEOUT);
       ClientTls.checkServerCertificate(response);
     } catch (IOException e) {
       throw new IOException(prefix + ServiceRequests.describeFailure(e), e);

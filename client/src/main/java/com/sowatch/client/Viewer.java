@@ -101,7 +101,8 @@ public final class Viewer implements AutoCloseable {
     TitleDescriptor descriptor = grant.getDescriptor();
     closeTitle();
     var title =
-        new OpenTitle(session, grant, session.loadManifest(descriptor), options.readTimeout);
+        new OpenTitle(
+            session, grant, session.getManifests().loadManifest(descriptor), options.readTimeout);
     // The first exchange says whether the viewer has QUIC, which has usually loaded by now.
     network.quic().join();
     session.joinTitle(title, buildSettings(), start, network.identity().join().getFingerprint());
@@ -141,10 +142,14 @@ public final class Viewer implements AutoCloseable {
 
   /** Leaves the swarms and unlocks the state directory. Do not call it from a listener. */
   @Override
-  public synchronized void close() {
-    isClosed = true;
-    closeTitle();
-    resources.close();
+  public void close() {
+    // A running openTitle holds the monitor for as long as its manifest takes.
+    session.getManifests().abortFetches();
+    synchronized (this) {
+      isClosed = true;
+      closeTitle();
+      resources.close();
+    }
   }
 
   private void closeTitle() {

@@ -10,7 +10,6 @@ import com.sowatch.client.storage.PieceCache;
 import com.sowatch.client.storage.PieceCache.PieceId;
 import com.sowatch.client.storage.StateDirectory;
 import com.sowatch.client.transfer.Downloader;
-import com.sowatch.client.transfer.ManifestFetcher;
 import com.sowatch.client.transfer.PeerPaths;
 import com.sowatch.protocol.CacheAdvice;
 import com.sowatch.protocol.Endpoint;
@@ -71,6 +70,7 @@ final class ViewerSession
   private final PieceInventory inventory = new PieceInventory(Integer.MAX_VALUE);
   private final CacheWriter cacheWriter;
   private final Downloader downloader;
+  private final ManifestProvider manifests;
   private final PeerSockets sockets;
   private final CompletableFuture<Optional<QuicSocket>> quic;
   private final PeerPaths paths;
@@ -126,6 +126,7 @@ final class ViewerSession
     cacheWriter =
         new CacheWriter(cache, state::restoreFiles, inventory, options.cacheBytes, diskExecutor);
     downloader = new Downloader(eventLoop, options.localAddress);
+    manifests = new ManifestProvider(eventLoop, downloader, cache, cacheWriter);
     paths =
         new PeerPaths(
             eventLoop,
@@ -149,7 +150,7 @@ final class ViewerSession
             options.interceptor.acceptsConnections(),
             this::offerSlots);
     quic = network.quic();
-    copyGrants = new CopyGrants(options.selectAccount(), this::loadManifest, eventLoop);
+    copyGrants = new CopyGrants(options.selectAccount(), manifests::loadManifest, eventLoop);
     transport =
         new FallbackTransport(
             sockets.udp(),
@@ -160,20 +161,8 @@ final class ViewerSession
     agentTransport = options.interceptor.wrapTransport(transport, eventLoop);
   }
 
-  /** Returns the descriptor's manifest from the cache, or fetches and stores it. */
-  Manifest loadManifest(TitleDescriptor descriptor) throws IOException {
-    int titleId = descriptor.title().id();
-    Manifest cached = cache.findManifest(titleId);
-    if (cached != null && descriptor.matchesManifest(cached)) {
-      return cached;
-    }
-    var fetcher = new ManifestFetcher(eventLoop, downloader, descriptor);
-    CompletableFuture<Manifest> stored =
-        fetcher
-            .fetchManifest()
-            .thenComposeAsync(
-                manifest -> cacheWriter.replaceManifest(titleId, manifest), eventLoop);
-    return Futures.awaitResult(stored, fetcher.getMaxDuration().plusMinutes(1));
+  ManifestProvider getManifests() {
+    return manifests;
   }
 
   /** Joins the swarm of {@code title}. The previous title must have been closed. */

@@ -10,87 +10,137 @@ import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.source.http.PieceProtocol;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets a manifest from the descriptor's servers. It asks one more server at every failure, and at a
- * rising rate while all are silent. It fails only once every server has failed or timed out.
+ * Gets a manifest from the descriptor's servers. It asks one more server at every failure, at a
+ * rising rate while all are silent, and at a falling rate while bytes arrive, in case another is
+ * faster. Downloads share the downlink, so those that cannot finish first are cancelled.
  */
 public final class ManifestFetcher {
-  /** Counts from the request to the last server. */
+  /** Counts from the request to the last server, and from the last progress. */
   private static final int TIMEOUT_MS = 20_000;
 
+  /** Fewer bytes are not progress, so that a trickling server still times out. */
+  private static final int MIN_PROGRESS_BYTES = 8_192;
+
+  private static final int STALL_MS = 2_000;
+  private static final int RATE_WINDOW_MS = 500;
+  private static final int MAX_COMPARISON_SPACING_MS = 4_000;
+
   private final EventLoop eventLoop;
-  private final Downloader downloader;
+  private final Consumer<Download> downloader;
   private final TitleDescriptor descriptor;
-  private final List<Download> downloads = new ArrayList<>();
+  private final Queue<ServerAddress> unaskedServers;
+
+  /** Asked again only if the download that was ahead of theirs stalls or fails. */
+  private final Queue<ServerAddress> cancelledServers = new ArrayDeque<>();
+
+  private final List<Attempt> attempts = new ArrayList<>();
   private final List<String> failures = new ArrayList<>();
   private final CompletableFuture<Manifest> result = new CompletableFuture<>();
   private @Nullable Future<?> timer;
+  private int requestCount;
+  private int comparisonSpacingMs = RequestPace.MAX_SPACING_MS;
+  private long uncountedBytes;
+  private long lastRequestMs;
+  private long lastProgressMs = Long.MIN_VALUE;
+  private long windowEndMs = Long.MIN_VALUE;
 
-  public ManifestFetcher(EventLoop eventLoop, Downloader downloader, TitleDescriptor descriptor) {
+  /** {@code downloader} starts a download, as {@link Downloader#startDownload} does. */
+  public ManifestFetcher(
+      EventLoop eventLoop, Consumer<Download> downloader, TitleDescriptor descriptor) {
     this.eventLoop = eventLoop;
     this.downloader = downloader;
     this.descriptor = descriptor;
+    unaskedServers = new ArrayDeque<>(descriptor.servers());
   }
 
-  /** Callable on any thread. The manifest has been checked against the descriptor. */
+  /**
+   * Callable on any thread. The manifest has been checked against the descriptor. Completing or
+   * cancelling the result ends the downloads.
+   */
   public CompletableFuture<Manifest> fetchManifest() {
-    eventLoop.execute(this::askNextServer);
-    return result.whenComplete((ignoredValue, ignoredError) ->
-        eventLoop.execute(() -> {
-          cancelTimer();
-          downloads.forEach(Download::cancel);
-        }));
+    eventLoop.execute(() -> pollDownloads(true));
+    var unused =
+        result.whenCompleteAsync(
+            (ignoredValue, ignoredError) -> {
+              cancelTimer();
+              attempts.forEach(attempt -> attempt.download.cancel());
+            },
+            eventLoop);
+    return result;
   }
 
-  /** Returns the longest time that {@link #fetchManifest} takes. */
-  public Duration getMaxDuration() {
-    return Duration.ofMillis(
-        (long) RequestPace.MAX_SPACING_MS * descriptor.servers().size() + TIMEOUT_MS);
-  }
-
-  private void askNextServer() {
-    int index = downloads.size();
-    if (failures.size() == descriptor.servers().size()) {
-      fail();
-    }
-    if (result.isDone() || index == descriptor.servers().size()) {
+  private void pollDownloads(boolean isRequestDue) {
+    if (result.isDone()) {
       return;
     }
-    Title title = descriptor.title();
-    ServerAddress server = descriptor.servers().get(index);
-    Download download =
-        new Download(
-            new SourceAddress(server.endpoint(), server.keyFingerprint()),
-            PieceProtocol.formatManifestPath(title.id()),
-            PieceProtocol.PASS_PREFIX + descriptor.accessPass(),
-            0,
-            new Manifest.Layout(title.byteCount(), title.pieceBytes(), 0).getManifestLength(),
-            failure -> onDownloadEnded(downloads.get(index), failure));
-    download.allowLength(
-        new Manifest.Layout(title.byteCount(), title.pieceBytes(), FileIndex.MAX_ENCODED_BYTES)
-            .getManifestLength());
-    downloads.add(download);
+    long nowMs = TimeUnit.NANOSECONDS.toMillis(eventLoop.ticker().nanoTime());
+    measureProgress(nowMs);
+    boolean isReceiving = isReceiving(nowMs);
+    Queue<ServerAddress> candidates =
+        unaskedServers.isEmpty() && !isReceiving ? cancelledServers : unaskedServers;
+    if (candidates.isEmpty()) {
+      if (attempts.isEmpty() || nowMs >= Math.max(lastRequestMs, lastProgressMs) + TIMEOUT_MS) {
+        fail();
+        return;
+      }
+    } else if ((isRequestDue && !isReceiving) || nowMs >= computeNextRequestMs(isReceiving)) {
+      if (isReceiving) {
+        comparisonSpacingMs = Math.min(2 * comparisonSpacingMs, MAX_COMPARISON_SPACING_MS);
+      }
+      lastRequestMs = nowMs;
+      requestCount++;
+      var attempt = new Attempt(candidates.remove());
+      attempts.add(attempt);
+      downloader.accept(attempt.download);
+    }
+    long nextMs =
+        candidates.isEmpty()
+            ? windowEndMs
+            : Math.min(windowEndMs, computeNextRequestMs(isReceiving));
     cancelTimer();
-    timer =
-        downloads.size() == descriptor.servers().size()
-            ? eventLoop.schedule(this::fail, TIMEOUT_MS, TimeUnit.MILLISECONDS)
-            : eventLoop.schedule(this::askNextServer, computeSpacingMs(), TimeUnit.MILLISECONDS);
-    downloader.startDownload(download);
+    timer = eventLoop.schedule(() -> pollDownloads(false), nextMs - nowMs, TimeUnit.MILLISECONDS);
   }
 
-  /** More requests would only share the downlink with a download that has begun. */
-  private int computeSpacingMs() {
-    return downloads.stream().anyMatch(other -> !other.isEnded() && other.getReceivedBytes() > 0)
-        ? RequestPace.MAX_SPACING_MS
-        : RequestPace.computeSpacingMs(downloads.size());
+  private boolean isReceiving(long nowMs) {
+    return nowMs < lastProgressMs + STALL_MS && attempts.stream().anyMatch(Attempt::hasBegun);
+  }
+
+  private long computeNextRequestMs(boolean isReceiving) {
+    return lastRequestMs
+        + (isReceiving ? comparisonSpacingMs : RequestPace.computeSpacingMs(requestCount));
+  }
+
+  private void measureProgress(long nowMs) {
+    for (Attempt attempt : attempts) {
+      uncountedBytes += attempt.countNewBytes();
+    }
+    if (uncountedBytes >= MIN_PROGRESS_BYTES) {
+      uncountedBytes = 0;
+      lastProgressMs = nowMs;
+    }
+    if (nowMs < windowEndMs) {
+      return;
+    }
+    windowEndMs = nowMs + RATE_WINDOW_MS;
+    for (Attempt attempt : List.copyOf(attempts)) {
+      if (isReceiving(nowMs) && attempts.stream().anyMatch(attempt::isOutrunBy)) {
+        attempt.download.cancel();
+        attempts.remove(attempt);
+        cancelledServers.add(attempt.server);
+      }
+    }
+    attempts.forEach(attempt -> attempt.windowStartBytes = attempt.progressBytes);
   }
 
   private void cancelTimer() {
@@ -99,10 +149,10 @@ public final class ManifestFetcher {
     }
   }
 
-  private void onDownloadEnded(Download download, @Nullable FailureKind failure) {
+  private void onDownloadEnded(Attempt attempt, @Nullable FailureKind failure) {
     String cause = String.valueOf(failure == null ? FailureKind.CORRUPT : failure);
     try {
-      Manifest manifest = failure == null ? Manifest.decode(download.getBytes()) : null;
+      Manifest manifest = failure == null ? Manifest.decode(attempt.download.getBytes()) : null;
       if (manifest != null && descriptor.matchesManifest(manifest)) {
         result.complete(manifest);
         return;
@@ -110,14 +160,66 @@ public final class ManifestFetcher {
     } catch (IllegalArgumentException e) {
       cause = String.valueOf(e.getMessage());
     }
-    failures.add(download.source.endpoint() + " " + cause);
-    askNextServer();
+    attempts.remove(attempt);
+    failures.add(attempt.server.endpoint() + " " + cause);
+    pollDownloads(true);
   }
 
   private void fail() {
     result.completeExceptionally(
         new IOException(
-            "none of the %d servers of title %d supplied its manifest; failures: %s"
-                .formatted(descriptor.servers().size(), descriptor.title().id(), failures)));
+            "none of the %d servers of title %d supplied its manifest; %d timed out; failures: %s"
+                .formatted(
+                    descriptor.servers().size(),
+                    descriptor.title().id(),
+                    attempts.size(),
+                    failures)));
+  }
+
+  /** A running download from one server. */
+  private final class Attempt {
+    final ServerAddress server;
+    final Download download;
+    int progressBytes;
+    int windowStartBytes;
+
+    Attempt(ServerAddress server) {
+      this.server = server;
+      Title title = descriptor.title();
+      download =
+          new Download(
+              new SourceAddress(server.endpoint(), server.keyFingerprint()),
+              PieceProtocol.formatManifestPath(title.id()),
+              PieceProtocol.PASS_PREFIX + descriptor.accessPass(),
+              0,
+              new Manifest.Layout(title.byteCount(), title.pieceBytes(), 0).getManifestLength(),
+              failure -> onDownloadEnded(this, failure));
+      download.allowLength(
+          new Manifest.Layout(title.byteCount(), title.pieceBytes(), FileIndex.MAX_ENCODED_BYTES)
+              .getManifestLength());
+    }
+
+    boolean hasBegun() {
+      return progressBytes > 0;
+    }
+
+    int countNewBytes() {
+      int newBytes = Math.max(0, download.getProgressBytes() - progressBytes);
+      progressBytes += newBytes;
+      return newBytes;
+    }
+
+    /** The download with the most bytes is never outrun, so no cancellation loses progress. */
+    boolean isOutrunBy(Attempt other) {
+      return windowStartBytes > 0
+          && other.progressBytes >= progressBytes
+          && other != this
+          && other.progressBytes > other.windowStartBytes
+          && other.estimateRemainingWindows() <= estimateRemainingWindows();
+    }
+
+    private double estimateRemainingWindows() {
+      return download.getRemainingBytes() / (double) (progressBytes - windowStartBytes);
+    }
   }
 }

@@ -24,6 +24,10 @@ public final class BoundedBody implements HttpResponse.BodySubscriber<byte[]> {
     return response -> new BoundedBody(maxBytes);
   }
 
+  static IOException createLimitException(int maxBytes) {
+    return new IOException("the response body exceeds " + maxBytes + " bytes");
+  }
+
   @Override
   public CompletionStage<byte[]> getBody() {
     return body.getBody();
@@ -41,7 +45,7 @@ public final class BoundedBody implements HttpResponse.BodySubscriber<byte[]> {
     if (byteCount <= maxBytes) {
       body.onNext(buffers);
     } else if (subscription != null) {
-      body.onError(new IOException("the response body exceeds " + maxBytes + " bytes"));
+      body.onError(createLimitException(maxBytes));
       subscription.cancel();
     }
   }

@@ -45,7 +45,7 @@ final class HttpsTransport implements AutoCloseable {
   private final LongSupplier clockMs;
   private final LogThrottle failureThrottle = new LogThrottle();
   private final Map<Long, CompletableFuture<?>> pendingBySequence = new HashMap<>();
-  private @Nullable HttpClient httpClient;
+  private @Nullable MultiAddressClient httpClient;
   private List<URI> urls = List.of();
 
   /** Starts at random, which spreads clients over the URLs. */
@@ -80,19 +80,19 @@ final class HttpsTransport implements AutoCloseable {
     }
     int attemptIndex = urlIndex;
     URI url = urls.get(urlIndex % urls.size());
-    HttpRequest request =
+    HttpRequest.Builder request =
         HttpRequest.newBuilder(
                 URI.create(ExchangeJson.resolveBaseUrl(url, pass) + ExchangeJson.PATH))
-            .version(HttpClient.Version.HTTP_1_1)
             .header("Authorization", "Bearer " + credential.toText())
-            .header("Content-Type", "application/json")
-            .POST(HttpRequest.BodyPublishers.ofByteArray(ExchangeJson.encodeExchange(exchange)))
-            .build();
-    var bodyHandler = BoundedBody.createHandler(ExchangeJson.MAX_BYTES);
+            .header("Content-Type", "application/json");
     if (httpClient == null) {
-      httpClient = httpClientFactory.get();
+      // A tracker is silent under overload too, so only the next exchange tries the next address.
+      httpClient =
+          new MultiAddressClient(
+              httpClientFactory.get(), TIMEOUT.multipliedBy(2), ExchangeJson.MAX_BYTES);
     }
-    CompletableFuture<HttpResponse<byte[]>> pending = httpClient.sendAsync(request, bodyHandler);
+    CompletableFuture<HttpResponse<byte[]>> pending =
+        httpClient.sendAsync(request, "POST", ExchangeJson.encodeExchange(exchange));
     pendingBySequence.put(exchange.sequence(), pending);
     // A request's own timeout would not cover the body; cancelling aborts the whole exchange.
     var timer =

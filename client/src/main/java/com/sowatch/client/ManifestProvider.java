@@ -1,0 +1,67 @@
+package com.sowatch.client;
+
+import com.sowatch.client.storage.PieceCache;
+import com.sowatch.client.transfer.Downloader;
+import com.sowatch.client.transfer.ManifestFetcher;
+import com.sowatch.protocol.content.Manifest;
+import com.sowatch.protocol.content.TitleDescriptor;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Supplies verified manifests. Thread-safe; it blocks, so never call it on the event loop. */
+final class ManifestProvider {
+  private final EventLoop eventLoop;
+  private final Downloader downloader;
+  private final PieceCache cache;
+  private final CacheWriter cacheWriter;
+  private final Map<ManifestFetcher, CompletableFuture<Manifest>> runningFetches =
+      new ConcurrentHashMap<>();
+  private volatile boolean areFetchesAborted;
+
+  ManifestProvider(
+      EventLoop eventLoop, Downloader downloader, PieceCache cache, CacheWriter cacheWriter) {
+    this.eventLoop = eventLoop;
+    this.downloader = downloader;
+    this.cache = cache;
+    this.cacheWriter = cacheWriter;
+  }
+
+  /** Returns the descriptor's manifest from the cache, or fetches and stores it. */
+  Manifest loadManifest(TitleDescriptor descriptor) throws IOException {
+    int titleId = descriptor.title().id();
+    Manifest cached = cache.findManifest(titleId);
+    if (cached != null && descriptor.matchesManifest(cached)) {
+      return cached;
+    }
+    var fetcher = new ManifestFetcher(eventLoop, downloader::startDownload, descriptor);
+    CompletableFuture<Manifest> fetch = fetcher.fetchManifest();
+    runningFetches.put(fetcher, fetch);
+    try {
+      if (areFetchesAborted) {
+        throw new ClosedChannelException();
+      }
+      // The fetcher times out by itself, unless bytes keep arriving.
+      Futures.awaitResult(fetch, Duration.ofMillis(Long.MAX_VALUE));
+    } finally {
+      fetch.cancel(true);
+      runningFetches.remove(fetcher);
+    }
+    return Futures.awaitResult(
+        fetch.thenComposeAsync(
+            manifest -> cacheWriter.replaceManifest(titleId, manifest), eventLoop),
+        Duration.ofMinutes(1));
+  }
+
+  /** Makes running and later downloads of {@link #loadManifest} throw. */
+  void abortFetches() {
+    areFetchesAborted = true;
+    runningFetches
+        .values()
+        .forEach(fetch -> fetch.completeExceptionally(new ClosedChannelException()));
+  }
+}

@@ -1,0 +1,196 @@
+package com.sowatch.source.net;
+
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.Proxy;
+import java.net.ProxySelector;
+import java.net.URI;
+import java.net.UnknownHostException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends HTTP requests that may be repeated to each address of a host name until one answers. The
+ * JDK's client connects only to the first address. Thread-safe.
+ */
+public final class MultiAddressClient {
+  /** Runs name resolution and {@link DirectedClient}, which block. */
+  private static final Executor EXECUTOR =
+      Executors.newCachedThreadPool(task -> {
+        var thread = new Thread(task, "sowatch-http");
+        thread.setDaemon(true);
+        return thread;
+      });
+
+  interface Resolver {
+    InetAddress[] resolveHost(String host) throws UnknownHostException;
+  }
+
+  private final HttpClient httpClient;
+  private final Duration attemptDelay;
+  private final int maxResponseBytes;
+  private final Resolver resolver;
+  private final Map<String, InetAddress> preferredAddressByAuthority = new ConcurrentHashMap<>();
+  private @Nullable DirectedClient directedClient;
+
+  /**
+   * Uses {@code httpClient} for a name's first address and behind a proxy, and its TLS settings for
+   * the other addresses.
+   *
+   * @param attemptDelay the time without a response after which the next address is also asked
+   */
+  public MultiAddressClient(HttpClient httpClient, Duration attemptDelay, int maxResponseBytes) {
+    this(httpClient, attemptDelay, maxResponseBytes, InetAddress::getAllByName);
+  }
+
+  MultiAddressClient(
+      HttpClient httpClient, Duration attemptDelay, int maxResponseBytes, Resolver resolver) {
+    this.httpClient = httpClient;
+    this.attemptDelay = attemptDelay;
+    this.maxResponseBytes = maxResponseBytes;
+    this.resolver = resolver;
+  }
+
+  /** Has no timeout. Cancelling the result aborts the request. */
+  public CompletableFuture<HttpResponse<byte[]>> sendAsync(
+      HttpRequest.Builder builder, String method, byte[] body) {
+    HttpRequest request =
+        builder
+            .version(HttpClient.Version.HTTP_1_1)
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
+            .build();
+    var result = new CompletableFuture<HttpResponse<byte[]>>();
+    var unused =
+        CompletableFuture.runAsync(() -> new Call(request, body, result).startAttempt(0), EXECUTOR)
+            .exceptionally(error -> {
+              result.completeExceptionally(error);
+              return null;
+            });
+    return result;
+  }
+
+  /** Returns no address if only {@link #httpClient} can handle {@code uri}, or report its error. */
+  private List<InetAddress> resolveAddresses(URI uri) {
+    ProxySelector proxies = httpClient.proxy().orElseGet(ProxySelector::getDefault);
+    if (proxies != null
+        && proxies.select(uri).stream().anyMatch(p -> p.type() == Proxy.Type.HTTP)) {
+      return List.of();
+    }
+    try {
+      return List.of(resolver.resolveHost(uri.getHost()));
+    } catch (UnknownHostException e) {
+      return List.of();
+    }
+  }
+
+  private synchronized DirectedClient getDirectedClient() {
+    if (directedClient == null) {
+      directedClient = new DirectedClient(httpClient, maxResponseBytes, EXECUTOR);
+    }
+    return directedClient;
+  }
+
+  /** The attempts at one request, beginning with the address that answered last. */
+  private final class Call {
+    private final HttpRequest request;
+    private final byte[] body;
+    private final CompletableFuture<HttpResponse<byte[]>> result;
+    private final List<InetAddress> addresses;
+    private final int attemptLimit;
+    private final int firstIndex;
+    private int startedCount;
+    private int failedCount;
+    private @Nullable Throwable reportedError;
+
+    Call(HttpRequest request, byte[] body, CompletableFuture<HttpResponse<byte[]>> result) {
+      this.request = request;
+      this.body = body;
+      this.result = result;
+      addresses = resolveAddresses(request.uri());
+      attemptLimit = Math.max(1, addresses.size());
+      InetAddress preferred = preferredAddressByAuthority.get(request.uri().getRawAuthority());
+      firstIndex = preferred == null ? 0 : Math.max(0, addresses.indexOf(preferred));
+      var unused =
+          result.whenComplete((ignoredResponse, error) -> {
+            if (error != null) {
+              preferUntriedAddress();
+            }
+          });
+    }
+
+    synchronized void startAttempt(int attemptIndex) {
+      if (result.isDone() || attemptIndex != startedCount || attemptIndex == attemptLimit) {
+        return;
+      }
+      startedCount++;
+      int index = (firstIndex + attemptIndex) % attemptLimit;
+      CompletableFuture<HttpResponse<byte[]>> attempt =
+          index == 0
+              ? httpClient.sendAsync(request, BoundedBody.createHandler(maxResponseBytes))
+              : getDirectedClient().sendAsync(addresses.get(index), request, body);
+      var unusedCancel = result.whenComplete((response, error) -> attempt.cancel(true));
+      var unusedResult =
+          attempt.whenCompleteAsync(
+              (response, error) -> {
+                if (error == null) {
+                  onResponse(index, response);
+                } else {
+                  onFailure(error);
+                }
+              },
+              EXECUTOR);
+      if (startedCount < attemptLimit) {
+        CompletableFuture.delayedExecutor(attemptDelay.toMillis(), TimeUnit.MILLISECONDS, EXECUTOR)
+            .execute(() -> startAttempt(attemptIndex + 1));
+      }
+    }
+
+    private void onResponse(int index, HttpResponse<byte[]> response) {
+      boolean isUnavailable = response.statusCode() == 502 || response.statusCode() == 503;
+      preferAddress(isUnavailable ? index + 1 : index);
+      result.complete(response);
+    }
+
+    private synchronized void onFailure(Throwable error) {
+      // A rejected certificate, for example, explains more than an address without a listener.
+      if (reportedError == null || isConnectFailure(reportedError)) {
+        reportedError = error;
+      }
+      if (++failedCount == attemptLimit) {
+        result.completeExceptionally(reportedError);
+      } else {
+        startAttempt(startedCount);
+      }
+    }
+
+    private void preferUntriedAddress() {
+      int index;
+      synchronized (this) {
+        index = firstIndex + startedCount;
+      }
+      preferAddress(index);
+    }
+
+    private void preferAddress(int index) {
+      if (attemptLimit > 1) {
+        preferredAddressByAuthority.put(
+            request.uri().getRawAuthority(), addresses.get(index % attemptLimit));
+      }
+    }
+
+    private static boolean isConnectFailure(@Nullable Throwable error) {
+      return error != null
+          && (error instanceof ConnectException || isConnectFailure(error.getCause()));
+    }
+  }
+}

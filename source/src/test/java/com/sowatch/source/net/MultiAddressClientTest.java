@@ -1,0 +1,152 @@
+package com.sowatch.source.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sowatch.source.runtime.CloseStack;
+import com.sowatch.source.tls.Certificates;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The name {@code localhost} has two addresses here, and the service is at the second. */
+class MultiAddressClientTest {
+  private static final Duration LONG_DELAY = Duration.ofHours(1);
+  private static final int MAX_RESPONSE_BYTES = 1_000;
+
+  private final CloseStack resources = new CloseStack();
+  private final InetAddress firstAddress = InetAddress.getLoopbackAddress();
+  private MultiAddressClient client;
+  private int port;
+
+  @AfterEach
+  void closeResources() {
+    resources.close();
+  }
+
+  @Test
+  void secondAddressGetsTheRequestWithItsHostName() throws Exception {
+    startService("localhost", LONG_DELAY);
+
+    HttpResponse<byte[]> response = awaitResponse(sendRequest("body"));
+
+    assertThat(response.body())
+        .asString(UTF_8)
+        .isEqualTo("POST /path?a=%2F localhost:" + port + " Bearer secret body");
+    assertThat(response.sslSession()).isPresent();
+  }
+
+  @Test
+  void certificateForTheAddressAloneIsRejected() throws Exception {
+    startService("127.0.0.2", LONG_DELAY);
+
+    assertThatThrownBy(() -> awaitResponse(sendRequest(""))).hasCauseInstanceOf(SSLException.class);
+  }
+
+  @Test
+  void oversizedResponseIsRejected() throws Exception {
+    startService("localhost", LONG_DELAY);
+
+    assertThatThrownBy(() -> awaitResponse(sendRequest("x".repeat(MAX_RESPONSE_BYTES))))
+        .hasMessageContaining("exceeds 1000 bytes");
+  }
+
+  @Test
+  void silentAddressIsSkippedAfterTheAttemptDelay() throws Exception {
+    startService("localhost", Duration.ofMillis(100));
+    resources.push(new ServerSocket(port, 0, firstAddress));
+
+    assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void requestsAfterATimeoutBeginWithTheNextAddress() throws Exception {
+    startService("localhost", LONG_DELAY);
+    ServerSocket silent = resources.push(new ServerSocket(port, 0, firstAddress));
+    CompletableFuture<?> unanswered = sendRequest("");
+    Socket unused = resources.push(silent.accept());
+
+    unanswered.cancel(true);
+
+    assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(200);
+    assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(200);
+  }
+
+  private CompletableFuture<HttpResponse<byte[]>> sendRequest(String body) {
+    URI uri = URI.create("https://localhost:" + port + "/path?a=%2F");
+    return client.sendAsync(
+        HttpRequest.newBuilder(uri).header("Authorization", "Bearer secret"),
+        "POST",
+        body.getBytes(UTF_8));
+  }
+
+  private static <T> T awaitResponse(CompletableFuture<T> response) throws Exception {
+    return response.get(30, TimeUnit.SECONDS);
+  }
+
+  private void startService(String certifiedHost, Duration attemptDelay) throws Exception {
+    KeyPair keys = KeyPairGenerator.getInstance("EC").generateKeyPair();
+    X509Certificate certificate =
+        Certificates.createSelfSigned(keys, List.of(certifiedHost), Duration.ofDays(1));
+    InetAddress secondAddress = InetAddress.getByName("127.0.0.2");
+    HttpsServer server = HttpsServer.create(new InetSocketAddress(secondAddress, 0), 0);
+    server.setHttpsConfigurator(
+        new HttpsConfigurator(
+            buildContext(SslContextBuilder.forServer(keys.getPrivate(), certificate))));
+    server.createContext(
+        "/",
+        exchange -> {
+          byte[] echo =
+              String.join(
+                      " ",
+                      exchange.getRequestMethod(),
+                      exchange.getRequestURI().toString(),
+                      exchange.getRequestHeaders().getFirst("Host"),
+                      exchange.getRequestHeaders().getFirst("Authorization"),
+                      new String(exchange.getRequestBody().readAllBytes(), UTF_8))
+                  .getBytes(UTF_8);
+          exchange.sendResponseHeaders(200, echo.length);
+          exchange.getResponseBody().write(echo);
+          exchange.close();
+        });
+    server.start();
+    resources.<AutoCloseable>push(() -> server.stop(0));
+    port = server.getAddress().getPort();
+    HttpClient httpClient =
+        HttpClient.newBuilder()
+            .sslContext(buildContext(SslContextBuilder.forClient().trustManager(certificate)))
+            .build();
+    client =
+        new MultiAddressClient(
+            httpClient,
+            attemptDelay,
+            MAX_RESPONSE_BYTES,
+            host -> new InetAddress[] {firstAddress, secondAddress});
+  }
+
+  private static SSLContext buildContext(SslContextBuilder builder) throws SSLException {
+    return ((JdkSslContext) builder.sslProvider(SslProvider.JDK).build()).context();
+  }
+}
