@@ -1125,6 +1125,7 @@ components:
         refusal: {$ref: '#/components/schemas/Refusal'}
         route: {$ref: '#/components/schemas/ShardRoute'}
         pace_ms: {type: integer}
+        is_catalogue_stale: {type: boolean, description: The tracker may have missed a withdrawal. Omitted if false.}
         cache_advice: {$ref: '#/components/schemas/CacheAdvice'}
     CacheAdvice:
       type: object

@@ -40,6 +40,11 @@ public final class AdminClient implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A tracker waits 8 s for the control group. */
+  private static final Duration REVISION_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Duration CONFLICT_RETRY_DURATION = Duration.ofSeconds(10);
   private static final int MAX_ERROR_BYTES = 16_384;
 
   private final Supplier<String> credential;
@@ -69,9 +74,9 @@ public final class AdminClient implements AutoCloseable {
     return List.of(getJson("/v1/titles", CatalogueEntry[].class));
   }
 
-  /** Returns a title's entry; status 404 if there is none. */
+  /** Returns a title's entry, which is possibly stale without a quorum; status 404 if none. */
   public CatalogueEntry getTitle(String name) throws IOException {
-    return getJson("/v1/titles/" + encodeText(name), CatalogueEntry.class);
+    return getJsonOrStale("/v1/titles/" + encodeText(name), CatalogueEntry.class, () -> {});
   }
 
   /** Locates a title for a viewer; status 404 if it is unknown, and 410 if it is withdrawn. */
@@ -154,6 +159,24 @@ public final class AdminClient implements AutoCloseable {
     return readJson(sendRequest(path, request -> request.timeout(READ_TIMEOUT)), type);
   }
 
+  /**
+   * Like {@link #getJson}, for a {@code path} without a query. If no tracker can confirm its copy,
+   * this returns what one of them has stored, and runs {@code staleListener}.
+   */
+  public <T> T getJsonOrStale(String path, Class<T> type, Runnable staleListener)
+      throws IOException {
+    try {
+      return getJson(path, type);
+    } catch (HttpError e) {
+      if (e.getStatus() != 503) {
+        throw e;
+      }
+      T result = getJson(path + "?allow_stale=true", type);
+      staleListener.run();
+      return result;
+    }
+  }
+
   /** Sends a write with {@link #sendWrite}. */
   public <T> T sendJson(String method, String path, Object body, Class<T> type) throws IOException {
     return readJson(sendWrite(path, createJsonRequest(method, body)), type);
@@ -167,29 +190,45 @@ public final class AdminClient implements AutoCloseable {
 
   /**
    * Like {@link #sendRequest(String, Consumer)}, for a write. All attempts have one id and one base
-   * revision, so at most one takes effect, and none after a later write to the same subject.
+   * revision, so at most one takes effect, and none after a later write to the same subject. A
+   * write that only lost against a concurrent one starts again.
    */
   public HttpResponse<InputStream> sendWrite(String path, Consumer<HttpRequest.Builder> customizer)
       throws IOException {
+    long deadlineNs = System.nanoTime() + CONFLICT_RETRY_DURATION.toNanos();
+    while (true) {
+      Consumer<HttpRequest.Builder> guarded = customizer.andThen(fetchGuardHeaders());
+      List<String> failures = new ArrayList<>();
+      try {
+        return sendToEachTracker(path, guarded, failures);
+      } catch (HttpError e) {
+        // After a failed attempt, the conflicting write may be a reaction to that failure.
+        if (!e.isRetryable() || !failures.isEmpty() || System.nanoTime() - deadlineNs > 0) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private Consumer<HttpRequest.Builder> fetchGuardHeaders() throws IOException {
     long baseRevision;
     try {
       baseRevision =
           readJson(
-              sendRequest("/v1/revision", request -> request.timeout(WRITE_TIMEOUT)), Long.class);
+              sendRequest("/v1/revision", request -> request.timeout(REVISION_TIMEOUT)),
+              Long.class);
     } catch (HttpError e) {
       if (e.getStatus() != 404) {
         throw e;
       }
       // During a rolling upgrade, a tracker of an earlier release lacks the route.
-      return sendRequest(path, customizer);
+      return _ -> {};
     }
     String requestId = createRequestId();
-    return sendRequest(
-        path,
-        customizer.andThen(request ->
-            request
-                .header(REQUEST_ID_HEADER, requestId)
-                .header(BASE_REVISION_HEADER, Long.toString(baseRevision))));
+    return request ->
+        request
+            .header(REQUEST_ID_HEADER, requestId)
+            .header(BASE_REVISION_HEADER, Long.toString(baseRevision));
   }
 
   public static String createRequestId() {
@@ -205,7 +244,12 @@ public final class AdminClient implements AutoCloseable {
    */
   public HttpResponse<InputStream> sendRequest(
       String path, Consumer<HttpRequest.Builder> customizer) throws IOException {
-    List<String> failures = new ArrayList<>();
+    return sendToEachTracker(path, customizer, new ArrayList<>());
+  }
+
+  private HttpResponse<InputStream> sendToEachTracker(
+      String path, Consumer<HttpRequest.Builder> customizer, List<String> failures)
+      throws IOException {
     List<URI> candidates = new ArrayList<>(urls);
     Collections.rotate(candidates, -Math.max(0, candidates.indexOf(preferredUrl)));
     for (URI url : candidates) {
@@ -286,7 +330,9 @@ public final class AdminClient implements AutoCloseable {
     try (InputStream body = IdleWatchdog.guardInput(response.body(), READ_TIMEOUT)) {
       int status = response.statusCode();
       return new HttpError(
-          status, ServiceRequests.describeResponse(status, body.readNBytes(MAX_ERROR_BYTES)));
+          status,
+          ServiceRequests.describeResponse(status, body.readNBytes(MAX_ERROR_BYTES)),
+          response.headers().allValues("Retry-After").contains("0"));
     }
   }
 }

@@ -18,4 +18,11 @@ public final class OutputOptions {
   public void printResult(Object result, String text) {
     spec.commandLine().getOut().println(isJson ? Json.toPrettyText(result) : text.stripTrailing());
   }
+
+  /** Warns on standard error that the result comes from an unconfirmed copy. */
+  public void warnOfStaleResult() {
+    spec.commandLine()
+        .getErr()
+        .println("warning: no tracker reaches a control leader, so this may be out of date");
+  }
 }

@@ -7,13 +7,20 @@ public final class HttpError extends IOException {
   private static final long serialVersionUID = 1;
 
   private final int status;
+  private final boolean isRetryable;
 
   /** The JSON body of an error response. */
   public record Body(String error) {}
 
   public HttpError(int status, String message) {
+    this(status, message, false);
+  }
+
+  /** {@code isRetryable} stands for the header {@code Retry-After: 0}. */
+  public HttpError(int status, String message, boolean isRetryable) {
     super(message);
     this.status = status;
+    this.isRetryable = isRetryable;
   }
 
   /** Returns the status that a handler's exception is answered with. */
@@ -28,5 +35,10 @@ public final class HttpError extends IOException {
 
   public int getStatus() {
     return status;
+  }
+
+  /** Returns whether the request had no effect, and may be sent again at once. */
+  public boolean isRetryable() {
+    return isRetryable;
   }
 }

@@ -97,6 +97,9 @@ final class Router {
       if (status == 500 && e instanceof RuntimeException) {
         LOG.error("A {} request failed", call.getMethod(), e);
       }
+      if (e instanceof HttpError error && error.isRetryable()) {
+        call.setResponseHeader("Retry-After", "0");
+      }
       String message = Objects.requireNonNullElse(e.getMessage(), e.toString());
       call.sendJson(status, new HttpError.Body(message));
     }

@@ -23,6 +23,7 @@ import com.sowatch.tracker.admin.PolicyRoutes;
 import com.sowatch.tracker.admin.TitleRoutes;
 import com.sowatch.tracker.admin.TrafficRecorder;
 import com.sowatch.tracker.control.Catalogue;
+import com.sowatch.tracker.control.CatalogueMaintenance;
 import com.sowatch.tracker.control.ControlBackup;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.ControlSettings;
@@ -146,7 +147,12 @@ public final class Tracker implements AutoCloseable {
                 admin.tls(),
                 new AdminAuthenticator(keys::getKeyRing, admin.altoClientTrustFile())));
     new TitleRoutes(plane, dataPlane, maps::getTopology).addRoutes(http);
-    new CatalogueRoutes(config.clusterId(), plane, keys::getKeyRing, isRestart).addRoutes(http);
+    var maintenance = new CatalogueMaintenance(plane.getStore(), isRestart);
+    addPart(
+            new RepeatingTask(
+                "catalogue", CatalogueMaintenance.STEP_INTERVAL, maintenance::runStep))
+        .start();
+    new CatalogueRoutes(config.clusterId(), plane, keys::getKeyRing, maintenance).addRoutes(http);
     JoinRateRoutes.addRoutes(http, plane, dataPlane);
     CredentialRoutes.addRoutes(http, keys::getKeyRing);
     FleetMonitor fleet = addPart(new FleetMonitor(plane, dataPlane));

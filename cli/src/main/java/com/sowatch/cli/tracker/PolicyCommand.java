@@ -28,7 +28,8 @@ public final class PolicyCommand {
   @Command(name = "show", description = "Print the current policy.")
   void showPolicy(@Mixin AdminOptions admin, @Mixin OutputOptions output) throws IOException {
     try (AdminClient client = admin.createClient()) {
-      printPolicy(client.getJson("/v1/policy", JsonNode.class), output);
+      printPolicy(
+          client.getJsonOrStale("/v1/policy", JsonNode.class, output::warnOfStaleResult), output);
     }
   }
 

@@ -7,6 +7,7 @@ import com.sowatch.cli.OutputOptions;
 import com.sowatch.http.HttpError;
 import com.sowatch.protocol.Json;
 import com.sowatch.tracker.admin.BackupRoutes;
+import com.sowatch.tracker.control.ControlBackup;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -76,7 +77,7 @@ public final class RestoreCommand implements Callable<Integer> {
       try {
         result = sendArchive(client, archive, isConfirmed);
       } catch (HttpError e) {
-        if (e.getStatus() != BackupRoutes.OVERWRITE_STATUS) {
+        if (e.getStatus() != ControlBackup.OVERWRITE_STATUS) {
           throw e;
         }
         Confirmation.requireYes(spec, String.valueOf(e.getMessage()));
@@ -94,7 +95,7 @@ public final class RestoreCommand implements Callable<Integer> {
     BodyPublisher body = BodyPublishers.ofFile(archive);
     try (InputStream response =
         client
-            .sendRequest(
+            .sendWrite(
                 "/v1/restore?overwrite=" + mayOverwrite,
                 request ->
                     request

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,7 +55,9 @@ public final class TitleCommand {
       throws IOException {
     try (AdminClient client = admin.createClient()) {
       printRecords(
-          client.listTitleRecords().stream()
+          Stream.of(
+                  client.getJsonOrStale(
+                      "/v1/catalogue/records", TitleRecord[].class, output::warnOfStaleResult))
               .filter(record -> includesAll || record.isCurrent())
               .filter(record -> !isWithdrawnOnly || record.state() == TitleRecord.State.WITHDRAWN)
               .toList(),

@@ -3,8 +3,6 @@ package com.sowatch.tracker.admin;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import com.sowatch.admin.CatalogueEntry;
-import com.sowatch.core.ShardPolicy;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
@@ -35,9 +33,6 @@ import java.util.zip.ZipOutputStream;
  * directory. Shards need none, because sources report their holdings again.
  */
 public final class BackupRoutes {
-  /** The status of a restore that would replace maps or a policy without {@code overwrite}. */
-  public static final int OVERWRITE_STATUS = 428;
-
   public static final String MEDIA_TYPE = "application/zip";
   public static final Pattern ENTRY_NAME =
       Pattern.compile("control-table\\.gz|maps/\\d{1,18}\\.(snapshot|delta)");
@@ -102,28 +97,13 @@ public final class BackupRoutes {
       } catch (IOException e) {
         throw describeUnusableBackup(e);
       }
-      checkTarget(table, Routes.parseFlag(call, "overwrite"));
-      table.restoreInto(control);
-      long version = maps.restoreMaps(mapBackup, guard.rebaseOnEpoch(control.getStore())).version();
+      WriteGuard laterGuard =
+          table.restoreInto(control.getStore(), guard, Routes.parseFlag(call, "overwrite"));
+      long version = maps.restoreMaps(mapBackup, laterGuard).version();
+      table.restoreSplits(control, laterGuard, maps.getTopology());
       call.sendJson(new RestoreResult(table.getTitleCount(), mapBackup.getVersion(), version));
     } finally {
       deleteStagingDirectory();
-    }
-  }
-
-  private void checkTarget(ControlBackup table, boolean mayOverwrite)
-      throws HttpError, InterruptedException {
-    CatalogueEntry conflict = table.findConflict(control.getStore());
-    if (conflict != null) {
-      throw new HttpError(
-          409,
-          "title %d is \"%s\" here, and other content in the backup; restore into a new cluster"
-              .formatted(conflict.title().id(), conflict.name()));
-    }
-    if (!mayOverwrite
-        && (maps.getTopology().getVersion() > 0
-            || !control.getPolicy().getValue().equals(ShardPolicy.DEFAULT))) {
-      throw new HttpError(OVERWRITE_STATUS, "the restore replaces this cluster's maps and policy");
     }
   }
 

@@ -14,6 +14,7 @@ import com.sowatch.http.HttpService;
 import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.tracker.control.Catalogue;
+import com.sowatch.tracker.control.CatalogueMaintenance;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.ControlStore;
 import com.sowatch.tracker.control.WriteGuard;
@@ -22,7 +23,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,26 +30,22 @@ import org.jspecify.annotations.Nullable;
  * The catalogue: registration, deletion, and the changes that servers and account services follow.
  */
 public final class CatalogueRoutes {
-  /**
-   * A tracker may have restarted from an old copy of its disk. Within this time every follower of
-   * the catalogue polls, and returns the ids that the copy lacks.
-   */
-  private static final Duration RESTART_HOLD = Duration.ofSeconds(7);
-
   private final String clusterId;
   private final ControlStore store;
   private final Catalogue catalogue;
   private final Supplier<KeyRing> keyRing;
-  private final long registrationStartNs;
+  private final CatalogueMaintenance maintenance;
 
-  /** {@code isRestart} is whether the tracker has started with data. */
   public CatalogueRoutes(
-      String clusterId, ControlPlane control, Supplier<KeyRing> keyRing, boolean isRestart) {
+      String clusterId,
+      ControlPlane control,
+      Supplier<KeyRing> keyRing,
+      CatalogueMaintenance maintenance) {
     this.clusterId = clusterId;
     this.keyRing = keyRing;
     store = control.getStore();
     catalogue = new Catalogue(store);
-    registrationStartNs = System.nanoTime() + (isRestart ? RESTART_HOLD.toNanos() : 0);
+    this.maintenance = maintenance;
   }
 
   public void addRoutes(HttpService http) {
@@ -62,12 +58,7 @@ public final class CatalogueRoutes {
                 .map(TitleRecord::entry)
                 .toList());
     Routes.addWriteRoute(http, "POST", "/v1/titles", store, this::registerTitle);
-    addJsonRoute(
-        http,
-        "GET",
-        "/v1/titles/{name}",
-        Access.ACCOUNT,
-        call -> Routes.requireTitle(catalogue, call));
+    addReadRoute(http, "/v1/titles/{name}", call -> Routes.requireTitle(catalogue, call));
     Routes.addWriteRoute(http, "DELETE", "/v1/titles/{name}", store, this::deleteTitle);
     Routes.addWriteRoute(http, "POST", "/v1/catalogue/registrations", store, this::registerBatch);
     addReadRoute(
@@ -117,7 +108,7 @@ public final class CatalogueRoutes {
   private List<CatalogueEntry> registerTitles(
       WriteGuard guard, List<TitleRegistration> registrations, @Nullable Duration retention)
       throws InterruptedException {
-    TimeUnit.NANOSECONDS.sleep(registrationStartNs - System.nanoTime());
+    maintenance.awaitReturnedIds();
     return catalogue.registerTitles(guard, registrations, retention);
   }
 

@@ -86,22 +86,24 @@ public final class ClusterRoutes {
             control.getLayout().getValue().getMembers().stream()
                 .map(TrackerNode::adminUrl)
                 .toList());
-    addJsonRoute(
+    Routes.addWriteRoute(
         http,
         "PUT",
         "/v1/nodes/{id}/state",
-        Access.OPERATOR,
-        call ->
+        control.getStore(),
+        (call, guard) ->
             operations.setNodeState(
+                guard,
                 (int) Routes.parseNumber("id", call.getPathParameter("id"), 0, Integer.MAX_VALUE),
                 call.readJson(StateRequest.class).state));
-    addJsonRoute(
+    Routes.addWriteRoute(
         http,
         "PUT",
         "/v1/shard-count",
-        Access.OPERATOR,
-        call ->
-            new ShardCount(operations.setShardCount(call.readJson(ShardCount.class).shardCount)));
+        control.getStore(),
+        (call, guard) ->
+            new ShardCount(
+                operations.setShardCount(guard, call.readJson(ShardCount.class).shardCount)));
     addJsonRoute(
         http,
         "POST",
@@ -127,7 +129,7 @@ public final class ClusterRoutes {
     return new ClusterStatus(
         clusterId,
         control.getNodeId(),
-        control.getLayout().getRevision().number(),
+        control.getRoutingVersion(),
         view.isReady() && !servers.isDegraded(),
         view.isReady(),
         view.isBalanced(),

@@ -162,9 +162,9 @@ public final class PolicyRoutes {
       WriteGuard guard, String subject, String field, Function<JsonNode, Object> change)
       throws InterruptedException {
     return describePolicy(
-        policy.updateValue(
+        catalogue.updatePolicy(
             guard,
-            "policy/" + subject,
+            subject,
             old -> {
               ObjectNode tree = Json.MAPPER.valueToTree(old);
               tree.set(field, Json.MAPPER.valueToTree(change.apply(tree.required(field))));
@@ -208,7 +208,8 @@ public final class PolicyRoutes {
 
   /** The local copy may lack what was just added through another tracker. */
   private ShardPolicy readLatestPolicy() throws InterruptedException {
-    return policy.updateValue(current -> current);
+    store.confirmCopy();
+    return policy.getValue();
   }
 
   /** A mistyped name would silently have no effect. One that has left the map can be removed. */

@@ -41,6 +41,7 @@ final class Routes {
         call -> {
           if (!parseFlag(call, "allow_stale")) {
             store.confirmCopy();
+            new Catalogue(store).adoptEarlierRelease();
           }
           return handler.computeBody(call);
         });

@@ -27,6 +27,7 @@ import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.NodeRpc;
 import com.sowatch.tracker.control.Operations;
+import com.sowatch.tracker.control.WriteGuard;
 import com.sowatch.tracker.shard.DataPlane;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -121,7 +122,8 @@ public final class TitleRoutes {
 
     addJsonRoute(http, "GET", "/v1/titles/{name}/location", Access.ACCOUNT, this::locateTitle);
     addJsonRoute(http, "GET", "/v1/titles/{name}/explanation", Access.OPERATOR, this::explainTitle);
-    addJsonRoute(http, "PUT", "/v1/titles/{name}/split", Access.OPERATOR, this::splitTitle);
+    Routes.addWriteRoute(
+        http, "PUT", "/v1/titles/{name}/split", control.getStore(), this::splitTitle);
   }
 
   /** Until a server has a name's new title, viewers get the one that it replaced. */
@@ -200,10 +202,12 @@ public final class TitleRoutes {
             .toList());
   }
 
-  private TitleSplit splitTitle(HttpCall call) throws IOException, InterruptedException {
+  private TitleSplit splitTitle(HttpCall call, WriteGuard guard)
+      throws IOException, InterruptedException {
     SplitRequest request = call.readJson(SplitRequest.class);
     return new Operations(control)
         .splitTitle(
+            guard,
             Routes.requireTitle(catalogue, call).title().id(),
             request.partitionCount(),
             Duration.ofHours(request.hourCount()),

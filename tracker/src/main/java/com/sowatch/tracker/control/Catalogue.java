@@ -1,10 +1,12 @@
 package com.sowatch.tracker.control;
 
+import com.google.common.collect.Sets;
 import com.sowatch.admin.CatalogueChanges;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
+import com.sowatch.core.ShardPolicy;
 import com.sowatch.protocol.Json;
 import com.sowatch.protocol.auth.DocumentSigner;
 import java.time.Duration;
@@ -15,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -82,9 +85,44 @@ public final class Catalogue {
           if (current != null) {
             edit.changeState(current, state);
           }
-          return current != null || state == TitleRecord.State.DELETED;
+          boolean hasTitle =
+              current != null
+                  || (state == TitleRecord.State.DELETED && !listRecords(name).isEmpty());
+          if (hasTitle) {
+            edit.recordDecision(name, state);
+          }
+          return hasTitle;
         });
     return isKnown ? listRecords(name) : List.of();
+  }
+
+  /** Commits a request's change of the policy's {@code subject} at most once. */
+  public ShardPolicy updatePolicy(
+      WriteGuard guard, String subject, UnaryOperator<ShardPolicy> change)
+      throws InterruptedException {
+    return runEdit(edit -> {
+      PolicyMirror policy = edit.getPolicy();
+      if (edit.getDraft().claimSubject(guard, "policy/" + subject)) {
+        policy.setPolicy(change.apply(policy.getPolicy()));
+      }
+      return policy.getPolicy();
+    });
+  }
+
+  /** Adopts what a tracker of an earlier release has written to the policy, if anything. */
+  public void adoptEarlierRelease() throws InterruptedException {
+    if (PolicyMirror.isOutdated(store.getCopy())) {
+      runEdit(_ -> true);
+    }
+  }
+
+  /** Lists in the policy the withdrawals that earlier releases stored only as records. */
+  public void mirrorWithdrawals() throws InterruptedException {
+    runEdit(edit -> {
+      Sets.symmetricDifference(findWithdrawnIds(), edit.getPolicy().getPolicy().withdrawnTitleIds())
+          .forEach(edit::mirrorRecord);
+      return true;
+    });
   }
 
   /** Deletes the replaced titles whose retention has ended. Only the control leader acts. */
@@ -235,9 +273,8 @@ public final class Catalogue {
         .toString();
   }
 
-  private <T> T runEdit(Function<CatalogueEdit, T> body) throws InterruptedException {
-    return store.runTransaction(draft ->
-        body.apply(
-            new CatalogueEdit(draft, index, ControlTable.getEpoch(store.getCopy().getRevision()))));
+  <T> T runEdit(Function<CatalogueEdit, T> body) throws InterruptedException {
+    return store.runTransaction(
+        draft -> new CatalogueEdit(draft, index, store.getCopy()).applyBody(body));
   }
 }

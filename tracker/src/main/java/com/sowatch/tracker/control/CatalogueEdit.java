@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The catalogue within one attempt at a transaction. Reads see the attempt's own writes. */
@@ -18,8 +19,16 @@ final class CatalogueEdit {
   static final String NAME_PREFIX = "titles/name/";
   private static final String NEXT_ID_KEY = "titles/count";
 
-  /** The control table's epoch in which the latest id was assigned. */
+  /** The control table's epoch in which the latest id was assigned; -1 if it was returned. */
   private static final String EPOCH_KEY = "titles/epoch";
+
+  /** By name, an operator's latest withdrawal or undo, and latest deletion. */
+  private static final String WITHDRAWAL_PREFIX = "titles/withdrawal/";
+
+  private static final String DELETION_PREFIX = "titles/deletion/";
+
+  /** The epoch of the latest forced recovery, or 0. Valid in the epoch that wrote it. */
+  private static final String RECOVERY_EPOCH_KEY = "titles/recovery-epoch";
 
   /** For a title that turns out, after a restore, to have a successor under its name. */
   private static final Duration DEFAULT_RETENTION = Duration.ofDays(1);
@@ -29,12 +38,76 @@ final class CatalogueEdit {
   private final long epoch;
   private final Instant now = Instant.now();
   private final Map<String, @Nullable String> writes = new HashMap<>();
-  private final Map<Integer, TitleRecord> writtenRecords = new HashMap<>();
+  private final Map<Integer, TitleRecord> touchedRecords = new HashMap<>();
+  private final PolicyMirror policy;
 
-  CatalogueEdit(ControlStore.Draft draft, CatalogueIndex index, long epoch) {
+  private record Decision(TitleRecord.State state, long timeMs) {}
+
+  CatalogueEdit(ControlStore.Draft draft, CatalogueIndex index, ControlTable table) {
     this.draft = draft;
     this.index = index;
-    this.epoch = epoch;
+    draft.getValue(Transaction.EPOCH_KEY); // The transaction commits only in this epoch.
+    epoch = ControlTable.getEpoch(table.getRevision());
+    policy = new PolicyMirror(draft);
+  }
+
+  /** Runs {@code body}, and keeps the policy's list of withdrawals equal to the records. */
+  <T> T applyBody(Function<CatalogueEdit, T> body) {
+    policy.adoptWithdrawals(this);
+    T result = body.apply(this);
+    policy.writePolicy(touchedRecords.values());
+    return result;
+  }
+
+  PolicyMirror getPolicy() {
+    return policy;
+  }
+
+  ControlStore.Draft getDraft() {
+    return draft;
+  }
+
+  /** Makes the policy list {@code titleId} if it is withdrawn, and only then. */
+  void mirrorRecord(int titleId) {
+    TitleRecord record = findRecord(titleId);
+    if (record != null) {
+      touchedRecords.put(titleId, record);
+    }
+  }
+
+  /** Gives a title, and those that it replaced, the state that release 0.1 has set. */
+  void adoptState(int titleId, TitleRecord.State state) {
+    TitleRecord adopted = findRecord(titleId);
+    if (adopted == null) {
+      return;
+    }
+    for (TitleRecord each : index.listRecords(adopted.entry().name())) {
+      TitleRecord record = findRecord(each.getId());
+      if (record != null
+          && record.state() != TitleRecord.State.DELETED
+          && (adopted.isCurrent() || record.getId() == titleId)) {
+        putRecord(createNextRecord(record, state));
+      }
+    }
+  }
+
+  /** Protects an operator's decision against records that are returned later. */
+  void recordDecision(String name, TitleRecord.State state) {
+    writeValue(
+        (state == TitleRecord.State.DELETED ? DELETION_PREFIX : WITHDRAWAL_PREFIX) + name,
+        Json.toText(new Decision(state, now.toEpochMilli())));
+  }
+
+  /** Keeps registrations from taking any id up to {@code maxTitleId}. */
+  void reserveIds(int maxTitleId) {
+    if (maxTitleId >= readNumber(NEXT_ID_KEY)) {
+      writeValue(NEXT_ID_KEY, Long.toString(maxTitleId + 1L));
+    }
+  }
+
+  /** Call in the transaction that starts a restore's epoch, which loses no decision. */
+  void retainDecisions() {
+    writeValue(RECOVERY_EPOCH_KEY, Long.toString(findRecoveryEpoch()));
   }
 
   /** See {@link ControlStore.Draft#claimSubject}. */
@@ -46,8 +119,8 @@ final class CatalogueEdit {
     // The index is at least as new as these reads, and a newer one fails the transaction.
     readValue(NAME_PREFIX + titleId);
     readValue(CatalogueIndex.RECORD_PREFIX + titleId);
-    TitleRecord written = writtenRecords.get(titleId);
-    return written != null ? written : index.findRecord(titleId);
+    TitleRecord touched = touchedRecords.get(titleId);
+    return touched != null ? touched : index.findRecord(titleId);
   }
 
   @Nullable TitleRecord findCurrentRecord(String name) {
@@ -78,19 +151,22 @@ final class CatalogueEdit {
 
   void changeState(TitleRecord record, TitleRecord.State state) {
     if (record.state() != state && record.state() != TitleRecord.State.DELETED) {
-      putRecord(
-          new TitleRecord(
-              record.entry(), state, record.deletionEpochSecond(), findNextVersion(record)));
+      putRecord(createNextRecord(record, state));
     }
   }
 
   /** Adopts a record that a restore has lost. Returns false if its id names another title. */
-  boolean mergeRecord(TitleRecord record) {
-    TitleRecord known = findRecord(record.getId());
-    if (known != null && !known.entry().equals(record.entry())) {
+  boolean mergeRecord(TitleRecord returned) {
+    TitleRecord known = findRecord(returned.getId());
+    if (known != null && !known.entry().equals(returned.entry())) {
       return false;
     }
-    if (known == null || record.isNewerThan(known)) {
+    if (returned.getId() >= readNumber(NEXT_ID_KEY)) {
+      // The loss may include still later ids, which no follower has learnt of.
+      writeValue(EPOCH_KEY, "-1");
+    }
+    if (known == null || returned.isNewerThan(known)) {
+      TitleRecord record = applyDecisions(returned, known == null);
       TitleRecord rival = record.isCurrent() ? findCurrentRecord(record.entry().name()) : null;
       if (rival != null && rival.getId() > record.getId()) {
         markReplaced(record, DEFAULT_RETENTION);
@@ -102,6 +178,39 @@ final class CatalogueEdit {
       }
     }
     return true;
+  }
+
+  /** A deletion only withdraws an unknown id, since its order is not certain enough to destroy. */
+  private TitleRecord applyDecisions(TitleRecord record, boolean isUnknown) {
+    TitleRecord.State state =
+        isUnknown && findLaterDecision(DELETION_PREFIX, record) != null
+            ? TitleRecord.State.WITHDRAWN
+            : findLaterDecision(WITHDRAWAL_PREFIX, record);
+    return state == null || state == record.state() || record.state() == TitleRecord.State.DELETED
+        ? record
+        : createNextRecord(record, state);
+  }
+
+  /** What was decided before a forced recovery precedes the records that the recovery lost. */
+  private TitleRecord.@Nullable State findLaterDecision(String prefix, TitleRecord record) {
+    ControlTable.Entry entry = draft.getEntry(prefix + record.entry().name());
+    if (entry.value() == null || ControlTable.getEpoch(entry.revision()) < findRecoveryEpoch()) {
+      return null;
+    }
+    Decision decision = Json.MAPPER.readValue(entry.value(), Decision.class);
+    return decision.timeMs > record.version() ? decision.state : null;
+  }
+
+  private long findRecoveryEpoch() {
+    ControlTable.Entry entry = draft.getEntry(RECOVERY_EPOCH_KEY);
+    return entry.value() != null && ControlTable.getEpoch(entry.revision()) == epoch
+        ? Long.parseLong(entry.value())
+        : epoch;
+  }
+
+  private TitleRecord createNextRecord(TitleRecord record, TitleRecord.State state) {
+    return new TitleRecord(
+        record.entry(), state, record.deletionEpochSecond(), findNextVersion(record));
   }
 
   private void markReplaced(TitleRecord record, Duration retention) {
@@ -128,9 +237,9 @@ final class CatalogueEdit {
     }
     if (readValue(NAME_PREFIX + titleId) == null) {
       writeValue(NAME_PREFIX + titleId, name);
-      writeValue(NEXT_ID_KEY, Long.toString(Math.max(readNumber(NEXT_ID_KEY), titleId + 1)));
+      reserveIds(titleId);
     }
-    writtenRecords.put(titleId, record);
+    touchedRecords.put(titleId, record);
   }
 
   /**

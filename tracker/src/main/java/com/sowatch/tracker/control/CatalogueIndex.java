@@ -2,6 +2,7 @@ package com.sowatch.tracker.control;
 
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.core.ShardPolicy;
@@ -28,7 +29,7 @@ final class CatalogueIndex {
   /** By id, the record of a title that has changed since its registration. */
   static final String RECORD_PREFIX = "titles/record/";
 
-  /** Release 0.1 stored withdrawals here. They count as records of version 1. */
+  /** Release 0.1 stored withdrawals here. Without a record, they count as one of version 1. */
   private static final String POLICY_KEY = ControlPlane.POLICY_KEY;
 
   /** Whole revisions, as in {@link ControlTable.Page}. */
@@ -113,9 +114,10 @@ final class CatalogueIndex {
     ControlTable.Page page = table.readPage(revision, Long.MAX_VALUE);
     Set<Integer> withdrawnIds = readPolicyWithdrawals(page, policyWithdrawnIds);
     if (ControlTable.getEpoch(page.endRevision()) != ControlTable.getEpoch(revision)
-        || !withdrawnIds.equals(policyWithdrawnIds)) {
+        || Sets.symmetricDifference(withdrawnIds, policyWithdrawnIds).stream()
+            .anyMatch(titleId -> table.getEntry(RECORD_PREFIX + titleId).value() == null)) {
       page = table.readAll();
-      policyWithdrawnIds = readPolicyWithdrawals(page, Set.of());
+      withdrawnIds = readPolicyWithdrawals(page, Set.of());
       changesById.clear();
       changes.clear();
       idsByName.clear();
@@ -124,6 +126,7 @@ final class CatalogueIndex {
       unavailableIdsCopy = null;
       checksum = 0;
     }
+    policyWithdrawnIds = withdrawnIds;
     for (ControlTable.Entry entry : page.entries()) {
       if (entry.value() != null && entry.key().startsWith(RECORD_PREFIX)) {
         addRecord(Json.MAPPER.readValue(entry.value(), TitleRecord.class), entry.revision());

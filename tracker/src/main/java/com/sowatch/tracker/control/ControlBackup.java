@@ -1,29 +1,43 @@
 package com.sowatch.tracker.control;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
-import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleRecord;
+import com.sowatch.alto.Topology;
 import com.sowatch.core.ShardPolicy;
+import com.sowatch.core.routing.TitleSplit;
+import com.sowatch.http.HttpError;
 import com.sowatch.protocol.Json;
+import com.sowatch.replication.ReplicationException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A control table from a backup. A restore adopts its titles, policy and subscriptions, but not its
- * layout, so the cluster may have other trackers and another number of shards.
+ * A control table from a backup. A restore adopts its titles, policy, subscriptions and pinned
+ * splits, but not its layout, so the cluster may have other trackers and another number of shards.
  */
 public final class ControlBackup {
   public static final String FILE_NAME = "control-table.gz";
+
+  /** The status of a restore that would replace maps or a policy without {@code overwrite}. */
+  public static final int OVERWRITE_STATUS = 428;
+
   private static final int RECORDS_PER_TRANSACTION = 500;
+  private static final String MAP_HEAD_KEY = "maps/head";
+  private static final String SUBJECT = "restore";
 
   private final ControlTable table = new ControlTable();
   private final List<TitleRecord> records;
 
-  /** Throws {@link IOException} unless {@code file} is intact. */
+  /** Throws {@link IOException} if {@code file} is damaged. Its last append may be incomplete. */
   public ControlBackup(Path file) throws IOException {
     if (!new TableFile(file, table).loadTable()) {
       throw new IOException(FILE_NAME + " is missing or damaged");
@@ -33,7 +47,7 @@ public final class ControlBackup {
 
   /** Returns the content of the file, with every write that was committed before the call. */
   public static byte[] encodeTable(ControlStore store) throws IOException, InterruptedException {
-    store.runTransaction(_ -> true);
+    new Catalogue(store).runEdit(_ -> true);
     return TableFormat.encodeTable(store.getCopy().readAll());
   }
 
@@ -41,8 +55,7 @@ public final class ControlBackup {
   public static @Nullable Layout readLayout(Path file) throws IOException {
     var stored = new ControlTable();
     new TableFile(file, stored).loadTable();
-    String layout = stored.getEntry(ControlPlane.LAYOUT_KEY).value();
-    return layout == null ? null : Json.MAPPER.readValue(layout, Layout.class);
+    return parseLayout(stored);
   }
 
   public int getTitleCount() {
@@ -53,37 +66,101 @@ public final class ControlBackup {
     return table.getValues(prefix);
   }
 
-  /** Returns a title of the cluster whose id has other content in the backup, or null. */
-  public @Nullable CatalogueEntry findConflict(ControlStore store) throws InterruptedException {
-    store.runTransaction(_ -> true);
+  /**
+   * Restores the policy and the titles. It may be repeated after a failure.
+   *
+   * @param mayOverwrite whether it may replace maps and a policy
+   * @return the guard of the request's remaining steps
+   */
+  public WriteGuard restoreInto(ControlStore store, WriteGuard guard, boolean mayOverwrite)
+      throws InterruptedException {
+    var catalogue = new Catalogue(store);
+    catalogue.runEdit(edit -> {
+      if (edit.getDraft().claimSubject(guard, SUBJECT)) {
+        checkTarget(store, edit, mayOverwrite);
+        startRestore(store, edit, guard);
+      }
+      return true;
+    });
+    WriteGuard laterGuard = guard.rebaseOnSubject(store, SUBJECT);
+    for (List<TitleRecord> batch : Lists.partition(records, RECORDS_PER_TRANSACTION)) {
+      catalogue.runEdit(edit -> {
+        for (TitleRecord record : batch) {
+          if (!edit.mergeRecord(record)) {
+            throw describeConflict(requireNonNull(edit.findRecord(record.getId())));
+          }
+        }
+        return true;
+      });
+    }
+    return laterGuard;
+  }
+
+  /** Splits again the titles whose pins have not ended, over as many shards as there are. */
+  public void restoreSplits(ControlPlane control, WriteGuard guard, Topology topology)
+      throws InterruptedException {
+    Layout layout = parseLayout(table);
+    if (layout == null) {
+      return;
+    }
+    int shardCount = control.getRouting().directory().getShardCount();
+    for (Map.Entry<Integer, TitleSplit> split : layout.splits().entrySet()) {
+      long remainingMs =
+          layout.splitPinsMs().getOrDefault(split.getKey(), 0L) - System.currentTimeMillis();
+      int partitionCount = Math.min(split.getValue().partitions().size(), shardCount);
+      if (remainingMs > 0 && partitionCount > 1) {
+        new Operations(control)
+            .splitTitle(
+                guard, split.getKey(), partitionCount, Duration.ofMillis(remainingMs), topology);
+      }
+    }
+  }
+
+  private void checkTarget(ControlStore store, CatalogueEdit edit, boolean mayOverwrite) {
+    // This also makes the transaction commit only if no title is registered after the check.
+    edit.reserveIds(records.stream().mapToInt(TitleRecord::getId).max().orElse(-1));
     for (TitleRecord record : records) {
       TitleRecord known = store.getCatalogueIndex().findRecord(record.getId());
       if (known != null && !known.entry().equals(record.entry())) {
-        return known.entry();
+        throw describeConflict(known);
       }
     }
-    return null;
+    ShardPolicy policy = edit.getPolicy().getPolicy().withWithdrawnTitleIds(Set.of());
+    if (!mayOverwrite
+        && (edit.getDraft().getValue(MAP_HEAD_KEY) != null
+            || !policy.equals(ShardPolicy.DEFAULT))) {
+      throw new UncheckedIOException(
+          new HttpError(OVERWRITE_STATUS, "the restore replaces this cluster's maps and policy"));
+    }
   }
 
-  /** Restores the titles and the policy. It may be repeated after a failure. */
-  public void restoreInto(ControlPlane control) throws InterruptedException {
-    // The new epoch makes the catalogue skip the ids that were given out after the backup, and
-    // raises the routing version above any that a running client holds. It counts hours, because
-    // the same backup may have been restored before.
-    long minEpoch =
-        Math.max(
-            ControlTable.getEpoch(table.getRevision()) + 1,
-            TimeUnit.MILLISECONDS.toHours(System.currentTimeMillis()));
-    control.getLayout().updateInNewEpoch(layout -> layout, minEpoch);
-    var catalogue = new Catalogue(control.getStore());
-    for (List<TitleRecord> batch : Lists.partition(records, RECORDS_PER_TRANSACTION)) {
-      catalogue.restoreRecords(batch);
+  /** The new epoch refuses earlier requests, and skips the ids given out after the backup. */
+  private void startRestore(ControlStore store, CatalogueEdit edit, WriteGuard guard) {
+    ControlStore.Draft draft = edit.getDraft();
+    if (draft.getValue(ControlPlane.LAYOUT_KEY) == null) {
+      throw new ReplicationException("the cluster has not formed yet; start all of its seeds");
     }
-    String text = table.getEntry(ControlPlane.POLICY_KEY).value();
-    ShardPolicy policy =
-        text == null ? ShardPolicy.DEFAULT : Json.MAPPER.readValue(text, ShardPolicy.class);
-    control
-        .getPolicy()
-        .updateValue(current -> policy.withWithdrawnTitleIds(current.withdrawnTitleIds()));
+    List.of("policy", "maps", "splits").forEach(category -> guard.checkCategory(draft, category));
+    long nowMs = System.currentTimeMillis();
+    draft.startEpoch(
+        Math.max(
+            ControlTable.getEpoch(table.getRevision()) + 1, TimeUnit.MILLISECONDS.toHours(nowMs)));
+    RoutingVersion.writeRestoredVersion(draft, store.getCopy(), table, nowMs);
+    edit.retainDecisions();
+    edit.getPolicy()
+        .setPolicy(PolicyMirror.parsePolicy(table.getEntry(ControlPlane.POLICY_KEY).value()));
+  }
+
+  private static UncheckedIOException describeConflict(TitleRecord known) {
+    return new UncheckedIOException(
+        new HttpError(
+            409,
+            "title %d is \"%s\" here, and other content in the backup; restore into a new cluster"
+                .formatted(known.getId(), known.entry().name())));
+  }
+
+  private static @Nullable Layout parseLayout(ControlTable table) {
+    String layout = table.getEntry(ControlPlane.LAYOUT_KEY).value();
+    return layout == null ? null : Json.MAPPER.readValue(layout, Layout.class);
   }
 }

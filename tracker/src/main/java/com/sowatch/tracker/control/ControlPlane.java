@@ -102,6 +102,10 @@ public final class ControlPlane implements AutoCloseable {
     return policy;
   }
 
+  public long getRoutingVersion() {
+    return RoutingVersion.fromLayoutRevision(store.getCopy(), layout.getRevision().number());
+  }
+
   /** Returns the routing table, with the best known leader of each shard first. */
   public RoutingTable getRouting() {
     RoutingTable current = routing;
@@ -231,7 +235,11 @@ public final class ControlPlane implements AutoCloseable {
   }
 
   private RoutingTable createRouting(Setting.Revision<Layout> current) {
-    return current.value().createRouting(current.number(), this::findLeaderId);
+    return current
+        .value()
+        .createRouting(
+            RoutingVersion.fromLayoutRevision(store.getCopy(), current.number()),
+            this::findLeaderId);
   }
 
   /** Adds this node to the layout, or updates its addresses there. */

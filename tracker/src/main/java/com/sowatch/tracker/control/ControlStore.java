@@ -237,7 +237,7 @@ public final class ControlStore implements AutoCloseable {
 
   /** Returns whether the latest fetch came from the leader, so that the copy is current. */
   boolean isFollowingLeader() {
-    return lastLeaderId != Replica.NO_LEADER;
+    return lastLeaderId != Replica.NO_LEADER && getConfirmationAgeMs() < READ_TIMEOUT.toMillis();
   }
 
   ControlTable getCopy() {
@@ -297,9 +297,11 @@ public final class ControlStore implements AutoCloseable {
     try {
       while (true) {
         barrier.startAttempt();
+        long startNs = System.nanoTime();
         int nodeId = chooseContact();
         rpc.callNode(nodeId, ControlServer.COMMIT, new Transaction(Map.of(), Map.of()));
         if (fetchChanges(nodeId, false)) {
+          confirmationNs = startNs;
           barrier.confirmAttempt();
         }
       }

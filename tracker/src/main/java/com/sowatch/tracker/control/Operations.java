@@ -35,28 +35,30 @@ public final class Operations {
   }
 
   /** Records the decision, which the control leader then carries out. */
-  public TrackerNode setNodeState(int nodeId, TrackerNode.State state) throws InterruptedException {
+  public TrackerNode setNodeState(WriteGuard guard, int nodeId, TrackerNode.State state)
+      throws InterruptedException {
     return control
         .getLayout()
-        .updateValue(layout -> changeState(layout, layout.getNode(nodeId), state))
+        .updateValue(
+            guard, "nodes/" + nodeId, layout -> changeState(layout, layout.getNode(nodeId), state))
         .getNode(nodeId);
   }
 
   /** Raises the number of shards. The control leader then moves titles to the added ones. */
-  public int setShardCount(int shardCount) throws InterruptedException {
+  public int setShardCount(WriteGuard guard, int shardCount) throws InterruptedException {
     ClusterView view = control.collectView();
     List<Integer> hostIds =
         view.layout().getMemberIds().stream().filter(view::isAvailable).toList();
     return control
         .getLayout()
-        .updateValue(layout -> addShards(layout, shardCount, hostIds))
+        .updateValue(guard, "shard-count", layout -> addShards(layout, shardCount, hostIds))
         .getShards()
         .size();
   }
 
   /** Divides a title's viewers among {@code partitionCount} shards, for {@code duration}. */
   public TitleSplit splitTitle(
-      int titleId, int partitionCount, Duration duration, Topology topology)
+      WriteGuard guard, int titleId, int partitionCount, Duration duration, Topology topology)
       throws InterruptedException {
     TrackerDirectory directory = control.getRouting().directory();
     Arguments.checkRange("partition_count", partitionCount, 2, directory.getShardCount());
@@ -69,13 +71,16 @@ public final class Operations {
     long untilMs = Instant.now().plus(duration).toEpochMilli();
     control
         .getLayout()
-        .updateValue(layout -> {
-          Map<Integer, TitleSplit> splits = new HashMap<>(layout.splits());
-          Map<Integer, Long> pinsMs = new HashMap<>(layout.splitPinsMs());
-          splits.put(titleId, split);
-          pinsMs.put(titleId, untilMs);
-          return layout.withSplits(splits, pinsMs);
-        });
+        .updateValue(
+            guard,
+            "splits/" + titleId,
+            layout -> {
+              Map<Integer, TitleSplit> splits = new HashMap<>(layout.splits());
+              Map<Integer, Long> pinsMs = new HashMap<>(layout.splitPinsMs());
+              splits.put(titleId, split);
+              pinsMs.put(titleId, untilMs);
+              return layout.withSplits(splits, pinsMs);
+            });
     return split;
   }
 

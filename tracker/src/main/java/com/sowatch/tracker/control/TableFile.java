@@ -1,9 +1,7 @@
 package com.sowatch.tracker.control;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import com.sowatch.replication.storage.DurableFiles;
-import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,9 +17,6 @@ import org.slf4j.LoggerFactory;
 final class TableFile {
   private static final Logger LOG = LoggerFactory.getLogger(TableFile.class);
 
-  /** How the JDK starts a member. At 9 bytes, it does not occur in compressed data. */
-  private static final String MEMBER_HEADER = "\u001f\u008b\b\0\0\0\0\0\0";
-
   private final Path file;
   private final ControlTable table;
   private long savedRevision;
@@ -34,23 +29,25 @@ final class TableFile {
     this.table = table;
   }
 
-  /** Loads the members up to the first damaged one. Returns whether the file is intact. */
+  /**
+   * Loads the members up to the first damaged one. Returns whether the file is intact, apart from
+   * an incomplete append.
+   */
   boolean loadTable() throws IOException {
     if (!Files.exists(file)) {
       return false;
     }
-    byte[] bytes = Files.readAllBytes(file);
-    String text = new String(bytes, ISO_8859_1);
+    var members = new GzipMembers(Files.readAllBytes(file));
     try {
-      int start = 0;
-      do {
-        int next = text.indexOf(MEMBER_HEADER, start + 1);
-        int end = next < 0 ? bytes.length : next;
-        var member = new ByteArrayInputStream(bytes, start, end - start);
-        table.applyPage(TableFormat.decodeTable(member), start == 0);
+      boolean isFirst = true;
+      for (byte[] member = members.readMember(); member != null; member = members.readMember()) {
+        table.applyPage(TableFormat.parseTable(member), isFirst);
         savedRevision = table.getRevision();
-        start = end;
-      } while (start < bytes.length);
+        isFirst = false;
+      }
+      if (isFirst) {
+        throw new EOFException("the first member is incomplete");
+      }
       return true;
     } catch (IllegalArgumentException e) {
       throw new IOException(file + ": " + e.getMessage(), e);

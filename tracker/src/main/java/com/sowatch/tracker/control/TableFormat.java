@@ -31,7 +31,12 @@ final class TableFormat {
    * @throws IllegalArgumentException if it is intact but in another format
    */
   static ControlTable.Page decodeTable(InputStream input) throws IOException {
-    JsonNode document = Json.MAPPER.readTree(new GZIPInputStream(input).readAllBytes());
+    return parseTable(new GZIPInputStream(input).readAllBytes());
+  }
+
+  /** Like {@link #decodeTable}, after decompression. */
+  static ControlTable.Page parseTable(byte[] json) {
+    JsonNode document = Json.MAPPER.readTree(json);
     checkFormat(document, FORMAT);
     return Json.MAPPER.treeToValue(document, Document.class).table();
   }

@@ -5,11 +5,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
+import com.sowatch.protocol.Json;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -19,9 +19,6 @@ import java.util.stream.Stream;
  * current when the request was first sent. Not thread-safe.
  */
 public final class WriteGuard {
-  /** Written by every request, so it is the subject of one that replaces everything. */
-  static final String ALL_SUBJECTS = "all";
-
   private static final String KEY_PREFIX = "guards/";
   private static final int RETAINED_ID_COUNT = 8;
 
@@ -32,7 +29,10 @@ public final class WriteGuard {
   private final boolean hasClientBase;
   private final BooleanSupplier isInArrivalWindow;
   private long baseRevision;
-  private boolean mayHaveCommitted;
+  private boolean hasDraftedClaim;
+
+  /** A request that wrote a subject's key, and the revision that the key had before. */
+  private record Claim(String requestId, long previousRevision) {}
 
   private WriteGuard(
       String requestId,
@@ -94,6 +94,7 @@ public final class WriteGuard {
             arrival.revision(),
             false,
             () -> System.nanoTime() - windowEndNs < 0 && !call.isInputClosed());
+    guard.advanceBase(store.getCopy().getRevision());
     // The copy may lack a write that the same client has just made through another tracker.
     var _ = store.getBarrier().awaitConfirmation(ARRIVAL_WINDOW);
     guard.advanceBase(store.getCopy().getRevision());
@@ -104,32 +105,74 @@ public final class WriteGuard {
     return requestId;
   }
 
-  /** Returns the guard for the later steps of a request that has started an epoch. */
-  public WriteGuard rebaseOnEpoch(ControlStore store) {
-    return fromBase(requestId, store.getCopy().getEntry(Transaction.EPOCH_KEY).revision());
+  /**
+   * Returns the guard for the later steps of a request that has committed its claim of {@code
+   * subject}. Throws status 409 if another request has claimed it since.
+   */
+  public WriteGuard rebaseOnSubject(ControlStore store, String subject) {
+    ControlTable.Entry entry = store.getCopy().getEntry(KEY_PREFIX + subject);
+    if (parseClaims(entry).stream().limit(1).noneMatch(this::isOwnClaim)) {
+      throw describeConflict(subject, false);
+    }
+    return fromBase(requestId, entry.revision());
   }
 
   /** See {@link ControlStore.Draft#claimSubject}. */
   boolean claimSubject(ControlStore.Draft draft, String subject) {
     ControlTable.Entry entry = draft.getEntry(KEY_PREFIX + subject);
-    List<String> ids = entry.value() == null ? List.of() : List.of(entry.value().split(" "));
-    if (ids.contains(requestId)) {
+    List<Claim> claims = parseClaims(entry);
+    if (claims.stream().anyMatch(this::isOwnClaim)) {
       return false;
     }
-    long revision = Math.max(entry.revision(), draft.getEntry(Transaction.EPOCH_KEY).revision());
-    advanceBase(revision);
-    if (revision > baseRevision) {
-      draft.refuseWrites(describeConflict(subject, ids.size() == RETAINED_ID_COUNT));
-    } else {
-      mayHaveCommitted = true;
-      draft.putGuardValue(KEY_PREFIX + ALL_SUBJECTS, requestId);
+    // The claim of an attempt with a lost response may have been evicted by later ones.
+    boolean isUncommitted =
+        (!hasClientBase && !hasDraftedClaim)
+            || claims.isEmpty()
+            || claims.getLast().previousRevision <= baseRevision;
+    if (checkRevision(draft, subject, entry.revision(), isUncommitted)
+        && checkRevision(
+            draft, "the cluster", draft.getEntry(Transaction.EPOCH_KEY).revision(), true)) {
+      hasDraftedClaim = true;
       draft.putGuardValue(
           entry.key(),
-          Stream.concat(Stream.of(requestId), ids.stream())
-              .limit(RETAINED_ID_COUNT)
-              .collect(Collectors.joining(" ")));
+          Json.toText(
+              Stream.concat(Stream.of(new Claim(requestId, entry.revision())), claims.stream())
+                  .limit(RETAINED_ID_COUNT)
+                  .toList()));
+      int separatorIndex = subject.indexOf('/');
+      if (separatorIndex > 0) {
+        draft.putGuardValue(KEY_PREFIX + subject.substring(0, separatorIndex + 1), "");
+      }
     }
     return true;
+  }
+
+  /** Refuses the draft's writes if any subject {@code category/...} is newer than the base. */
+  void checkCategory(ControlStore.Draft draft, String category) {
+    long revision = draft.getEntry(KEY_PREFIX + category + "/").revision();
+    var _ = checkRevision(draft, "the " + category, revision, true);
+  }
+
+  private boolean checkRevision(
+      ControlStore.Draft draft, String subject, long revision, boolean isUncommitted) {
+    if (isUncommitted) {
+      advanceBase(revision);
+    }
+    if (revision > baseRevision) {
+      draft.refuseWrites(describeConflict(subject, isUncommitted));
+    }
+    return revision <= baseRevision;
+  }
+
+  private boolean isOwnClaim(Claim claim) {
+    return claim.requestId.equals(requestId);
+  }
+
+  /** Returns the newest first. */
+  private static List<Claim> parseClaims(ControlTable.Entry entry) {
+    return entry.value() == null
+        ? List.of()
+        : List.of(Json.MAPPER.readValue(entry.value(), Claim[].class));
   }
 
   /** {@code revision} must have been read before this call. */
@@ -139,13 +182,13 @@ public final class WriteGuard {
     }
   }
 
-  private UncheckedIOException describeConflict(String subject, boolean mayHaveDroppedId) {
+  private UncheckedIOException describeConflict(String subject, boolean isUncommitted) {
     // Status 503 invites a repetition, which without the headers is a new request.
-    boolean isRepeatable = !hasClientBase && !(mayHaveCommitted && mayHaveDroppedId);
     return new UncheckedIOException(
         new HttpError(
-            isRepeatable ? 503 : 409,
+            isUncommitted && !hasClientBase ? 503 : 409,
             "another write changed %s after this request was sent; check the state, and repeat the command if it still applies"
-                .formatted(subject.equals(ALL_SUBJECTS) ? "the cluster" : subject)));
+                .formatted(subject),
+            isUncommitted));
   }
 }

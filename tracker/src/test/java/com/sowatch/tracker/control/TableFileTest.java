@@ -1,12 +1,15 @@
 package com.sowatch.tracker.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,6 +67,43 @@ class TableFileTest {
       Files.write(path, Arrays.copyOf(truncated, bytes.length));
       assertThat(loadTable()).isEqualTo(expected);
     }
+  }
+
+  @Test
+  void flippedBitInAnAppendNeverLeavesAGap() throws IOException {
+    List<ControlTable.Page> states = new ArrayList<>(List.of(table.readAll()));
+    int baseLength = (int) Files.size(path);
+    for (String key : List.of("key0", "key1")) {
+      writeValue(key, "changed");
+      file.saveTable();
+      states.add(table.readAll());
+    }
+    byte[] bytes = Files.readAllBytes(path);
+
+    for (int bit = 8 * baseLength; bit < 8 * bytes.length; bit++) {
+      byte[] damaged = bytes.clone();
+      damaged[bit / 8] ^= (byte) (1 << bit % 8);
+      Files.write(path, damaged);
+      var loaded = new ControlTable();
+      boolean isIntact = new TableFile(path, loaded).loadTable();
+      assertThat(states.contains(loaded.readAll())).as("state after bit %d", bit).isTrue();
+      assertThat(isIntact).as("bit %d", bit).isEqualTo(loaded.readAll().equals(states.getLast()));
+    }
+  }
+
+  @Test
+  void copyTakenDuringAnAppendIsABackup() throws IOException {
+    int baseLength = (int) Files.size(path);
+    writeValue("key0", "changed");
+    file.saveTable();
+    byte[] bytes = Files.readAllBytes(path);
+
+    for (int length = baseLength; length < bytes.length; length++) {
+      Files.write(path, Arrays.copyOf(bytes, length));
+      assertThat(new ControlBackup(path).getValues("key")).hasSize(200);
+    }
+    Files.write(path, Arrays.copyOf(bytes, baseLength - 1));
+    assertThatThrownBy(() -> new ControlBackup(path)).hasMessageContaining("damaged");
   }
 
   @Test

@@ -1,0 +1,224 @@
+package com.sowatch.tracker.control;
+
+import static com.sowatch.admin.TitleRecord.State.AVAILABLE;
+import static com.sowatch.admin.TitleRecord.State.DELETED;
+import static com.sowatch.admin.TitleRecord.State.WITHDRAWN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.TitleRecord;
+import com.sowatch.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Restores, and the records that followers return afterwards. */
+class ControlBackupTest {
+  @TempDir Path directory;
+  private MockControlGroup group;
+  private MockControlGroup.Node node;
+
+  @BeforeEach
+  void startGroup() throws IOException {
+    group = new MockControlGroup(directory);
+    node = group.addNode();
+  }
+
+  @AfterEach
+  void stopGroup() throws IOException {
+    group.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WITHDRAWN", "DELETED"})
+  void returnedReplacementDoesNotReverseALaterDecision(TitleRecord.State state) throws Exception {
+    node.publishTitle("film", 1);
+    ControlBackup backup = node.createBackup();
+    TitleRecord lost = TitleRecord.fromEntry(node.publishTitle("film", 2));
+    loseGroup();
+    restoreBackup(backup);
+    node.changeState("film", state);
+    restoreBackup(backup);
+
+    node.returnRecord(lost);
+
+    assertThat(node.readStates("film")).containsExactly(state, WITHDRAWN);
+  }
+
+  @Test
+  void returnedUndoDoesNotReverseALaterWithdrawalThatChangedNothing() throws Exception {
+    node.publishTitle("film", 1);
+    node.changeState("film", WITHDRAWN);
+    ControlBackup backup = node.createBackup();
+    node.changeState("film", AVAILABLE);
+    TitleRecord lost = node.catalogue.findRecord(0);
+    loseGroup();
+    restoreBackup(backup);
+    await().until(() -> System.currentTimeMillis() > lost.version());
+    node.changeState("film", WITHDRAWN);
+
+    node.returnRecord(lost);
+
+    assertThat(node.readStates("film")).containsExactly(WITHDRAWN);
+    assertThat(node.catalogue.findRecord(0).isNewerThan(lost)).isTrue();
+  }
+
+  @Test
+  void deletionFromBeforeARecoveryDoesNotStopItsLostSuccessor() throws Exception {
+    node.publishTitle("film", 1);
+    node.changeState("film", DELETED);
+    group.forceRecovery();
+
+    node.returnRecord(createRecord("film", 1));
+
+    assertThat(node.readStates("film")).containsExactly(DELETED, AVAILABLE);
+  }
+
+  @Test
+  void idsSkipABlockOnceAReturnedRecordShowsALoss() throws Exception {
+    node.returnRecord(createRecord("film", 3));
+
+    assertThat(node.publishTitle("series", 1).title().id()).isGreaterThan(60_000);
+  }
+
+  @Test
+  @ExpectedFailure("K7")
+  void rolledBackDisksDoNotReuseAnIdThatNoFollowerReturns() throws Exception {
+    node.publishTitle("series", 1);
+    ControlTable.Page diskCopy = group.table.readAll();
+    int lostId = node.publishTitle("film", 2).title().id();
+    loseGroup();
+    group.table.applyPage(diskCopy, true);
+
+    assertThat(node.publishTitle("episode", 3).title().id()).isNotEqualTo(lostId);
+  }
+
+  @Test
+  void registrationsWaitAfterAFoundingARestartAndANewEpoch() {
+    long startNs = Duration.ofSeconds(100).toNanos();
+    long retryHoldNs = RegistrationHold.RETRY_HOLD.toNanos();
+    long pollHoldNs = RegistrationHold.POLL_HOLD.toNanos();
+    assertThat(new RegistrationHold(true, 0).getRemainingNs(0)).isEqualTo(pollHoldNs);
+    for (boolean isRestart : List.of(false, true)) {
+      var hold = new RegistrationHold(isRestart, 0);
+      hold.observeEpoch(0, startNs);
+      assertThat(hold.getRemainingNs(startNs)).isEqualTo(retryHoldNs);
+      hold.observeEpoch(0, 2 * startNs);
+      assertThat(hold.getRemainingNs(2 * startNs)).isNegative();
+      hold.observeEpoch(1, 3 * startNs);
+      assertThat(hold.getRemainingNs(3 * startNs)).isEqualTo(pollHoldNs);
+    }
+  }
+
+  @Test
+  void registrationDuringARestoreTakesNoIdOfTheBackup() throws Exception {
+    group.forceRecovery();
+    CatalogueEntry film = node.publishTitle("film", 1);
+    ControlBackup backup = node.createBackup();
+    loseGroup();
+    MockControlGroup.Node other = group.addNode();
+    node.loseNextResponse(() -> other.publishTitle("episode", 2));
+
+    restoreBackup(backup);
+
+    assertThat(node.catalogue.findTitle("film")).isEqualTo(film);
+    assertThat(node.catalogue.findTitle("episode").title().id())
+        .isGreaterThan(film.title().id() + 50_000);
+  }
+
+  @Test
+  void lateRestoreDoesNotReplaceALaterPolicy() throws Exception {
+    ControlBackup backup = node.createBackup();
+    WriteGuard abandoned = node.createGuard();
+    setCopyBudget(25);
+
+    GuardedWriteTest.assertConflict(() -> backup.restoreInto(node.store, abandoned, true), true);
+    assertThat(readCopyBudget()).isEqualTo(25);
+  }
+
+  @Test
+  void repeatedRestoreDoesNotReplaceALaterPolicy() throws Exception {
+    ControlBackup backup = node.createBackup();
+    WriteGuard guard = node.createGuard();
+    backup.restoreInto(node.store, guard, false);
+    setCopyBudget(25);
+
+    backup.restoreInto(node.store, guard, false);
+
+    assertThat(readCopyBudget()).isEqualTo(25);
+  }
+
+  @Test
+  void trackerWithoutTheMapAsksBeforeReplacingIt() throws Exception {
+    ControlBackup backup = node.createBackup();
+    group.writeValue("maps/head", "1");
+
+    assertThatThrownBy(() -> backup.restoreInto(node.store, node.createGuard(), false))
+        .hasMessageContaining("replaces this cluster's maps");
+  }
+
+  @Test
+  void returnedWithdrawalNeedsNoConfirmation() throws Exception {
+    node.publishTitle("film", 1);
+    ControlBackup backup = node.createBackup();
+    node.changeState("film", WITHDRAWN);
+
+    backup.restoreInto(node.store, node.createGuard(), false);
+
+    assertThat(node.readStates("film")).containsExactly(WITHDRAWN);
+  }
+
+  @Test
+  void restoreRaisesTheRoutingVersionAboveThoseOfTheSameHour() throws Exception {
+    ControlBackup backup = node.createBackup();
+    restoreBackup(backup);
+    long firstVersion = readRoutingVersion();
+    group.writeValue(ControlPlane.LAYOUT_KEY, "{}");
+    long lostVersion = readRoutingVersion();
+    loseGroup();
+    long lossMs = System.currentTimeMillis();
+    await().until(() -> System.currentTimeMillis() > lossMs);
+
+    restoreBackup(backup);
+
+    assertThat(lostVersion).isGreaterThan(firstVersion);
+    assertThat(readRoutingVersion()).isGreaterThan(lostVersion).isLessThan(1L << 53);
+  }
+
+  private long readRoutingVersion() {
+    return RoutingVersion.fromLayoutRevision(
+        group.table, group.table.getEntry(ControlPlane.LAYOUT_KEY).revision());
+  }
+
+  private void setCopyBudget(int percent) throws InterruptedException {
+    node.catalogue.updatePolicy(
+        node.createGuard(), "budget", policy -> policy.withCopyBudgetPercent(percent));
+  }
+
+  private int readCopyBudget() {
+    return PolicyMirror.parsePolicy(group.table.getEntry(ControlPlane.POLICY_KEY).value())
+        .copyBudgetPercent();
+  }
+
+  private static TitleRecord createRecord(String name, int titleId) {
+    return TitleRecord.fromEntry(MockControlGroup.createRegistration(name, 9).createEntry(titleId));
+  }
+
+  private void restoreBackup(ControlBackup backup) throws InterruptedException {
+    backup.restoreInto(node.store, node.createGuard(), true);
+  }
+
+  private void loseGroup() throws IOException {
+    stopGroup();
+    startGroup();
+  }
+}

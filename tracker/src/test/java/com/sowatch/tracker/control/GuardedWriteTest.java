@@ -1,0 +1,139 @@
+package com.sowatch.tracker.control;
+
+import static com.sowatch.admin.TitleRecord.State.AVAILABLE;
+import static com.sowatch.admin.TitleRecord.State.DELETED;
+import static com.sowatch.admin.TitleRecord.State.WITHDRAWN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.http.HttpError;
+import com.sowatch.replication.ReplicationException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Requests that run late or twice, and reads from a stale copy. */
+class GuardedWriteTest {
+  @TempDir Path directory;
+  private MockControlGroup group;
+  private MockControlGroup.Node node;
+
+  @BeforeEach
+  void startGroup() throws IOException {
+    group = new MockControlGroup(directory);
+    node = group.addNode();
+  }
+
+  @AfterEach
+  void stopGroup() throws IOException {
+    group.close();
+  }
+
+  @Test
+  void lostResponseDoesNotDeleteALaterTitle() throws Exception {
+    MockControlGroup.Node other = group.addNode();
+    node.publishTitle("film", 1);
+    node.loseNextResponse(() -> other.publishTitle("film", 2));
+
+    node.changeState("film", DELETED);
+
+    assertThat(node.readStates("film")).containsExactly(DELETED, AVAILABLE);
+  }
+
+  @Test
+  void repeatedReplacementReturnsItsFirstResult() throws Exception {
+    WriteGuard guard = node.createGuard();
+    CatalogueEntry first = node.publishTitle(guard, "film", 1);
+    CatalogueEntry second = node.publishTitle("film", 2);
+
+    assertThat(node.publishTitle(guard, "film", 1)).isEqualTo(first);
+    assertThat(node.catalogue.findTitle("film")).isEqualTo(second);
+  }
+
+  @Test
+  void abandonedWithdrawalDoesNotReverseAnUndoThatChangedNothing() throws Exception {
+    node.publishTitle("film", 1);
+    WriteGuard abandoned = node.createGuard();
+    node.changeState("film", AVAILABLE);
+
+    assertConflict(() -> node.catalogue.changeState(abandoned, "film", WITHDRAWN), true);
+    assertThat(node.readStates("film")).containsExactly(AVAILABLE);
+  }
+
+  @Test
+  void writesToOtherSubjectsDoNotConflict() throws Exception {
+    WriteGuard guard = node.createGuard();
+    node.publishTitle("series", 1);
+
+    assertThat(node.publishTitle(guard, "film", 2).title().id()).isEqualTo(1);
+  }
+
+  @Test
+  void requestWhoseClaimWasEvictedIsNotRetryable() throws Exception {
+    WriteGuard guard = node.createGuard();
+    node.publishTitle(guard, "film", 0);
+    for (int digit = 1; digit <= 8; digit++) {
+      node.publishTitle("film", digit);
+    }
+    WriteGuard recent = node.createGuard();
+    node.publishTitle("film", 9);
+
+    assertConflict(() -> node.publishTitle(guard, "film", 0), false);
+    assertConflict(() -> node.publishTitle(recent, "film", 0), true);
+  }
+
+  @Test
+  void registrationFromBeforeARecoveryTakesNoId() throws Exception {
+    WriteGuard guard = node.createGuard();
+    group.forceRecovery();
+
+    assertConflict(() -> node.publishTitle(guard, "film", 1), true);
+    assertThat(node.publishTitle("film", 1).title().id()).isGreaterThan(60_000);
+  }
+
+  @Test
+  void partitionedCopyServesItsTitlesAndDeniesNone() throws Exception {
+    CatalogueEntry known = node.publishTitle("series", 1);
+    node.isPartitioned = true;
+    CatalogueEntry missed = group.addNode().publishTitle("film", 2);
+
+    assertThat(node.catalogue.findTitle("series")).isEqualTo(known);
+    assertThatThrownBy(() -> node.catalogue.findTitle("film"))
+        .isInstanceOf(ReplicationException.class);
+    node.isPartitioned = false;
+    assertThat(node.catalogue.findTitle("film")).isEqualTo(missed);
+    assertThat(node.catalogue.findTitle("unknown")).isNull();
+  }
+
+  @Test
+  void requestThatIsReadAfterAPauseHasTheRevisionFromBeforeIt() {
+    var monitor = new PauseMonitor();
+    long intervalNs = PauseMonitor.SAMPLE_INTERVAL.toNanos();
+    long resumeNs = Duration.ofSeconds(30).toNanos();
+    monitor.addSample(5, 0);
+    for (int index = 0; index < 100; index++) {
+      monitor.addSample(9, resumeNs + index * intervalNs);
+    }
+
+    assertThat(monitor.boundArrival(resumeNs - 1)).isEqualTo(new PauseMonitor.Arrival(0, 5));
+    assertThat(monitor.boundArrival(resumeNs + 20 * intervalNs).revision()).isEqualTo(5);
+    assertThat(monitor.boundArrival(resumeNs + 99 * intervalNs).revision()).isEqualTo(9);
+  }
+
+  static void assertConflict(ThrowingCallable write, boolean isRetryable) {
+    assertThatThrownBy(write)
+        .cause()
+        .isInstanceOfSatisfying(
+            HttpError.class,
+            error -> {
+              assertThat(error.getStatus()).isEqualTo(409);
+              assertThat(error.isRetryable()).isEqualTo(isRetryable);
+            });
+  }
+}
