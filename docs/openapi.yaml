@@ -5,7 +5,14 @@ info:
   description: >
     The admin API, and the exchange over HTTPS. Any tracker answers any request.
     `x-access` is the least role that an operation needs: public, account, server, or by default operator.
-    Every write may be repeated. Source ids are strings, and so is any integer beyond 2^53.
+    Source ids are strings, and so is any integer beyond 2^53.
+
+    A write is acknowledged once a majority of the control group has it on disk. After a timeout or 503,
+    its outcome is unknown, and it may be repeated with the headers that /v1/revision describes.
+    Without them, each repetition is a new write.
+
+    A read of titles or policy has every write that was acknowledged before it, or gets 503.
+    With `allow_stale`, a tracker answers from its own copy instead.
 servers:
   - url: http://127.0.0.1:7402
 security:
@@ -44,7 +51,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
   /:
     get:
-      summary: The status page.
+      summary: The status page. It has no data, and asks for an operator's credential to fetch them.
       x-access: public
       security: []
       responses:
@@ -99,10 +106,14 @@ paths:
         default: {$ref: '#/components/responses/Error'}
   /v1/revision:
     get:
-      summary: The base revision for a write of titles or policy.
+      summary: The base revision for a write.
       description: >
-        Send it as Sowatch-Base-Revision, with one random Sowatch-Request-Id, in every attempt at the write.
-        The write then takes effect at most once, and gets 409 if another has changed its subject since.
+        Send it as the header Sowatch-Base-Revision, with one random Sowatch-Request-Id (1 to 64 letters,
+        digits, hyphens or underscores), in every attempt at a write other than /v1/recovery.
+        The write then takes effect at most once. It gets 409 if, since that revision, a restore, a forced recovery
+        or another write has changed its subject: a title's name, a lever, a map source, a node or a split.
+        `Retry-After: 0` on that response means that the write had no effect.
+        A write without the headers gets 503 if its subject may have changed while it waited in a paused tracker.
       x-access: account
       responses:
         '200':
@@ -185,6 +196,7 @@ paths:
       summary: One entry.
       x-access: account
       parameters:
+        - {name: allow_stale, in: query, description: Answer without a quorum., schema: {type: boolean}}
         - {name: name, in: path, required: true, schema: {type: string}}
       responses:
         '200':
@@ -710,6 +722,7 @@ components:
     Error:
       description: >
         400 for bad input, 401 without a valid credential, 403 for the wrong role, 404 for an unknown name,
+        409 for a conflict with another write,
         and 503 if another tracker or a later attempt may succeed.
       content: {application/json: {schema: {type: object, properties: {error: {type: string}}}}}
   schemas:
@@ -1143,6 +1156,7 @@ components:
         end_piece: {type: integer}
         value: {type: integer}
     Acknowledgement:
+      description: Only a reply to a datagram has the mapping of protocol.md.
       type: object
       required: [stamp, is_echo_fresh, interval_ms, holdings_sequence, lease_count, demand_weight, extensions, stored_holdings]
       properties:
@@ -1171,6 +1185,7 @@ components:
         first_piece: {type: integer}
         assignments: {type: array, maxItems: 8, items: {$ref: '#/components/schemas/Assignment'}}
     Assignment:
+      description: Only a reply to a datagram has the local_endpoint of protocol.md.
       type: object
       required: [source_id, is_server, endpoint, end_piece, ticket]
       properties:

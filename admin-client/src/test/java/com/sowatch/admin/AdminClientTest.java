@@ -18,6 +18,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -137,6 +139,59 @@ class AdminClientTest {
     assertThatThrownBy(() -> client.getJson("/value", Integer.class))
         .hasMessageContainingAll(
             "its TLS certificate is not trusted", "No subject alternative names matching");
+  }
+
+  @Test
+  void writeTakesANewBaseOnlyIfNoAttemptHasAnUnknownOutcome() throws IOException {
+    var revision = new AtomicInteger();
+    List<String> bases = new CopyOnWriteArrayList<>();
+    HttpService service = startService(null);
+    service.addRoute(
+        "GET", "/v1/revision", Access.PUBLIC, call -> call.sendJson(revision.incrementAndGet()));
+    service.addRoute(
+        "PUT",
+        "/value",
+        Access.PUBLIC,
+        call -> {
+          bases.add(call.findRequestHeader(AdminClient.BASE_REVISION_HEADER));
+          throw bases.size() == 2
+              ? new HttpError(503, "no quorum")
+              : new HttpError(409, "conflict", true);
+        });
+    URI url = getUrl("http", service);
+    AdminClient client = createClient("", null, url, url);
+
+    assertThatThrownBy(() -> client.sendJson("PUT", "/value", 7, Integer.class))
+        .hasMessage("conflict");
+    assertThat(bases).containsExactly("1", "2", "2");
+  }
+
+  @Test
+  void staleCopyIsReadOnlyIfNoTrackerHasACurrentOne() throws IOException {
+    HttpService stale = startService(null);
+    stale.addRoute(
+        "GET",
+        "/value",
+        Access.PUBLIC,
+        call -> {
+          if (call.getQueryParameter("allow_stale") == null) {
+            throw new HttpError(503, "no quorum");
+          }
+          call.sendJson(6);
+        });
+    HttpService current = startService(null);
+    current.addRoute("GET", "/value", Access.PUBLIC, call -> call.sendJson(7));
+    var warningCount = new AtomicInteger();
+
+    assertThat(
+            createClient("", null, getUrl("http", stale), getUrl("http", current))
+                .getJsonOrStale("/value", Integer.class, warningCount::incrementAndGet))
+        .isEqualTo(7);
+    assertThat(
+            createClient("", null, getUrl("http", stale))
+                .getJsonOrStale("/value", Integer.class, warningCount::incrementAndGet))
+        .isEqualTo(6);
+    assertThat(warningCount).hasValue(1);
   }
 
   private TlsFiles generateTls(String name, String host) throws IOException {

@@ -1,10 +1,16 @@
 package com.sowatch.http;
 
 import com.sowatch.protocol.tls.ClientTls;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -17,6 +23,8 @@ import java.util.Collections;
 import java.util.List;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A server's TLS identity, as PEM files.
@@ -25,19 +33,31 @@ import org.jspecify.annotations.Nullable;
  * @param keyFile the unencrypted private key
  */
 public record TlsFiles(Path certificateFile, Path keyFile) {
+  private static final Logger LOG = LoggerFactory.getLogger(TlsFiles.class);
+  private static final int MAX_HANDSHAKE_ROUND_COUNT = 8;
+
   /** BoringSSL, because handshakes are most of the cost of a join; see journal/http-server.md. */
   SslContext createServerContext(@Nullable Path clientTrustFile) throws IOException {
+    if (!OpenSsl.isAvailable()) {
+      LOG.warn(
+          "using the JDK's slower TLS, because BoringSSL cannot be loaded ({}); if java.io.tmpdir"
+              + " is mounted noexec, set -Dio.netty.native.workdir",
+          String.valueOf(OpenSsl.unavailabilityCause()));
+    }
     X509Certificate[] clientAnchors =
         clientTrustFile == null
             ? null
             : readCertificates(clientTrustFile).toArray(X509Certificate[]::new);
     try (InputStream certificates = Files.newInputStream(certificateFile);
         InputStream key = Files.newInputStream(keyFile)) {
-      return SslContextBuilder.forServer(certificates, key)
-          .sslProvider(SslProvider.OPENSSL)
-          .clientAuth(clientAnchors == null ? ClientAuth.NONE : ClientAuth.OPTIONAL)
-          .trustManager(clientAnchors)
-          .build();
+      SslContext context =
+          SslContextBuilder.forServer(certificates, key)
+              .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
+              .clientAuth(clientAnchors == null ? ClientAuth.NONE : ClientAuth.OPTIONAL)
+              .trustManager(clientAnchors)
+              .build();
+      checkHandshake(context);
+      return context;
     } catch (IllegalArgumentException | SSLException e) {
       throw new IOException(
           "%s and %s: expected PEM with an RSA, ECDSA or Ed25519 key: %s"
@@ -61,6 +81,43 @@ public record TlsFiles(Path certificateFile, Path keyFile) {
   /** Creates both files, with a self-signed certificate for the given names and addresses. */
   public void generateSelfSigned(List<String> hosts, Duration validity) throws IOException {
     SelfSignedCertificate.writeFiles(this, hosts, validity);
+  }
+
+  /** Neither provider compares the key with the certificate before a client connects. */
+  private void checkHandshake(SslContext serverContext) throws IOException {
+    SslHandler clientHandler =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(InsecureTrustManagerFactory.INSTANCE)
+            .endpointIdentificationAlgorithm(null)
+            .build()
+            .newHandler(ByteBufAllocator.DEFAULT);
+    var server = new EmbeddedChannel(serverContext.newHandler(ByteBufAllocator.DEFAULT));
+    var client = new EmbeddedChannel(clientHandler);
+    try {
+      for (int round = 0; round < MAX_HANDSHAKE_ROUND_COUNT; round++) {
+        forwardMessages(client, server);
+        forwardMessages(server, client);
+      }
+    } catch (DecoderException e) {
+      LOG.debug("The trial handshake failed", e);
+    } finally {
+      for (EmbeddedChannel channel : List.of(client, server)) {
+        var _ = channel.close();
+        channel.releaseOutbound();
+      }
+    }
+    if (!clientHandler.handshakeFuture().isSuccess()) {
+      throw new IOException(
+          "%s is not the key of the first certificate in %s, or TLS does not support it"
+              .formatted(keyFile, certificateFile));
+    }
+  }
+
+  private static void forwardMessages(EmbeddedChannel sender, EmbeddedChannel receiver) {
+    while (!sender.outboundMessages().isEmpty()) {
+      receiver.writeInbound(sender.outboundMessages().remove());
+    }
   }
 
   private static List<X509Certificate> readCertificates(Path file) throws IOException {

@@ -264,6 +264,30 @@ class SlowClientTest {
     }
   }
 
+  @Test
+  void connectionsOfOneAddressDoNotEvictThoseOfAnother() throws IOException {
+    startService(null, IdleWatchdog.DEFAULT_TIMEOUT);
+    InetSocketAddress address = service.getLocalAddress();
+    List<Socket> flood = new ArrayList<>();
+    try (var socket =
+        new Socket(
+            address.getAddress(), address.getPort(), InetAddress.ofLiteral("127.0.0.2"), 0)) {
+      socket.setSoTimeout(10_000);
+      for (int count = 0; count < 2 * MAX_CONNECTION_COUNT; count++) {
+        flood.add(sendRequest(""));
+      }
+      assertThat(readUntilClosed(flood.getFirst())).isEmpty();
+
+      socket.getOutputStream().write("POST /read HTTP/1.0\r\n\r\n".getBytes(US_ASCII));
+
+      assertThat(readUntilClosed(socket)).contains("200 OK");
+    } finally {
+      for (Socket socket : flood) {
+        socket.close();
+      }
+    }
+  }
+
   private void startService(@Nullable TlsFiles tls, Duration timeout) throws IOException {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     service =

@@ -127,10 +127,11 @@ class OpenApiTest {
       softly
           .assertThat(checker.getUnseenMembers())
           .as(
-              "only what needs a growing or shared peer, a minute of uptime, overload or two"
-                  + " families")
+              "only what needs a growing or shared peer, a minute of uptime, overload, a"
+                  + " partition or two families")
           .allMatch(member ->
-              member.matches("RangeExtension.*|Reply.pace_ms|Directory.dual_stack_endpoints")
+              member.matches(
+                      "RangeExtension.*|Reply.pace_ms|Reply.is_catalogue_stale|Directory.dual_stack_endpoints")
                   || member.matches(
                       "Acknowledgement.idle_cells|Reply.cache_advice|CacheAdvice.*|RetentionValue.*"));
       softly

@@ -10,6 +10,7 @@ import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Arguments;
 import com.sowatch.replication.ReplicationException;
 import com.sowatch.tracker.control.Catalogue;
+import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.ControlStore;
 import com.sowatch.tracker.control.WriteGuard;
 import java.io.IOException;
@@ -42,6 +43,8 @@ final class Routes {
           if (!parseFlag(call, "allow_stale")) {
             store.confirmCopy();
             new Catalogue(store).adoptEarlierRelease();
+          } else if (store.getValue(ControlPlane.LAYOUT_KEY) == null) {
+            throw new HttpError(503, "this tracker has no copy of the cluster's data yet");
           }
           return handler.computeBody(call);
         });

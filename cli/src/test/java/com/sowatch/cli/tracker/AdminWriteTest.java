@@ -1,0 +1,122 @@
+package com.sowatch.cli.tracker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.ClusterStatus;
+import com.sowatch.http.HttpError;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+/** The guards of the admin API's writes, on a real tracker. */
+@Timeout(120)
+class AdminWriteTest {
+  @TempDir static Path directory;
+  private static SingleTracker single;
+
+  @BeforeAll
+  static void startTracker() throws Exception {
+    single = new SingleTracker(directory, false);
+    single.client.registerTitle(ControlFailureTest.createRegistration("film"));
+  }
+
+  @AfterAll
+  static void stopTracker() throws IOException {
+    single.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          /v1/policy/server-price | {"server_price": 3} | PUT | {"server_price": 2}
+          /v1/policy/traversal | {"traversal": "off"} | PUT | {"traversal": "on"}
+          /v1/policy/excluded-sources/7?force=true | {} | DELETE | {}
+          /v1/policy/withdrawn-titles/film | {} | DELETE | {}
+          /v1/nodes/1/state | {"state": "draining"} | PUT | {"state": "active"}
+          /v1/shard-count | {"shard_count": 3} | PUT | {"shard_count": 2}
+          /v1/titles/film/split | {"partition_count": 2, "hour_count": 1} | PUT | {"partition_count": 2, "hour_count": 2}
+          """)
+  void abandonedRequestDoesNotReverseALaterOne(
+      String path, String abandonedBody, String laterMethod, String laterBody) throws IOException {
+    long baseRevision = single.client.getJson("/v1/revision", Long.class);
+    single
+        .client
+        .sendWrite(path, request -> request.method(laterMethod, BodyPublishers.ofString(laterBody)))
+        .body()
+        .close();
+
+    assertConflict("PUT", path, BodyPublishers.ofString(abandonedBody), baseRevision);
+  }
+
+  @Test
+  void concurrentWritesToOneSubjectAllSucceed() throws Exception {
+    List<Callable<JsonNode>> writes =
+        IntStream.rangeClosed(1, 6)
+            .<Callable<JsonNode>>mapToObj(percent ->
+                () ->
+                    single.client.sendJson(
+                        "PUT",
+                        "/v1/policy/copy-budget",
+                        Map.of("copy_budget_percent", percent),
+                        JsonNode.class))
+            .toList();
+
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      assertThat(executor.invokeAll(writes).stream().map(Future::resultNow))
+          .extracting(policy -> policy.path("copy_budget_percent").asInt())
+          .containsExactly(1, 2, 3, 4, 5, 6);
+    }
+  }
+
+  @Test
+  void restoreKeepsAPinnedSplitAndIsRefusedAfterALaterWrite(@TempDir Path otherDirectory)
+      throws Exception {
+    single.runner.runCommand("title", "split", "film", "--partitions", 2);
+    Path backup = directory.resolve("backup.zip");
+    single.runner.runCommand("backup", backup);
+    long baseRevision = single.client.getJson("/v1/revision", Long.class);
+    single.runner.runCommand("policy", "server-price", 2);
+
+    assertConflict(
+        "POST", "/v1/restore?overwrite=true", BodyPublishers.ofFile(backup), baseRevision);
+    try (var other = new SingleTracker(otherDirectory, false)) {
+      other.runner.runCommand("restore", backup);
+      assertThat(other.client.getStatus().hotTitles())
+          .extracting(ClusterStatus.HotTitle::partitionCount)
+          .containsExactly(2);
+    }
+  }
+
+  private static void assertConflict(
+      String method, String path, BodyPublisher body, long baseRevision) {
+    assertThatThrownBy(() ->
+            single.client.sendRequest(
+                path,
+                request ->
+                    request
+                        .method(method, body)
+                        .header(AdminClient.REQUEST_ID_HEADER, AdminClient.createRequestId())
+                        .header(AdminClient.BASE_REVISION_HEADER, Long.toString(baseRevision))))
+        .isInstanceOfSatisfying(
+            HttpError.class, error -> assertThat(error.getStatus()).isEqualTo(409));
+  }
+}
