@@ -142,7 +142,7 @@ class MapWriteTest {
   }
 
   /** Two distant halves of PIDs, and optionally a default PID that is far from both. */
-  private static long pushMaps(MapClient client, int externalCost, boolean hasDefaultPid)
+  static long pushMaps(MapClient client, int externalCost, boolean hasDefaultPid)
       throws IOException {
     Map<String, Object> pids = new HashMap<>();
     for (int index = 0; index < PID_COUNT; index++) {

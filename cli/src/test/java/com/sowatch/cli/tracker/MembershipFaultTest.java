@@ -3,14 +3,17 @@ package com.sowatch.cli.tracker;
 import static com.sowatch.cli.tracker.ControlFailureTest.createRegistration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
 
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.LocalTracker;
 import com.sowatch.testing.ExpectedFailure;
+import com.sowatch.tracker.map.MapClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,17 +70,30 @@ class MembershipFaultTest {
   }
 
   @Test
-  void recoveryNeedsEveryCopyThatIsNotLost() throws Exception {
+  void recoveryNeedsEveryCopyThatIsNotLostAndRaisesMapVersion() throws Exception {
     addFourthTracker();
-    cluster.getTracker(1).kill();
-    cluster.getTracker(2).kill();
-    cluster.getTracker(4).kill();
+    var maps = new MapClient(cluster.getAdminClient());
+    long survivingVersion = MapWriteTest.pushMaps(maps, 50, false);
+    cluster.waitForStatus(
+        s -> s.nodes().stream().allMatch(n -> n.mapVersion() == survivingVersion));
+    cluster.getTracker(3).stop();
+    long lostVersion = MapWriteTest.pushMaps(maps, 60, false);
+    cluster.getTrackers().forEach(LocalTracker::kill);
+    cluster.getTracker(3).start();
+    cluster.waitForStatus(
+        s -> s.groups().stream().allMatch(group -> "recovering".equals(group.roles().get(3))));
     var runner = CommandRunner.forCluster(cluster);
 
     assertThat(runner.tryCommand("node", "recover", 1, 2, "--accept-data-loss").errors())
         .contains("node 4 may have the latest catalogue");
     assertThat(runner.runCommand("node", "recover", 1, 2, 4, "--accept-data-loss"))
         .contains("[shard-0, control]");
+
+    // Viewers refuse a list from a lower version than they have seen.
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .ignoreExceptions()
+        .until(() -> maps.getActiveVersion().version() > lostVersion);
   }
 
   @Test

@@ -8,6 +8,7 @@ import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.replication.ReplicaStatus;
 import com.sowatch.replication.ReplicationException;
+import com.sowatch.tracker.map.ControlMapCluster;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -103,14 +104,14 @@ public final class Operations {
         survivorsByGroupId.put(group.groupId(), findSurvivors(view, group, lostIds));
       }
     }
-    if (lostIds.isEmpty() && survivorsByGroupId.isEmpty()) {
-      return List.of();
-    }
     List<Integer> controlSurvivorIds = survivorsByGroupId.get(Layout.CONTROL_GROUP_ID);
-    if (controlSurvivorIds == null) {
-      control.getStore().runTransaction(_ -> true);
-    } else {
+    if (controlSurvivorIds != null) {
       prepareControlRecovery(view, lostIds, controlSurvivorIds);
+    } else if (lostIds.isEmpty()) {
+      // The data directories may be backups, from which the group has formed without help.
+      control.getLayout().updateInNewEpoch(layout -> layout);
+    } else {
+      control.getStore().confirmCopy();
     }
     if (!control.getLayout().getValue().groups().equals(view.layout().groups())) {
       throw new ReplicationException("the placement of the groups has changed; try again");
@@ -123,9 +124,18 @@ public final class Operations {
               view, survivorIds.getFirst(), view.layout().getGroup(each.getKey()), survivorIds);
       control.getRpc().callNode(survivorIds.getFirst(), LocalReplicas.FORCE_RECOVERY, command);
     }
+    List<Integer> controlHostIds = view.layout().getGroup(Layout.CONTROL_GROUP_ID).getHostIds();
     control
-        .getLayout()
-        .updateValue(layout -> dropNodes(layout, view.layout(), lostIds, survivorsByGroupId));
+        .getStore()
+        .runTransaction(draft -> {
+          if (!Collections.disjoint(controlHostIds, lostIds)) {
+            draft.putValue(ControlMapCluster.RENUMBERING_KEY, "");
+          }
+          return control
+              .getLayout()
+              .applyChange(
+                  draft, layout -> dropNodes(layout, view.layout(), lostIds, survivorsByGroupId));
+        });
     return List.copyOf(survivorsByGroupId.keySet());
   }
 

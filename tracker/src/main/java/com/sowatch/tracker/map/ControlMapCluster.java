@@ -25,6 +25,9 @@ public record ControlMapCluster(ControlPlane plane) implements MapCluster {
   /** The key of the control table that names the committed version. */
   public static final String HEAD_KEY = MapPublisher.HEAD_KEY;
 
+  /** Present while viewers may have seen a higher version, which the control group has lost. */
+  public static final String RENUMBERING_KEY = "maps/renumbering";
+
   /** Returns the version that a value of {@link #HEAD_KEY} names, or 0 for null. */
   public static long parseHeadVersion(@Nullable String head) {
     return VersionInfo.parseVersion(head);

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
 /** The map subsystem of one tracker. All its work runs on its own threads. */
@@ -77,6 +78,7 @@ public final class MapService implements AutoCloseable {
     repeatTask("health", 100, () -> synchronizer.reportHealth(publisher.getStorageProblem()));
     repeatTask("repair", 2_000, () -> synchronizer.repairHistory(store));
     repeatTask("subscriptions", 200, this::updateFollowers);
+    repeatTask("renumbering", 200, this::renumberAfterRecovery);
     repeatTask("compaction", 2_000, () -> store.compactHistory(replica.getActive()));
   }
 
@@ -127,6 +129,24 @@ public final class MapService implements AutoCloseable {
               Subscriptions.putSubscription(table, guard, name, backup.subscriptions.get(name)));
           RequestResults.putResult(table, info);
         });
+  }
+
+  /** Publishes the surviving maps again, numbered as in {@link #restoreMaps}. */
+  private void renumberAfterRecovery() throws IOException, InterruptedException {
+    String key = ControlMapCluster.RENUMBERING_KEY;
+    if (!cluster.isControlLeader()
+        || !cluster.readLocalValues(key).containsKey(key)
+        || !cluster.readLocalValues(MapPublisher.HEAD_KEY).containsKey(MapPublisher.HEAD_KEY)
+        || cluster.readLatestValue(key) == null) {
+      return;
+    }
+    long version = publisher.readLatestVersion().getVersion();
+    publisher.publishSnapshot(
+        Math.max(System.currentTimeMillis(), version + 1),
+        ThreadLocalRandom.current().nextLong(),
+        "recovery of version " + version,
+        () -> publisher.readLatestVersion().sources(),
+        (table, _) -> table.putValue(key, null));
   }
 
   private void repeatTask(String name, long intervalMs, RepeatingTask.Step step) {
