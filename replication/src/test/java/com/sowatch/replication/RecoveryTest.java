@@ -136,6 +136,64 @@ class RecoveryTest extends ClusterFixture {
   }
 
   @Test
+  void soleSurvivorRestartsWithoutOperator() throws Exception {
+    recoverFromNode2();
+    cluster.stopNodes(2);
+
+    cluster.startNodes(2);
+
+    cluster.commitEntries(1);
+  }
+
+  @Test
+  void oldDiskOfSoleSurvivorFollowsLaterMembers() throws Exception {
+    restoreDiskOfSoleSurvivor();
+
+    cluster.startNodes(2);
+    // The control leader adds a fenced replica again at its next poll.
+    Thread.sleep(TestCluster.ELECTION_TIMEOUT.multipliedBy(4));
+    assertThat(cluster.findLeaders()).doesNotContain(cluster.getNode(2));
+    cluster.runOnLeader(leader -> leader.changeMembers(Set.of(2, 4, 5), WAIT_TIMEOUT));
+
+    cluster.commitEntries(1);
+    cluster.waitForConvergence(2, 4, 5);
+  }
+
+  @Test
+  @ExpectedFailure("K3")
+  void oldDiskOfSoleSurvivorDoesNotLeadWhileCutOff() throws Exception {
+    restoreDiskOfSoleSurvivor();
+    cluster.blockTraffic(2, 4);
+    cluster.blockTraffic(2, 5);
+
+    cluster.startNodes(2);
+
+    Thread.sleep(TestCluster.ELECTION_TIMEOUT.multipliedBy(20));
+    assertThat(cluster.findLeaders()).doesNotContain(cluster.getNode(2));
+  }
+
+  private void recoverFromNode2() throws IOException {
+    commitAndBackUpNode2();
+    cluster.stopNodes(1, 3);
+    cluster.getNode(2).replica().forceRecovery(Set.of(2)).join();
+    cluster.commitEntries(1);
+  }
+
+  /** Leaves node 2 stopped and fenced, with a disk that names it as the only member. */
+  private void restoreDiskOfSoleSurvivor() throws IOException {
+    recoverFromNode2();
+    cluster.backUpDisk(2);
+    cluster.startNode(4, Set.of(), new RecordingStateMachine());
+    cluster.startNode(5, Set.of(), new RecordingStateMachine());
+    cluster.runOnLeader(leader -> leader.changeMembers(Set.of(2, 4, 5), WAIT_TIMEOUT));
+    cluster.commitEntries(10);
+    cluster.waitForConvergence(2, 4, 5);
+    cluster.stopNodes(2);
+    cluster.runOnLeader(leader -> leader.changeMembers(Set.of(4, 5), WAIT_TIMEOUT));
+    cluster.restoreDisk(2);
+  }
+
+  @Test
   void oldDiskFromBeforeChangeOfMembersFindsCurrentMembers() throws Exception {
     commitAndBackUpNode2();
     cluster.startNode(4, Set.of(), new RecordingStateMachine());

@@ -87,6 +87,11 @@ public final class JraftInternals {
         node, Utils.monotonicMs() - node.getOptions().getElectionTimeoutMs());
   }
 
+  /** Makes a follower start no election until a leader calls, or {@link #expireLeaderContact}. */
+  public static void suspendElections(NodeImpl node) {
+    LEADER_TIMESTAMP.setVolatile(node, Long.MAX_VALUE / 2);
+  }
+
   /** Sends pre-votes if {@code node} is a follower whose election timeout has elapsed. */
   public static void handleElectionTimeout(NodeImpl node) {
     Failable.run(() -> {

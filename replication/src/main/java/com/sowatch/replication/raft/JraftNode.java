@@ -141,6 +141,11 @@ final class JraftNode {
     }
   }
 
+  /** Lasts until a leader calls, or until {@link #expireLeader}. */
+  void suspendElections() {
+    JraftInternals.suspendElections(node);
+  }
+
   /** Sends pre-votes if the leader has expired. May wait for the disk. */
   void handleElectionTimeout() {
     JraftInternals.handleElectionTimeout(node);

@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 /** Assembles the parts of one replica and owns their life cycle. */
 public final class RaftReplica implements Replica {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
+  private static final int SOLE_SURVIVOR_TIMEOUT_COUNT = 10;
 
   private final String groupId;
   private final HostContext host;
@@ -85,6 +86,9 @@ public final class RaftReplica implements Replica {
       node.destroyCurrentReplicator();
       quarantine.enter("storage failure", failure);
     });
+    // The only member of a group sends no request that the gate could stop.
+    storage.setVoteFilter(
+        peer -> initialMemberIds.size() == 1 || gate.isRecovered() || !peer.equals(Peers.toPeer(selfId)));
     storage.setReaderDetector(node::hasLockedReplicator);
   }
 
@@ -292,16 +296,33 @@ public final class RaftReplica implements Replica {
   private void runTimers(Duration idleDuration) {
     BooleanSupplier isRunning = () -> !isStopped && quarantine.getReason() == null;
     try {
-      if (initialMemberIds.size() != 1) {
-        Thread.sleep(
-            VoteWindow.computeSurveyDelay(host.settings().electionTimeout()).minus(idleDuration));
-      }
+      delaySurvey(idleDuration);
       recovery.runUntilRecovered(isRunning);
+      if (isSoleSurvivor()) {
+        node.expireLeader(getTerm());
+      }
       new ElectionTimer(node, detector, host.settings().electionTimeout())
           .runUntilStopped(isRunning);
     } catch (InterruptedException | RuntimeException e) {
       quarantine.enter("the recovery or the election timer failed", e);
     }
+  }
+
+  private void delaySurvey(Duration idleDuration) throws InterruptedException {
+    Duration timeout = host.settings().electionTimeout();
+    if (isSoleSurvivor()) {
+      // The disk may be an old copy. Members that were added since then need time to call.
+      node.suspendElections();
+      Thread.sleep(timeout.multipliedBy(SOLE_SURVIVOR_TIMEOUT_COUNT));
+    } else if (initialMemberIds.size() != 1) {
+      Thread.sleep(VoteWindow.computeSurveyDelay(timeout).minus(idleDuration));
+    }
+  }
+
+  /** Returns whether a forced recovery has left this replica as the only member. */
+  private boolean isSoleSurvivor() {
+    return initialMemberIds.size() != 1
+        && Peers.toNodeIds(node.getConfiguration().listPeers()).equals(Set.of(host.settings().nodeId()));
   }
 
   private CompletableFuture<Void> runOperation(BlockingAction action) {

@@ -1,5 +1,7 @@
 package com.sowatch.replication.storage;
 
+import com.alipay.sofa.jraft.entity.PeerId;
+import java.util.function.Predicate;
 import com.alipay.sofa.jraft.JRaftServiceFactory;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
@@ -53,6 +55,11 @@ public final class ReplicaStorage implements JRaftServiceFactory, AutoCloseable 
   public void setFailureHandler(Consumer<IOException> handler) {
     voteFile.setFailureHandler(handler);
     log.setFailureHandler(handler);
+  }
+
+  /** A vote that fails {@code filter} is stored but reported as failed, so JRaft ignores it. */
+  public void setVoteFilter(Predicate<PeerId> filter) {
+    voteFile.setVoteFilter(filter);
   }
 
   /** Compacted entries stay readable while {@code mayHaveReader} is true. */

@@ -1,5 +1,6 @@
 package com.sowatch.replication.storage;
 
+import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -24,6 +25,7 @@ final class VoteFile implements RaftMetaStorage {
 
   private final Path file;
   private Consumer<IOException> failureHandler = _ -> {};
+  private Predicate<PeerId> isVoteValid = _ -> true;
   private volatile long term;
   private PeerId votedFor = PeerId.emptyPeer();
 
@@ -49,6 +51,10 @@ final class VoteFile implements RaftMetaStorage {
     failureHandler = handler;
   }
 
+  void setVoteFilter(Predicate<PeerId> filter) {
+    isVoteValid = filter;
+  }
+
   @Override
   public boolean setTermAndVotedFor(long newTerm, PeerId peer) {
     try {
@@ -59,7 +65,7 @@ final class VoteFile implements RaftMetaStorage {
     }
     term = newTerm;
     votedFor = peer;
-    return true;
+    return isVoteValid.test(peer);
   }
 
   @Override
