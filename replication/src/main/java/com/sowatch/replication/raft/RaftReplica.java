@@ -87,8 +87,8 @@ public final class RaftReplica implements Replica {
       quarantine.enter("storage failure", failure);
     });
     // The only member of a group sends no request that the gate could stop.
-    storage.setVoteFilter(
-        peer -> initialMemberIds.size() == 1 || gate.isRecovered() || !peer.equals(Peers.toPeer(selfId)));
+    storage.setVoteFilter(peer ->
+        initialMemberIds.size() == 1 || gate.isRecovered() || !peer.equals(Peers.toPeer(selfId)));
     storage.setReaderDetector(node::hasLockedReplicator);
   }
 
@@ -322,7 +322,8 @@ public final class RaftReplica implements Replica {
   /** Returns whether a forced recovery has left this replica as the only member. */
   private boolean isSoleSurvivor() {
     return initialMemberIds.size() != 1
-        && Peers.toNodeIds(node.getConfiguration().listPeers()).equals(Set.of(host.settings().nodeId()));
+        && Peers.toNodeIds(node.getConfiguration().listPeers())
+            .equals(Set.of(host.settings().nodeId()));
   }
 
   private CompletableFuture<Void> runOperation(BlockingAction action) {

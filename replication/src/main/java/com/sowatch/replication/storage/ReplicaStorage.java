@@ -1,8 +1,7 @@
 package com.sowatch.replication.storage;
 
-import com.alipay.sofa.jraft.entity.PeerId;
-import java.util.function.Predicate;
 import com.alipay.sofa.jraft.JRaftServiceFactory;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import com.alipay.sofa.jraft.option.NodeOptions;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The files of one replica: {@code vote}, {@code log/} and {@code snapshot/}. All are verified

@@ -1,6 +1,5 @@
 package com.sowatch.replication.storage;
 
-import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -13,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The current term and vote: checksum (4 bytes), term (8), peer name padded with zeros. The file is

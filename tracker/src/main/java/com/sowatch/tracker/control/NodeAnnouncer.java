@@ -56,12 +56,14 @@ final class NodeAnnouncer {
     if (memberIds.contains(self.id())) {
       int nodeId = memberIds.get(Math.floorMod(nextIndex++, memberIds.size()));
       Set<Integer> reachedIds = rpc.callNodes(List.of(nodeId), ANNOUNCE, self).keySet();
-      // Two nodes that have both moved find each other only through a third.
+      // Two nodes that have both moved find each other only through a third. A relayed address
+      // never replaces an announced one, or an outdated address could circulate forever.
       rpc.callNodes(reachedIds, LIST_RELOCATIONS, true).values().stream()
           .flatMap(Arrays::stream)
           .filter(this::isEffective)
           .forEach(each ->
-              relocations.merge(each.nodeId, each, (own, other) -> isEffective(own) ? own : other));
+              relocations.merge(
+                  each.nodeId, each, (own, other) -> matchesLayout(own) ? own : other));
     }
   }
 
@@ -78,8 +80,11 @@ final class NodeAnnouncer {
   }
 
   private boolean isEffective(Relocation relocation) {
-    Endpoint current = findLayoutAddress(relocation.nodeId);
-    return Objects.equals(current, relocation.layoutAddress) && !relocation.address.equals(current);
+    return matchesLayout(relocation) && !relocation.address.equals(relocation.layoutAddress);
+  }
+
+  private boolean matchesLayout(Relocation relocation) {
+    return Objects.equals(findLayoutAddress(relocation.nodeId), relocation.layoutAddress);
   }
 
   private @Nullable Endpoint findLayoutAddress(int nodeId) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class VoterPlannerTest extends ModelCluster {
@@ -68,6 +70,23 @@ class VoterPlannerTest extends ModelCluster {
     runPlanner(0);
 
     assertThat(runPlanner(TIMEOUT_MS).values()).containsExactly(List.of(0, 1), List.of(0, 1));
+  }
+
+  @Test
+  void addedShardStartsWithoutDeadFounderOnlyBeforeItsAnnouncement() {
+    foundCluster(3, 1);
+    layout = Operations.addShards(layout, 2, layout.getMemberIds());
+    leaderIds.put(layout.getShards().getLast().groupId(), 2);
+    SortedMap<Integer, NodeReport> reports = new TreeMap<>(createView().reports());
+    reports.remove(2);
+    var view = new ClusterView(layout, reports);
+    planner.planVoters(view, 0);
+
+    assertThat(planner.planForcedStarts(view, TIMEOUT_MS - 1)).isEmpty();
+    assertThat(planner.planForcedStarts(view, TIMEOUT_MS))
+        .isEqualTo(Map.of(layout.getShards().getLast(), List.of(0, 1)));
+    Layout announced = layout.withAddition(layout.addition().advanceStep(false));
+    assertThat(planner.planForcedStarts(new ClusterView(announced, reports), TIMEOUT_MS)).isEmpty();
   }
 
   private Map<Placement, List<Integer>> runPlanner(long nowMs) {

@@ -1,0 +1,45 @@
+package com.sowatch.tracker.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskProbeTest {
+  @TempDir Path directory;
+
+  @Test
+  void failedWriteIsReportedUntilOneSucceeds() throws IOException {
+    var probe = new DiskProbe(directory.resolve("missing/probe"), System::nanoTime);
+
+    assertThatIOException().isThrownBy(probe::writeFile);
+    assertThat(probe.findProblem()).contains("cannot write");
+
+    Files.createDirectory(directory.resolve("missing"));
+    probe.writeFile();
+    assertThat(probe.findProblem()).isEmpty();
+  }
+
+  @Test
+  void writeInProgressIsReportedAfterTimeout() {
+    // The clock passes the timeout between any two readings.
+    var nowNs = new AtomicLong();
+    var probe =
+        new DiskProbe(
+            directory.resolve("probe"),
+            () -> nowNs.addAndGet(DiskProbe.WRITE_TIMEOUT.toNanos() + 1));
+    assertThat(probe.findProblem()).isEmpty();
+
+    try (var writer = new RepeatingTask("writer", Duration.ZERO, probe::writeFile)) {
+      writer.start();
+      await().until(() -> probe.findProblem().contains("has taken over 10 s"));
+    }
+  }
+}
