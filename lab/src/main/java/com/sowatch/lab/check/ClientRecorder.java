@@ -59,6 +59,7 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
           && link.hasAcknowledgedHoldings()
           && partition.settings.isAudited(id)) {
         link.audit = new Audit(link, tracker, exchange);
+        measurements.add(Metric.STARTED_AUDITS, nowMs, 1);
       }
     }
     partition.answers.onExchangeSent(link, nowMs);
@@ -68,6 +69,7 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
         link.setEchoFresh(false);
       }
       link.onExchangeBegun(exchange, nowMs);
+      link.firstSentLagMs = partition.getClockLagMs();
       if (exchange.offer() != null) {
         changes = link.listChanges(exchange.offer().update());
         link.onChangesSent(changes);
@@ -76,7 +78,7 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
     }
     onExchangeSent(link, exchange, nowMs);
     if (exchange.offer() != null) {
-      partition.recordObservation(new Observation.MessageSent(nowMs, id, link.shardId, changes));
+      partition.recordObservation(new Observation.MessageSent(nowMs, id, link.shardId, changes, partition.getClockLagMs()));
     }
     if (link.audit == null) {
       transmit(tracker, exchange, nowMs);

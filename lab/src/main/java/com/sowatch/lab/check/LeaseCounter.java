@@ -30,7 +30,10 @@ final class LeaseCounter {
   private static final int FORMER_CELLS = 5;
 
   private static final int FORMER_EXPIRY_MS = 6;
-  private static final int FIELD_COUNT = 7;
+  /** In real time, like the former expiry. */
+  private static final int EXPIRY_MS = 7;
+
+  private static final int FIELD_COUNT = 8;
 
   /**
    * Covers a peer, whose arrays are then never replaced. A server's arrays grow with its leases.
@@ -87,7 +90,7 @@ final class LeaseCounter {
       formerCells = getUsableCells(previous, nowMs + grant.clockLagMs());
       formerExpiryMs =
           isChanged
-              ? getField(previous, FIRST_SENT_MS) + Timing.LEASE_MS
+              ? getField(previous, EXPIRY_MS)
               : getField(previous, FORMER_EXPIRY_MS);
       removeAt(previous);
     }
@@ -106,6 +109,7 @@ final class LeaseCounter {
     leases[offset + VIEWER_ID] = grant.viewerId();
     leases[offset + SHARD_ID] = grant.shardId();
     leases[offset + FIRST_SENT_MS] = grant.firstSentMs();
+    leases[offset + EXPIRY_MS] = grant.firstSentMs() + grant.firstSentLagMs() + Timing.LEASE_MS;
     leases[offset + GRANTED_MS] = grant.timeMs();
     leases[offset + CELLS] = grant.cells();
     leases[offset + FORMER_CELLS] = formerCells;
@@ -195,7 +199,7 @@ final class LeaseCounter {
 
   private void removeExpiredLeases(long nowMs) {
     for (int i = leaseCount - 1; i >= 0; i--) {
-      if (nowMs >= getField(i, FIRST_SENT_MS) + Timing.LEASE_MS) {
+      if (nowMs >= getField(i, EXPIRY_MS)) {
         removeAt(i);
       }
     }

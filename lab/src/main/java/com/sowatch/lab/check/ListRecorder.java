@@ -100,14 +100,15 @@ final class ListRecorder {
   }
 
   void onAnswered(
-      Exchange exchange, Reachability reachability, long firstSentMs, Reply reply, long nowMs) {
+      Exchange exchange, Reachability reachability, ShardLink link, Reply reply, long nowMs) {
+    long firstSentMs = link.firstSentMs;
     Acknowledgement acknowledgement = reply.acknowledgement();
     if (acknowledgement != null) {
       recordAcknowledgement(exchange, firstSentMs, acknowledgement, nowMs);
     }
     if (reply.list() != null) {
       checkCoverage(exchange.demand(), reply.list(), reply.shardId(), nowMs);
-      recordList(exchange, reachability, firstSentMs, reply.list(), nowMs);
+      recordList(exchange, reachability, link, reply.list(), nowMs);
       partition.countList(reply.list().mapVersion(), nowMs);
       measurements.add(Metric.LIST_REQUESTS, nowMs, exchange.purpose().isListRequest() ? 1 : 0);
       endRequest(nowMs);
@@ -233,7 +234,8 @@ final class ListRecorder {
   }
 
   private void recordList(
-      Exchange exchange, Reachability reachability, long firstSentMs, SourceList list, long nowMs) {
+      Exchange exchange, Reachability reachability, ShardLink link, SourceList list, long nowMs) {
+    long firstSentMs = link.firstSentMs;
     boolean isOutdated = list.mapVersion() < mapVersion;
     if (list.mapVersion() > mapVersion) {
       mapVersion = list.mapVersion();
@@ -256,6 +258,7 @@ final class ListRecorder {
               viewer.id,
               leaseId,
               firstSentMs,
+              link.firstSentLagMs,
               partition.getClockLagMs(),
               reachability,
               assignment.ticket().window().getCells());

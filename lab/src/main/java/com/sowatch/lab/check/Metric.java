@@ -86,6 +86,7 @@ public enum Metric {
   CHECKED_LISTINGS,
   /** Leases that brought a source exactly to its slots, where one more would be a violation. */
   SATURATING_LEASES,
+  STARTED_AUDITS,
   AUDITS;
 
   public String getKey() {

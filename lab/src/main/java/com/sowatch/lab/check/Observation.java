@@ -16,8 +16,8 @@ sealed interface Observation {
   record SlotsReported(long timeMs, long sourceId, boolean isServer, int slotCount)
       implements Observation {}
 
-  /** The source sent an exchange with {@code holdings}. */
-  record MessageSent(long timeMs, long sourceId, int shardId, List<Holding> holdings)
+  /** The source sent an exchange with {@code holdings}, at {@code timeMs + clockLagMs} in real time. */
+  record MessageSent(long timeMs, long sourceId, int shardId, List<Holding> holdings, int clockLagMs)
       implements Observation {}
 
   /** The shard acknowledged the latest {@code holdings} that the source sent. */
@@ -45,8 +45,8 @@ sealed interface Observation {
       implements Observation {}
 
   /**
-   * A viewer received a new or renewed lease, at {@code timeMs + clockLagMs} in real time. {@code
-   * cells} is the window in its ticket.
+   * A viewer received a new or renewed lease, at {@code timeMs + clockLagMs} in real time. It
+   * asked at {@code firstSentMs + firstSentLagMs}. {@code cells} is the window in its ticket.
    */
   record LeaseGranted(
       long timeMs,
@@ -55,6 +55,7 @@ sealed interface Observation {
       long viewerId,
       long leaseId,
       long firstSentMs,
+      int firstSentLagMs,
       int clockLagMs,
       Reachability viewerReachability,
       long cells)

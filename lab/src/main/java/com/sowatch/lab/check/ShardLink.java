@@ -24,6 +24,7 @@ final class ShardLink {
 
   long latestSequence;
   long firstSentMs;
+  int firstSentLagMs;
 
   /** Exchanges above this number carry a change of slots that has not been acknowledged. */
   long slotsChangedSequence = Long.MAX_VALUE;

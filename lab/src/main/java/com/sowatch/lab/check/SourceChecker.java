@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks every list against the record of the sources that it names. */
 final class SourceChecker {
-  /** No list may name a source this long after its last message. */
+  /** No list may name a source this long after its last message to that shard. */
   private static final int SILENCE_MS = 20_000;
 
   /** A peer is a repeat offender once a leader has acknowledged this many distinct accusers. */
@@ -26,7 +26,32 @@ final class SourceChecker {
     List<Observation.CorruptionReported> accusations = List.of();
     @Nullable KnownReachability reachability;
     boolean isServer;
-    long lastMessageMs = -1;
+
+    /** Pairs of a shard id and the real time of the last message to that shard. */
+    int[] lastMessages = new int[0];
+
+    void putLastMessageMs(int shardId, long timeMs) {
+      int index = findShardIndex(shardId);
+      if (index == lastMessages.length) {
+        lastMessages = Arrays.copyOf(lastMessages, index + 2);
+        lastMessages[index] = shardId;
+      }
+      lastMessages[index + 1] = Math.toIntExact(timeMs);
+    }
+
+    /** Returns -1 if there was none. */
+    int getLastMessageMs(int shardId) {
+      int index = findShardIndex(shardId);
+      return index == lastMessages.length ? -1 : lastMessages[index + 1];
+    }
+
+    private int findShardIndex(int shardId) {
+      int index = 0;
+      while (index < lastMessages.length && lastMessages[index] != shardId) {
+        index += 2;
+      }
+      return index;
+    }
   }
 
   private final Measurements measurements;
@@ -106,7 +131,7 @@ final class SourceChecker {
         source.leases.onSlotsReported(report.slotCount(), nowMs);
       }
       case Observation.MessageSent message -> {
-        source.lastMessageMs = nowMs;
+        source.putLastMessageMs(message.shardId(), nowMs + message.clockLagMs());
         source.holdings.onSent(message.shardId(), message.holdings());
       }
       case Observation.HoldingsAcknowledged acknowledged ->
@@ -155,14 +180,15 @@ final class SourceChecker {
 
   private void checkListing(SourceRecord source, Observation.SourceListed listing) {
     measurements.add(Metric.CHECKED_LISTINGS, listing.timeMs(), 1);
-    if (source.lastMessageMs < 0
-        || listing.timeMs() - toleranceMs - source.lastMessageMs >= SILENCE_MS) {
+    // The listing's lag does not count, since its reply may have waited for the generator.
+    int lastMessageMs = source.getLastMessageMs(listing.shardId());
+    if (lastMessageMs < 0 || listing.timeMs() - toleranceMs - lastMessageMs >= SILENCE_MS) {
       recordViolation(
           Promise.SILENCE,
           listing,
-          source.lastMessageMs < 0
+          lastMessageMs < 0
               ? "which has sent no message"
-              : "whose last message was at " + source.lastMessageMs + " ms");
+              : "whose last message was at " + lastMessageMs + " ms");
     } else if (listing.firstPiece() < listing.endPiece() && !hasReported(source, listing)) {
       recordViolation(
           Promise.LIVE_SOURCE,

@@ -258,7 +258,7 @@ public final class ViewerRecorder extends ClientRecorder {
       partition.recordObservation(
           new Observation.ReachabilityReported(nowMs, id, link.shardId, known, true));
     }
-    lists.onAnswered(exchange, known, link.firstSentMs, reply, nowMs);
+    lists.onAnswered(exchange, known, link, reply, nowMs);
   }
 
   @Override

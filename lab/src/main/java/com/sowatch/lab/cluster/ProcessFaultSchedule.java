@@ -34,7 +34,7 @@ public final class ProcessFaultSchedule {
   private static final int MAX_GAP_MS = 35_000;
 
   /** No fault lasts into this final part of a run, in which everything must recover. */
-  private static final int RECOVERY_MS = 45_000;
+  private static final int RECOVERY_MS = TrackerTimeline.RECOVERY_MS;
 
   private static final Duration SPREAD = Duration.ofSeconds(5);
 

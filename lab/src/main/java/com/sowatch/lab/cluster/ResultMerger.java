@@ -81,9 +81,6 @@ public final class ResultMerger {
               .formatted(missingCount, run.hostCount(), hostIndexes.nextClearBit(0)));
     }
     total.completeChecks();
-    if (total.getTotal(Metric.LISTS) == 0) {
-      voidReasons.add("no list was received while scoring");
-    }
     // A few slow hosts stay in every figure, where their lag counts as the system's latency.
     if (100 * laggingViewerCount > MAX_LAGGING_VIEWER_PERCENT * total.getMeanViewerCount()) {
       voidReasons.addAll(lagDescriptions);

@@ -24,6 +24,9 @@ final class TrackerTimeline {
   /** Whoever applies the events to external trackers has this long to do so before the audit. */
   private static final int EXTERNAL_DELAY_MS = 1_000;
 
+  /** Every group must be ready in this last part of a run, or this long after a later fault. */
+  static final int RECOVERY_MS = 45_000;
+
   private interface Action {
     void run(long nowMs) throws IOException;
   }
@@ -80,7 +83,9 @@ final class TrackerTimeline {
   }
 
   void applyEvents(RunClock clock) throws IOException, InterruptedException {
+    long lastStepMs = 0;
     for (Step step = steps.poll(); step != null; step = steps.poll()) {
+      lastStepMs = step.timeMs();
       clock.sleepUntil(step.timeMs());
       step.action().run(clock.getNowMs());
     }
@@ -89,7 +94,7 @@ final class TrackerTimeline {
         && !isFaultUnfinished
         && fullTrackers.isEmpty()
         && cluster.getTrackers().stream().allMatch(LocalTracker::isStarted)) {
-      checkRecovery(cluster, clock);
+      checkRecovery(cluster, clock, Math.max(scenario.getEndMs(), lastStepMs + RECOVERY_MS));
     }
   }
 
@@ -170,10 +175,19 @@ final class TrackerTimeline {
   }
 
   /** Once the last fault has ended, every group must regain its leader and all its replicas. */
-  private void checkRecovery(LocalCluster cluster, RunClock clock) throws InterruptedException {
+  private void checkRecovery(LocalCluster cluster, RunClock clock, long deadlineMs) throws InterruptedException {
     try {
       cluster.waitForStatus(ClusterStatus::isReady);
       state.recordEvent(clock.getNowMs() - scenario.getWarmUpMs(), "every group is ready");
+      if (clock.getNowMs() < deadlineMs - RECOVERY_MS) {
+        clock.sleepUntil(deadlineMs - RECOVERY_MS);
+        cluster.waitForStatus(ClusterStatus::isReady);
+      }
+      if (clock.getNowMs() > deadlineMs) {
+        state.voidReasons.add(
+            "no recovery after the last fault: the groups were ready %d ms too late"
+                .formatted(clock.getNowMs() - deadlineMs));
+      }
     } catch (IOException e) {
       state.voidReasons.add("no recovery after the last fault: " + e.getMessage());
     }

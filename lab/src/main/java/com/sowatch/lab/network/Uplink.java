@@ -169,8 +169,10 @@ final class Uplink extends Alarm {
     gate.releaseSlot(upload);
     if (upload.ticket != null) {
       long endMs = upload.bytesPerMs > 0 ? Math.min(nowMs, upload.endMs) : upload.sendingEndMs;
-      // A load generator may run the alarm for the cutoff late.
-      endMs = Math.min(endMs, upload.cutoffMs);
+      if (host.suspensionEndMs > upload.cutoffMs) {
+        // The load generator has delayed the alarm for the cutoff.
+        endMs = Math.min(endMs, upload.cutoffMs);
+      }
       host.getRecorder()
           .checkUploadWindow(
               upload.ticket, host.getLocalTime(upload.startMs), host.getLocalTime(endMs), nowMs);

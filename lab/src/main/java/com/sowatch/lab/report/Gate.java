@@ -23,9 +23,12 @@ final class Gate {
   /** Sets {@code stability} and {@code gate} in a report that has every other key. */
   static void putVerdict(
       ObjectNode report, RunDescription run, @Nullable JsonNode referenceSeries) {
-    new Stability(run, report.path("series"))
-        .putScores(report.putObject("stability"), referenceSeries);
+    var stability = new Stability(run, report.path("series"));
+    stability.putScores(report.putObject("stability"), referenceSeries);
     var gate = new Gate();
+    for (String key : stability.listUnmeasuredKeys(referenceSeries != null)) {
+      gate.misses.add(key + " is unknown, because an event comes too early for a normal level");
+    }
     gate.checkLimits(report, run);
     ObjectNode verdict = report.putObject("gate");
     verdict.put("is_met", gate.misses.isEmpty() && report.path("void_reasons").isEmpty());

@@ -1,5 +1,6 @@
 package com.sowatch.lab.report;
 
+import com.sowatch.lab.baseline.Policy;
 import com.sowatch.lab.check.Measurements;
 import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.check.Promise;
@@ -48,6 +49,12 @@ public record Report(JsonNode json) {
     List<String> voidReasons = new ArrayList<>(result.voidReasons());
     if (measurements.getTotal(Metric.PIECES) == 0) {
       voidReasons.add("no piece was due while scoring");
+    }
+    if (measurements.getTotal(Metric.STARTED_AUDITS) > 0 && measurements.getTotal(Metric.AUDITS) == 0) {
+      voidReasons.add("no audit of holdings was answered");
+    }
+    if (run.policy().equals(Policy.SOWATCH.getName()) && measurements.getTotal(Metric.LISTS) == 0) {
+      voidReasons.add("no list was received while scoring");
     }
     json.putPOJO("void_reasons", voidReasons);
     // Gate replaces both. They are added here so that they precede the long series.

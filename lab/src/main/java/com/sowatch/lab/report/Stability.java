@@ -1,5 +1,6 @@
 package com.sowatch.lab.report;
 
+import java.util.ArrayList;
 import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.scenario.FaultPeriod;
 import java.util.List;
@@ -73,6 +74,18 @@ final class Stability {
       long refusedCount = sumSeconds(Metric.REFUSED_LIST_REQUESTS, this::hasQuorum);
       parent.put("refused_share", (double) refusedCount / requestCount);
     }
+  }
+
+  /** Returns the figures that a run with faults lacks, because it has no normal level for them. */
+  List<String> listUnmeasuredKeys(boolean hasReference) {
+    List<String> keys = new ArrayList<>();
+    if (!faults.isEmpty() && normalSecondCount < RATE_WINDOW_SECONDS) {
+      keys.add("send_rate_ratio");
+    }
+    if (!faults.isEmpty() && normalSecondCount < SHARE_WINDOW_SECONDS && !hasReference) {
+      keys.add("server_share_rise");
+    }
+    return keys;
   }
 
   private boolean isRecoveryDue(int second) {

@@ -41,7 +41,7 @@ public record FaultRun(
                 scenario.timeline().stream().filter(event -> !FaultPeriod.isFault(event)).toList());
         overloads =
             RecoveryCheck.findOverloads(
-                scenario.trackers(), measurements, () -> runScenario(reference, seed));
+                measurements, () -> runScenario(reference, seed));
       }
     } catch (RuntimeException e) {
       return new FaultRun(

@@ -16,7 +16,7 @@ final class LoadHistory {
   private static final int WINDOW_SECONDS = 10;
 
   /** The key of the busiest tracker's load in the last 30 s, over that before the scoring. */
-  static final String FINAL_LOAD_KEY = "final_load_over_steady";
+  private static final String FINAL_LOAD_KEY = "final_load_over_steady";
 
   private final Scenario scenario;
   private final List<TrackerNode> nodes;

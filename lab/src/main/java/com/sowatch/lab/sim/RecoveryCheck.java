@@ -18,43 +18,28 @@ final class RecoveryCheck {
   /** A share of the needs for an answer, well above what the network of a fault schedule loses. */
   private static final double MAX_OVERLOAD_SHARE = 0.1;
 
-  /** Closer to the limit, chance decides whether a tracker paces. */
-  private static final double MAX_LOAD = 0.85;
-
   private RecoveryCheck() {}
 
   /**
    * Returns a description of the lasting overload, if there is one.
    *
    * @param reference runs the same timeline without its faults. A crowd or a loss of servers can
-   *     raise the demand to the capacity for good, which is no effect of a fault. That excuses a
+   *     raise the demand above the capacity for good, which is no effect of a fault. That excuses a
    *     pace, but no lost exchanges
    */
   static List<String> findOverloads(
-      Trackers trackers, Measurements run, Supplier<RunResult> reference) {
+      Measurements run, Supplier<RunResult> reference) {
     double unansweredShare =
         computeShare(run, Metric.UNANSWERED_NEEDS, FINAL_SECONDS)
             + computeShare(run, Metric.POSTPONED_NEEDS, FINAL_SECONDS);
     double pacedShare = computeShare(run, Metric.PACED_REPLIES, FINAL_SECONDS);
     if (unansweredShare <= MAX_OVERLOAD_SHARE
-        && (pacedShare <= MAX_OVERLOAD_SHARE || isDemandTooHigh(trackers, reference.get()))) {
+        && (pacedShare <= MAX_OVERLOAD_SHARE || computeShare(reference.get().measurements(), Metric.PACED_REPLIES, FINAL_SECONDS) > 0)) {
       return List.of();
     }
     return List.of(
         "lasting overload: in the last %d s, %.0f%% of the needs were paced and %.0f%% unanswered"
             .formatted(FINAL_SECONDS, 100 * pacedShare, 100 * unansweredShare));
-  }
-
-  private static boolean isDemandTooHigh(Trackers trackers, RunResult reference) {
-    var diagnostics = (Map<?, ?>) Objects.requireNonNull(reference.extras().get("diagnostics"));
-    double limit =
-        Stream.of(trackers.packetLimit(), trackers.cpuLimit())
-            .filter(Objects::nonNull)
-            .min(Double::compare)
-            .orElseThrow();
-    return (diagnostics.get(LoadHistory.FINAL_LOAD_KEY) instanceof Double load
-            && load > MAX_LOAD * limit)
-        || computeShare(reference.measurements(), Metric.PACED_REPLIES, FINAL_SECONDS) > 0;
   }
 
   private static double computeShare(Measurements run, Metric metric, int secondCount) {

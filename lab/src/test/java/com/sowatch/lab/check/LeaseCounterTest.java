@@ -47,7 +47,7 @@ class LeaseCounterTest {
     clockLagMs = 5_000;
 
     assertThat(grantLease(2, 0, 27_000)).isNull();
-    assertThat(grantLease(3, 0, 51_999)).contains("has 2 usable leases and 1 slots");
+    assertThat(grantLease(3, 0, 56_999)).contains("has 2 usable leases and 1 slots");
   }
 
   @Test
@@ -98,7 +98,7 @@ class LeaseCounterTest {
   private String grantLease(long leaseId, int shardId, long cells, long nowMs) {
     return counter.addLease(
         new Observation.LeaseGranted(
-            nowMs, 9, shardId, leaseId, leaseId, nowMs, clockLagMs, Reachability.UNKNOWN, cells),
+            nowMs, 9, shardId, leaseId, leaseId, nowMs, clockLagMs, clockLagMs, Reachability.UNKNOWN, cells),
         nowMs);
   }
 }

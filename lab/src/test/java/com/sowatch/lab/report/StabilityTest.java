@@ -37,6 +37,7 @@ class StabilityTest {
             Metric.GATED_PIECES,
             Metric.PLAYED_BYTES,
             Metric.RESIDENT_EXCHANGES,
+            Metric.LISTS,
             Metric.LIST_REQUESTS)) {
       fillSeconds(metric, 0, 150, 100);
     }
@@ -102,6 +103,22 @@ class StabilityTest {
     fillSeconds(Metric.LOCAL_SERVER_BYTES, 20, 80, 13);
     assertThat(createReport(crowd + "," + KILL).withReference(reference).listNotes())
         .containsExactly("server_share_rise is 3%; the limit is 2%");
+  }
+
+  @Test
+  void earlyFaultDoesNotRemoveAStabilityLimit() throws IOException {
+    assertThat(createReport(KILL.replace("20s", "4s")).listNotes())
+        .anyMatch(note -> note.startsWith("send_rate_ratio is unknown"))
+        .anyMatch(note -> note.startsWith("server_share_rise is unknown"));
+    assertThat(createReport(KILL.replace("20s", "9s")).isGateMet()).isFalse();
+  }
+
+  @Test
+  void runWithoutListsOrAnsweredAuditsIsVoid() throws IOException {
+    fillSeconds(Metric.LISTS, 0, 150, 0);
+    fillSeconds(Metric.STARTED_AUDITS, 20, 21, 1);
+    assertThat(createReport(KILL).listNotes())
+        .contains("no list was received while scoring", "no audit of holdings was answered");
   }
 
   private void fillSeconds(Metric metric, int start, int end, long value) {

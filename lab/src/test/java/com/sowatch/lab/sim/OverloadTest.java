@@ -1,5 +1,6 @@
 package com.sowatch.lab.sim;
 
+import com.sowatch.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.lab.baseline.Policy;
@@ -49,6 +50,15 @@ class OverloadTest {
     assertThat(sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 50, 100) / 50.0)
         .isGreaterThan(0.9 * sumSeries(run, Metric.TIMELY_ACKNOWLEDGEMENTS, 10, 20) / 10);
     assertThat(run.getTotal(Metric.SERVER_EXPIRIES)).isZero();
+  }
+
+  @ExpectedFailure("K26")
+  @ParameterizedTest
+  @ValueSource(strings = {"cpu_limit", "packet_limit"})
+  void membersAtThreeTimesCapacityAreAnsweredFromTheStart(String limit) throws IOException {
+    Measurements run = runScenario(limit + ": 0.333", "");
+
+    assertThat(countLateReplies(run, 0)).isLessThan(run.getTotal(Metric.ANSWER_NEEDS) / 100);
   }
 
   @Test
