@@ -146,6 +146,7 @@ class ReportTest {
   }
 
   private void fillSeries(long value, Metric... metrics) {
+    measurements.getSeries(Metric.LISTS)[0] = 1; // Otherwise the run is void.
     Stream.of(metrics).forEach(metric -> Arrays.fill(measurements.getSeries(metric), value));
   }
 
