@@ -10,6 +10,6 @@ Found by a model testing maps and ALTO. At 10,000 PIDs, replacing one and patchi
 
 **Rejected.** Dropping the removed PIDs first breaks a JSON patch that renames a PID by moving its row.
 
-**Cost.** While such a patch applies, its matrix takes 4 bytes for each pair of the union: 1.6 GB if all 10,000 PIDs are renamed.
+**Cost.** The first fix kept a matrix over the union, up to 1.6 GB. That was written down here as a cost, and was a crash: see operator-4.
 
 **Test.** `MapDraftTest.patchMayReplaceAPidOfAMapAtTheLimit` failed before the fix.

@@ -129,6 +129,9 @@ public final class CostMatrix implements CostFunction {
     if (size == getSize() && IntStream.range(0, size).allMatch(i -> oldGroups[i] == i)) {
       return this;
     }
+    if (Arrays.stream(oldGroups).allMatch(group -> group < 0)) {
+      return createUndefined(size);
+    }
     Editor editor = createUndefined(size).createEditor();
     editor.setCosts(
         (source, destination) -> getCostOrUndefined(oldGroups[source], oldGroups[destination]));

@@ -20,7 +20,7 @@ final class CostMapReader extends DocumentReader {
   private static final int MAX_NUMBER_LENGTH = 100;
 
   private final NetworkMap network;
-  private final CostMatrix.Editor costs;
+  private final CostEditor costs;
 
   private final Consumer<JsonNode> checkMeta;
   private final RowBuffer rowBuffer;
@@ -30,15 +30,15 @@ final class CostMapReader extends DocumentReader {
   private final int[] nextGroups;
 
   /**
-   * Creates a reader that starts from {@code base} and {@code meta}.
+   * Creates a reader that changes {@code costs} and {@code meta}.
    *
    * @param checkMeta receives "meta" as stated by the document, before the costs if it comes first
    */
-  CostMapReader(NetworkMap network, CostMatrix base, JsonNode meta, Consumer<JsonNode> checkMeta) {
+  CostMapReader(CostEditor costs, JsonNode meta, Consumer<JsonNode> checkMeta) {
 
     super(DATA_MEMBER, meta);
-    this.network = network;
-    this.costs = base.createEditor();
+    network = costs.getPids();
+    this.costs = costs;
 
     this.checkMeta = checkMeta;
     rowBuffer = new RowBuffer(costs, network.getPidCount());
@@ -47,10 +47,6 @@ final class CostMapReader extends DocumentReader {
             .map(pid -> new SerializedString(pid.name()))
             .toArray(SerializedString[]::new);
     nextGroups = new int[network.getPidCount() + 1];
-  }
-
-  CostMatrix buildCosts() {
-    return costs.build();
   }
 
   @Override

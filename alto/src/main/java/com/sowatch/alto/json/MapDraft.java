@@ -55,20 +55,16 @@ public final class MapDraft {
     if (network.getPidCount() == 0) {
       throw AltoException.forSyntax("a cost map needs a network map, and there is none yet");
     }
-    // A cost patch applies to the old cost map, so it may name PIDs that have just been removed.
-    NetworkMap pids = isPatch ? network.withRemovedPids(costMaps.network()) : network;
+    var costs = new CostEditor(network, isPatch ? costMaps : MapPair.EMPTY);
     CostMapReader reader =
         new CostMapReader(
-            pids,
-            isPatch
-                ? costMaps.withNetwork(pids).costs()
-                : CostMatrix.createUndefined(pids.getPidCount()),
+            costs,
             isPatch ? costMeta : JsonFields.createObject(),
             meta -> checkStatedMeta(meta, isPatch));
     reader.readDocument(stream, isPatch);
     costMeta = reader.getMeta();
     CostType costType = JsonFields.getCostType(costMeta, "meta/cost-type");
-    costMaps = new MapPair(pids, costType, reader.buildCosts()).withNetwork(network);
+    costMaps = new MapPair(network, costType, costs.buildCosts());
   }
 
   private static void checkPatchBase(boolean isPatch, NetworkMap base) {

@@ -11,13 +11,13 @@ final class RowBuffer {
   private static final int MAX_ROW_COUNT = 32;
   private static final float UNSET = -1;
 
-  private final CostMatrix.Editor costs;
+  private final CostEditor costs;
   private final int size;
   private final int[] sources = new int[MAX_ROW_COUNT];
   private final float[][] rows;
   private int rowCount;
 
-  RowBuffer(CostMatrix.Editor costs, int size) {
+  RowBuffer(CostEditor costs, int size) {
     this.costs = costs;
     this.size = size;
     this.rows = new float[MAX_ROW_COUNT][size];
