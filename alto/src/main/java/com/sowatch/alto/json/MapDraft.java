@@ -1,7 +1,6 @@
 package com.sowatch.alto.json;
 
 import com.sowatch.alto.AltoException;
-import com.sowatch.alto.CostMatrix;
 import com.sowatch.alto.CostType;
 import com.sowatch.alto.MapPair;
 import com.sowatch.alto.NetworkMap;

@@ -1,6 +1,5 @@
 package com.sowatch.alto.json;
 
-import com.sowatch.alto.CostMatrix;
 import java.util.Arrays;
 
 /**

@@ -78,7 +78,8 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
     }
     onExchangeSent(link, exchange, nowMs);
     if (exchange.offer() != null) {
-      partition.recordObservation(new Observation.MessageSent(nowMs, id, link.shardId, changes, partition.getClockLagMs()));
+      partition.recordObservation(
+          new Observation.MessageSent(nowMs, id, link.shardId, changes, partition.getClockLagMs()));
     }
     if (link.audit == null) {
       transmit(tracker, exchange, nowMs);

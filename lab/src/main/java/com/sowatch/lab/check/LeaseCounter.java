@@ -30,6 +30,7 @@ final class LeaseCounter {
   private static final int FORMER_CELLS = 5;
 
   private static final int FORMER_EXPIRY_MS = 6;
+
   /** In real time, like the former expiry. */
   private static final int EXPIRY_MS = 7;
 
@@ -89,9 +90,7 @@ final class LeaseCounter {
       boolean isChanged = getField(previous, CELLS) != grant.cells();
       formerCells = getUsableCells(previous, nowMs + grant.clockLagMs());
       formerExpiryMs =
-          isChanged
-              ? getField(previous, EXPIRY_MS)
-              : getField(previous, FORMER_EXPIRY_MS);
+          isChanged ? getField(previous, EXPIRY_MS) : getField(previous, FORMER_EXPIRY_MS);
       removeAt(previous);
     }
     int limit = getLimit(nowMs);

@@ -16,8 +16,11 @@ sealed interface Observation {
   record SlotsReported(long timeMs, long sourceId, boolean isServer, int slotCount)
       implements Observation {}
 
-  /** The source sent an exchange with {@code holdings}, at {@code timeMs + clockLagMs} in real time. */
-  record MessageSent(long timeMs, long sourceId, int shardId, List<Holding> holdings, int clockLagMs)
+  /**
+   * The source sent an exchange with {@code holdings}, at {@code timeMs + clockLagMs} in real time.
+   */
+  record MessageSent(
+      long timeMs, long sourceId, int shardId, List<Holding> holdings, int clockLagMs)
       implements Observation {}
 
   /** The shard acknowledged the latest {@code holdings} that the source sent. */
@@ -45,8 +48,8 @@ sealed interface Observation {
       implements Observation {}
 
   /**
-   * A viewer received a new or renewed lease, at {@code timeMs + clockLagMs} in real time. It
-   * asked at {@code firstSentMs + firstSentLagMs}. {@code cells} is the window in its ticket.
+   * A viewer received a new or renewed lease, at {@code timeMs + clockLagMs} in real time. It asked
+   * at {@code firstSentMs + firstSentLagMs}. {@code cells} is the window in its ticket.
    */
   record LeaseGranted(
       long timeMs,

@@ -1,7 +1,6 @@
 package com.sowatch.lab.cluster;
 
 import com.sowatch.lab.check.Measurements;
-import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.report.Report;
 import com.sowatch.lab.report.RunDescription;
 import com.sowatch.lab.report.RunResult;

@@ -175,7 +175,8 @@ final class TrackerTimeline {
   }
 
   /** Once the last fault has ended, every group must regain its leader and all its replicas. */
-  private void checkRecovery(LocalCluster cluster, RunClock clock, long deadlineMs) throws InterruptedException {
+  private void checkRecovery(LocalCluster cluster, RunClock clock, long deadlineMs)
+      throws InterruptedException {
     try {
       cluster.waitForStatus(ClusterStatus::isReady);
       state.recordEvent(clock.getNowMs() - scenario.getWarmUpMs(), "every group is ready");

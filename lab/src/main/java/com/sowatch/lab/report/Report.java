@@ -50,7 +50,8 @@ public record Report(JsonNode json) {
     if (measurements.getTotal(Metric.PIECES) == 0) {
       voidReasons.add("no piece was due while scoring");
     }
-    if (measurements.getTotal(Metric.STARTED_AUDITS) > 0 && measurements.getTotal(Metric.AUDITS) == 0) {
+    if (measurements.getTotal(Metric.STARTED_AUDITS) > 0
+        && measurements.getTotal(Metric.AUDITS) == 0) {
       voidReasons.add("no audit of holdings was answered");
     }
     if (run.policy().equals(Policy.SOWATCH.getName()) && measurements.getTotal(Metric.LISTS) == 0) {

@@ -1,8 +1,8 @@
 package com.sowatch.lab.report;
 
-import java.util.ArrayList;
 import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.scenario.FaultPeriod;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;

@@ -39,9 +39,7 @@ public record FaultRun(
         Scenario reference =
             scenario.withTimeline(
                 scenario.timeline().stream().filter(event -> !FaultPeriod.isFault(event)).toList());
-        overloads =
-            RecoveryCheck.findOverloads(
-                measurements, () -> runScenario(reference, seed));
+        overloads = RecoveryCheck.findOverloads(measurements, () -> runScenario(reference, seed));
       }
     } catch (RuntimeException e) {
       return new FaultRun(

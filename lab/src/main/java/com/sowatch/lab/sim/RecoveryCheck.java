@@ -3,13 +3,9 @@ package com.sowatch.lab.sim;
 import com.sowatch.lab.check.Measurements;
 import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.report.RunResult;
-import com.sowatch.lab.scenario.Trackers;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Decides whether a run has ended in an overload that its faults left behind. */
 final class RecoveryCheck {
@@ -27,14 +23,15 @@ final class RecoveryCheck {
    *     raise the demand above the capacity for good, which is no effect of a fault. That excuses a
    *     pace, but no lost exchanges
    */
-  static List<String> findOverloads(
-      Measurements run, Supplier<RunResult> reference) {
+  static List<String> findOverloads(Measurements run, Supplier<RunResult> reference) {
     double unansweredShare =
         computeShare(run, Metric.UNANSWERED_NEEDS, FINAL_SECONDS)
             + computeShare(run, Metric.POSTPONED_NEEDS, FINAL_SECONDS);
     double pacedShare = computeShare(run, Metric.PACED_REPLIES, FINAL_SECONDS);
     if (unansweredShare <= MAX_OVERLOAD_SHARE
-        && (pacedShare <= MAX_OVERLOAD_SHARE || computeShare(reference.get().measurements(), Metric.PACED_REPLIES, FINAL_SECONDS) > 0)) {
+        && (pacedShare <= MAX_OVERLOAD_SHARE
+            || computeShare(reference.get().measurements(), Metric.PACED_REPLIES, FINAL_SECONDS)
+                > 0)) {
       return List.of();
     }
     return List.of(

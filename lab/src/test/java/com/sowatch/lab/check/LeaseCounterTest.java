@@ -98,7 +98,16 @@ class LeaseCounterTest {
   private String grantLease(long leaseId, int shardId, long cells, long nowMs) {
     return counter.addLease(
         new Observation.LeaseGranted(
-            nowMs, 9, shardId, leaseId, leaseId, nowMs, clockLagMs, clockLagMs, Reachability.UNKNOWN, cells),
+            nowMs,
+            9,
+            shardId,
+            leaseId,
+            leaseId,
+            nowMs,
+            clockLagMs,
+            clockLagMs,
+            Reachability.UNKNOWN,
+            cells),
         nowMs);
   }
 }

@@ -20,14 +20,18 @@ class SourceCheckerTest {
   @Test
   void silenceInRealTimeIsAViolationAfterALag() {
     checkObservations(createMessage(10_000, 0, 14_000), createListing(44_100, 0));
-    assertThat(measurements.getViolationExamples()).map(Violation::promise).contains(Promise.SILENCE);
+    assertThat(measurements.getViolationExamples())
+        .map(Violation::promise)
+        .contains(Promise.SILENCE);
   }
 
   @Test
   void messageToAnotherShardDoesNotEndTheSilence() {
     checkObservations(
         createMessage(10_000, 0, 0), createMessage(29_000, 1, 0), createListing(30_100, 0));
-    assertThat(measurements.getViolationExamples()).map(Violation::promise).contains(Promise.SILENCE);
+    assertThat(measurements.getViolationExamples())
+        .map(Violation::promise)
+        .contains(Promise.SILENCE);
   }
 
   private void checkObservations(Observation... observations) {

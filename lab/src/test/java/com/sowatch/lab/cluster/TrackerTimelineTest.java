@@ -27,7 +27,8 @@ class TrackerTimelineTest {
                 timeline: [{at: 1s, event: restart_tracker, tracker: 0}]
                 """
                     .formatted(Path.of("../scenarios/steady.yaml").toAbsolutePath())));
-    try (var cluster = LocalCluster.start(new LocalCluster.Settings(directory.resolve("run"), 3, 1))) {
+    try (var cluster =
+        LocalCluster.start(new LocalCluster.Settings(directory.resolve("run"), 3, 1))) {
       var fleet = new LocalFleet(cluster, List.of());
       var state = new RunState(cluster.getAdminClient().getDirectory());
 

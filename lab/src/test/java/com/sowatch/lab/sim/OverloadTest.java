@@ -1,6 +1,5 @@
 package com.sowatch.lab.sim;
 
-import com.sowatch.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.lab.baseline.Policy;
@@ -9,6 +8,7 @@ import com.sowatch.lab.check.Metric;
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.ScenarioLoader;
 import com.sowatch.lab.workload.World;
+import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
