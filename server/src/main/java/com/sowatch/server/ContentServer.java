@@ -1,11 +1,13 @@
 package com.sowatch.server;
 
 import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TrackerDiscovery;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.Role;
+import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.auth.AccessKeys;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.server.catalogue.CatalogueFollower;
@@ -30,12 +32,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,18 +55,19 @@ public final class ContentServer implements AutoCloseable {
   /** Enough concurrent reads for a disk array or an NVMe queue. */
   private static final int DISK_THREAD_COUNT = 16;
 
-  /** A title may have been withdrawn while the server was down. */
   private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(10);
 
+  /** A title may have been withdrawn while the server was down. */
   private static final Duration FIRST_POLL_TIMEOUT = Duration.ofSeconds(3);
 
   private final ServerConfig config;
   private final CloseStack resources;
-  private final long incarnation = new SecureRandom().nextLong();
+  private final SecureRandom random = new SecureRandom();
   private final ReloadingSecret<Credential> credential;
   private final ReloadingSecret<AccessKeys> accessKeys;
   private final ContentDirectory content;
   private final CatalogueFollower catalogue;
+  private final TitleReport report;
   private final UploadAdmission admission;
   private final SourceIdentity identity;
   private final TcpListener listener;
@@ -83,10 +86,10 @@ public final class ContentServer implements AutoCloseable {
     ExecutorService verifier =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name("verifier").daemon().factory());
     resources.<AutoCloseable>push(verifier::shutdownNow);
-    content = new ContentDirectory(Files.createDirectories(config.contentDirectory()), verifier);
-    content.scanFiles();
+    Files.createDirectories(config.contentDirectory());
     admission =
-        new UploadAdmission(incarnation, config.slotCount(), credential.readValue().sessionKey());
+        new UploadAdmission(
+            random.nextLong(), config.slotCount(), credential.readValue().sessionKey());
     admission.setAccessKeys(accessKeys.readValue());
     AdminClient admin =
         resources.push(
@@ -98,8 +101,16 @@ public final class ContentServer implements AutoCloseable {
     catalogue = resources.push(new CatalogueFollower(admin, catalogueFile));
     catalogue.startPolling(FIRST_POLL_TIMEOUT);
     admission.setWithdrawalCheck(this::checkWithdrawal);
+    content = new ContentDirectory(config.contentDirectory(), verifier, this::findDigest);
+    content.scanFiles();
+    report = new TitleReport(content, catalogue);
     InetSocketAddress address = config.listenAddress().toSocketAddress();
-    identity = SourceIdentity.derive(credential.readValue().sessionKey());
+    identity =
+        SourceIdentity.derive(
+            TlsSeed.loadOrCreate(
+                config.contentDirectory(),
+                StateDirectory.resolvePath(config.credentialFile()),
+                credential.readValue()));
     SslContext tlsContext = identity.createServerContext();
     var pieceServer =
         resources.push(
@@ -116,7 +127,8 @@ public final class ContentServer implements AutoCloseable {
         resources.push(
             new HttpService(
                 config.healthAddress().toSocketAddress(), config.healthTls(), _ -> null));
-    HealthRoutes.addRoutes(health, config, content, admission, session, credential::readValue);
+    HealthRoutes.addRoutes(
+        health, config, content, report, admission, session, credential::readValue);
     health.start();
     startSynchronizer(admin, serverId);
     resources.<AutoCloseable>push(Thread.startVirtualThread(() -> joinTrackers(admin))::interrupt);
@@ -176,10 +188,15 @@ public final class ContentServer implements AutoCloseable {
                 .toSocketAddress()
                 .getAddress(),
             accessKeys::readValue,
-            content::getIntactTitleIds);
+            content::findVersion);
     resources.push(
         new TitleSynchronizer(
             catalogue, admin, new TitleCopier(config.contentDirectory()), settings));
+  }
+
+  private @Nullable String findDigest(int titleId) {
+    TitleRecord record = catalogue.findRecord(titleId);
+    return record == null ? null : record.entry().manifestDigest();
   }
 
   private boolean checkWithdrawal(int titleId) {
@@ -190,25 +207,37 @@ public final class ContentServer implements AutoCloseable {
     return isUnavailable;
   }
 
+  /** Registers with the trackers, and again whenever they have moved out of reach of its routes. */
   private void joinTrackers(AdminClient admin) {
+    RouteMonitor routes = null;
     while (!Thread.currentThread().isInterrupted()) {
       try {
-        session.startAgent(
-            incarnation,
-            getAddress().port(),
-            config.alternateAddress(),
-            getKeyFingerprint(),
-            config.slotCount(),
-            config.slotMbit(),
-            config.selectTrackers(admin.getDirectory()));
-        return;
+        if (routes == null || routes.hasSilentShard(MonotonicClock.readMs())) {
+          TrackerDirectory directory = config.selectTrackers(admin.getDirectory());
+          if (routes == null || routes.isOutdatedBy(directory, MonotonicClock.readMs())) {
+            routes = startIncarnation(directory);
+          }
+        }
       } catch (IOException | RuntimeException e) {
         if (throttle.tryAcquire()) {
           LOGGER.warn("Serving the direct path only, until a tracker answers: {}", e.getMessage());
         }
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(500));
       }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(routes == null ? 500 : 5_000));
     }
+  }
+
+  private RouteMonitor startIncarnation(TrackerDirectory directory) {
+    long incarnation = random.nextLong();
+    admission.setIncarnation(incarnation);
+    return session.startAgent(
+        incarnation,
+        getAddress().port(),
+        config.alternateAddress(),
+        getKeyFingerprint(),
+        config.slotCount(),
+        config.slotMbit(),
+        directory);
   }
 
   private void scanUntilInterrupted() {
@@ -227,9 +256,7 @@ public final class ContentServer implements AutoCloseable {
     admission.setSessionKey(current.sessionKey());
     admission.setAccessKeys(accessKeys.readValue());
     session.setCredential(current);
-    BitSet titleIds = content.getIntactTitleIds();
-    titleIds.stream().filter(catalogue::isUnavailable).boxed().toList().forEach(titleIds::clear);
-    session.reportState(titleIds, admission.getLoadPercent());
+    session.reportState(report.selectTitleIds(), admission.getLoadPercent());
   }
 
   /** Only an {@link Error} ends the calling loop, and the process with it. */

@@ -9,6 +9,7 @@ import com.sowatch.source.http.UploadAdmission;
 import com.sowatch.source.http.UploadStatistics;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -25,6 +26,7 @@ final class HealthRoutes {
       HttpService service,
       ServerConfig config,
       ContentDirectory content,
+      TitleReport report,
       UploadAdmission admission,
       TrackerSession session,
       Supplier<Credential> credential)
@@ -34,10 +36,7 @@ final class HealthRoutes {
     routes.metrics.addGauge("slots", "Upload slots.", config::slotCount);
     routes.metrics.addGauge(
         "active_uploads", "Running uploads.", () -> admission.getStatistics().activeCount());
-    routes.metrics.addGauge(
-        "titles",
-        "Titles reported to the trackers.",
-        () -> content.getIntactTitleIds().cardinality());
+    routes.metrics.addGauge("titles", "Titles reported to the trackers.", report::getTitleCount);
     routes.metrics.addGauge(
         "damaged_titles", "Title files that failed a check.", content::countDamagedTitles);
     routes.metrics.addGauge(
@@ -58,6 +57,9 @@ final class HealthRoutes {
         call -> {
           if (!session.isRegistered()) {
             throw new HttpError(503, "the server is draining, or not registered with every shard");
+          }
+          if (!Instant.now().isBefore(credential.get().token().getExpiry())) {
+            throw new HttpError(503, "the credential has expired; replace credential_file");
           }
           call.sendJson(Map.of("status", "ready"));
         });

@@ -11,6 +11,7 @@ import com.sowatch.source.net.LogThrottle;
 import com.sowatch.source.net.ReplyListener;
 import com.sowatch.source.net.UdpTrackerTransport;
 import com.sowatch.source.runtime.AgentDriver;
+import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.source.runtime.SourceInterceptor;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -40,6 +41,7 @@ final class TrackerSession implements ReplyListener, AutoCloseable {
 
   // Owned by the event loop.
   private @Nullable ServerAgent agent;
+  private @Nullable RouteMonitor monitor;
   private boolean isDraining;
 
   TrackerSession(
@@ -56,7 +58,8 @@ final class TrackerSession implements ReplyListener, AutoCloseable {
     agentTransport = interceptor.wrapTransport(transport, eventLoop);
   }
 
-  void startAgent(
+  /** Replaces any earlier agent, as a restart of the process would. */
+  RouteMonitor startAgent(
       long incarnation,
       int port,
       @Nullable Endpoint alternateEndpoint,
@@ -64,16 +67,23 @@ final class TrackerSession implements ReplyListener, AutoCloseable {
       int slotCount,
       int slotMbit,
       TrackerDirectory directory) {
+    var newMonitor = new RouteMonitor(directory);
+    TrackerTransport monitored =
+        (tracker, exchange) -> {
+          newMonitor.recordSend(exchange.shardId(), tracker, MonotonicClock.readMs());
+          agentTransport.send(tracker, exchange);
+        };
     driver.postEvent(nowMs -> {
       if (!isDraining) {
+        monitor = newMonitor;
         var random = new SplittableRandom(incarnation);
-        agent =
-            new ServerAgent(incarnation, port, slotCount, directory, agentTransport, random, nowMs);
+        agent = new ServerAgent(incarnation, port, slotCount, directory, monitored, random, nowMs);
         agent.setSlotRate(slotMbit * 1_000_000L);
         agent.setAlternateEndpoint(alternateEndpoint);
         agent.setKeyFingerprint(keyFingerprint);
       }
     });
+    return newMonitor;
   }
 
   void setCredential(Credential credential) {
@@ -110,8 +120,7 @@ final class TrackerSession implements ReplyListener, AutoCloseable {
   @Override
   public void onReply(Reply reply) {
     interceptor.interceptReply(
-        reply,
-        passed -> driver.postEvent(nowMs -> Objects.requireNonNull(agent).onReply(passed, nowMs)));
+        reply, passed -> driver.postEvent(nowMs -> handleReply(passed, nowMs)));
   }
 
   @Override
@@ -125,6 +134,13 @@ final class TrackerSession implements ReplyListener, AutoCloseable {
   public void close() {
     driver.stop(_ -> {});
     transport.close();
+  }
+
+  private void handleReply(Reply reply, long nowMs) {
+    if (reply.acknowledgement() != null) {
+      Objects.requireNonNull(monitor).recordAcknowledgement(reply.shardId());
+    }
+    Objects.requireNonNull(agent).onReply(reply, nowMs);
   }
 
   private long pollAgent(long nowMs) {

@@ -38,8 +38,8 @@ public final class UploadGate {
   /** Each such answer invites one early retry, so this bounds the load that they add. */
   private static final int MAX_BUSY_ANSWERS_PER_SECOND = 100;
 
-  private final long incarnation;
   private final List<Slot> slots = new ArrayList<>(2);
+  private long incarnation;
   private int slotCount;
 
   // The direct requests that were refused in the current second.
@@ -96,6 +96,11 @@ public final class UploadGate {
         return;
       }
     }
+  }
+
+  /** Refuses the tickets of the previous incarnation from now on. */
+  public void setIncarnation(long newIncarnation) {
+    incarnation = newIncarnation;
   }
 
   /** Changes the limit, and aborts the uploads beyond it, direct ones first. */

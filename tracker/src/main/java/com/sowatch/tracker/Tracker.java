@@ -22,7 +22,6 @@ import com.sowatch.tracker.admin.NodeWarnings;
 import com.sowatch.tracker.admin.PolicyRoutes;
 import com.sowatch.tracker.admin.TitleRoutes;
 import com.sowatch.tracker.admin.TrafficRecorder;
-import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.CatalogueMaintenance;
 import com.sowatch.tracker.control.ControlBackup;
 import com.sowatch.tracker.control.ControlPlane;
@@ -146,7 +145,8 @@ public final class Tracker implements AutoCloseable {
                 admin.address().toSocketAddress(),
                 admin.tls(),
                 new AdminAuthenticator(keys::getKeyRing, admin.altoClientTrustFile())));
-    new TitleRoutes(plane, dataPlane, maps::getTopology).addRoutes(http);
+    var titleRoutes = new TitleRoutes(plane, dataPlane, maps::getTopology);
+    titleRoutes.addRoutes(http);
     var maintenance = new CatalogueMaintenance(plane.getStore(), isRestart);
     addPart(
             new RepeatingTask(
@@ -167,7 +167,7 @@ public final class Tracker implements AutoCloseable {
     http.start();
     addPart(new RepeatingTask("certificate", Duration.ofSeconds(5), certificateCheck)).start();
 
-    RepeatingTask.Step deleteTitles = new Catalogue(plane.getStore())::deleteExpiredTitles;
+    RepeatingTask.Step deleteTitles = titleRoutes.getReplacedTitles()::updateCatalogue;
     addPart(new RepeatingTask("title-deletion", Duration.ofSeconds(1), deleteTitles)).start();
     var realigner = new SplitRealigner(plane.getStore(), maps::getTopology);
     addPart(

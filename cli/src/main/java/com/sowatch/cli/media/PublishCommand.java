@@ -119,6 +119,16 @@ public final class PublishCommand implements Callable<Integer> {
     try (AdminClient client = admin.createClient()) {
       new Publisher(client, contentDirectory, replaces ? Duration.ofHours(hourCount) : null)
           .publishTitles(requests, result -> recordResult(result, requests.size()));
+    } finally {
+      if (!results.isEmpty() && results.size() < requests.size()) {
+        spec.commandLine()
+            .getErr()
+            .printf(
+                Locale.ROOT,
+                "The first %,d of %,d titles are published; run the command again for the rest.%n",
+                results.size(),
+                requests.size());
+      }
     }
     if (paths.size() == 1 && parentDirectories.isEmpty()) {
       printEntry(results.getFirst().entry());
@@ -169,6 +179,13 @@ public final class PublishCommand implements Callable<Integer> {
 
   private void recordResult(Publisher.Result result, int totalCount) {
     results.add(result);
+    if (result.isWithdrawn()) {
+      spec.commandLine()
+          .getErr()
+          .printf(
+              "'%s' stays withdrawn until `sowatch policy withdraw-title --undo`.%n",
+              result.entry().name());
+    }
     byteCount += result.entry().title().byteCount();
     if (System.nanoTime() - progressNs >= PROGRESS_INTERVAL.toNanos()
         && results.size() < totalCount) {

@@ -27,6 +27,7 @@ import com.sowatch.server.account.AccountService;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.tls.PinnedTls;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -34,6 +35,7 @@ import java.net.http.HttpResponse;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -319,6 +321,134 @@ class TitleLifecycleTest {
         .contains("'005' is already published with other content");
     startServer(1, "[]");
     assertThat(readTitle(startViewer().openTitle("007"))).asString().isEqualTo("video 7");
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void replacedTitleExpiresOnlyOnceAServerHasItsSuccessor() throws Exception {
+    startServer(1, "[]");
+    publishTitle("film", 1);
+    publishTitle("control", 1);
+    // No server has this directory, as if the publisher had died after the registration.
+    Path file = Files.write(directory.resolve("film"), createContent(2));
+    single.runner.runCommand(
+        "publish",
+        file,
+        "--replace",
+        "--keep-hours=0",
+        "--content-directory",
+        directory.resolve("content-2"));
+    publishTitle("control", 2, "--replace", "--keep-hours=0");
+    awaitCondition().until(() -> Files.notExists(directory.resolve("content-1/1.title")));
+
+    assertThat(directory.resolve("content-1/0.title")).exists();
+    assertThat(account.fetchDescriptor("film", credential).title().id()).isZero();
+
+    startServer(2, "[]");
+    awaitCondition().until(() -> Files.notExists(directory.resolve("content-1/0.title")));
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void nameNeverReturnsToAReplacedTitle() throws Exception {
+    startServer(1, "[]");
+    publishTitle("film", 1);
+    publishTitle("film", 2, "--replace");
+    InetAddress viewer = InetAddress.getLoopbackAddress();
+    awaitCondition().until(() -> !single.client.locateTitle("film", 1, viewer).servers().isEmpty());
+
+    Files.delete(directory.resolve("content-1/1.title"));
+    awaitCondition().until(() -> single.client.locateTitle("film", 1, viewer).servers().isEmpty());
+
+    assertThat(single.client.locateTitle("film", viewer).entry().title().id()).isOne();
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void foreignFileIsNeitherReportedNorServedAndACopyReplacesIt() throws Exception {
+    startServer(1, "[]");
+    publishTitle("film", 1);
+    publishTitle("other", 2);
+    Path content = Files.createDirectory(directory.resolve("content-2"));
+    for (String name : List.of("0.title", "1.title")) {
+      Files.copy(
+          directory.resolve("content-1/1.title"),
+          content.resolve(name),
+          StandardCopyOption.COPY_ATTRIBUTES);
+    }
+    ContentServer server = startServer(2, "[]");
+    awaitCondition()
+        .until(() -> account.fetchDescriptor("other", credential).servers().size() == 2);
+
+    TitleDescriptor film = account.fetchDescriptor("film", credential);
+    assertThat(film.servers()).hasSize(1);
+    assertThat(requestStatus(server, film, "pieces/0")).isEqualTo(404);
+
+    server.close();
+    startServer(2, "['*']");
+    awaitCondition().until(() -> account.fetchDescriptor("film", credential).servers().size() == 2);
+    assertThat(content).isDirectoryContaining("glob:**/0.title.*.quarantined");
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void libraryRunNoticesAChangedKeyBeforeItPublishesAnything() throws Exception {
+    Path library = directory.resolve("library");
+    Path film = Files.createDirectories(library.resolve("film"));
+    Files.writeString(library.resolve("trailer"), "trailer");
+    Files.writeString(film.resolve("0.ts"), "segment");
+    Files.writeString(film.resolve("key"), "0".repeat(16));
+    Files.writeString(
+        film.resolve("index.m3u8"),
+        """
+        #EXTM3U
+        #EXT-X-TARGETDURATION:2
+        #EXT-X-KEY:METHOD=AES-128,URI="key"
+        #EXTINF:2,
+        0.ts
+        #EXT-X-ENDLIST
+        """);
+    String content = "--content-directory=" + directory.resolve("content-1");
+    single.runner.runCommand("publish", "--each", library, content);
+    Files.writeString(film.resolve("key"), "1".repeat(16));
+    for (int i = 0; i < SignedTitleRecord.MAX_BATCH_SIZE; i++) {
+      Files.writeString(library.resolve("clip " + i), "clip");
+    }
+
+    assertThat(single.runner.tryCommand("publish", "--each", library, content).errors())
+        .contains("'film' is already published with other content");
+    assertThat(single.client.listTitles()).hasSize(2);
+    single.runner.runCommand("publish", film, library.resolve("trailer"), content, "--replace");
+    assertThat(single.client.getTitle("film").title().id()).isEqualTo(2);
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void serverKeepsItsTlsKeyAcrossARenewalAndAKeyRotation() throws Exception {
+    ContentServer server = startServer(1, "[]");
+    server.close();
+    runLocal("keys", "add", "--key-file", single.getKeyFile());
+    runLocal("keys", "activate", "2", "--key-file", single.getKeyFile());
+
+    assertThat(startServer(1, "[]").getKeyFingerprint()).isEqualTo(server.getKeyFingerprint());
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void publishingSaysThatATitleStaysWithdrawn() throws Exception {
+    publishTitle("video", 1);
+    single.runner.runCommand("policy", "withdraw-title", "video");
+
+    assertThat(
+            single
+                .runner
+                .tryCommand(
+                    "publish",
+                    directory.resolve("video"),
+                    "--content-directory",
+                    directory.resolve("content-1"))
+                .errors())
+        .contains("'video' stays withdrawn");
   }
 
   private static ConditionFactory awaitCondition() {

@@ -1,17 +1,27 @@
 package com.sowatch.protocol.auth;
 
 import com.sowatch.protocol.Ticket;
+import com.sowatch.protocol.Timing;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * A source's check of the tickets that viewers present. Leases outlast a token renewal, so it also
- * accepts the previous session key. Thread-safe.
+ * accepts the previous session key for the length of one lease. Thread-safe.
  */
 public final class TicketVerifier {
   private final TicketSigner signer = new TicketSigner();
+  private final LongSupplier clockMs;
   private SessionKey currentKey;
   private SessionKey previousKey;
+  private long previousKeyExpiryMs = Long.MIN_VALUE;
 
   public TicketVerifier(SessionKey sessionKey) {
+    this(sessionKey, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+  }
+
+  TicketVerifier(SessionKey sessionKey, LongSupplier clockMs) {
+    this.clockMs = clockMs;
     currentKey = sessionKey;
     previousKey = sessionKey;
   }
@@ -20,6 +30,7 @@ public final class TicketVerifier {
   public synchronized void setSessionKey(SessionKey sessionKey) {
     if (!sessionKey.matches(currentKey)) {
       previousKey = currentKey;
+      previousKeyExpiryMs = clockMs.getAsLong() + Timing.LEASE_MS;
       currentKey = sessionKey;
     }
   }
@@ -32,7 +43,9 @@ public final class TicketVerifier {
     } catch (IllegalArgumentException e) {
       throw RejectedException.fromParseFailure(e);
     }
-    if (!signer.isAuthentic(currentKey, ticket) && !signer.isAuthentic(previousKey, ticket)) {
+    if (!signer.isAuthentic(currentKey, ticket)
+        && !(clockMs.getAsLong() < previousKeyExpiryMs
+            && signer.isAuthentic(previousKey, ticket))) {
       throw new RejectedException(RejectionCause.FORGED, "ticket has a wrong MAC");
     }
     return ticket;

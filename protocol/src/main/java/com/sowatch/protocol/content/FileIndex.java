@@ -69,7 +69,7 @@ public record FileIndex(List<Track> tracks, List<Entry> files) {
     return (int) length;
   }
 
-  byte[] encode() {
+  public byte[] encode() {
     ByteBuffer output = ByteBuffer.allocate(getEncodedLength()).putInt(tracks.size());
     for (Track track : tracks) {
       output.putInt(track.firstPiece()).putInt(track.endPiece()).putInt(track.pieceDurationMs());
@@ -83,7 +83,7 @@ public record FileIndex(List<Track> tracks, List<Entry> files) {
     return output.array();
   }
 
-  static FileIndex decode(ByteBuffer input) {
+  public static FileIndex decode(ByteBuffer input) {
     try {
       List<Track> tracks = decodeTracks(input);
       List<Entry> files = new ArrayList<>();

@@ -9,6 +9,7 @@ import com.sowatch.protocol.Ticket;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class TicketAndPassTest {
@@ -35,6 +36,19 @@ class TicketAndPassTest {
     assertThat(verifier.verifyTicket(ticketText)).isEqualTo(ticket);
 
     verifier.setSessionKey(issueKey(3));
+    assertRejected(RejectionCause.FORGED, () -> verifier.verifyTicket(ticketText));
+  }
+
+  @Test
+  void previousSourceKeyExpiresAfterOneLease() throws RejectedException {
+    var nowMs = new AtomicLong();
+    var verifier = new TicketVerifier(issueKey(1), nowMs::get);
+    verifier.setSessionKey(issueKey(2));
+    nowMs.set(29_999);
+    verifier.setSessionKey(issueKey(2));
+    assertThat(verifier.verifyTicket(ticketText)).isEqualTo(ticket);
+
+    nowMs.set(30_000);
     assertRejected(RejectionCause.FORGED, () -> verifier.verifyTicket(ticketText));
   }
 

@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tls required if {@code listenAddress} is not on loopback
  * @param accountKeysFile the output of {@code sowatch keys account}; read again when it changes
- * @param keyRingFile in place of {@code accountKeysFile}, the cluster's master keys, from which the
- *     service derives its own. Whoever can read them can act as an operator
+ * @param keyRingFile refused, because the master keys would let this host act as an operator
  * @param credentialSeconds the validity of credentials, and up to an hour of access passes
  * @param attestsRequestedAddresses lets a caller claim any address, and so advertise any host as a
  *     source; only for a service whose callers are trusted proxies
@@ -51,9 +50,13 @@ public record AccountConfig(
   }
 
   public AccountConfig {
-    if ((accountKeysFile == null) == (keyRingFile == null)) {
+    if (keyRingFile != null || accountKeysFile == null) {
       throw new IllegalArgumentException(
-          "set account_keys_file, from `sowatch keys account`, and omit key_ring_file");
+          (keyRingFile == null
+                  ? "account_keys_file is missing;"
+                  : "key_ring_file would let this host issue operators' credentials; remove it,")
+              + " run `sowatch keys account --key-file cluster.keys --output account.keys` where"
+              + " the key ring is, and set account_keys_file to the output");
     }
     Arguments.checkRange("credentialSeconds", credentialSeconds, 120, 7 * 86_400);
     exchangeUrls.forEach(ExchangeJson::checkUrl);

@@ -17,7 +17,6 @@ import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.AccountKeys;
 import com.sowatch.protocol.auth.Credential;
-import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.Token;
 import com.sowatch.protocol.content.CredentialGrant;
 import com.sowatch.protocol.content.TitleDescriptor;
@@ -70,7 +69,8 @@ public final class AccountService implements AutoCloseable {
   private AccountService(AccountConfig config, CloseStack resources) throws IOException {
     this.config = config;
     this.resources = resources;
-    keys = loadKeys(config);
+    keys =
+        new ReloadingSecret<>(Objects.requireNonNull(config.accountKeysFile()), AccountKeys::parse);
     AdminClient admin =
         resources.push(new AdminClient(config.trackers(), this::issueOwnCredential));
     var trackers = resources.push(new TrackerDiscovery(admin, DISCOVERY_INTERVAL));
@@ -80,7 +80,7 @@ public final class AccountService implements AutoCloseable {
     catalogue.startPolling(Duration.ZERO);
     joinRates =
         new JoinRateCache(admin::getJoinRates, Thread::startVirtualThread, MonotonicClock::readMs);
-    locations = resources.push(new LocationCache(admin, MonotonicClock::readMs));
+    locations = resources.push(new LocationCache(admin, catalogue, MonotonicClock::readMs));
     http =
         resources.push(
             new HttpService(config.listenAddress().toSocketAddress(), config.tls(), _ -> null));
@@ -121,18 +121,6 @@ public final class AccountService implements AutoCloseable {
   @Override
   public void close() {
     resources.close();
-  }
-
-  private static ReloadingSecret<AccountKeys> loadKeys(AccountConfig config) throws IOException {
-    if (config.keyRingFile() == null) {
-      return new ReloadingSecret<>(
-          Objects.requireNonNull(config.accountKeysFile()), AccountKeys::parse);
-    }
-    LOGGER.warn(
-        "key_ring_file lets this host issue operators' credentials; replace it with"
-            + " account_keys_file, from `sowatch keys account`");
-    return new ReloadingSecret<>(
-        config.keyRingFile(), text -> KeyRing.parse(text).deriveAccountKeys());
   }
 
   private String issueOwnCredential() {
@@ -240,24 +228,15 @@ public final class AccountService implements AutoCloseable {
   /** A cached location, or a restored tracker's, may be that of a withdrawn title. */
   private TitleLocation locateTitle(String name, @Nullable Integer titleId, InetAddress address)
       throws IOException, InterruptedException {
-    TitleRecord record = titleId == null ? null : catalogue.findRecord(titleId);
-    if (record != null && record.entry().name().equals(name)) {
+    TitleRecord record =
+        titleId == null ? catalogue.findLatestRecord(name) : catalogue.findRecord(titleId);
+    // The name of a deleted title may just have been reused, which only the trackers know.
+    boolean isFreeName =
+        titleId == null && record != null && record.state() == TitleRecord.State.DELETED;
+    if (record != null && record.entry().name().equals(name) && !isFreeName) {
       checkAvailable(record.getId());
     }
-    TitleLocation location = null;
-    if (titleId == null || (record != null && record.isCurrent())) {
-      try {
-        location = locations.locateTitle(new TitleSelector(name, null), address);
-      } catch (HttpError e) {
-        // The name of a title that has just been deleted is unknown, but its id gives the cause.
-        if (titleId == null || e.getStatus() != 404) {
-          throw e;
-        }
-      }
-    }
-    if (location == null || (titleId != null && location.entry().title().id() != titleId)) {
-      location = locations.locateTitle(new TitleSelector(name, titleId), address);
-    }
+    TitleLocation location = locations.locateTitle(new TitleSelector(name, titleId), address);
     checkAvailable(location.entry().title().id());
     return location;
   }

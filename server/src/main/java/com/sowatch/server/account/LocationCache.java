@@ -1,21 +1,26 @@
 package com.sowatch.server.account;
 
-import com.google.common.collect.Interner;
-import com.google.common.collect.Interners;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleLocation;
+import com.sowatch.admin.TitleRecord;
 import com.sowatch.http.HttpError;
+import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.source.net.LogThrottle;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -24,18 +29,17 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Asks the trackers where a title is, and answers from its last result while they cannot. It also
- * locates each title of the catalogue once, so an outage does not hide one that nobody had watched.
- * Requests for a title that is not cached share one query. Queries and waiting requests are
- * bounded, so that demand for one title cannot use up the trackers or this service's connections.
+ * locates each title of the catalogue in the background, so an outage does not hide one that nobody
+ * had watched. Requests for a title that is not cached share one query. Queries and waiting
+ * requests are bounded, so that demand for one title cannot use up the trackers or this service's
+ * connections.
  */
 final class LocationCache implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LocationCache.class);
@@ -51,10 +55,7 @@ final class LocationCache implements AutoCloseable {
   /** Covers the time that servers take to report a title that has just been published. */
   private static final int SERVER_WAIT_MS = 8_000;
 
-  private static final int WARMING_INTERVAL_SECONDS = 30;
-
-  /** A query mostly waits for the next cycle of a serving thread. */
-  private static final int WARMING_QUERY_COUNT = 16;
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
   /**
    * The mean interval between queries for one title. A query runs on the serving thread of the
@@ -86,9 +87,19 @@ final class LocationCache implements AutoCloseable {
     }
   }
 
+  private record ServerKey(long serverId, AddressFamily family) {
+    ServerKey(ServerAddress server) {
+      this(server.serverId(), server.endpoint().getFamily());
+    }
+  }
+
   private final AdminClient admin;
+  private final CatalogueFollower catalogue;
   private final LongSupplier clockMs;
-  private final Map<TitleSelector, CachedTitle> titles = new ConcurrentHashMap<>();
+
+  /** By name and then by id. */
+  private final Map<String, NavigableMap<Integer, CachedTitle>> titles = new ConcurrentHashMap<>();
+
   private final Map<TitleSelector, CompletableFuture<TitleLocation>> lookups =
       new ConcurrentHashMap<>();
   private final Semaphore refreshPermits = new Semaphore(MAX_CONCURRENT_QUERY_COUNT);
@@ -99,24 +110,71 @@ final class LocationCache implements AutoCloseable {
       new WaiterLimit(MAX_WAITER_COUNT, MAX_WAITER_COUNT_PER_TITLE);
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
-  /** Every title names up to 512 of the same servers. */
-  private final Interner<ServerAddress> serverAddresses = Interners.newWeakInterner();
+  /** A server's new address or key, from any answer, applies to all of its cached titles. */
+  private final Map<ServerKey, ServerAddress> serverAddresses = new ConcurrentHashMap<>();
 
   private final LogThrottle throttle = new LogThrottle();
   private volatile @Nullable TrackerDirectory directory;
   private volatile long nextAttemptMs;
 
-  LocationCache(AdminClient admin, LongSupplier clockMs) {
+  LocationCache(AdminClient admin, CatalogueFollower catalogue, LongSupplier clockMs) {
     this.clockMs = clockMs;
     this.admin = admin;
-    executor.execute(this::warmUntilInterrupted);
+    this.catalogue = catalogue;
+    executor.execute(new LocationWarmer(catalogue, this, clockMs)::warmUntilInterrupted);
   }
 
   /** Throws {@link HttpError} 404 or 410 as the catalogue does, or 503 if no server is known. */
   TitleLocation locateTitle(TitleSelector title, InetAddress viewerAddress)
       throws IOException, InterruptedException {
+    try {
+      TitleLocation location = queryOrReadCache(title, viewerAddress);
+      // A late answer, or a stale tracker's, must not take a name back to a replaced title.
+      CachedTitle latest = findCachedTitle(title);
+      return latest != null && latest.entry().title().id() > location.entry().title().id()
+          ? createLocation(latest)
+          : location;
+    } catch (HttpError e) {
+      if (!isContradicted(title, e)) {
+        throw e;
+      }
+      catalogue.requestPoll(POLL_TIMEOUT); // The title may just have been deleted.
+      if (!isContradicted(title, e)) {
+        throw e;
+      }
+      CachedTitle cached = findCachedTitle(title);
+      if (cached == null) {
+        throw new HttpError(503, OUTAGE_MESSAGE);
+      }
+      return createLocation(cached);
+    }
+  }
+
+  boolean isCached(TitleSelector title) {
+    return findCachedTitle(title) != null;
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+
+  /** Returns whether the trackers deny a known title, as they do until it has been restored. */
+  private boolean isContradicted(TitleSelector title, HttpError error) {
+    TitleRecord record =
+        title.titleId() == null
+            ? catalogue.findLatestRecord(title.name())
+            : catalogue.findRecord(title.titleId());
+    return error.getStatus() == 404
+        && record != null
+        && record.isAvailable()
+        && record.entry().name().equals(title.name());
+  }
+
+  private TitleLocation queryOrReadCache(TitleSelector title, InetAddress viewerAddress)
+      throws IOException, InterruptedException {
     long nowMs = clockMs.getAsLong();
-    CachedTitle known = titles.get(title);
+    CachedTitle known = findCachedTitle(title);
     if (known != null
         && nowMs >= nextAttemptMs
         && known.tryAcquireQuery(nowMs)
@@ -129,28 +187,49 @@ final class LocationCache implements AutoCloseable {
           return location;
         }
       } catch (ExecutionException | TimeoutException e) {
-        // A title that the catalogue refused has left the cache; that is no outage.
-        if (titles.containsKey(title)) {
-          nextAttemptMs = clockMs.getAsLong() + OUTAGE_BACKOFF_MS;
-          logOutage(e);
+        if (e.getCause() instanceof HttpError error && error.getStatus() != 503) {
+          throw error;
         }
+        nextAttemptMs = clockMs.getAsLong() + OUTAGE_BACKOFF_MS;
+        logOutage(e);
       }
     }
     TitleLocation cached = findCachedLocation(title);
     return cached == null ? waitForServers(title, viewerAddress) : cached;
   }
 
-  @Override
-  public void close() {
-    executor.shutdownNow();
+  private NavigableMap<Integer, CachedTitle> selectCachedTitles(TitleSelector title) {
+    NavigableMap<Integer, CachedTitle> titlesById =
+        titles.getOrDefault(title.name(), new TreeMap<>());
+    Integer titleId = title.titleId();
+    return titleId == null ? titlesById : titlesById.subMap(titleId, true, titleId, true);
+  }
+
+  /** For a name, returns its latest title that a server has reported and that is not deleted. */
+  private @Nullable CachedTitle findCachedTitle(TitleSelector title) {
+    for (CachedTitle cached : selectCachedTitles(title).descendingMap().values()) {
+      TitleRecord record = catalogue.findRecord(cached.entry().title().id());
+      if (record == null
+          || (record.entry().equals(cached.entry())
+              && record.state() != TitleRecord.State.DELETED)) {
+        return cached;
+      }
+    }
+    return null;
   }
 
   private @Nullable TitleLocation findCachedLocation(TitleSelector title) {
-    CachedTitle cached = titles.get(title);
-    return cached == null
-        ? null
-        : new TitleLocation(
-            cached.entry(), Objects.requireNonNull(directory), cached.servers(), cached.version());
+    CachedTitle cached = findCachedTitle(title);
+    return cached == null ? null : createLocation(cached);
+  }
+
+  private TitleLocation createLocation(CachedTitle cached) {
+    List<ServerAddress> servers =
+        cached.servers().stream()
+            .map(server -> serverAddresses.getOrDefault(new ServerKey(server), server))
+            .toList();
+    return new TitleLocation(
+        cached.entry(), Objects.requireNonNull(directory), servers, cached.version());
   }
 
   private TitleLocation waitForServers(TitleSelector title, InetAddress viewerAddress)
@@ -227,36 +306,21 @@ final class LocationCache implements AutoCloseable {
     }
   }
 
-  private TitleLocation fetchLocation(TitleSelector title, InetAddress viewerAddress)
-      throws HttpError {
+  /** Asks the trackers, and updates the cache. */
+  TitleLocation fetchLocation(TitleSelector title, InetAddress viewerAddress) throws HttpError {
     try {
       TitleLocation location =
           title.titleId() == null
               ? admin.locateTitle(title.name(), viewerAddress)
               : admin.locateTitle(title.name(), title.titleId(), viewerAddress);
       directory = location.directory();
-      if (!location.servers().isEmpty()) {
-        titles.compute(
-            title,
-            (_, old) ->
-                new CachedTitle(
-                    location.entry(),
-                    location.servers().stream().map(serverAddresses::intern).toList(),
-                    location.version(),
-                    old == null ? new AtomicLong() : old.nextQueryMs()));
-      } else {
-        // After a withdrawal is undone or a name is reused, servers must report the title anew.
-        titles.computeIfPresent(
-            title,
-            (_, old) ->
-                old.version() == location.version() && old.entry().equals(location.entry())
-                    ? old
-                    : null);
-      }
+      storeLocation(title.name(), location);
       return location;
     } catch (IOException e) {
       if (e instanceof HttpError error && (error.getStatus() == 404 || error.getStatus() == 410)) {
-        titles.remove(title);
+        if (!isContradicted(title, error)) {
+          evictTitle(title);
+        }
         throw error;
       }
       logOutage(e);
@@ -264,30 +328,46 @@ final class LocationCache implements AutoCloseable {
     }
   }
 
-  private void warmUntilInterrupted() {
-    while (!Thread.currentThread().isInterrupted()) {
-      try {
-        boolean _ =
-            admin.listTitles().stream()
-                .map(entry -> new TitleSelector(entry.name(), null))
-                .filter(title -> !titles.containsKey(title))
-                .gather(Gatherers.mapConcurrent(WARMING_QUERY_COUNT, this::tryWarmTitle))
-                .allMatch(isAnswered -> isAnswered);
-      } catch (IOException | RuntimeException e) {
-        LOGGER.debug("Cannot warm the cache of title locations", e);
-      }
-      LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(WARMING_INTERVAL_SECONDS));
+  void evictTitle(TitleSelector title) {
+    selectCachedTitles(title).clear();
+  }
+
+  private void storeLocation(String name, TitleLocation location) {
+    // Titles share the instances, since each names up to 512 of the same servers.
+    List<ServerAddress> servers =
+        location.servers().stream()
+            .map(server ->
+                serverAddresses.merge(
+                    new ServerKey(server), server, (old, _) -> old.equals(server) ? old : server))
+            .toList();
+    NavigableMap<Integer, CachedTitle> titlesById =
+        titles.computeIfAbsent(name, _ -> new ConcurrentSkipListMap<>());
+    int titleId = location.entry().title().id();
+    if (servers.isEmpty()) {
+      // After a withdrawal is undone, servers must report the title anew.
+      titlesById.computeIfPresent(
+          titleId,
+          (_, old) ->
+              (old.version() == location.version() && old.entry().equals(location.entry()))
+                      || isReplaced(titleId)
+                  ? old
+                  : null);
+    } else {
+      titlesById.compute(
+          titleId,
+          (_, old) ->
+              new CachedTitle(
+                  location.entry(),
+                  servers,
+                  location.version(),
+                  old == null ? new AtomicLong() : old.nextQueryMs()));
     }
   }
 
-  /** Returns false during an outage, which ends the round. */
-  private boolean tryWarmTitle(TitleSelector title) {
-    try {
-      fetchLocation(title, InetAddress.getLoopbackAddress());
-      return true;
-    } catch (HttpError e) {
-      return e.getStatus() != 503;
-    }
+  /** A replacement changes the record's version too, but not its servers. */
+  private boolean isReplaced(int titleId) {
+    TitleRecord record = catalogue.findRecord(titleId);
+    return record != null && !record.isCurrent();
   }
 
   private void logOutage(Exception cause) {

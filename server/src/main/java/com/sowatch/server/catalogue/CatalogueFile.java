@@ -27,7 +27,16 @@ final class CatalogueFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogueFile.class);
   private static final String FORMAT = "sowatch-catalogue-copy/1";
 
-  record Content(long revision, int keyId, List<SignedTitleRecord> records) {}
+  /** The last two are absent from a copy that an earlier release wrote. */
+  record Content(
+      long revision,
+      int keyId,
+      List<SignedTitleRecord> records,
+      @Nullable String clusterId,
+      @Nullable List<InactiveRecord> inactiveRecords) {}
+
+  /** A record that is not in force, and the cluster that issued it, if that is known. */
+  record InactiveRecord(@Nullable String clusterId, SignedTitleRecord signed) {}
 
   private record Document(String format, Content content) {
     Document {
@@ -55,7 +64,8 @@ final class CatalogueFile {
     }
   }
 
-  void writeContent(Content content) {
+  /** Returns whether the content is durable. */
+  boolean writeContent(Content content) {
     Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
     try {
       try (OutputStream output =
@@ -76,5 +86,6 @@ final class CatalogueFile {
       }
       isFailing = true;
     }
+    return !isFailing;
   }
 }

@@ -1,32 +1,42 @@
 package com.sowatch.server.catalogue;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueChanges;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
+import com.sowatch.server.catalogue.CatalogueFile.InactiveRecord;
 import com.sowatch.source.net.LogThrottle;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Polls the trackers for the catalogue's changes. A record never goes back to an older version, and
- * what a restored catalogue lacks is returned to it. Thread-safe.
+ * what a restored catalogue lacks is returned to it. A record that the catalogue contradicts or
+ * rejects, or that is from another cluster, is kept inactive for a later restore of its own
+ * cluster. Thread-safe.
  */
 public final class CatalogueFollower implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogueFollower.class);
@@ -39,22 +49,32 @@ public final class CatalogueFollower implements AutoCloseable {
 
   private static final int MIN_POLL_INTERVAL_MS = 500;
 
-  /** After a key rotation, every follower needs new signatures. They spread over this time. */
-  private static final int RESIGNING_SPREAD_MS = 600_000;
+  /** After a key rotation, every follower needs new signatures. The downloads spread over this. */
+  private static final int RESIGNING_SPREAD_MS_PER_RECORD = 15;
+
+  /** The trackers may get the key that signed a rejected record. */
+  private static final int REJECTED_RETRY_INTERVAL_MS = 10_000;
+
+  private static final int MAX_REJECTED_RETRY_INTERVAL_MS = 3_600_000;
 
   private final AdminClient admin;
   private final @Nullable CatalogueFile file;
   private final Map<Integer, SignedTitleRecord> records = new ConcurrentHashMap<>();
+  private final SetMultimap<String, Integer> idsByName = HashMultimap.create();
   private final Semaphore pollRequests = new Semaphore(0);
   private volatile CountDownLatch nextPoll = new CountDownLatch(1);
   private final LogThrottle throttle = new LogThrottle();
   private final Thread thread = Thread.ofVirtual().unstarted(this::pollUntilInterrupted);
 
   // Owned by the polling thread.
+  private final Set<InactiveRecord> inactiveRecords = new LinkedHashSet<>();
+  private @Nullable String clusterId;
   private long revision;
   private int checksum;
   private int keyId;
-  private long resigningMs = Long.MAX_VALUE;
+  private long reconciliationMs = Long.MAX_VALUE;
+  private long rejectedRetryDelayMs = REJECTED_RETRY_INTERVAL_MS;
+  private boolean isResigning;
   private boolean isChanged;
 
   /** {@code storedCopy}, if set, keeps the records across restarts. */
@@ -66,6 +86,9 @@ public final class CatalogueFollower implements AutoCloseable {
       content.records().forEach(this::mergeRecord);
       revision = content.revision();
       keyId = content.keyId();
+      clusterId = content.clusterId();
+      inactiveRecords.addAll(Objects.requireNonNullElse(content.inactiveRecords(), List.of()));
+      reconciliationMs = inactiveRecords.isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;
       isChanged = false;
     }
   }
@@ -94,6 +117,13 @@ public final class CatalogueFollower implements AutoCloseable {
     return signed == null ? null : signed.record();
   }
 
+  /** Returns the record of the last title that had {@code name}, in any state. */
+  public @Nullable TitleRecord findLatestRecord(String name) {
+    synchronized (idsByName) {
+      return idsByName.containsKey(name) ? findRecord(Collections.max(idsByName.get(name))) : null;
+    }
+  }
+
   /** Returns whether the title is known to be withdrawn or deleted. */
   public boolean isUnavailable(int titleId) {
     TitleRecord record = findRecord(titleId);
@@ -117,19 +147,32 @@ public final class CatalogueFollower implements AutoCloseable {
 
   /** Returns whether the tracker that answered is current. */
   private boolean pollChanges() throws IOException {
-    CatalogueChanges last = fetchChanges(revision, this::mergeRecord);
-    if (!last.isCurrent()) {
+    boolean isComplete = revision == 0 && records.isEmpty();
+    CatalogueChanges changes = fetchChanges(revision);
+    if (!changes.isCurrent()) {
+      // Its withdrawals still bind, but its history may be one that the cluster has abandoned.
+      if (isOwnCluster(changes.clusterId())) {
+        changes.records().stream()
+            .filter(signed -> !isConflict(signed, records))
+            .forEach(this::mergeRecord);
+      }
       admin.preferNextTracker();
       return false;
     }
+    adoptChanges(changes);
     long nowMs = MonotonicClock.readMs();
-    if (revision == 0) {
-      keyId = last.keyId();
-    } else if (last.keyId() != keyId && resigningMs == Long.MAX_VALUE) {
-      resigningMs = nowMs + ThreadLocalRandom.current().nextInt(RESIGNING_SPREAD_MS);
+    if (isComplete) {
+      keyId = changes.keyId();
+    } else if (changes.keyId() != keyId && !isResigning) {
+      isResigning = true;
+      long spreadMs = (long) RESIGNING_SPREAD_MS_PER_RECORD * records.size();
+      // Polls are spread already.
+      reconciliationMs =
+          Math.min(
+              reconciliationMs,
+              nowMs + ThreadLocalRandom.current().nextLong(spreadMs + 1) - MAX_POLL_INTERVAL_MS);
     }
-    revision = last.revision();
-    if (last.checksum() != checksum || nowMs >= resigningMs) {
+    if (changes.checksum() != checksum || nowMs >= reconciliationMs) {
       reconcileRecords();
     }
     return true;
@@ -170,53 +213,167 @@ public final class CatalogueFollower implements AutoCloseable {
 
   private void saveRecords() {
     if (file != null && isChanged) {
-      file.writeContent(new CatalogueFile.Content(revision, keyId, List.copyOf(records.values())));
-      isChanged = Thread.currentThread().isInterrupted();
+      isChanged =
+          !file.writeContent(
+              new CatalogueFile.Content(
+                  revision,
+                  keyId,
+                  List.copyOf(records.values()),
+                  clusterId,
+                  List.copyOf(inactiveRecords)));
     }
   }
 
   /** Compares the whole catalogue, since a restore has made revisions meaningless. */
   private void reconcileRecords() throws IOException {
-    Map<Integer, SignedTitleRecord> remote = new HashMap<>();
-    CatalogueChanges last = fetchChanges(0, signed -> remote.put(signed.record().getId(), signed));
-    remote.values().forEach(this::mergeRecord);
-    List<SignedTitleRecord> lost = new ArrayList<>(records.values());
-    lost.removeIf(signed -> signed.equals(remote.get(signed.record().getId())));
-    lost.sort(Comparator.comparingInt(signed -> signed.record().getId()));
-    for (int start = 0; start < lost.size(); start += SignedTitleRecord.MAX_BATCH_SIZE) {
-      int end = Math.min(lost.size(), start + SignedTitleRecord.MAX_BATCH_SIZE);
-      for (int rejectedId : admin.returnRecords(lost.subList(start, end))) {
-        // The record is from another cluster, or from a key that has been removed.
-        replaceRecord(rejectedId, remote.get(rejectedId));
-      }
+    reconciliationMs = Long.MIN_VALUE; // Until it has succeeded.
+    CatalogueChanges all = fetchChanges(0);
+    if (!all.isCurrent()) {
+      admin.preferNextTracker();
+      throw new IOException("the tracker has lost its leader");
     }
-    revision = last.revision();
-    keyId = last.keyId();
-    resigningMs = Long.MAX_VALUE;
+    adoptChanges(all);
+    Map<Integer, SignedTitleRecord> remote = new HashMap<>();
+    all.records().forEach(signed -> remote.put(signed.record().getId(), signed));
+    boolean hasRejection = false;
+    for (List<SignedTitleRecord> batch :
+        Lists.partition(listLostRecords(remote), SignedTitleRecord.MAX_BATCH_SIZE)) {
+      hasRejection |= !returnRecords(batch, remote);
+    }
+    isChanged |= keyId != all.keyId();
+    keyId = all.keyId();
+    isResigning = false;
+    reconciliationMs =
+        hasRejection ? MonotonicClock.readMs() + rejectedRetryDelayMs : Long.MAX_VALUE;
+    rejectedRetryDelayMs =
+        hasRejection
+            ? Math.min(2 * rejectedRetryDelayMs, MAX_REJECTED_RETRY_INTERVAL_MS)
+            : REJECTED_RETRY_INTERVAL_MS;
   }
 
-  /** Returns the last page. */
-  private CatalogueChanges fetchChanges(long afterRevision, Consumer<SignedTitleRecord> consumer)
-      throws IOException {
-    CatalogueChanges page = null;
-    do {
-      page = admin.fetchCatalogueChanges(page == null ? afterRevision : page.revision());
-      page.records().forEach(consumer);
-    } while (!page.isLast());
-    return page;
+  /**
+   * Returns the highest id first, so that the catalogue at once stops assigning the others. Of two
+   * titles with one id, the displaced one goes back: it is the one that a backup can conflict on.
+   */
+  private List<SignedTitleRecord> listLostRecords(Map<Integer, SignedTitleRecord> remote) {
+    NavigableMap<Integer, SignedTitleRecord> lost = new TreeMap<>(records);
+    for (InactiveRecord inactive : inactiveRecords) {
+      SignedTitleRecord signed = inactive.signed();
+      if (isOwnCluster(inactive.clusterId()) && !isConflict(signed, remote)) {
+        lost.put(signed.record().getId(), signed);
+      }
+    }
+    lost.entrySet().removeAll(remote.entrySet());
+    return List.copyOf(lost.descendingMap().values());
+  }
+
+  /** Returns whether the catalogue has accepted all of {@code batch}. */
+  private boolean returnRecords(
+      List<SignedTitleRecord> batch, Map<Integer, SignedTitleRecord> remote) throws IOException {
+    Set<Integer> rejectedIds = Set.copyOf(admin.returnRecords(batch));
+    for (SignedTitleRecord signed : batch) {
+      int titleId = signed.record().getId();
+      if (rejectedIds.contains(titleId) && signed.equals(records.get(titleId))) {
+        // The record is from another cluster, or from a key that has been removed.
+        inactiveRecords.add(new InactiveRecord(clusterId, signed));
+        replaceRecord(titleId, remote.get(titleId));
+      }
+    }
+    return rejectedIds.isEmpty();
+  }
+
+  /** Returns all pages as one. */
+  private CatalogueChanges fetchChanges(long afterRevision) throws IOException {
+    CatalogueChanges first = admin.fetchCatalogueChanges(afterRevision);
+    List<SignedTitleRecord> changed = new ArrayList<>(first.records());
+    CatalogueChanges page = first;
+    while (!page.isLast()) {
+      page = admin.fetchCatalogueChanges(page.revision());
+      if (page.isCurrent() != first.isCurrent()
+          || page.keyId() != first.keyId()
+          || !Objects.equals(page.clusterId(), first.clusterId())) {
+        throw new IOException("the pages of the catalogue are from trackers that disagree");
+      }
+      changed.addAll(page.records());
+    }
+    return new CatalogueChanges(
+        changed,
+        page.revision(),
+        true,
+        page.checksum(),
+        page.keyId(),
+        page.isCurrent(),
+        page.clusterId());
+  }
+
+  private void adoptChanges(CatalogueChanges changes) {
+    if (!isOwnCluster(changes.clusterId())) {
+      LOGGER.warn(
+          "The trackers have cluster_id {}, so the records of {} no longer apply",
+          changes.clusterId(),
+          clusterId);
+      for (SignedTitleRecord signed : List.copyOf(records.values())) {
+        inactiveRecords.add(new InactiveRecord(clusterId, signed));
+        replaceRecord(signed.record().getId(), null);
+      }
+      reconciliationMs = Long.MIN_VALUE;
+    }
+    if (changes.clusterId() != null && !changes.clusterId().equals(clusterId)) {
+      clusterId = changes.clusterId();
+      isChanged = true;
+    }
+    changes.records().forEach(this::mergeRecord);
+    isChanged |= inactiveRecords.removeIf(this::isSuperseded);
+    revision = changes.revision();
+  }
+
+  /** Earlier releases neither send nor store a cluster id. */
+  private boolean isOwnCluster(@Nullable String otherId) {
+    return clusterId == null || otherId == null || clusterId.equals(otherId);
+  }
+
+  private boolean isSuperseded(InactiveRecord inactive) {
+    TitleRecord record = inactive.signed().record();
+    TitleRecord known = findRecord(record.getId());
+    return isOwnCluster(inactive.clusterId())
+        && known != null
+        && known.entry().equals(record.entry())
+        && !record.isNewerThan(known);
+  }
+
+  private static boolean isConflict(
+      SignedTitleRecord signed, Map<Integer, SignedTitleRecord> others) {
+    SignedTitleRecord other = others.get(signed.record().getId());
+    return other != null && !other.record().entry().equals(signed.record().entry());
   }
 
   private void mergeRecord(SignedTitleRecord signed) {
     TitleRecord record = signed.record();
-    TitleRecord known = findRecord(record.getId());
-    if (known == null || !known.isNewerThan(record) || !known.entry().equals(record.entry())) {
-      replaceRecord(record.getId(), signed);
+    SignedTitleRecord known = records.get(record.getId());
+    if (known != null && isConflict(signed, records)) {
+      LOGGER.error(
+          "The catalogue has given title id {} of \"{}\" to \"{}\"",
+          record.getId(),
+          known.record().entry().name(),
+          record.entry().name());
+      inactiveRecords.add(new InactiveRecord(clusterId, known));
+    } else if (known != null && known.record().isNewerThan(record)) {
+      return;
     }
+    replaceRecord(record.getId(), signed);
   }
 
   private void replaceRecord(int titleId, @Nullable SignedTitleRecord signed) {
     SignedTitleRecord previous =
         signed == null ? records.remove(titleId) : records.put(titleId, signed);
+    synchronized (idsByName) {
+      if (previous != null) {
+        idsByName.remove(previous.record().entry().name(), titleId);
+      }
+      if (signed != null) {
+        idsByName.put(signed.record().entry().name(), titleId);
+      }
+    }
     checksum += computeChecksum(signed) - computeChecksum(previous);
     if (signed == null || !signed.equals(previous)) {
       isChanged = true;

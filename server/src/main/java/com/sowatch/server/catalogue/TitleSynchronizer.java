@@ -6,14 +6,15 @@ import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.auth.AccessKeys;
 import com.sowatch.protocol.content.Manifest;
+import com.sowatch.server.content.ContentDirectory.FileVersion;
 import com.sowatch.server.content.TitleCopier;
 import com.sowatch.source.net.LogThrottle;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.time.Instant;
-import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,8 +23,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,14 +49,17 @@ public final class TitleSynchronizer implements AutoCloseable {
    *
    * @param namePattern matches the names of the titles to copy
    * @param address locates the server, so that it copies from the nearest others
-   * @param reportedTitleIds the titles that are known to have a file
+   * @param fileVersions the file that is known under a title id, or null
    */
   public record Settings(
       Pattern namePattern,
       long serverId,
       InetAddress address,
       Supplier<AccessKeys> accessKeys,
-      Supplier<BitSet> reportedTitleIds) {}
+      IntFunction<@Nullable FileVersion> fileVersions) {}
+
+  /** A completed deletion. It is repeated for a file that appears or changes. */
+  private record Deletion(CatalogueEntry entry, @Nullable FileVersion file) {}
 
   private record Backoff(long endMs, int durationMs) {}
 
@@ -71,7 +77,7 @@ public final class TitleSynchronizer implements AutoCloseable {
 
   private final Set<Integer> pendingIds = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Backoff> backoffs = new ConcurrentHashMap<>();
-  private final BitSet deletedIds = new BitSet();
+  private final Map<Integer, Deletion> deletions = new HashMap<>();
 
   public TitleSynchronizer(
       CatalogueFollower catalogue, AdminClient admin, TitleCopier copier, Settings settings) {
@@ -93,9 +99,9 @@ public final class TitleSynchronizer implements AutoCloseable {
   private void planUntilInterrupted() {
     try {
       while (true) {
-        BitSet reportedIds = settings.reportedTitleIds.get();
+
         for (TitleRecord record : catalogue.listRecords()) {
-          planTitle(record, reportedIds.get(record.getId()));
+          planTitle(record, settings.fileVersions.apply(record.getId()));
         }
         Thread.sleep(ROUND_INTERVAL_MS);
       }
@@ -104,33 +110,34 @@ public final class TitleSynchronizer implements AutoCloseable {
     }
   }
 
-  private void planTitle(TitleRecord record, boolean isReported) {
+  private void planTitle(TitleRecord record, @Nullable FileVersion file) {
     int titleId = record.getId();
-    if (pendingIds.contains(titleId)) {
+    if (pendingIds.contains(titleId) || isBackingOff(titleId)) {
       return;
     }
+    CatalogueEntry entry = record.entry();
     if (record.state() == TitleRecord.State.DELETED) {
-      if ((isReported || !deletedIds.get(titleId)) && !isBackingOff(titleId)) {
-        deleteTitle(record.entry());
+      var deletion = new Deletion(entry, file);
+      if (!deletion.equals(deletions.get(titleId))) {
+        deleteTitle(deletion);
       }
-    } else if (!isReported
-        && record.isAvailable()
-        && settings.namePattern.matcher(record.entry().name()).matches()
-        && !isBackingOff(titleId)
-        && !copier.hasFile(titleId)) {
+    } else if (record.isAvailable()
+        && (file == null || !entry.manifestDigest().equals(file.digest()))
+        && settings.namePattern.matcher(entry.name()).matches()) {
       pendingIds.add(titleId);
       queue.add(titleId);
     }
   }
 
-  private void deleteTitle(CatalogueEntry entry) {
+  private void deleteTitle(Deletion deletion) {
+    CatalogueEntry entry = deletion.entry();
     int titleId = entry.title().id();
     try {
       if (copier.deleteTitle(entry)) {
         LOGGER.info("Deleted the file of title {}", titleId);
       }
-      deletedIds.set(titleId);
-    } catch (IOException e) {
+      deletions.put(titleId, deletion);
+    } catch (IOException | RuntimeException e) {
       recordFailure("delete", titleId, e);
     }
   }
@@ -154,7 +161,7 @@ public final class TitleSynchronizer implements AutoCloseable {
 
   private void copyTitle(int titleId) throws IOException, InterruptedException {
     TitleRecord record = catalogue.findRecord(titleId);
-    if (record == null || !record.isAvailable() || copier.hasFile(titleId)) {
+    if (record == null || !record.isAvailable() || copier.hasFile(record.entry())) {
       return;
     }
     CatalogueEntry entry = record.entry();

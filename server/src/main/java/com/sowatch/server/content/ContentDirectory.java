@@ -2,8 +2,11 @@ package com.sowatch.server.content;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.source.http.PieceStore;
+import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.source.storage.FileStamp;
 import com.sowatch.source.storage.StoredPiece;
 import java.io.IOException;
@@ -24,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,12 +35,19 @@ import org.slf4j.LoggerFactory;
 /**
  * A server's read-only view of its title files. A title is reported only while its file is sealed
  * or has been hashed in full, and no piece has failed since. The intact pieces of a damaged title
- * are still served. Manifests stay on disk, except for a few recent ones. Thread-safe.
+ * are still served, but nothing of a file whose manifest differs from the catalogue's. Manifests
+ * stay on disk, except for a few recent ones. Thread-safe.
  */
 public final class ContentDirectory implements PieceStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(ContentDirectory.class);
   private static final long MANIFEST_CACHE_BYTES =
       Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
+
+  /** A failing disk must not be hashed in a loop. */
+  private static final int READ_RETRY_INTERVAL_MS = 10_000;
+
+  /** One version of a file, and the digest of its manifest; each null if it could not be read. */
+  public record FileVersion(@Nullable FileStamp stamp, @Nullable String digest) {}
 
   private enum State {
     UNVERIFIED,
@@ -45,43 +56,71 @@ public final class ContentDirectory implements PieceStore {
   }
 
   /**
-   * One version of a file.
+   * What is known about one version of a file.
    *
-   * @param stamp null if the file could not be opened, so that the next scan tries again
    * @param file null if the header is unusable
+   * @param retryMs when a scan reads the file again although it is unchanged
    */
-  private record Entry(@Nullable FileStamp stamp, @Nullable TitleFile file, State state) {}
+  private record Entry(FileVersion version, @Nullable TitleFile file, State state, long retryMs) {
+    Entry withState(State newState) {
+      return new Entry(version, file, newState, Long.MAX_VALUE);
+    }
 
-  /** The hashing of an unsealed file, which has reached {@code nextPiece}. */
-  private record Verification(int titleId, Entry entry, TitleFile file, int nextPiece) {
+    /** Only wrong bytes are permanent. A volume may return, and so may file descriptors. */
+    Entry withFailure(IOException cause) {
+      if (cause instanceof StoredPiece.DamagedException
+          || cause instanceof TitleFile.FormatException) {
+        return withState(State.DAMAGED);
+      }
+      int delayMs = cause instanceof FileSystemException ? 0 : READ_RETRY_INTERVAL_MS;
+      return new Entry(version, file, State.DAMAGED, MonotonicClock.readMs() + delayMs);
+    }
+  }
+
+  /** The hashing of a file's pieces from {@code nextPiece} to before {@code endPiece}. */
+  private record Verification(
+      int titleId, Entry entry, TitleFile file, int nextPiece, int endPiece) {
     long getRemainingBytes() {
-      return file.layout().byteCount() - (long) nextPiece * file.layout().pieceBytes();
+      return (long) (endPiece - nextPiece) * file.layout().getPieceLength(0);
     }
   }
 
   private final Path directory;
   private final Executor verifier;
+  private final IntFunction<@Nullable String> expectedDigests;
   private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
 
   /** The least remaining work goes first, so a large file delays no smaller one. */
   private final Queue<Verification> verifications =
       new PriorityBlockingQueue<>(16, Comparator.comparingLong(Verification::getRemainingBytes));
 
-  private final Cache<Entry, Manifest> manifests =
+  private final Cache<FileVersion, Manifest> manifests =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(MANIFEST_CACHE_BYTES)
-          .<Entry, Manifest>weigher((_, manifest) -> 1_000 + manifest.getEncoding().remaining())
+          .<FileVersion, Manifest>weigher(
+              (_, manifest) -> 1_000 + manifest.getEncoding().remaining())
           .build();
+
+  private Set<Integer> mismatchedTitleIds = Set.of();
+
+  /** Creates a view without a catalogue. */
+  public ContentDirectory(Path directory, Executor verifier) {
+    this(directory, verifier, _ -> null);
+  }
 
   /**
    * Creates a view that is empty until the first {@link #scanFiles}.
    *
    * @param verifier hashes the files that are not sealed, one piece in each task
+   * @param expectedDigests the catalogue's manifest digest for a title id, or null. It must not
+   *     block
    */
-  public ContentDirectory(Path directory, Executor verifier) {
+  public ContentDirectory(
+      Path directory, Executor verifier, IntFunction<@Nullable String> expectedDigests) {
     this.directory = directory;
     this.verifier = verifier;
+    this.expectedDigests = expectedDigests;
   }
 
   /** Notices added, changed and removed files. It costs one {@code stat} per unchanged title. */
@@ -96,53 +135,82 @@ public final class ContentDirectory implements PieceStore {
       }
     }
     entries.keySet().retainAll(presentTitleIds);
+    logNewMismatches();
   }
 
   /** Returns the titles that may be reported to the trackers. */
   public BitSet getIntactTitleIds() {
     BitSet titleIds = new BitSet();
-    entries.forEach((titleId, entry) -> titleIds.set(titleId, entry.state() == State.INTACT));
+    entries.forEach((titleId, entry) ->
+        titleIds.set(titleId, entry.state() == State.INTACT && !isMismatched(titleId, entry)));
     return titleIds;
   }
 
   public long countDamagedTitles() {
-    return entries.values().stream().filter(entry -> entry.state() == State.DAMAGED).count();
+    return entries.entrySet().stream()
+        .filter(each ->
+            each.getValue().state() == State.DAMAGED
+                || isMismatched(each.getKey(), each.getValue()))
+        .count();
+  }
+
+  /** Returns what the latest scan found under a title's id, or null. */
+  public @Nullable FileVersion findVersion(int titleId) {
+    Entry entry = entries.get(titleId);
+    return entry == null ? null : entry.version();
   }
 
   @Override
   public @Nullable Manifest findManifest(int titleId) {
     Entry entry = entries.get(titleId);
-    if (entry == null || entry.file() == null) {
+    if (entry == null || entry.file() == null || isMismatched(titleId, entry)) {
       return null;
     }
-    Manifest manifest = manifests.getIfPresent(entry);
     try {
+      Manifest manifest = manifests.getIfPresent(entry.version());
       if (manifest == null) {
         manifest = entry.file().readManifest();
-        manifests.put(entry, manifest);
+        if (!manifest.getDigest().equals(entry.version().digest())) {
+          throw new TitleFile.FormatException("the manifest has changed");
+        }
+        manifests.put(entry.version(), manifest);
       }
+      return manifest;
     } catch (FileSystemException e) {
       // Possibly transient, such as a lack of file descriptors.
       LOGGER.debug("Cannot open the manifest of title {}", titleId, e);
     } catch (IOException e) {
-      markDamaged(titleId, entry, e.toString());
+      markDamaged(titleId, entry, e);
     }
-    return manifest;
+    return null;
   }
 
   @Override
   public @Nullable StoredPiece findPiece(int titleId, int piece) {
     Entry entry = entries.get(titleId);
-    TitleFile file = entry == null ? null : entry.file();
+    TitleFile file = entry == null || isMismatched(titleId, entry) ? null : entry.file();
     return file == null || piece >= file.layout().getPieceCount() ? null : file.locatePiece(piece);
   }
 
+  /** Hashes the piece again, since its file may only have been missing, or has been replaced. */
   @Override
   public void onPieceDamaged(int titleId, int piece) {
     Entry entry = entries.get(titleId);
-    if (entry != null) {
-      markDamaged(titleId, entry, "piece " + piece + " does not match the manifest");
+    if (entry != null
+        && entry.file() != null
+        && entry.state() == State.INTACT
+        && piece < entry.file().layout().getPieceCount()) {
+      Entry unverified = entry.withState(State.UNVERIFIED);
+      if (entries.replace(titleId, entry, unverified)) {
+        scheduleVerification(new Verification(titleId, unverified, entry.file(), piece, piece + 1));
+      }
     }
+  }
+
+  private boolean isMismatched(int titleId, Entry entry) {
+    String expected = expectedDigests.apply(titleId);
+    String actual = entry.version().digest();
+    return expected != null && actual != null && !expected.equals(actual);
   }
 
   /** Returns false if the file no longer exists. */
@@ -151,23 +219,39 @@ public final class ContentDirectory implements PieceStore {
     FileStamp stamp = null;
     try {
       stamp = FileStamp.readStamp(path);
-      if (known == null || !stamp.equals(known.stamp())) {
+      if (known == null
+          || !stamp.equals(known.version().stamp())
+          || MonotonicClock.readMs() >= known.retryMs()) {
         TitleFile file = TitleFile.readHeader(path);
-        Entry entry = new Entry(stamp, file, file.isSealed() ? State.INTACT : State.UNVERIFIED);
+        State state = file.isSealed() ? State.INTACT : State.UNVERIFIED;
+        var entry =
+            new Entry(new FileVersion(stamp, file.readDigest()), file, state, Long.MAX_VALUE);
         entries.put(titleId, entry);
         if (!file.isSealed()) {
-          scheduleVerification(new Verification(titleId, entry, file, 0));
+          scheduleVerification(
+              new Verification(titleId, entry, file, 0, file.layout().getPieceCount()));
         }
       }
     } catch (NoSuchFileException e) {
       return false;
     } catch (IOException e) {
-      var entry = new Entry(e instanceof FileSystemException ? null : stamp, null, State.DAMAGED);
-      if (!entry.equals(entries.put(titleId, entry))) {
+      Entry entry = new Entry(new FileVersion(stamp, null), null, State.DAMAGED, 0).withFailure(e);
+      entries.put(titleId, entry);
+      if (known == null || !known.version().equals(entry.version())) {
         logDamage(titleId, e.toString());
       }
     }
     return true;
+  }
+
+  private void logNewMismatches() {
+    Set<Integer> titleIds =
+        Set.copyOf(
+            Maps.filterEntries(entries, each -> isMismatched(each.getKey(), each.getValue()))
+                .keySet());
+    Sets.difference(titleIds, mismatchedTitleIds)
+        .forEach(titleId -> logDamage(titleId, "its manifest differs from the catalogue's"));
+    mismatchedTitleIds = titleIds;
   }
 
   private void scheduleVerification(Verification verification) {
@@ -185,23 +269,24 @@ public final class ContentDirectory implements PieceStore {
     }
     try {
       file.locatePiece(piece).readVerifiedBytes();
-      if (piece + 1 < file.layout().getPieceCount()) {
-        scheduleVerification(new Verification(titleId, entry, file, piece + 1));
+      if (piece + 1 < verification.endPiece()) {
+        scheduleVerification(
+            new Verification(titleId, entry, file, piece + 1, verification.endPiece()));
       } else {
         file.readManifest();
-        entries.replace(titleId, entry, new Entry(entry.stamp(), file, State.INTACT));
+        entries.replace(titleId, entry, entry.withState(State.INTACT));
       }
     } catch (ClosedByInterruptException | RejectedExecutionException e) {
       LOGGER.debug("The verification of title {} ends with the server", titleId);
     } catch (IOException e) {
-      markDamaged(titleId, entry, e.toString());
+      markDamaged(titleId, entry, e);
     }
   }
 
-  private void markDamaged(int titleId, Entry entry, String cause) {
+  private void markDamaged(int titleId, Entry entry, IOException cause) {
     if (entry.state() != State.DAMAGED
-        && entries.replace(titleId, entry, new Entry(entry.stamp(), entry.file(), State.DAMAGED))) {
-      logDamage(titleId, cause);
+        && entries.replace(titleId, entry, entry.withFailure(cause))) {
+      logDamage(titleId, cause.toString());
     }
   }
 

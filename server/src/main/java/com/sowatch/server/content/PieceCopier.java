@@ -17,9 +17,10 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Copies a title's content into its title file and hashes it, in one pass on a few threads. */
-final class PieceCopier {
+public final class PieceCopier {
   /** SHA-256 runs at about 1.5 GB/s a core, so a few threads saturate a disk. */
   private static final int MAX_THREAD_COUNT = 4;
 
@@ -27,21 +28,26 @@ final class PieceCopier {
   private static final long SYNC_INTERVAL_BYTES = 128 << 20;
 
   private final Manifest.Layout layout;
-  private final FileChannel output;
+  private final @Nullable FileChannel output;
   private final NavigableMap<Long, Extent> extentsByEnd = new TreeMap<>();
   private final ByteBuffer hashes;
 
   /** A shared counter keeps the reads nearly sequential. */
   private final AtomicInteger nextPiece = new AtomicInteger();
 
-  private PieceCopier(TitleSource source, FileChannel output) {
+  private PieceCopier(TitleSource source, @Nullable FileChannel output) {
     this.output = output;
     layout = source.layout();
     source.extents().forEach(extent -> extentsByEnd.put(extent.getTitleEnd(), extent));
     hashes = ByteBuffer.allocate(layout.getPieceCount() * Manifest.HASH_BYTES);
   }
 
-  static Manifest copyPieces(TitleSource source, FileChannel output) throws IOException {
+  /** Only hashes the content. */
+  public static Manifest computeManifest(TitleSource source) throws IOException {
+    return copyPieces(source, null);
+  }
+
+  static Manifest copyPieces(TitleSource source, @Nullable FileChannel output) throws IOException {
     var copier = new PieceCopier(source, output);
     Manifest.Layout layout = source.layout();
     try {
@@ -75,6 +81,9 @@ final class PieceCopier {
     long offset = (long) piece * layout.pieceBytes();
     readContent(offset, buffer);
     hashes.put(piece * Manifest.HASH_BYTES, Manifest.hashBytes(buffer));
+    if (output == null) {
+      return;
+    }
     // The kernel serializes writes to one file too, but its waiters spin.
     synchronized (output) {
       FileIo.writeFully(output, TitleFile.getContentOffset(layout) + offset, buffer);

@@ -10,9 +10,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A title that has been copied into a content directory and hashed, but that servers do not see
@@ -49,9 +47,12 @@ public final class StagedTitle implements AutoCloseable {
 
   /** Returns whether {@code contentDirectory} has a sealed file with the entry's content. */
   public static boolean isCommitted(Path contentDirectory, CatalogueEntry entry) {
-    return entry
-        .manifestDigest()
-        .equals(findSealedDigest(TitleFile.resolvePath(contentDirectory, entry.title().id())));
+    try {
+      TitlePath target = TitlePath.fromEntry(contentDirectory, entry);
+      return target.hasManifest() && TitleFile.readHeader(target.path()).isSealed();
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   public Manifest getManifest() {
@@ -64,26 +65,19 @@ public final class StagedTitle implements AutoCloseable {
    * then syncs the directory.
    */
   public void commitUnsynced(int titleId) throws IOException {
-    Path target = TitleFile.resolvePath(contentDirectory, titleId);
-    String digest = findSealedDigest(target);
-    if (digest != null && !digest.equals(manifest.getDigest())) {
+    TitlePath target = TitlePath.fromManifest(contentDirectory, titleId, manifest);
+    TitlePath.Match match = target.classifyFile();
+    if (match == TitlePath.Match.FOREIGN) {
       throw new IOException(
-          target + " holds other content; the content directory belongs to another cluster");
+          target.path()
+              + " holds other content, from another cluster or a lost catalogue; check --trackers,"
+              + " or move that file away, and publish again");
     }
-    Files.move(stagingPath, target, StandardCopyOption.ATOMIC_MOVE);
+    target.replaceFile(stagingPath, match);
   }
 
   @Override
   public void close() throws IOException {
     Files.deleteIfExists(stagingPath);
-  }
-
-  private static @Nullable String findSealedDigest(Path target) {
-    try {
-      TitleFile existing = TitleFile.readHeader(target);
-      return existing.isSealed() ? existing.readManifest().getDigest() : null;
-    } catch (IOException missingOrDamaged) {
-      return null;
-    }
   }
 }

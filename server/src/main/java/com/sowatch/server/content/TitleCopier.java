@@ -12,8 +12,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.function.LongSupplier;
 
 /** Creates and deletes the title files of a content directory on the catalogue's behalf. */
 public final class TitleCopier {
@@ -28,60 +28,92 @@ public final class TitleCopier {
 
   private final Path directory;
 
+  private final LongSupplier usableBytes;
+
   public TitleCopier(Path directory) {
-    this.directory = directory;
+    this(directory, directory.toFile()::getUsableSpace);
   }
 
-  public boolean hasFile(int titleId) {
-    return Files.exists(TitleFile.resolvePath(directory, titleId));
+  TitleCopier(Path directory, LongSupplier usableBytes) {
+    this.directory = directory;
+    this.usableBytes = usableBytes;
+  }
+
+  /** Returns whether the title's file exists and has the entry's manifest. */
+  public boolean hasFile(CatalogueEntry entry) throws IOException {
+    return TitlePath.fromEntry(directory, entry).hasManifest();
   }
 
   /**
-   * Creates the title's file, keeping the intact pieces of an interrupted copy. It does nothing
-   * while another server that shares the directory is copying the title.
+   * Creates the title's file, keeping the intact pieces of an interrupted copy. A file with other
+   * content is renamed. It does nothing while another server that shares the directory is copying
+   * the title.
    */
   public void copyTitle(int titleId, Manifest manifest, PieceFetcher fetcher)
       throws IOException, InterruptedException {
     Path partialPath = resolvePartialPath(titleId);
-    long offset = TitleFile.getContentOffset(Manifest.Layout.parseHeader(manifest.getEncoding()));
-    try (FileChannel file = FileChannel.open(partialPath, CREATE, READ, WRITE)) {
-      if (file.tryLock() == null) {
+    TitlePath target = TitlePath.fromManifest(directory, titleId, manifest);
+    try (CopyLock lock = CopyLock.tryAcquire(directory, titleId)) {
+      if (lock == null) {
         return;
       }
-      if (hasFile(titleId)) {
-        // Another server has finished since the caller checked, so this may be its renamed file.
+      if (target.hasManifest()) {
         Files.deleteIfExists(partialPath);
         return;
       }
-      long storedBytes = file.size();
-      long neededBytes = offset + manifest.getByteCount() - storedBytes + MIN_FREE_BYTES;
-      if (directory.toFile().getUsableSpace() < neededBytes) {
-        throw new IOException(directory + " has less than " + neededBytes + " bytes free");
-      }
-      for (int piece = 0; piece < manifest.getPieceCount(); piece++) {
-        int length = manifest.getPieceLength(piece);
-        if (offset + length > storedBytes
-            || !manifest.matchesPiece(
-                piece, FileIo.readFully(file, offset, ByteBuffer.allocate(length)))) {
-          FileIo.writeFully(file, offset, ByteBuffer.wrap(fetcher.fetchPiece(piece)));
-        }
-        offset += length;
-      }
-      file.truncate(offset);
-      TitleFile.sealFile(partialPath, file, manifest);
-      FileMoves.moveDurably(partialPath, TitleFile.resolvePath(directory, titleId));
+      completeFile(partialPath, manifest, fetcher);
+      target.replaceFile(partialPath, target.classifyFile());
+      FileMoves.syncDirectory(directory);
     }
   }
 
   /** Deletes the title's file, unless that holds other content. Returns whether it did. */
   public boolean deleteTitle(CatalogueEntry entry) throws IOException {
-    Files.deleteIfExists(resolvePartialPath(entry.title().id()));
-    Path path = TitleFile.resolvePath(directory, entry.title().id());
-    try {
-      return TitleFile.readHeader(path).readManifest().getDigest().equals(entry.manifestDigest())
-          && Files.deleteIfExists(path);
-    } catch (NoSuchFileException _) {
-      return false;
+    boolean isDeleted = TitlePath.fromEntry(directory, entry).deleteCopy();
+    Path partialPath = resolvePartialPath(entry.title().id());
+    if (Files.exists(partialPath)) {
+      try (CopyLock lock = CopyLock.tryAcquire(directory, entry.title().id())) {
+        if (lock == null) {
+          throw new IOException("another server is writing " + partialPath);
+        }
+        Files.deleteIfExists(partialPath);
+      }
+    }
+    return isDeleted;
+  }
+
+  private void completeFile(Path partialPath, Manifest manifest, PieceFetcher fetcher)
+      throws IOException, InterruptedException {
+    long offset = TitleFile.getContentOffset(Manifest.Layout.parseHeader(manifest.getEncoding()));
+    long endOffset = offset + manifest.getByteCount();
+    try (FileChannel file = FileChannel.open(partialPath, CREATE, READ, WRITE)) {
+      long storedBytes = file.size();
+      for (int piece = 0; piece < manifest.getPieceCount(); piece++) {
+        int length = manifest.getPieceLength(piece);
+        if (offset + length > storedBytes
+            || !manifest.matchesPiece(
+                piece, FileIo.readFully(file, offset, ByteBuffer.allocate(length)))) {
+          checkFreeSpace(partialPath, file, endOffset);
+          FileIo.writeFully(file, offset, ByteBuffer.wrap(fetcher.fetchPiece(piece)));
+        }
+        offset += length;
+      }
+      file.truncate(endOffset);
+      TitleFile.sealFile(partialPath, file, manifest);
+    }
+  }
+
+  /**
+   * Discards a copy whose remainder no longer fits, so that concurrent ones can finish. The monitor
+   * keeps them from all yielding at once.
+   */
+  private synchronized void checkFreeSpace(Path partialPath, FileChannel file, long endOffset)
+      throws IOException {
+    if (usableBytes.getAsLong() < endOffset - file.size() + MIN_FREE_BYTES) {
+      Files.delete(partialPath);
+      file.truncate(0);
+      throw new IOException(
+          directory + " has less than " + (endOffset + MIN_FREE_BYTES) + " bytes free");
     }
   }
 

@@ -2,10 +2,14 @@ package com.sowatch.server.content;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import com.sowatch.protocol.Limits;
+import com.sowatch.protocol.content.FileIndex;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.source.storage.FileIo;
 import com.sowatch.source.storage.StoredPiece;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -17,6 +21,7 @@ import java.time.Instant;
 import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One title in a content directory, the file {@code ID.title}: the magic {@code SWTF}, a 32-bit
@@ -30,6 +35,15 @@ record TitleFile(Path path, Manifest.Layout layout, boolean isSealed)
   private static final int VERSION = 1;
   private static final int HEADER_BYTES = 16;
   private static final Pattern NAME_PATTERN = Pattern.compile("(0|[1-9][0-9]{0,6})\\.title");
+
+  /** The file was read, and its bytes are not a title file's. Reading it again cannot help. */
+  static final class FormatException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    FormatException(@Nullable String message) {
+      super(message);
+    }
+  }
 
   static Path resolvePath(Path contentDirectory, int titleId) {
     return contentDirectory.resolve(titleId + ".title");
@@ -51,16 +65,16 @@ record TitleFile(Path path, Manifest.Layout layout, boolean isSealed)
   static TitleFile readHeader(Path path) throws IOException {
     // Opening a named pipe would block.
     if (!Files.readAttributes(path, BasicFileAttributes.class).isRegularFile()) {
-      throw new IOException("not a regular file");
+      throw new FormatException("not a regular file");
     }
     try (FileChannel file = FileChannel.open(path)) {
       ByteBuffer header =
           FileIo.readFully(file, 0, ByteBuffer.allocate(HEADER_BYTES + Manifest.MAX_HEADER_BYTES));
       if (!header.slice(0, MAGIC.length).equals(ByteBuffer.wrap(MAGIC))) {
-        throw new IOException("not a title file: the SWTF header is missing");
+        throw new FormatException("not a title file: the SWTF header is missing");
       }
       if (header.getInt(4) != VERSION) {
-        throw new IOException(
+        throw new FormatException(
             "unsupported title file version " + header.getInt(4) + "; expected " + VERSION);
       }
       var layout = Manifest.Layout.parseHeader(header.position(HEADER_BYTES));
@@ -68,8 +82,8 @@ record TitleFile(Path path, Manifest.Layout layout, boolean isSealed)
           Files.getLastModifiedTime(path).toInstant().getEpochSecond() == header.getLong(8)
               && file.size() == getContentOffset(layout) + layout.byteCount();
       return new TitleFile(path, layout, isSealed);
-    } catch (IllegalArgumentException e) {
-      throw new IOException(e.getMessage(), e);
+    } catch (IllegalArgumentException | EOFException e) {
+      throw new FormatException(e.getMessage());
     }
   }
 
@@ -88,8 +102,42 @@ record TitleFile(Path path, Manifest.Layout layout, boolean isSealed)
     try (FileChannel file = FileChannel.open(path)) {
       ByteBuffer encoding = ByteBuffer.allocate(layout.getManifestLength());
       return Manifest.decode(FileIo.readFully(file, HEADER_BYTES, encoding).array());
-    } catch (IllegalArgumentException e) {
-      throw new IOException(e.getMessage(), e);
+    } catch (IllegalArgumentException | EOFException e) {
+      throw new FormatException(e.getMessage());
+    }
+  }
+
+  /** Returns the digest of the stored manifest, without loading or validating that. */
+  String readDigest() throws IOException {
+    return MoreFiles.asByteSource(path)
+        .slice(HEADER_BYTES, layout.getManifestLength())
+        .hash(Hashing.sha256())
+        .toString();
+  }
+
+  /** Returns the manifest of the stored content and file index, whatever the stored hashes are. */
+  Manifest computeManifest() throws IOException {
+    try (FileChannel file = FileChannel.open(path)) {
+      ByteBuffer hashes = ByteBuffer.allocate(layout.getPieceCount() * Manifest.HASH_BYTES);
+      ByteBuffer buffer = ByteBuffer.allocate(layout.getPieceLength(0));
+      for (int index = 0; index < layout.getPieceCount(); index++) {
+        StoredPiece piece = locatePiece(index);
+        hashes.put(
+            Manifest.hashBytes(
+                FileIo.readFully(file, piece.offset(), buffer.slice(0, piece.length()))));
+      }
+      ByteBuffer index =
+          FileIo.readFully(
+              file,
+              getContentOffset(layout) - layout.indexBytes(),
+              ByteBuffer.allocate(layout.indexBytes()));
+      return Manifest.fromHashes(
+          layout.byteCount(),
+          layout.pieceBytes(),
+          hashes.array(),
+          index.hasRemaining() ? FileIndex.decode(index) : null);
+    } catch (IllegalArgumentException | EOFException e) {
+      throw new FormatException(e.getMessage());
     }
   }
 

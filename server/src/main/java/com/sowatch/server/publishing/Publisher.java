@@ -5,26 +5,30 @@ import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.RegistrationBatch;
 import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
-import com.sowatch.http.HttpError;
 import com.sowatch.protocol.FileMoves;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.Manifest;
+import com.sowatch.server.content.PieceCopier;
 import com.sowatch.server.content.StagedTitle;
 import com.sowatch.server.media.TitleSource;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -54,7 +58,7 @@ public final class Publisher {
   private static final long MAX_BATCH_NS = Duration.ofSeconds(1).toNanos();
 
   /** {@code isCopied} is false for a title that an earlier run has completed. */
-  public record Result(CatalogueEntry entry, boolean isCopied) {}
+  public record Result(CatalogueEntry entry, boolean isCopied, boolean isWithdrawn) {}
 
   /** {@code staged} is null if the content directory has the title. */
   private record Prepared(
@@ -67,6 +71,7 @@ public final class Publisher {
   private final Path contentDirectory;
   private final @Nullable Duration replacedRetention;
   private final Map<String, CatalogueEntry> entriesByName = new HashMap<>();
+  private final Set<String> withdrawnNames = new HashSet<>();
   private final Semaphore diskPermits = new Semaphore(THREAD_COUNT, true);
   private final AtomicBoolean hasWarned = new AtomicBoolean();
   private @Nullable SourceDigests digests;
@@ -102,13 +107,13 @@ public final class Publisher {
 
   /**
    * Passes each title to {@code listener} once it is durable, in the order of {@code requests}.
-   * What can be refused without hashing is refused before any change. A single title is always
-   * copied, which repairs damage that no server has noticed.
+   * Invalid requests are refused before any change. A single title is always copied, which repairs
+   * damage that no server has noticed.
    */
   public void publishTitles(List<PublishRequest> requests, Consumer<Result> listener)
       throws IOException {
-    checkRequests(requests);
     digests = requests.size() > 1 ? new SourceDigests(contentDirectory) : null;
+    checkRequests(requests);
     try (var lock = new StagingLock(contentDirectory);
         ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
       try {
@@ -124,7 +129,7 @@ public final class Publisher {
     if (requests.size() == 1) {
       checkName(requests.getFirst()); // The lookup of a single title puts its name in a URL.
     }
-    fetchEntries(requests).forEach(entry -> entriesByName.put(entry.name(), entry));
+    fetchEntries(requests);
     Map<String, Path> pathsByName = new HashMap<>();
     List<IOException> failures = new ArrayList<>();
     for (PublishRequest request : requests) {
@@ -159,26 +164,46 @@ public final class Publisher {
     try {
       TitleSource source = request.readSource(existing);
       var _ = request.findPieceDurationMs(source);
-      String difference =
-          existing == null ? null : request.findDifference(source, existing.title());
-      if (difference != null && replacedRetention == null) {
-        throw request.describeConflict(difference);
+      for (TitleSource.Extent extent : source.extents()) {
+        FileChannel.open(extent.file()).close();
+      }
+      if (existing != null && replacedRetention == null) {
+        checkUnchanged(request, source, existing);
       }
     } catch (IllegalArgumentException e) {
       throw new IOException(e.getMessage(), e);
     }
   }
 
-  private List<CatalogueEntry> fetchEntries(List<PublishRequest> requests) throws IOException {
-    try {
-      return requests.size() == 1
-          ? List.of(admin.getTitle(requests.getFirst().name()))
-          : admin.listTitles();
-    } catch (HttpError e) {
-      if (e.getStatus() == 404) {
-        return List.of();
+  /** A single title is hashed while it is staged, since no other is published before it. */
+  private void checkUnchanged(PublishRequest request, TitleSource source, CatalogueEntry existing)
+      throws IOException {
+    String difference = request.findDifference(source, existing.title());
+    if (difference != null) {
+      throw request.describeConflict(difference);
+    }
+    String digest = existing.manifestDigest();
+    if (digests != null
+        && !digests.containsLine(
+            SourceDigests.formatLine(SourceDigests.readFingerprint(source), digest))
+        && !PieceCopier.computeManifest(source).getDigest().equals(digest)) {
+      throw request.describeConflict("other content");
+    }
+  }
+
+  /** A tracker answers only from a copy that its leader has confirmed. */
+  private void fetchEntries(List<PublishRequest> requests) throws IOException {
+    List<TitleRecord> records =
+        requests.size() == 1
+            ? admin.listTitleRecords(requests.getFirst().name())
+            : admin.listTitleRecords();
+    for (TitleRecord record : records) {
+      if (record.isCurrent()) {
+        entriesByName.put(record.entry().name(), record.entry());
+        if (!record.isAvailable()) {
+          withdrawnNames.add(record.entry().name());
+        }
       }
-      throw e;
     }
   }
 
@@ -212,12 +237,13 @@ public final class Publisher {
       throws IOException, InterruptedException {
     CatalogueEntry existing = entriesByName.get(request.name());
     TitleSource source = request.readSource(existing);
+    String fingerprint = SourceDigests.readFingerprint(source);
     CatalogueEntry similar =
         existing != null && request.findDifference(source, existing.title()) == null
             ? existing
             : null;
     if (similar != null && digests != null) {
-      String line = SourceDigests.formatLine(source, similar.manifestDigest());
+      String line = SourceDigests.formatLine(fingerprint, similar.manifestDigest());
       if (digests.containsLine(line) && StagedTitle.isCommitted(contentDirectory, similar)) {
         return new Prepared(request, TitleRegistration.fromEntry(similar), null, line);
       }
@@ -236,7 +262,7 @@ public final class Publisher {
             manifest.getPieceBytes(),
             durationMs);
     return new Prepared(
-        request, registration, staged, SourceDigests.formatLine(source, manifest.getDigest()));
+        request, registration, staged, SourceDigests.formatLine(fingerprint, manifest.getDigest()));
   }
 
   private StagedTitle stageTitle(TitleSource source, String runId)
@@ -264,7 +290,7 @@ public final class Publisher {
       if (title.staged != null) {
         title.staged.commitUnsynced(entry.title().id());
       }
-      results.add(new Result(entry, title.staged != null));
+      results.add(new Result(entry, title.staged != null, withdrawnNames.contains(name)));
     }
     FileMoves.syncDirectory(contentDirectory);
     if (digests != null) {

@@ -16,7 +16,8 @@ import java.util.Set;
 
 /**
  * Remembers which manifest each source had, so that a resumed run does not read it again. A source
- * is known by its files' paths, inodes, sizes and modification times. A lost line costs only time.
+ * is known by its file index, and by its files' paths, inodes, sizes and times. A lost line costs
+ * only time.
  */
 final class SourceDigests {
   private final Path file;
@@ -31,11 +32,24 @@ final class SourceDigests {
     }
   }
 
-  /** Returns the line that states that {@code source} has the manifest with {@code digest}. */
-  static String formatLine(TitleSource source, String digest) {
-    var hasher = Hashing.sha256().newHasher().putString(source.layout() + digest, UTF_8);
-    source.extents().forEach(extent -> hasher.putString(extent.toString(), UTF_8));
+  /**
+   * Returns a text that any change to {@code source} changes. Call it before reading the content.
+   */
+  static String readFingerprint(TitleSource source) throws IOException {
+    var hasher = Hashing.sha256().newHasher().putString(source.layout().toString(), UTF_8);
+    if (source.index() != null) {
+      hasher.putBytes(source.index().encode());
+    }
+    for (TitleSource.Extent extent : source.extents()) {
+      // A copying tool can preserve the modification time, but not the inode's change time.
+      hasher.putString(extent + " " + Files.getAttribute(extent.file(), "unix:ctime"), UTF_8);
+    }
     return hasher.hash().toString();
+  }
+
+  /** Returns the line that states that a source has the manifest with {@code digest}. */
+  static String formatLine(String fingerprint, String digest) {
+    return Hashing.sha256().hashString(fingerprint + digest, UTF_8).toString();
   }
 
   /** Returns whether an earlier run has stored {@code line}. */

@@ -14,6 +14,7 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.server.catalogue.CatalogueFollower;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -41,7 +42,7 @@ class LocationCacheTest {
       tracker.start();
       URI url = URI.create("http://" + Endpoint.fromSocketAddress(tracker.getLocalAddress()));
       try (var admin = new AdminClient(new AdminSettings(List.of(url), null), () -> "");
-          var cache = new LocationCache(admin, nowMs::get)) {
+          var cache = new LocationCache(admin, new CatalogueFollower(admin, null), nowMs::get)) {
         for (int i = 0; i < 1_000; i++) {
           assertThat(locateServerId(cache)).isEqualTo(Math.min(i + 1, 21));
         }
@@ -79,7 +80,7 @@ class LocationCacheTest {
       URI url = URI.create("http://" + Endpoint.fromSocketAddress(tracker.getLocalAddress()));
       try (var viewers = Executors.newVirtualThreadPerTaskExecutor();
           var admin = new AdminClient(new AdminSettings(List.of(url), null), () -> "");
-          var cache = new LocationCache(admin, nowMs::get)) {
+          var cache = new LocationCache(admin, new CatalogueFollower(admin, null), nowMs::get)) {
         long startNs = System.nanoTime();
         List<Future<TitleLocation>> joins =
             Stream.generate(() ->

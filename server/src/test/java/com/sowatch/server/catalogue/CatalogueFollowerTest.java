@@ -23,7 +23,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
@@ -98,9 +97,9 @@ class CatalogueFollowerTest {
             1,
             InetAddress.getLoopbackAddress(),
             KeyRing.generate()::deriveAccessKeys,
-            () -> {
+            _ -> {
               roundCount.incrementAndGet();
-              return new BitSet();
+              return null;
             });
     resources.push(
         new TitleSynchronizer(

@@ -1,8 +1,11 @@
 package com.sowatch.server.content;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.protocol.Title;
 import com.sowatch.server.media.TitleSource;
 import com.sun.management.ThreadMXBean;
 import java.io.ByteArrayOutputStream;
@@ -10,6 +13,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayDeque;
 import java.util.HexFormat;
 import java.util.Queue;
@@ -177,6 +181,79 @@ class ContentDirectoryTest {
 
     assertThat(content.getIntactTitleIds().stream()).containsExactly(3);
     assertThat(content.countDamagedTitles()).isEqualTo(2);
+  }
+
+  @Test
+  void otherContentNeverReplacesATitleThatWasCopiedWithoutItsTime() throws IOException {
+    publishTitle(2_500);
+    byte[] expected = Files.readAllBytes(titleFile);
+    Files.write(titleFile, expected);
+
+    assertThatThrownBy(() -> publishTitle(2_501)).hasMessageContaining("holds other content");
+    assertThat(titleFile).hasBinaryContent(expected);
+  }
+
+  @Test
+  void unidentifiedFileIsKeptUnderAnotherName() throws IOException {
+    publishTitle(2_500);
+    flipBit(7);
+    byte[] expected = Files.readAllBytes(titleFile);
+
+    publishTitle(2_501);
+
+    assertThat(directory.toFile().listFiles((_, name) -> name.endsWith(".quarantined")))
+        .singleElement()
+        .satisfies(file -> assertThat(file).hasBinaryContent(expected));
+  }
+
+  @Test
+  void flippedBitInAnyHeaderOrHashIsRepairedAndDeleted() throws IOException {
+    publishTitle(2_500);
+    String digest = content.findManifest(3).getDigest();
+    var entry = new CatalogueEntry("film", new Title(3, 2_500, PIECE_BYTES, 1), digest);
+    for (int offset : new int[] {76, 0, 7, 16, 23, 31, 35, 36}) {
+      publishTitle(2_500);
+      flipBit(offset);
+      assertThatCode(() -> publishTitle(2_500)).doesNotThrowAnyException();
+      assertThat(content.findManifest(3).getDigest()).isEqualTo(digest);
+
+      flipBit(offset);
+      new TitleCopier(directory).deleteTitle(entry);
+      assertThat(directory).isEmptyDirectory();
+    }
+  }
+
+  @Test
+  void titleIsReportedAgainAfterItsDirectoryWasMissing() throws IOException {
+    publishTitle(2_500);
+    Path moved = Files.move(directory, temporaryDirectory.resolve("moved"));
+    content.onPieceDamaged(3, 0);
+    runVerifications();
+
+    Files.move(moved, directory);
+    content.scanFiles();
+
+    assertThat(content.getIntactTitleIds().stream()).containsExactly(3);
+  }
+
+  @Test
+  void damageUnderAnIntactSealOutlastsScans() throws IOException {
+    publishTitle(2_500);
+    flipBit(2_600);
+
+    content.onPieceDamaged(3, 2);
+    runVerifications();
+    content.scanFiles();
+
+    assertThat(content.countDamagedTitles()).isOne();
+  }
+
+  /** Keeps the modification time, as a failing disk does. */
+  private void flipBit(int offset) throws IOException {
+    FileTime time = Files.getLastModifiedTime(titleFile);
+    byte[] bytes = Files.readAllBytes(titleFile);
+    bytes[offset] ^= 1;
+    Files.setLastModifiedTime(Files.write(titleFile, bytes), time);
   }
 
   private void runVerifications() {

@@ -8,10 +8,12 @@ import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.Manifest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,7 +38,7 @@ class TitleCopierTest {
                   return PIECES.get(piece);
                 }))
         .hasMessage("the server is gone");
-    assertThat(copier.hasFile(7)).isFalse();
+    assertThat(directory.resolve("7.title")).doesNotExist();
     byte[] partial = Files.readAllBytes(directory.resolve("7.partial"));
     partial[partial.length - 1] ^= 1;
     Files.write(directory.resolve("7.partial"), partial);
@@ -69,6 +71,73 @@ class TitleCopierTest {
     assertThat(copier.deleteTitle(new CatalogueEntry("film", title, manifest.getDigest())))
         .isTrue();
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void fileThatAppearsDuringACopyIsKept() throws Exception {
+    new TitleCopier(directory)
+        .copyTitle(
+            7,
+            manifest,
+            piece -> {
+              Files.writeString(directory.resolve("7.title"), "other content");
+              return PIECES.get(piece);
+            });
+
+    assertThat(directory.toFile().listFiles((_, name) -> !name.equals("7.title")))
+        .singleElement()
+        .satisfies(file -> assertThat(file).hasContent("other content"));
+  }
+
+  @Test
+  void secondServerLeavesARunningCopyAlone() throws Exception {
+    List<Integer> fetched = new ArrayList<>();
+    new TitleCopier(directory)
+        .copyTitle(
+            7,
+            manifest,
+            piece -> {
+              // Sealing reopens the file too.
+              FileChannel.open(directory.resolve("7.partial")).close();
+              assertThat(Files.readString(Path.of("/proc/locks"))).containsAnyOf(listInodeFields());
+              new TitleCopier(directory)
+                  .copyTitle(
+                      7,
+                      manifest,
+                      other -> {
+                        fetched.add(other);
+                        return PIECES.get(other);
+                      });
+              return PIECES.get(piece);
+            });
+
+    assertThat(fetched).isEmpty();
+    assertThat(directory.toFile().list()).containsExactly("7.title");
+  }
+
+  @Test
+  void copyThatNoLongerFitsFreesItsSpace() {
+    var usableBytes = new AtomicLong(1L << 30);
+    var copier = new TitleCopier(directory, usableBytes::get);
+
+    assertThatThrownBy(() ->
+            copier.copyTitle(
+                7,
+                manifest,
+                piece -> {
+                  usableBytes.set(256 << 20);
+                  return PIECES.get(piece);
+                }))
+        .hasMessageContaining("bytes free");
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  private String[] listInodeFields() throws IOException {
+    List<String> fields = new ArrayList<>();
+    for (String name : directory.toFile().list()) {
+      fields.add(":" + Files.getAttribute(directory.resolve(name), "unix:ino") + " ");
+    }
+    return fields.toArray(String[]::new);
   }
 
   private static Manifest createManifest() {

@@ -62,6 +62,11 @@ public final class UploadAdmission {
     ticketVerifier.setSessionKey(sessionKey);
   }
 
+  /** See {@link UploadGate#setIncarnation}. */
+  public synchronized void setIncarnation(long incarnation) {
+    gate.setIncarnation(incarnation);
+  }
+
   public synchronized void setSlotCount(int slotCount) {
     gate.setSlotCount(slotCount);
   }

@@ -1,7 +1,6 @@
 package com.sowatch.source.tls;
 
 import com.sowatch.protocol.KeyFingerprint;
-import com.sowatch.protocol.auth.SessionKey;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.security.AlgorithmParameters;
@@ -35,16 +34,13 @@ public final class SourceIdentity {
     return new SourceIdentity(generateKeyPair());
   }
 
-  /**
-   * Returns the identity that belongs to a credential. A server that restarts thus keeps the key
-   * that its viewers' descriptors name, and needs no writable directory for it.
-   */
-  public static SourceIdentity derive(SessionKey sessionKey) {
+  /** Returns the identity that belongs to a secret of 32 bytes. */
+  public static SourceIdentity derive(byte[] seed) {
     try {
       AlgorithmParameters parameters = AlgorithmParameters.getInstance("EC");
       parameters.init(CURVE);
       ECParameterSpec curve = parameters.getParameterSpec(ECParameterSpec.class);
-      return new SourceIdentity(Certificates.deriveKeyPair(curve, sessionKey.deriveTlsSeed()));
+      return new SourceIdentity(Certificates.deriveKeyPair(curve, seed));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the JDK lacks " + CURVE.getName(), e);
     }

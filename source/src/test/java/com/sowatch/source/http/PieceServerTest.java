@@ -62,7 +62,7 @@ class PieceServerTest {
   private final UploadAdmission admission = new UploadAdmission(INCARNATION, 1, sessionKey);
   private final byte[] content = new byte[PIECE_BYTES];
   private final List<Integer> damagedPieces = new CopyOnWriteArrayList<>();
-  private final SourceIdentity identity = SourceIdentity.derive(sessionKey);
+  private final SourceIdentity identity = SourceIdentity.derive(sessionKey.deriveTlsSeed());
   private final SSLContext tlsContext = PinnedTls.createJdkContext(identity.getFingerprint());
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(tlsContext).build();
@@ -141,12 +141,12 @@ class PieceServerTest {
   }
 
   @Test
-  void keyDependsOnTheCredentialAlone() {
+  void keyDependsOnTheSeedAlone() {
     SessionKey otherKey = keyRing.issueCredential(Role.SERVER, 2, expiry, null).sessionKey();
 
-    assertThat(SourceIdentity.derive(sessionKey).getFingerprint())
+    assertThat(SourceIdentity.derive(sessionKey.deriveTlsSeed()).getFingerprint())
         .isEqualTo(identity.getFingerprint())
-        .isNotEqualTo(SourceIdentity.derive(otherKey).getFingerprint());
+        .isNotEqualTo(SourceIdentity.derive(otherKey.deriveTlsSeed()).getFingerprint());
   }
 
   @Test

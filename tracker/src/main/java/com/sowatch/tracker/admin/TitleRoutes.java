@@ -60,6 +60,7 @@ public final class TitleRoutes {
 
   private final ControlPlane control;
   private final Catalogue catalogue;
+  private final ReplacedTitles replacedTitles;
   private final Supplier<Topology> topology;
 
   private record Query(
@@ -76,6 +77,7 @@ public final class TitleRoutes {
     this.control = control;
     this.topology = topology;
     catalogue = new Catalogue(control.getStore());
+    replacedTitles = new ReplacedTitles(control.getStore(), catalogue, this::locateRecord);
     control
         .getRpc()
         .registerHandler(
@@ -116,6 +118,10 @@ public final class TitleRoutes {
                     .toArray(ServerState[]::new));
   }
 
+  public ReplacedTitles getReplacedTitles() {
+    return replacedTitles;
+  }
+
   public void addRoutes(HttpService http) {
     addJsonRoute(
         http, "GET", "/v1/directory", Access.ACCOUNT, _ -> control.getRouting().directory());
@@ -147,16 +153,9 @@ public final class TitleRoutes {
       return new TitleLocation(
           record.entry(), control.getRouting().directory(), List.of(), record.version());
     }
-    TitleLocation location = locateRecord(record, address);
-    if (idText == null && location.servers().isEmpty()) {
-      for (TitleRecord replaced : catalogue.listReplacedRecords(name).reversed()) {
-        TitleLocation earlier = replaced.isAvailable() ? locateRecord(replaced, address) : location;
-        if (!earlier.servers().isEmpty()) {
-          return earlier;
-        }
-      }
-    }
-    return location;
+    return idText == null
+        ? replacedTitles.locateName(record, address)
+        : replacedTitles.locateId(record, address);
   }
 
   private TitleLocation locateRecord(TitleRecord record, Endpoint address)

@@ -10,7 +10,6 @@ import com.sowatch.core.ShardPolicy;
 import com.sowatch.protocol.Json;
 import com.sowatch.protocol.auth.DocumentSigner;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -125,20 +124,21 @@ public final class Catalogue {
     });
   }
 
-  /** Deletes the replaced titles whose retention has ended. Only the control leader acts. */
-  public void deleteExpiredTitles() throws InterruptedException {
-    long nowSecond = Instant.now().getEpochSecond();
-    List<TitleRecord> expired =
-        index.listReplacedRecords().stream()
-            .filter(record -> record.deletionEpochSecond() <= nowSecond)
-            .limit(SignedTitleRecord.MAX_BATCH_SIZE)
-            .toList();
-    if (!expired.isEmpty() && store.isLeader()) {
-      runEdit(edit -> {
-        expired.forEach(record -> changeState(edit, record.getId(), TitleRecord.State.DELETED));
-        return true;
-      });
-    }
+  /** Deletes replaced titles, by id. */
+  public void deleteRecords(List<TitleRecord> records) throws InterruptedException {
+    runEdit(edit -> {
+      for (TitleRecord record : records) {
+        if (record.equals(edit.findRecord(record.getId()))) {
+          edit.changeState(record, TitleRecord.State.DELETED);
+        }
+      }
+      return true;
+    });
+  }
+
+  /** Returns all titles that are replaced and not deleted yet, by id, from the local copy. */
+  public List<TitleRecord> listAllReplacedRecords() {
+    return index.listReplacedRecords();
   }
 
   public CatalogueChanges readChanges(long afterRevision, DocumentSigner signer, String clusterId) {

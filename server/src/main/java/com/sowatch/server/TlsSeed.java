@@ -1,0 +1,65 @@
+package com.sowatch.server;
+
+import com.sowatch.protocol.auth.Credential;
+import com.sowatch.protocol.auth.SecretFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The secret behind a server's TLS key. Descriptors pin that key, and without trackers nobody can
+ * learn a new one, so it must outlast restarts, renewed credentials and rotated cluster keys.
+ */
+final class TlsSeed {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TlsSeed.class);
+  private static final int SEED_BYTES = 32;
+
+  private TlsSeed() {}
+
+  static byte[] loadOrCreate(Path contentDirectory, Path stateDirectory, Credential credential)
+      throws IOException {
+    String name = ".tls-seed-" + credential.token().peerId();
+    for (Path directory : List.of(contentDirectory, stateDirectory)) {
+      if (Files.exists(directory.resolve(name))) {
+        return SecretFiles.readSecret(directory.resolve(name), TlsSeed::parseSeed);
+      }
+    }
+    byte[] seed = new byte[SEED_BYTES];
+    new SecureRandom().nextBytes(seed);
+    if (tryWriteSeed(contentDirectory.resolve(name), seed)) {
+      return seed;
+    }
+    // Derived, because a container's state directory may not survive a restart.
+    byte[] derivedSeed = credential.sessionKey().deriveTlsSeed();
+    if (!tryWriteSeed(stateDirectory.resolve(name), derivedSeed)) {
+      LOGGER.warn(
+          "Neither {} nor {} is writable, so the TLS key changes with the credential",
+          contentDirectory,
+          stateDirectory);
+    }
+    return derivedSeed;
+  }
+
+  private static boolean tryWriteSeed(Path file, byte[] seed) {
+    try {
+      SecretFiles.writeSecret(file, HexFormat.of().formatHex(seed));
+      return true;
+    } catch (IOException e) {
+      LOGGER.debug("Cannot write {}", file, e);
+      return false;
+    }
+  }
+
+  private static byte[] parseSeed(String text) {
+    if (!text.strip().matches("\\p{XDigit}{" + 2 * SEED_BYTES + "}")) {
+      throw new IllegalArgumentException(
+          "expected 64 hexadecimal digits; delete the file to create a new TLS key");
+    }
+    return HexFormat.of().parseHex(text.strip());
+  }
+}

@@ -1,0 +1,107 @@
+package com.sowatch.server.account;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.sowatch.admin.TitleLocation;
+import com.sowatch.admin.TitleRecord;
+import com.sowatch.server.MockTracker;
+import com.sowatch.server.catalogue.CatalogueFollower;
+import com.sowatch.source.runtime.CloseStack;
+import com.sowatch.source.runtime.MonotonicClock;
+import java.net.InetAddress;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What the cache answers once the trackers are down, stale or empty. */
+@Execution(ExecutionMode.CONCURRENT)
+class LocationOutageTest {
+  private final CloseStack resources = new CloseStack();
+  private MockTracker tracker;
+  private CatalogueFollower catalogue;
+  private LocationCache cache;
+
+  @BeforeEach
+  void startCache() throws Exception {
+    tracker = resources.push(new MockTracker());
+    tracker.addTitle(0, "film");
+    catalogue = resources.push(new CatalogueFollower(tracker.client, null));
+    catalogue.startPolling(MockTracker.TIMEOUT);
+    cache = resources.push(new LocationCache(tracker.client, catalogue, MonotonicClock::readMs));
+    locateTitle("film", null);
+  }
+
+  @AfterEach
+  void closeResources() {
+    resources.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"AVAILABLE, 1", "DELETED, 0"})
+  void newTitleOfANameIsLocatedWithoutARequest(TitleRecord.State state, long deletionSecond)
+      throws Exception {
+    tracker.changeTitle(0, state, deletionSecond);
+    tracker.addTitle(1, "film");
+    catalogue.requestPoll(MockTracker.TIMEOUT);
+    await().atMost(MockTracker.TIMEOUT).until(() -> cache.isCached(new TitleSelector("film", 1)));
+    tracker.isDown = true;
+
+    assertThat(locateTitle("film", null).entry().title().id()).isOne();
+  }
+
+  @Test
+  void replacedTitleIsLocatedByIdDuringAnOutage() throws Exception {
+    tracker.changeTitle(0, TitleRecord.State.AVAILABLE, 1);
+    tracker.addTitle(1, "film");
+    locateTitle("film", null);
+    tracker.isDown = true;
+
+    assertThat(locateTitle("film", 0).entry().title().id()).isZero();
+  }
+
+  @Test
+  void emptyTrackerEvictsNothing() throws Exception {
+    tracker.isCurrent = false;
+    tracker.records.clear();
+
+    assertThat(locateTitle("film", null).servers()).hasSize(1);
+  }
+
+  @Test
+  void deletedNameIsUnknownAtOnce() {
+    tracker.changeTitle(0, TitleRecord.State.DELETED, 0);
+
+    assertThatThrownBy(() -> locateTitle("film", null))
+        .hasMessageContaining("not in the catalogue");
+  }
+
+  @Test
+  void staleTrackerDoesNotTakeANameBack() throws Exception {
+    tracker.addTitle(1, "film");
+    locateTitle("film", null);
+    tracker.isCurrent = false;
+    tracker.records.remove(1);
+
+    assertThat(locateTitle("film", null).entry().title().id()).isOne();
+  }
+
+  @Test
+  void newAddressOfAServerAppliesToAllItsTitles() throws Exception {
+    tracker.addTitle(1, "other");
+    tracker.serverPort = 2;
+    await().atMost(MockTracker.TIMEOUT).until(() -> cache.isCached(new TitleSelector("other", 1)));
+    tracker.isDown = true;
+
+    assertThat(locateTitle("film", null).servers().getFirst().endpoint().port()).isEqualTo(2);
+  }
+
+  private TitleLocation locateTitle(String name, Integer titleId) throws Exception {
+    return cache.locateTitle(new TitleSelector(name, titleId), InetAddress.getLoopbackAddress());
+  }
+}

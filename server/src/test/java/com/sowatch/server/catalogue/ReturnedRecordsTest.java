@@ -1,0 +1,119 @@
+package com.sowatch.server.catalogue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.admin.TitleRecord;
+import com.sowatch.server.MockTracker;
+import com.sowatch.source.runtime.CloseStack;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** What a follower returns to a catalogue that has lost records. */
+@Execution(ExecutionMode.CONCURRENT)
+class ReturnedRecordsTest {
+  private final CloseStack resources = new CloseStack();
+  @TempDir private Path directory;
+  private MockTracker tracker;
+  private TitleRecord film;
+
+  @BeforeEach
+  void startTracker() throws IOException {
+    tracker = resources.push(new MockTracker());
+    film = tracker.addTitle(0, "film");
+  }
+
+  @AfterEach
+  void closeResources() {
+    resources.close();
+  }
+
+  @Test
+  void deletionReturnsOnlyToItsOwnCluster() {
+    tracker.clusterId = "drill";
+    tracker.changeTitle(0, TitleRecord.State.DELETED, 0);
+    pollOnce();
+
+    tracker.clusterId = "production";
+    tracker.records.put(0, film);
+    assertThat(pollOnce().listRecords()).containsExactly(film);
+    assertThat(tracker.records.values()).containsExactly(film);
+
+    tracker.clusterId = "drill";
+    pollOnce();
+    assertThat(tracker.records.get(0).state()).isEqualTo(TitleRecord.State.DELETED);
+  }
+
+  @Test
+  void titleWhoseIdWasReusedReturnsToTheNextEmptyCatalogue() {
+    pollOnce();
+    TitleRecord episode = tracker.addTitle(0, "episode");
+    assertThat(pollOnce().listRecords()).containsExactly(episode);
+
+    tracker.records.clear();
+    pollOnce();
+
+    assertThat(tracker.records.values()).containsExactly(film);
+  }
+
+  @Test
+  void staleTrackerDisplacesNoRecord() {
+    pollOnce();
+    tracker.addTitle(0, "episode");
+    tracker.isCurrent = false;
+
+    assertThat(pollOnce().listRecords()).containsExactly(film);
+  }
+
+  @Test
+  void rejectedRecordReturnsOnceTheTrackersHaveItsKey() {
+    pollOnce();
+    tracker.records.clear();
+    tracker.keyId = 2;
+    pollOnce();
+
+    tracker.keyId = 1;
+    pollOnce();
+
+    assertThat(tracker.records.values()).containsExactly(film);
+  }
+
+  @Test
+  void smallCatalogueGetsNewSignaturesWithTheFirstPollAfterAKeyRotation() {
+    pollOnce();
+    tracker.keyId = 2;
+    pollOnce();
+
+    tracker.records.clear();
+    pollOnce();
+
+    assertThat(tracker.records.values()).containsExactly(film);
+  }
+
+  @Test
+  void failedWriteOfTheCopyIsRepeated() throws IOException {
+    Files.delete(directory);
+    try (var follower = new CatalogueFollower(tracker.client, directory.resolve("copy"))) {
+      follower.startPolling(MockTracker.TIMEOUT);
+      follower.requestPoll(MockTracker.TIMEOUT);
+      Files.createDirectory(directory);
+    }
+    tracker.isDown = true;
+
+    assertThat(pollOnce().listRecords()).containsExactly(film);
+  }
+
+  /** Runs a follower from its stored copy for one poll. */
+  private CatalogueFollower pollOnce() {
+    try (var follower = new CatalogueFollower(tracker.client, directory.resolve("copy"))) {
+      follower.startPolling(MockTracker.TIMEOUT);
+      return follower;
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package com.sowatch.tracker.admin;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleLocation;
+import com.sowatch.admin.TitleRecord;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.tracker.control.Catalogue;
+import com.sowatch.tracker.control.ControlStore;
+import java.net.InetAddress;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+
+/**
+ * Moves a name from a replaced title to its successor. A publisher may die after registering that,
+ * so both the switch and the deletion wait until a server reports it. Thread-safe.
+ */
+public final class ReplacedTitles {
+  /** By id, the successors that a server has reported. Their name never goes back. */
+  private static final String SERVED_PREFIX = "titles/served/";
+
+  /** Asks the shards for the live servers that report a title. */
+  interface Locator {
+    TitleLocation locateRecord(TitleRecord record, Endpoint address) throws InterruptedException;
+  }
+
+  private final ControlStore store;
+  private final Catalogue catalogue;
+  private final Locator locator;
+
+  /** Located with servers, and saved in the background: locations need no control group. */
+  private final Set<TitleRecord> locatedRecords = ConcurrentHashMap.newKeySet();
+
+  /** Limits the queries for a name whose successor never arrives. */
+  private final Cache<String, Boolean> checkedNames =
+      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(3)).build();
+
+  ReplacedTitles(ControlStore store, Catalogue catalogue, Locator locator) {
+    this.store = store;
+    this.catalogue = catalogue;
+    this.locator = locator;
+  }
+
+  TitleLocation locateId(TitleRecord record, Endpoint address) throws InterruptedException {
+    TitleLocation location = locator.locateRecord(record, address);
+    if (!location.servers().isEmpty() && !isServed(record)) {
+      locatedRecords.add(record);
+    }
+    return location;
+  }
+
+  /** Locates a name's current title or, until a server has had that, one that it replaced. */
+  TitleLocation locateName(TitleRecord current, Endpoint address) throws InterruptedException {
+    TitleLocation location = locateId(current, address);
+    if (location.servers().isEmpty() && !isServed(current)) {
+      for (TitleRecord replaced :
+          catalogue.listReplacedRecords(current.entry().name()).reversed()) {
+        TitleLocation earlier = replaced.isAvailable() ? locateId(replaced, address) : location;
+        if (!earlier.servers().isEmpty()) {
+          return earlier;
+        }
+        if (isServed(replaced)) {
+          break;
+        }
+      }
+    }
+    return location;
+  }
+
+  /** Stores which successors were served. The control leader also deletes the expired titles. */
+  public void updateCatalogue() throws InterruptedException {
+    saveServedSuccessors();
+    if (store.isLeader()) {
+      deleteExpiredTitles();
+    }
+  }
+
+  private boolean isServed(TitleRecord record) {
+    return locatedRecords.contains(record)
+        || store.getValue(SERVED_PREFIX + record.getId()) != null;
+  }
+
+  private void saveServedSuccessors() throws InterruptedException {
+    Set<String> names = groupReplacedRecords().keySet();
+    locatedRecords.removeIf(record -> !names.contains(record.entry().name()));
+    for (List<TitleRecord> batch :
+        Lists.partition(List.copyOf(locatedRecords), SignedTitleRecord.MAX_BATCH_SIZE)) {
+      store.runTransaction(draft -> {
+        batch.forEach(record -> draft.putValue(SERVED_PREFIX + record.getId(), "true"));
+        return true;
+      });
+      batch.forEach(locatedRecords::remove);
+    }
+  }
+
+  private Map<String, List<TitleRecord>> groupReplacedRecords() {
+    return catalogue.listAllReplacedRecords().stream()
+        .collect(Collectors.groupingBy(record -> record.entry().name()));
+  }
+
+  private void deleteExpiredTitles() throws InterruptedException {
+    long nowSecond = Instant.now().getEpochSecond();
+    List<TitleRecord> deletable = new ArrayList<>();
+    for (List<TitleRecord> replaced : groupReplacedRecords().values()) {
+      List<TitleRecord> expired =
+          replaced.stream().filter(record -> record.deletionEpochSecond() <= nowSecond).toList();
+      String name = replaced.getFirst().entry().name();
+      if (!expired.isEmpty()
+          && deletable.size() < SignedTitleRecord.MAX_BATCH_SIZE
+          && checkedNames.asMap().putIfAbsent(name, true) == null) {
+        int reportedId = findLatestReportedId(name, replaced);
+        expired.stream().filter(record -> record.getId() < reportedId).forEach(deletable::add);
+      }
+    }
+    if (!deletable.isEmpty()) {
+      catalogue.deleteRecords(deletable);
+    }
+  }
+
+  /** Returns the name's last title that a server reports now, or -1. */
+  private int findLatestReportedId(String name, List<TitleRecord> replaced)
+      throws InterruptedException {
+    List<TitleRecord> candidates = new ArrayList<>(replaced);
+    CatalogueEntry current = catalogue.findTitle(name);
+    if (current != null) {
+      candidates.add(TitleRecord.fromEntry(current));
+    }
+    Endpoint address = Endpoint.fromAddress(InetAddress.getLoopbackAddress(), 0);
+    for (TitleRecord candidate : candidates.reversed()) {
+      if (!locator.locateRecord(candidate, address).servers().isEmpty()) {
+        return candidate.getId();
+      }
+    }
+    return -1;
+  }
+}
