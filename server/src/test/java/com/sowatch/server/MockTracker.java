@@ -34,6 +34,7 @@ public final class MockTracker implements AutoCloseable {
   public final AdminClient client;
   public volatile String clusterId = "production";
   public volatile int keyId = 1;
+  public volatile long epoch;
   public volatile boolean isCurrent = true;
   public volatile boolean isDown;
   public volatile int serverPort = 1;
@@ -90,7 +91,7 @@ public final class MockTracker implements AutoCloseable {
   /** The revision is a hash of the records, and a signature is the id of its key. */
   private void sendChanges(HttpCall call) throws IOException {
     List<TitleRecord> all = List.copyOf(records.values());
-    long revision = Integer.toUnsignedLong(all.hashCode());
+    long revision = epoch << 32 | Integer.toUnsignedLong(all.hashCode());
     boolean isKnown = Long.toString(revision).equals(call.getQueryParameter("after"));
     call.sendJson(
         new CatalogueChanges(

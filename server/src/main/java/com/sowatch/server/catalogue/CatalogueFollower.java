@@ -1,7 +1,10 @@
 package com.sowatch.server.catalogue;
 
+import com.google.common.collect.Iterables;
+import java.util.HashSet;
+import java.util.SequencedSet;
+import java.util.function.LongSupplier;
 import com.google.common.collect.HashMultimap;
-import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueChanges;
@@ -57,7 +60,14 @@ public final class CatalogueFollower implements AutoCloseable {
 
   private static final int MAX_REJECTED_RETRY_INTERVAL_MS = 3_600_000;
 
+  /** A revision's high bits are its epoch, which is 0 until a restore or a forced recovery. */
+  private static final int EPOCH_SHIFT = 32;
+
+  /** A restore starts its epoch first, and has adopted the backup's records within this time. */
+  private static final int RESTORE_DURATION_MS = 30_000;
+
   private final AdminClient admin;
+  private final LongSupplier clockMs;
   private final @Nullable CatalogueFile file;
   private final Map<Integer, SignedTitleRecord> records = new ConcurrentHashMap<>();
   private final SetMultimap<String, Integer> idsByName = HashMultimap.create();
@@ -67,19 +77,26 @@ public final class CatalogueFollower implements AutoCloseable {
   private final Thread thread = Thread.ofVirtual().unstarted(this::pollUntilInterrupted);
 
   // Owned by the polling thread.
-  private final Set<InactiveRecord> inactiveRecords = new LinkedHashSet<>();
+  private final SequencedSet<InactiveRecord> inactiveRecords = new LinkedHashSet<>();
   private @Nullable String clusterId;
   private long revision;
   private int checksum;
   private int keyId;
   private long reconciliationMs = Long.MAX_VALUE;
   private long rejectedRetryDelayMs = REJECTED_RETRY_INTERVAL_MS;
+  private long epoch;
+  private long restoreEndMs = Long.MAX_VALUE;
   private boolean isResigning;
   private boolean isChanged;
 
   /** {@code storedCopy}, if set, keeps the records across restarts. */
   public CatalogueFollower(AdminClient admin, @Nullable Path storedCopy) {
+    this(admin, storedCopy, MonotonicClock::readMs);
+  }
+
+  CatalogueFollower(AdminClient admin, @Nullable Path storedCopy, LongSupplier clockMs) {
     this.admin = admin;
+    this.clockMs = clockMs;
     file = storedCopy == null ? null : new CatalogueFile(storedCopy);
     CatalogueFile.Content content = file == null ? null : file.readContent();
     if (content != null) {
@@ -160,7 +177,7 @@ public final class CatalogueFollower implements AutoCloseable {
       return false;
     }
     adoptChanges(changes);
-    long nowMs = MonotonicClock.readMs();
+    long nowMs = clockMs.getAsLong();
     if (isComplete) {
       keyId = changes.keyId();
     } else if (changes.keyId() != keyId && !isResigning) {
@@ -235,16 +252,19 @@ public final class CatalogueFollower implements AutoCloseable {
     adoptChanges(all);
     Map<Integer, SignedTitleRecord> remote = new HashMap<>();
     all.records().forEach(signed -> remote.put(signed.record().getId(), signed));
-    boolean hasRejection = false;
-    for (List<SignedTitleRecord> batch :
-        Lists.partition(listLostRecords(remote), SignedTitleRecord.MAX_BATCH_SIZE)) {
-      hasRejection |= !returnRecords(batch, remote);
-    }
+    Set<Integer> ambiguousIds = findAmbiguousIds(remote);
+    ambiguousIds.forEach(titleId -> deactivateRecord(titleId, null));
+    returnActiveRecords(remote);
+    long nowMs = clockMs.getAsLong();
+    boolean isRestored = nowMs >= restoreEndMs;
+    boolean hasRejection = !returnInactiveRecords(remote, isRestored ? Set.of() : ambiguousIds);
     isChanged |= keyId != all.keyId();
     keyId = all.keyId();
     isResigning = false;
     reconciliationMs =
-        hasRejection ? MonotonicClock.readMs() + rejectedRetryDelayMs : Long.MAX_VALUE;
+        Math.min(
+            hasRejection ? nowMs + rejectedRetryDelayMs : Long.MAX_VALUE,
+            isRestored || ambiguousIds.isEmpty() ? Long.MAX_VALUE : restoreEndMs);
     rejectedRetryDelayMs =
         hasRejection
             ? Math.min(2 * rejectedRetryDelayMs, MAX_REJECTED_RETRY_INTERVAL_MS)
@@ -252,34 +272,72 @@ public final class CatalogueFollower implements AutoCloseable {
   }
 
   /**
-   * Returns the highest id first, so that the catalogue at once stops assigning the others. Of two
-   * titles with one id, the displaced one goes back: it is the one that a backup can conflict on.
+   * Returns the ids that the catalogue lacks and that have named several titles. A backup may have
+   * either, and returning the other one would make its restore fail.
    */
-  private List<SignedTitleRecord> listLostRecords(Map<Integer, SignedTitleRecord> remote) {
-    NavigableMap<Integer, SignedTitleRecord> lost = new TreeMap<>(records);
-    for (InactiveRecord inactive : inactiveRecords) {
-      SignedTitleRecord signed = inactive.signed();
-      if (isOwnCluster(inactive.clusterId()) && !isConflict(signed, remote)) {
-        lost.put(signed.record().getId(), signed);
+  private Set<Integer> findAmbiguousIds(Map<Integer, SignedTitleRecord> remote) {
+    Map<Integer, SignedTitleRecord> known = new HashMap<>(records);
+    Set<Integer> titleIds = new HashSet<>();
+    for (SignedTitleRecord signed : listOwnInactiveRecords()) {
+      if (isConflict(signed, known) && !remote.containsKey(signed.record().getId())) {
+        titleIds.add(signed.record().getId());
       }
+      known.putIfAbsent(signed.record().getId(), signed);
     }
-    lost.entrySet().removeAll(remote.entrySet());
-    return List.copyOf(lost.descendingMap().values());
+    return titleIds;
   }
 
-  /** Returns whether the catalogue has accepted all of {@code batch}. */
-  private boolean returnRecords(
-      List<SignedTitleRecord> batch, Map<Integer, SignedTitleRecord> remote) throws IOException {
-    Set<Integer> rejectedIds = Set.copyOf(admin.returnRecords(batch));
-    for (SignedTitleRecord signed : batch) {
-      int titleId = signed.record().getId();
-      if (rejectedIds.contains(titleId) && signed.equals(records.get(titleId))) {
-        // The record is from another cluster, or from a key that has been removed.
-        inactiveRecords.add(new InactiveRecord(clusterId, signed));
-        replaceRecord(titleId, remote.get(titleId));
+  /** Returns the highest id first, so that the catalogue at once stops assigning the others. */
+  private void returnActiveRecords(Map<Integer, SignedTitleRecord> remote) throws IOException {
+    NavigableMap<Integer, SignedTitleRecord> lost = new TreeMap<>(records);
+    lost.entrySet().removeAll(remote.entrySet());
+    for (List<SignedTitleRecord> batch :
+        Iterables.partition(lost.descendingMap().values(), SignedTitleRecord.MAX_BATCH_SIZE)) {
+      Set<Integer> rejectedIds = Set.copyOf(admin.returnRecords(batch));
+      for (SignedTitleRecord signed : batch) {
+        TitleRecord record = signed.record();
+        if (rejectedIds.contains(record.getId())) {
+          LOGGER.error(
+              "The trackers reject the record of title {} (\"{}\", {}), since its key is not in"
+                  + " their key ring or its id is in use",
+              record.getId(),
+              record.entry().name(),
+              record.state());
+          deactivateRecord(record.getId(), remote.get(record.getId()));
+        }
       }
     }
-    return rejectedIds.isEmpty();
+  }
+
+  /** Returns whether all were accepted. Of two titles with one id, the later one goes first. */
+  private boolean returnInactiveRecords(
+      Map<Integer, SignedTitleRecord> remote, Set<Integer> withheldIds) throws IOException {
+    List<SignedTitleRecord> returned =
+        listOwnInactiveRecords().reversed().stream()
+            .filter(signed ->
+                !isConflict(signed, remote) && !withheldIds.contains(signed.record().getId()))
+            .toList();
+    boolean isAccepted = true;
+    for (List<SignedTitleRecord> batch :
+        Iterables.partition(returned, SignedTitleRecord.MAX_BATCH_SIZE)) {
+      isAccepted &= admin.returnRecords(batch).isEmpty();
+    }
+    return isAccepted;
+  }
+
+  private List<SignedTitleRecord> listOwnInactiveRecords() {
+    return inactiveRecords.stream()
+        .filter(inactive -> isOwnCluster(inactive.clusterId()))
+        .map(InactiveRecord::signed)
+        .toList();
+  }
+
+  private void deactivateRecord(int titleId, @Nullable SignedTitleRecord replacement) {
+    SignedTitleRecord signed = records.get(titleId);
+    if (signed != null) {
+      inactiveRecords.addLast(new InactiveRecord(clusterId, signed));
+    }
+    replaceRecord(titleId, replacement);
   }
 
   /** Returns all pages as one. */
@@ -312,10 +370,7 @@ public final class CatalogueFollower implements AutoCloseable {
           "The trackers have cluster_id {}, so the records of {} no longer apply",
           changes.clusterId(),
           clusterId);
-      for (SignedTitleRecord signed : List.copyOf(records.values())) {
-        inactiveRecords.add(new InactiveRecord(clusterId, signed));
-        replaceRecord(signed.record().getId(), null);
-      }
+      List.copyOf(records.keySet()).forEach(titleId -> deactivateRecord(titleId, null));
       reconciliationMs = Long.MIN_VALUE;
     }
     if (changes.clusterId() != null && !changes.clusterId().equals(clusterId)) {
@@ -325,6 +380,13 @@ public final class CatalogueFollower implements AutoCloseable {
     changes.records().forEach(this::mergeRecord);
     isChanged |= inactiveRecords.removeIf(this::isSuperseded);
     revision = changes.revision();
+    if (revision >>> EPOCH_SHIFT != epoch) {
+      epoch = revision >>> EPOCH_SHIFT;
+      restoreEndMs = epoch == 0 ? Long.MAX_VALUE : clockMs.getAsLong() + RESTORE_DURATION_MS;
+      if (!inactiveRecords.isEmpty()) {
+        reconciliationMs = Long.MIN_VALUE;
+      }
+    }
   }
 
   /** Earlier releases neither send nor store a cluster id. */
@@ -356,11 +418,10 @@ public final class CatalogueFollower implements AutoCloseable {
           record.getId(),
           known.record().entry().name(),
           record.entry().name());
-      inactiveRecords.add(new InactiveRecord(clusterId, known));
-    } else if (known != null && known.record().isNewerThan(record)) {
-      return;
+      deactivateRecord(record.getId(), signed);
+    } else if (known == null || !known.record().isNewerThan(record)) {
+      replaceRecord(record.getId(), signed);
     }
-    replaceRecord(record.getId(), signed);
   }
 
   private void replaceRecord(int titleId, @Nullable SignedTitleRecord signed) {

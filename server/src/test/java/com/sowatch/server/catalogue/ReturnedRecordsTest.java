@@ -1,5 +1,8 @@
 package com.sowatch.server.catalogue;
 
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.admin.TitleRecord;
@@ -51,15 +54,39 @@ class ReturnedRecordsTest {
   }
 
   @Test
-  void titleWhoseIdWasReusedReturnsToTheNextEmptyCatalogue() {
+  void reusedIdIsLeftToTheBackup() {
     pollOnce();
     TitleRecord episode = tracker.addTitle(0, "episode");
     assertThat(pollOnce().listRecords()).containsExactly(episode);
 
     tracker.records.clear();
     pollOnce();
+    assertThat(tracker.records).isEmpty();
 
-    assertThat(tracker.records.values()).containsExactly(film);
+    tracker.records.put(0, film);
+    assertThat(pollOnce().listRecords()).containsExactly(film);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, episode", "2, film"})
+  void reusedIdThatTheBackupLacksReturnsAfterTheRestore(int episodeKeyId, String expectedName) {
+    var clockMs = new AtomicLong();
+    try (var follower = new CatalogueFollower(tracker.client, null, clockMs::get)) {
+      follower.startPolling(MockTracker.TIMEOUT);
+      tracker.keyId = episodeKeyId;
+      tracker.addTitle(0, "episode");
+      follower.requestPoll(MockTracker.TIMEOUT);
+
+      tracker.keyId = 1;
+      tracker.records.clear();
+      tracker.epoch = 1;
+      follower.requestPoll(MockTracker.TIMEOUT);
+      assertThat(tracker.records).isEmpty();
+
+      clockMs.addAndGet(30_000);
+      follower.requestPoll(MockTracker.TIMEOUT);
+      assertThat(tracker.records.get(0).entry().name()).isEqualTo(expectedName);
+    }
   }
 
   @Test
