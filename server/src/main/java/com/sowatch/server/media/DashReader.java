@@ -1,5 +1,6 @@
 package com.sowatch.server.media;
 
+import java.util.stream.Stream;
 import com.sowatch.protocol.Arguments;
 import java.io.IOException;
 import java.time.Instant;
@@ -16,10 +17,23 @@ final class DashReader {
   private static final Set<String> REDIRECTING_NAMES =
       Set.of("Location", "PatchLocation", "ContentSteering");
 
+  /** The value of such a descriptor lists MPDs that a player opens next, or after an error. */
+  private static final Set<String> MPD_LIST_SCHEMES =
+      Set.of(
+          "urn:mpeg:dash:mpd-chaining:2016",
+          "urn:mpeg:dash:chaining:2016",
+          "urn:mpeg:dash:fallback:2016");
+
+  private static final List<String> NESTED_LEVEL_NAMES =
+      List.of("Period", "AdaptationSet", "Representation", "SubRepresentation");
+
   private DashReader() {}
 
   static void readMpd(PackageDirectory directory, TitleBuilder builder, String path)
       throws IOException {
+    if (builder.containsPath(path)) {
+      return;
+    }
     byte[] bytes = directory.readPlaylist(path);
     builder.addPlaylist(path, bytes);
     try {
@@ -46,9 +60,35 @@ final class DashReader {
         }
         startSeconds += seconds;
       }
+      addDescriptorFiles(directory, builder, path, List.of(mpd));
     } catch (IOException | IllegalArgumentException | ArithmeticException e) {
       throw new IOException(
           "in " + PackageDirectory.quoteText(path) + ": " + PackageReader.describeFailure(e), e);
+    }
+  }
+
+  /** Adds the fonts and MPDs that the descriptors in the last of {@code levels} name. */
+  private static void addDescriptorFiles(
+      PackageDirectory directory, TitleBuilder builder, String path, List<MpdElement> levels)
+      throws IOException {
+    for (MpdElement child : levels.getLast().listChildren()) {
+      Optional<String> fontUrl = child.findFontUrl().filter(url -> !url.startsWith("data:"));
+      if (fontUrl.isPresent()) {
+        for (String basePath : resolveBasePaths(path, levels)) {
+          builder
+              .addRendition()
+              .addAuxiliaryFile(PackageDirectory.resolveReference(basePath, fontUrl.get()));
+        }
+      }
+      if (child.findAttribute("schemeIdUri").filter(MPD_LIST_SCHEMES::contains).isPresent()) {
+        for (String url : child.findAttribute("value").orElse("").split("\\s+", -1)) {
+          readMpd(directory, builder, PackageDirectory.resolveReference(path, url));
+        }
+      }
+      if (NESTED_LEVEL_NAMES.indexOf(child.getName()) == levels.size() - 1) {
+        addDescriptorFiles(
+            directory, builder, path, Stream.concat(levels.stream(), Stream.of(child)).toList());
+      }
     }
   }
 

@@ -1,5 +1,8 @@
 package com.sowatch.server.media;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.regex.Matcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sowatch.server.media.TitleBuilder.Rendition;
@@ -39,8 +42,22 @@ final class HlsReader {
   /** These hold a key's data or identifier, and name no file. */
   private static final Pattern OPAQUE_URI_PATTERN = Pattern.compile("(?i)data:|skd:");
 
+  private static final Pattern KEY_PATTERN = Pattern.compile("#EXT-X-(SESSION-)?KEY:");
+
+  /** Blank lines, comments and dates name no file, and the parser refuses some valid ones. */
+  private static final Pattern IGNORED_LINE_PATTERN =
+      Pattern.compile("$|#(?!EXT)|#EXT-X-(PROGRAM-DATE-TIME|DEFINE):");
+
+  /** These may also name a file, so only the parser does not see them. */
+  private static final Pattern DATE_RANGE_PATTERN = Pattern.compile("(?m)^#EXT-X-DATERANGE:.*\n?");
+
+  private static final Pattern DEFINE_ATTRIBUTE_PATTERN =
+      Pattern.compile("([A-Z]+)=\"([^\"]*)\"");
+  private static final Pattern VARIABLE_PATTERN = Pattern.compile("\\{\\$([\\w-]+)}");
+
   private final PackageDirectory directory;
   private final TitleBuilder builder;
+  private Map<String, String> entryVariables = Map.of();
 
   HlsReader(PackageDirectory directory, TitleBuilder builder) {
     this.directory = directory;
@@ -65,13 +82,21 @@ final class HlsReader {
     }
     String text = readText(path);
     builder.addPlaylist(path, text.getBytes(UTF_8));
-    String trimmedText = text.lines().map(String::strip).collect(Collectors.joining("\n"));
     try {
+      Map<String, String> variables = readVariables(text, isEntry ? Map.of() : entryVariables);
+      entryVariables = isEntry ? variables : entryVariables;
+      String trimmedText =
+          text.lines()
+              .map(String::strip)
+              .filter(line -> !IGNORED_LINE_PATTERN.matcher(line).lookingAt())
+              .map(line -> substituteVariables(line, variables))
+              .collect(Collectors.joining("\n"));
+      String parsedText = DATE_RANGE_PATTERN.matcher(trimmedText).replaceAll("");
       if (!MASTER_PATTERN.matcher(text).find()) {
-        addSegments(path, new MediaPlaylistParser(ParsingMode.LENIENT).readPlaylist(trimmedText));
+        addSegments(path, new MediaPlaylistParser(ParsingMode.LENIENT).readPlaylist(parsedText));
       } else if (isEntry) {
         addRenditions(
-            path, new MasterPlaylistParser(ParsingMode.LENIENT).readPlaylist(trimmedText));
+            path, new MasterPlaylistParser(ParsingMode.LENIENT).readPlaylist(parsedText));
       } else {
         throw new IOException("expected a media playlist, not a master playlist");
       }
@@ -81,6 +106,40 @@ final class HlsReader {
       throw new IOException(
           "in " + PackageDirectory.quoteText(path) + ": " + PackageReader.describeFailure(e), e);
     }
+  }
+
+  /** Reads the variables of draft-pantos-hls-rfc8216bis, section 4.3. */
+  private static Map<String, String> readVariables(String text, Map<String, String> importable)
+      throws IOException {
+    Map<String, String> variables = new HashMap<>();
+    for (String line : text.lines().map(String::strip).toList()) {
+      if (line.startsWith("#EXT-X-DEFINE:")) {
+        Map<String, String> attributes = new HashMap<>();
+        DEFINE_ATTRIBUTE_PATTERN
+            .matcher(line)
+            .results()
+            .forEach(match -> attributes.put(match.group(1), match.group(2)));
+        String name = attributes.getOrDefault("IMPORT", attributes.get("NAME"));
+        String value =
+            attributes.containsKey("IMPORT") ? importable.get(name) : attributes.get("VALUE");
+        if (attributes.containsKey("QUERYPARAM")) {
+          continue; // Only a player knows the value, so a path that uses it names no file.
+        }
+        if (name == null || value == null || variables.put(name, value) != null) {
+          throw new IOException(
+              PackageDirectory.quoteText(line)
+                  + " needs a new NAME and a VALUE, or an IMPORT that the master playlist defines");
+        }
+      }
+    }
+    return variables;
+  }
+
+  private static String substituteVariables(String line, Map<String, String> variables) {
+    return VARIABLE_PATTERN
+        .matcher(line)
+        .replaceAll(match ->
+            Matcher.quoteReplacement(variables.getOrDefault(match.group(1), match.group())));
   }
 
   private void addRenditions(String path, MasterPlaylist master) throws IOException {
@@ -118,22 +177,31 @@ final class HlsReader {
 
   /** Adds keys, session data, partial segments, and I-frame and thumbnail playlists. */
   private void addAttributeFiles(String path, String text, boolean isEntry) throws IOException {
-    List<String> uris =
-        text.lines()
-            .filter(line -> line.startsWith("#EXT") && !line.startsWith("#EXTINF"))
-            .flatMap(line -> URI_ATTRIBUTE_PATTERN.matcher(line).results())
-            .map(match -> Objects.requireNonNullElse(match.group(1), match.group(2)))
-            .filter(uri -> !OPAQUE_URI_PATTERN.matcher(uri).lookingAt())
-            .toList();
     Rendition extras = builder.addRendition();
-    for (String uri : uris) {
-      String namedPath = PackageDirectory.resolveReference(path, uri);
-      if (isEntry && isPlaylist(namedPath)) {
-        readPlaylist(namedPath, false);
-      } else if (!builder.containsPath(namedPath)) {
-        extras.addAuxiliaryFile(namedPath);
+    for (String line : text.lines().toList()) {
+      for (String uri : listAttributeUris(line)) {
+        String namedPath = PackageDirectory.resolveReference(path, uri);
+        if (KEY_PATTERN.matcher(line).lookingAt()) {
+          extras.addKeyFile(namedPath);
+        } else if (isEntry && isPlaylist(namedPath)) {
+          readPlaylist(namedPath, false);
+        } else if (!builder.containsPath(namedPath)) {
+          extras.addAuxiliaryFile(namedPath);
+        }
       }
     }
+  }
+
+  private static List<String> listAttributeUris(String line) {
+    if (!line.startsWith("#EXT") || line.startsWith("#EXTINF")) {
+      return List.of();
+    }
+    return URI_ATTRIBUTE_PATTERN
+        .matcher(line)
+        .results()
+        .map(match -> Objects.requireNonNullElse(match.group(1), match.group(2)))
+        .filter(uri -> !OPAQUE_URI_PATTERN.matcher(uri).lookingAt())
+        .toList();
   }
 
   private static long getEndOffset(Optional<ByteRange> range, long previousEndOffset) {

@@ -46,13 +46,25 @@ record MpdElement(Element element) {
     return Optional.of(element.getAttribute(name).strip()).filter(value -> !value.isEmpty());
   }
 
+  /** Returns the font that a descriptor names, by ETSI TS 103 285 section 7.2.1. */
+  Optional<String> findFontUrl() {
+    return Stream.of("urn:dvb:dash:dash-extensions:2014-1", "urn:dvb:dash-extensions:2014-1")
+        .map(namespace -> element.getAttributeNS(namespace, "url"))
+        .filter(url -> !url.isBlank())
+        .findFirst();
+  }
+
   boolean hasRemoteContent() {
     return element.hasAttributeNS("http://www.w3.org/1999/xlink", "href");
   }
 
   List<MpdElement> listChildren(String name) {
+    return listChildren().stream().filter(child -> child.getName().equals(name)).toList();
+  }
+
+  List<MpdElement> listChildren() {
     return Stream.iterate(element.getFirstChild(), Objects::nonNull, Node::getNextSibling)
-        .filter(node -> node instanceof Element && name.equals(node.getLocalName()))
+        .filter(node -> node instanceof Element)
         .map(node -> new MpdElement((Element) node))
         .toList();
   }

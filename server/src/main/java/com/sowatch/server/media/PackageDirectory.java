@@ -23,6 +23,9 @@ final class PackageDirectory {
   /** Browsers treat a backslash as a slash, and drop some control characters. */
   private static final Pattern FORBIDDEN_PATTERN = Pattern.compile("[/\\\\\\p{Cc}\\uFFFD]");
 
+  /** Packagers write an empty subtitle segment for an interval without cues. */
+  private static final Pattern SUBTITLE_PATTERN = Pattern.compile("(?i)\\.(web)?vtt$");
+
   private final Path root;
 
   PackageDirectory(Path root) throws IOException {
@@ -76,7 +79,7 @@ final class PackageDirectory {
     return Files.exists(root.resolve(path));
   }
 
-  /** Returns the real path of a regular file that is not empty. */
+  /** Returns the real path of a regular file that is not empty, or holds subtitles. */
   Path locateFile(String path) throws IOException {
     Path file;
     try {
@@ -87,7 +90,7 @@ final class PackageDirectory {
     if (!file.startsWith(root)) {
       throw refuseReference(path, "is a symbolic link to outside the published directory");
     }
-    if (!Files.isRegularFile(file) || Files.size(file) == 0) {
+    if (!Files.isRegularFile(file) || (Files.size(file) == 0 && !SUBTITLE_PATTERN.matcher(path).find())) {
       throw refuseReference(path, "is not a regular file with at least one byte");
     }
     return file;

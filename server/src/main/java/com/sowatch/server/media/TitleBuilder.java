@@ -83,11 +83,21 @@ final class TitleBuilder {
       }
     }
 
-    /** Adds a file without a duration. A small one, such as a key, is kept out of the pieces. */
+    /** Adds a file without a duration. A small one is kept out of the pieces. */
     void addAuxiliaryFile(String path) throws IOException {
       if (addFile(path, 0).stamp.byteCount() <= MAX_SMALL_FILE_BYTES) {
         addHead(path, 0);
       }
+    }
+
+    /** Keeps the whole file out of the pieces, which peers store and send. */
+    void addKeyFile(String path) throws IOException {
+      Arguments.checkRange(
+          "the size of the key file " + PackageDirectory.quoteText(path),
+          addFile(path, 0).stamp.byteCount(),
+          1,
+          MAX_HEAD_BYTES);
+      addHead(path, 0);
     }
 
     private MediaFile addFile(String path, long endOffset) throws IOException {

@@ -238,6 +238,84 @@ class TitleSourceTest {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "#EXT-X-PROGRAM-DATE-TIME:2027-01-01T00:00:00.000\n#EXTINF:2,\npart1.ts",
+        "#EXT-X-DATERANGE:ID=\"a\",START-DATE=\"2027-01-01T00:00:00\"\n#EXTINF:2,\npart1.ts",
+        "#EXTINF:2,\n\n# comment\npart1.ts",
+        "#EXT-X-DEFINE:VALUE=\"part\",NAME=\"a-b\"\n#EXTINF:2,\n{$a-b}1.ts",
+        "#EXT-X-DEFINE:IMPORT=\"name\"\n#EXTINF:2,\n{$name}1.ts",
+        "#EXT-X-DEFINE:QUERYPARAM=\"token\"\n#EXTINF:2,\npart1.ts?{$token}"
+      })
+  void validPlaylistsWithCommentsDatesAndVariablesAreAccepted(String lines) throws IOException {
+    writeText(
+        "master.m3u8",
+        """
+        #EXTM3U
+        #EXT-X-DEFINE:NAME="name",VALUE="part"
+        #EXT-X-STREAM-INF:BANDWIDTH=1
+
+        # 360p
+        {$name}.m3u8
+        """);
+    writePlaylist("part.m3u8", lines);
+    writeFiles(10, "part1.ts");
+
+    assertThat(listPathsInPieces(publishDirectory())).containsExactly("part1.ts");
+  }
+
+  @Test
+  void variableCannotNameAFileOutsideItsDirectory() throws IOException {
+    writePlaylist("a.m3u8", "#EXT-X-DEFINE:NAME=\"up\",VALUE=\"..\"\n#EXTINF:2,\n{$up}/secret");
+
+    assertThatThrownBy(this::publishDirectory).hasMessageContaining("outside the published");
+  }
+
+  @Test
+  void keyFileIsNeverInAPiece() throws IOException {
+    writePlaylist("a.m3u8", "#EXT-X-KEY:METHOD=AES-128,URI=\"key\"\n#EXTINF:2,\n1.ts");
+    writeFiles(5_000, "key", "1.ts");
+    assertThat(listPathsInPieces(publishDirectory())).containsExactly("1.ts");
+
+    writeFiles(2 << 20, "key");
+    assertThatThrownBy(this::publishDirectory).hasMessageContaining("size of the key file 'key'");
+  }
+
+  @Test
+  void subtitleSegmentMayBeEmpty() throws IOException {
+    writePlaylist("a.m3u8", "#EXTINF:2,\n1.vtt\n#EXTINF:2,\n2.vtt");
+    writeFiles(0, "1.vtt");
+    writeFiles(10, "2.vtt");
+
+    assertThat(publishDirectory().files())
+        .extracting(FileIndex.Entry::path)
+        .containsExactly("a.m3u8", "1.vtt", "2.vtt");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          xmlns:dvb="urn:dvb:dash:dash-extensions:2014-1" dvb:url="%s" | font.woff
+          schemeIdUri="urn:mpeg:dash:mpd-chaining:2016" value="%s" | next/b.mpd
+          schemeIdUri="urn:mpeg:dash:fallback:2016" value="a.mpd %s" | next/b.mpd
+          """)
+  void fileOfADescriptorIsPublishedAndItsUrlIsRefused(String attributes, String path)
+      throws IOException {
+    writeMpd("<BaseURL>v.mp4</BaseURL>");
+    writeText("next/b.mpd", Files.readString(root.resolve("a.mpd")));
+    writeFiles(10, "v.mp4", "next/v.mp4", "font.woff");
+    String addressing = "<BaseURL>v.mp4</BaseURL><SupplementalProperty " + attributes + "/>";
+
+    writeMpd(addressing.formatted(path));
+    assertThat(publishDirectory().files()).extracting(FileIndex.Entry::path).contains(path);
+
+    writeMpd(addressing.formatted("https://other.invalid/" + path));
+    assertThatThrownBy(this::publishDirectory).hasMessageContaining("is a URL");
+  }
+
   /** Also checks that a server's copy of every file equals the original. */
   private FileIndex publishDirectory() throws IOException {
     Path contentDirectory = parent.resolve("content");
