@@ -32,6 +32,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -108,8 +110,8 @@ public final class ContentServer implements AutoCloseable {
     identity =
         SourceIdentity.derive(
             TlsSeed.loadOrCreate(
-                config.contentDirectory(),
-                StateDirectory.resolvePath(config.credentialFile()),
+                List.of(
+                    StateDirectory.resolvePath(config.credentialFile()), config.contentDirectory()),
                 credential.readValue()));
     SslContext tlsContext = identity.createServerContext();
     var pieceServer =
@@ -128,7 +130,14 @@ public final class ContentServer implements AutoCloseable {
             new HttpService(
                 config.healthAddress().toSocketAddress(), config.healthTls(), _ -> null));
     HealthRoutes.addRoutes(
-        health, config, content, report, admission, session, credential::readValue);
+        health,
+        config,
+        content,
+        report,
+        admission,
+        session,
+        credential::readValue,
+        this::findSecretProblem);
     health.start();
     startSynchronizer(admin, serverId);
     resources.<AutoCloseable>push(Thread.startVirtualThread(() -> joinTrackers(admin))::interrupt);
@@ -199,6 +208,18 @@ public final class ContentServer implements AutoCloseable {
     return record == null ? null : record.entry().manifestDigest();
   }
 
+  /** Returns why trackers or viewers cannot use this server until a file is replaced, or null. */
+  private @Nullable String findSecretProblem() {
+    if (credential.readValue().token().isExpired(Instant.now().getEpochSecond())) {
+      return "the credential has expired; replace credential_file";
+    }
+    int keyId = catalogue.getActiveKeyId();
+    return keyId == 0 || accessKeys.readValue().containsKey(keyId)
+        ? null
+        : "access_keys_file lacks the active key %d, so new passes are refused; run `sowatch keys access` again"
+            .formatted(keyId);
+  }
+
   private boolean checkWithdrawal(int titleId) {
     boolean isUnavailable = catalogue.isUnavailable(titleId);
     if (isUnavailable) {
@@ -257,6 +278,10 @@ public final class ContentServer implements AutoCloseable {
     admission.setAccessKeys(accessKeys.readValue());
     session.setCredential(current);
     session.reportState(report.selectTitleIds(), admission.getLoadPercent());
+    String problem = findSecretProblem();
+    if (problem != null && throttle.tryAcquire()) {
+      LOGGER.error("Not ready: {}", problem);
+    }
   }
 
   /** Only an {@link Error} ends the calling loop, and the process with it. */

@@ -9,10 +9,10 @@ import com.sowatch.source.http.UploadAdmission;
 import com.sowatch.source.http.UploadStatistics;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A server's liveness, readiness and Prometheus metrics. */
 final class HealthRoutes {
@@ -29,7 +29,8 @@ final class HealthRoutes {
       TitleReport report,
       UploadAdmission admission,
       TrackerSession session,
-      Supplier<Credential> credential)
+      Supplier<Credential> credential,
+      Supplier<@Nullable String> secretProblem)
       throws IOException {
     var routes = new HealthRoutes();
     routes.metrics.addCertificate("health", config.healthTls());
@@ -58,8 +59,9 @@ final class HealthRoutes {
           if (!session.isRegistered()) {
             throw new HttpError(503, "the server is draining, or not registered with every shard");
           }
-          if (!Instant.now().isBefore(credential.get().token().getExpiry())) {
-            throw new HttpError(503, "the credential has expired; replace credential_file");
+          String problem = secretProblem.get();
+          if (problem != null) {
+            throw new HttpError(503, problem);
           }
           call.sendJson(Map.of("status", "ready"));
         });

@@ -5,7 +5,6 @@ import com.sowatch.protocol.auth.SecretFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import org.slf4j.Logger;
@@ -21,28 +20,21 @@ final class TlsSeed {
 
   private TlsSeed() {}
 
-  static byte[] loadOrCreate(Path contentDirectory, Path stateDirectory, Credential credential)
-      throws IOException {
+  /** Keeps the seed in the first of {@code directories} that is writable. */
+  static byte[] loadOrCreate(List<Path> directories, Credential credential) throws IOException {
     String name = ".tls-seed-" + credential.token().peerId();
-    for (Path directory : List.of(contentDirectory, stateDirectory)) {
+    for (Path directory : directories) {
       if (Files.exists(directory.resolve(name))) {
         return SecretFiles.readSecret(directory.resolve(name), TlsSeed::parseSeed);
       }
     }
-    byte[] seed = new byte[SEED_BYTES];
-    new SecureRandom().nextBytes(seed);
-    if (tryWriteSeed(contentDirectory.resolve(name), seed)) {
-      return seed;
-    }
-    // Derived, because a container's state directory may not survive a restart.
-    byte[] derivedSeed = credential.sessionKey().deriveTlsSeed();
-    if (!tryWriteSeed(stateDirectory.resolve(name), derivedSeed)) {
+    // Not random, so that the key also outlasts an upgrade, and a container's lost directory.
+    byte[] seed = credential.sessionKey().deriveTlsSeed();
+    if (directories.stream().noneMatch(directory -> tryWriteSeed(directory.resolve(name), seed))) {
       LOGGER.warn(
-          "Neither {} nor {} is writable, so the TLS key changes with the credential",
-          contentDirectory,
-          stateDirectory);
+          "None of {} is writable, so the TLS key changes with the credential", directories);
     }
-    return derivedSeed;
+    return seed;
   }
 
   private static boolean tryWriteSeed(Path file, byte[] seed) {

@@ -114,6 +114,10 @@ public final class UploadGate {
     }
   }
 
+  public boolean isFull() {
+    return slots.size() >= slotCount;
+  }
+
   public int getUploadCount() {
     return slots.size();
   }

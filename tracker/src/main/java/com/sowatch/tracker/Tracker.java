@@ -145,8 +145,7 @@ public final class Tracker implements AutoCloseable {
                 admin.address().toSocketAddress(),
                 admin.tls(),
                 new AdminAuthenticator(keys::getKeyRing, admin.altoClientTrustFile())));
-    var titleRoutes = new TitleRoutes(plane, dataPlane, maps::getTopology);
-    titleRoutes.addRoutes(http);
+    startTitleRoutes(new TitleRoutes(plane, dataPlane, maps::getTopology), http);
     var maintenance = new CatalogueMaintenance(plane.getStore(), isRestart);
     addPart(
             new RepeatingTask(
@@ -167,8 +166,6 @@ public final class Tracker implements AutoCloseable {
     http.start();
     addPart(new RepeatingTask("certificate", Duration.ofSeconds(5), certificateCheck)).start();
 
-    RepeatingTask.Step deleteTitles = titleRoutes.getReplacedTitles()::updateCatalogue;
-    addPart(new RepeatingTask("title-deletion", Duration.ofSeconds(1), deleteTitles)).start();
     var realigner = new SplitRealigner(plane.getStore(), maps::getTopology);
     addPart(
             new RepeatingTask(
@@ -190,6 +187,12 @@ public final class Tracker implements AutoCloseable {
         config.datagramAddress(),
         config.replicationAddress(),
         admin.address());
+  }
+
+  private void startTitleRoutes(TitleRoutes titleRoutes, HttpService http) {
+    titleRoutes.addRoutes(http);
+    RepeatingTask.Step deleteTitles = titleRoutes.getReplacedTitles()::updateCatalogue;
+    addPart(new RepeatingTask("title-deletion", Duration.ofSeconds(1), deleteTitles)).start();
   }
 
   private MapService openMaps(ControlPlane plane, DataPlane dataPlane, AdminClient client)

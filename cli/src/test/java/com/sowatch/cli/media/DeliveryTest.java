@@ -23,6 +23,8 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.auth.Credential;
+import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.auth.SecretFiles;
 import com.sowatch.protocol.auth.SessionKey;
 import com.sowatch.protocol.content.CredentialGrant;
 import com.sowatch.protocol.content.TitleDescriptor;
@@ -320,12 +322,16 @@ class DeliveryTest {
   void accountServiceSpeaksTlsAndAttestsAddressesWhenEnabled() throws Exception {
     var tls = new TlsFiles(stateDirectory.resolve("certificate"), stateDirectory.resolve("key"));
     tls.generateSelfSigned(List.of("127.0.0.1"), Duration.ofDays(1));
+    Path keysFile = stateDirectory.resolve("account.keys");
+    SecretFiles.writeSecret(
+        keysFile,
+        SecretFiles.readSecret(cluster.getKeyFile(), KeyRing::parse).deriveAccountKeys().toText());
     var config =
         new AccountConfig(
             Endpoint.parse("127.0.0.1:0"),
             tls,
+            keysFile,
             null,
-            cluster.getKeyFile(),
             cluster.getAdminSettings(),
             600,
             true,

@@ -12,6 +12,8 @@ import com.sowatch.client.OpenTitle;
 import com.sowatch.client.TitleWithdrawnException;
 import com.sowatch.client.Viewer;
 import com.sowatch.configuration.ConfigLoader;
+import com.sowatch.launcher.PortBlock;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.AccountKeys;
 import com.sowatch.protocol.auth.Credential;
@@ -449,6 +451,44 @@ class TitleLifecycleTest {
                     directory.resolve("content-1"))
                 .errors())
         .contains("'video' stays withdrawn");
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void accountServiceRestartsWithoutTrackersAndLearnsOfAWithdrawalFromServers() throws Exception {
+    ContentServer server = startServer(1, "[]");
+    publishTitle("film", 1);
+    publishTitle("other", 2);
+    Path file = writeConfig("account", "account_keys_file: account.keys");
+    Endpoint address = resources.push(PortBlock.reserve()).getAddress(0);
+    Files.writeString(file, Files.readString(file).replace("127.0.0.1:0", address.toString()));
+    var config = ConfigLoader.loadConfig(file, AccountConfig.ROLE, AccountConfig.class);
+    TitleDescriptor film;
+    try (AccountService service = AccountService.start(config)) {
+      account = new HttpAccountClient(service.getUri());
+      film = account.fetchDescriptor("film", credential);
+      account.fetchDescriptor("other", credential);
+    }
+    single.runner.runCommand("policy", "withdraw-title", "film");
+    awaitCondition().until(() -> requestStatus(server, film, "pieces/0") == 410);
+    single.stopTracker();
+
+    account = new HttpAccountClient(resources.push(AccountService.start(config)).getUri());
+
+    assertThat(readTitle(startViewer().openTitle("other"))).isEqualTo(createContent(2));
+    awaitCondition()
+        .untilAsserted(() ->
+            assertThatThrownBy(() -> account.fetchDescriptor("film", credential))
+                .hasMessageContaining("withdrawn"));
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void accountServiceRefusesTheKeyRing() throws IOException {
+    Path file = writeConfig("account", "key_ring_file: " + single.getKeyFile());
+
+    assertThatThrownBy(() -> ConfigLoader.loadConfig(file, AccountConfig.ROLE, AccountConfig.class))
+        .hasMessageContaining("sowatch keys account");
   }
 
   private static ConditionFactory awaitCondition() {

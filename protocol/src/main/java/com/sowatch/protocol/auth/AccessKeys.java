@@ -25,6 +25,10 @@ public final class AccessKeys {
     return secrets.toText(FORMAT);
   }
 
+  public boolean containsKey(int keyId) {
+    return secrets.secrets().containsKey(keyId);
+  }
+
   /** Returns a signer for one thread. */
   public PassSigner createSigner() {
     return new PassSigner(secrets);

@@ -21,6 +21,7 @@ import com.sowatch.protocol.auth.Token;
 import com.sowatch.protocol.content.CredentialGrant;
 import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.protocol.wire.ExchangeJson;
+import com.sowatch.server.StateDirectory;
 import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.MonotonicClock;
@@ -28,6 +29,7 @@ import com.sowatch.source.storage.ReloadingSecret;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -40,7 +42,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The process behind {@code sowatch account}. It has no login and no entitlements: every caller
- * gets an identity and may watch every title. It stores nothing, so any number can run.
+ * gets an identity and may watch every title. It stores only caches, so any number can run.
  */
 public final class AccountService implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(AccountService.class);
@@ -60,6 +62,7 @@ public final class AccountService implements AutoCloseable {
   private final ViewerAuthenticator authenticator;
   private final CatalogueFollower catalogue;
   private final LocationCache locations;
+  private final WithdrawalProbe withdrawalProbe;
   private final JoinRateCache joinRates;
   private final JoinLimiter joinLimiter = new JoinLimiter(1);
   private final TrustedProxies proxies;
@@ -76,11 +79,15 @@ public final class AccountService implements AutoCloseable {
     var trackers = resources.push(new TrackerDiscovery(admin, DISCOVERY_INTERVAL));
     proxies = new TrustedProxies(config.trustedProxies(), config.forwardedHeader());
     authenticator = new ViewerAuthenticator(keys::readValue, admin);
-    catalogue = resources.push(new CatalogueFollower(admin, null));
+    catalogue = resources.push(new CatalogueFollower(admin, resolveStateFile("catalogue")));
     catalogue.startPolling(Duration.ZERO);
     joinRates =
         new JoinRateCache(admin::getJoinRates, Thread::startVirtualThread, MonotonicClock::readMs);
-    locations = resources.push(new LocationCache(admin, catalogue, MonotonicClock::readMs));
+    locations =
+        resources.push(
+            new LocationCache(
+                admin, catalogue, MonotonicClock::readMs, resolveStateFile("locations")));
+    withdrawalProbe = new WithdrawalProbe(this::issueOwnPass, MonotonicClock::readMs);
     http =
         resources.push(
             new HttpService(config.listenAddress().toSocketAddress(), config.tls(), _ -> null));
@@ -121,6 +128,19 @@ public final class AccountService implements AutoCloseable {
   @Override
   public void close() {
     resources.close();
+  }
+
+  /** The address tells services on one host apart. With port 0, a restart has another one. */
+  private @Nullable Path resolveStateFile(String kind) {
+    Endpoint address = config.listenAddress();
+    return address.port() == 0
+        ? null
+        : StateDirectory.resolvePath(Objects.requireNonNull(config.accountKeysFile()))
+            .resolve(".%s-%s.gz".formatted(kind, address.toString().replaceAll("[^\\w.]", "-")));
+  }
+
+  private String issueOwnPass(int titleId) {
+    return keys.readValue().getAccessKeys().issuePass(0, titleId, Instant.now().plusSeconds(600));
   }
 
   private String issueOwnCredential() {
@@ -238,6 +258,11 @@ public final class AccountService implements AutoCloseable {
     }
     TitleLocation location = locations.locateTitle(new TitleSelector(name, titleId), address);
     checkAvailable(location.entry().title().id());
+    if (catalogue.isCurrent()) {
+      withdrawalProbe.discardResults();
+    } else if (withdrawalProbe.isWithdrawn(location)) {
+      throw new HttpError(410, "title \"" + name + "\" is withdrawn");
+    }
     return location;
   }
 

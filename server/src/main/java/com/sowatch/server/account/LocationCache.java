@@ -12,11 +12,14 @@ import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.source.net.LogThrottle;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,8 +31,11 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,6 +83,11 @@ final class LocationCache implements AutoCloseable {
 
   private static final int MAX_WAITER_COUNT_PER_TITLE = 256;
 
+  private static final Duration MIN_SAVE_INTERVAL = Duration.ofSeconds(1);
+
+  /** Saving takes at most this fraction of one core. */
+  private static final int SAVE_TIME_DIVISOR = 20;
+
   private record CachedTitle(
       CatalogueEntry entry, List<ServerAddress> servers, long version, AtomicLong nextQueryMs) {
     boolean tryAcquireQuery(long nowMs) {
@@ -113,15 +124,36 @@ final class LocationCache implements AutoCloseable {
   /** A server's new address or key, from any answer, applies to all of its cached titles. */
   private final Map<ServerKey, ServerAddress> serverAddresses = new ConcurrentHashMap<>();
 
+  private final @Nullable LocationFile file;
+  private final AtomicBoolean isChanged = new AtomicBoolean();
   private final LogThrottle throttle = new LogThrottle();
   private volatile @Nullable TrackerDirectory directory;
   private volatile long nextAttemptMs;
 
   LocationCache(AdminClient admin, CatalogueFollower catalogue, LongSupplier clockMs) {
+    this(admin, catalogue, clockMs, null);
+  }
+
+  /** {@code storedCopy}, if set, keeps the locations across restarts. */
+  LocationCache(
+      AdminClient admin,
+      CatalogueFollower catalogue,
+      LongSupplier clockMs,
+      @Nullable Path storedCopy) {
     this.clockMs = clockMs;
     this.admin = admin;
     this.catalogue = catalogue;
-    executor.execute(new LocationWarmer(catalogue, this, clockMs)::warmUntilInterrupted);
+    file = storedCopy == null ? null : new LocationFile(storedCopy);
+    Set<TitleSelector> storedTitles = new HashSet<>();
+    if (file != null) {
+      for (TitleLocation location : file.readLocations(catalogue)) {
+        storeLocation(location.entry().name(), location);
+        storedTitles.add(new TitleSelector(location.entry().name(), location.entry().title().id()));
+      }
+      executor.execute(this::saveUntilInterrupted);
+    }
+    executor.execute(
+        new LocationWarmer(catalogue, this, clockMs, storedTitles)::warmUntilInterrupted);
   }
 
   /** Throws {@link HttpError} 404 or 410 as the catalogue does, or 503 if no server is known. */
@@ -157,6 +189,29 @@ final class LocationCache implements AutoCloseable {
   @Override
   public void close() {
     executor.shutdownNow();
+    saveLocations();
+  }
+
+  private void saveUntilInterrupted() {
+    while (!Thread.currentThread().isInterrupted()) {
+      long startNs = System.nanoTime();
+      saveLocations();
+      LockSupport.parkNanos(
+          Math.max(MIN_SAVE_INTERVAL.toNanos(), SAVE_TIME_DIVISOR * (System.nanoTime() - startNs)));
+    }
+  }
+
+  private synchronized void saveLocations() {
+    TrackerDirectory savedDirectory = directory;
+    if (file != null && savedDirectory != null && isChanged.getAndSet(false)) {
+      Stream<TitleLocation> locations =
+          titles.values().stream()
+              .flatMap(byId -> byId.values().stream())
+              .map(this::createLocation);
+      if (!file.writeLocations(savedDirectory, locations)) {
+        isChanged.set(true);
+      }
+    }
   }
 
   /** Returns whether the trackers deny a known title, as they do until it has been restored. */
@@ -313,7 +368,6 @@ final class LocationCache implements AutoCloseable {
           title.titleId() == null
               ? admin.locateTitle(title.name(), viewerAddress)
               : admin.locateTitle(title.name(), title.titleId(), viewerAddress);
-      directory = location.directory();
       storeLocation(title.name(), location);
       return location;
     } catch (IOException e) {
@@ -329,10 +383,19 @@ final class LocationCache implements AutoCloseable {
   }
 
   void evictTitle(TitleSelector title) {
-    selectCachedTitles(title).clear();
+    Map<Integer, CachedTitle> selected = selectCachedTitles(title);
+    if (!selected.isEmpty()) {
+      selected.clear();
+      isChanged.set(true);
+    }
   }
 
   private void storeLocation(String name, TitleLocation location) {
+    TrackerDirectory previousDirectory = directory;
+    directory = location.directory();
+    boolean hasNewAddress =
+        location.servers().stream()
+            .anyMatch(server -> !server.equals(serverAddresses.get(new ServerKey(server))));
     // Titles share the instances, since each names up to 512 of the same servers.
     List<ServerAddress> servers =
         location.servers().stream()
@@ -343,6 +406,7 @@ final class LocationCache implements AutoCloseable {
     NavigableMap<Integer, CachedTitle> titlesById =
         titles.computeIfAbsent(name, _ -> new ConcurrentSkipListMap<>());
     int titleId = location.entry().title().id();
+    CachedTitle previous = titlesById.get(titleId);
     if (servers.isEmpty()) {
       // After a withdrawal is undone, servers must report the title anew.
       titlesById.computeIfPresent(
@@ -361,6 +425,11 @@ final class LocationCache implements AutoCloseable {
                   servers,
                   location.version(),
                   old == null ? new AtomicLong() : old.nextQueryMs()));
+    }
+    if (hasNewAddress
+        || !location.directory().equals(previousDirectory)
+        || !new HashSet<>(previous == null ? List.of() : previous.servers()).containsAll(servers)) {
+      isChanged.set(true);
     }
   }
 

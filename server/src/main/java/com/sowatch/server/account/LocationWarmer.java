@@ -46,9 +46,14 @@ final class LocationWarmer {
   private final LocationCache cache;
   private final LongSupplier clockMs;
   private final Map<TitleSelector, Attempt> attempts = new ConcurrentHashMap<>();
-  private Set<TitleSelector> previousTitles = Set.of();
+  private Set<TitleSelector> previousTitles;
 
-  LocationWarmer(CatalogueFollower catalogue, LocationCache cache, LongSupplier clockMs) {
+  LocationWarmer(
+      CatalogueFollower catalogue,
+      LocationCache cache,
+      LongSupplier clockMs,
+      Set<TitleSelector> cachedTitles) {
+    previousTitles = cachedTitles;
     this.catalogue = catalogue;
     this.cache = cache;
     this.clockMs = clockMs;
@@ -74,8 +79,11 @@ final class LocationWarmer {
             .filter(TitleRecord::isAvailable)
             .map(record -> new TitleSelector(record.entry().name(), record.getId()))
             .collect(Collectors.toSet());
-    Sets.difference(previousTitles, titles).forEach(cache::evictTitle);
-    previousTitles = titles;
+    // A stored location may be newer than the stored catalogue.
+    if (catalogue.isCurrent()) {
+      Sets.difference(previousTitles, titles).forEach(cache::evictTitle);
+      previousTitles = titles;
+    }
     attempts.keySet().retainAll(titles);
     long nowMs = clockMs.getAsLong();
     Map<TitleSelector, Long> missing = new HashMap<>();

@@ -1,10 +1,7 @@
 package com.sowatch.server.catalogue;
 
-import com.google.common.collect.Iterables;
-import java.util.HashSet;
-import java.util.SequencedSet;
-import java.util.function.LongSupplier;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueChanges;
@@ -19,11 +16,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,6 +30,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,11 +68,13 @@ public final class CatalogueFollower implements AutoCloseable {
 
   private final AdminClient admin;
   private final LongSupplier clockMs;
-  private final @Nullable CatalogueFile file;
+  private final @Nullable StoredCopy<CatalogueFile.Content> file;
   private final Map<Integer, SignedTitleRecord> records = new ConcurrentHashMap<>();
   private final SetMultimap<String, Integer> idsByName = HashMultimap.create();
   private final Semaphore pollRequests = new Semaphore(0);
   private volatile CountDownLatch nextPoll = new CountDownLatch(1);
+  private volatile long currentUntilMs = Long.MIN_VALUE;
+  private volatile int activeKeyId;
   private final LogThrottle throttle = new LogThrottle();
   private final Thread thread = Thread.ofVirtual().unstarted(this::pollUntilInterrupted);
 
@@ -97,7 +99,7 @@ public final class CatalogueFollower implements AutoCloseable {
   CatalogueFollower(AdminClient admin, @Nullable Path storedCopy, LongSupplier clockMs) {
     this.admin = admin;
     this.clockMs = clockMs;
-    file = storedCopy == null ? null : new CatalogueFile(storedCopy);
+    file = storedCopy == null ? null : CatalogueFile.createCopy(storedCopy);
     CatalogueFile.Content content = file == null ? null : file.readContent();
     if (content != null) {
       content.records().forEach(this::mergeRecord);
@@ -127,6 +129,16 @@ public final class CatalogueFollower implements AutoCloseable {
       pollRequests.release();
     }
     awaitPoll(poll, timeout);
+  }
+
+  /** Returns whether a tracker that follows the control leader has answered recently. */
+  public boolean isCurrent() {
+    return clockMs.getAsLong() < currentUntilMs;
+  }
+
+  /** Returns the id of the trackers' active key, or 0 until one has answered. */
+  public int getActiveKeyId() {
+    return activeKeyId;
   }
 
   public @Nullable TitleRecord findRecord(int titleId) {
@@ -178,6 +190,8 @@ public final class CatalogueFollower implements AutoCloseable {
     }
     adoptChanges(changes);
     long nowMs = clockMs.getAsLong();
+    currentUntilMs = nowMs + 2 * MAX_POLL_INTERVAL_MS;
+    activeKeyId = changes.keyId();
     if (isComplete) {
       keyId = changes.keyId();
     } else if (changes.keyId() != keyId && !isResigning) {

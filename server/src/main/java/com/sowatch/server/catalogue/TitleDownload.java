@@ -1,46 +1,49 @@
 package com.sowatch.server.catalogue;
 
+import com.google.common.hash.Hashing;
 import com.sowatch.admin.CatalogueEntry;
-import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.source.http.PieceProtocol;
-import com.sowatch.source.net.BoundedBody;
-import com.sowatch.source.tls.PinnedTls;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodySubscribers;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches one title on other servers' direct path, which gives it only idle slots. It keeps to one
  * server until that fails.
  */
 final class TitleDownload implements AutoCloseable {
-  /** A server ends a direct upload after 30 s. */
-  private static final int TIMEOUT_SECONDS = 35;
-
   private static final int MAX_MANIFEST_BYTES = 64 << 20;
 
-  private final Map<KeyFingerprint, HttpClient> clients = new HashMap<>();
+  private final DirectClient client;
+  private final Duration timeout;
   private final CatalogueEntry entry;
   private final List<ServerAddress> servers;
   private final Supplier<String> accessPass;
   private int serverIndex;
 
-  TitleDownload(CatalogueEntry entry, List<ServerAddress> servers, Supplier<String> accessPass) {
+  /** {@code timeout} limits connecting, and each interval without a byte. */
+  TitleDownload(
+      CatalogueEntry entry,
+      List<ServerAddress> servers,
+      Supplier<String> accessPass,
+      Duration timeout) {
+    this.timeout = timeout;
+    client = new DirectClient(timeout);
     this.entry = entry;
     this.servers = servers.stream().filter(server -> server.keyFingerprint() != null).toList();
     this.accessPass = accessPass;
@@ -54,62 +57,79 @@ final class TitleDownload implements AutoCloseable {
   byte[] fetchPiece(Manifest manifest, int piece) throws IOException, InterruptedException {
     return fetchBody(
         PieceProtocol.formatPiecePath(entry.title().id(), piece),
-        manifest.getPieceLength(piece) + 1_024, // An error's body may be longer than a short piece.
+        manifest.getPieceLength(piece),
         body -> manifest.matchesPiece(piece, ByteBuffer.wrap(body)));
   }
 
   @Override
   public void close() {
-    clients.values().forEach(HttpClient::shutdownNow);
-  }
-
-  private static HttpClient createClient(KeyFingerprint fingerprint) {
-    return HttpClient.newBuilder()
-        .version(HttpClient.Version.HTTP_1_1)
-        .connectTimeout(Duration.ofSeconds(3))
-        .sslContext(PinnedTls.createJdkContext(fingerprint))
-        .build();
+    client.close();
   }
 
   private boolean matchesDigest(byte[] body) {
-    try {
-      return Manifest.decode(body).getDigest().equals(entry.manifestDigest());
-    } catch (IllegalArgumentException _) {
-      return false;
-    }
+    return Hashing.sha256().hashBytes(body).toString().equals(entry.manifestDigest());
   }
 
+  /** A server ends a direct upload after 30 s, so a transfer that has advanced is resumed. */
   private byte[] fetchBody(String path, int maxBytes, Predicate<byte[]> isIntact)
       throws IOException, InterruptedException {
     String failure = "no other server has reported it";
-    for (int attempt = 0; attempt < servers.size(); attempt++) {
+    byte[] prefix = {};
+    for (int failureCount = 0; failureCount < servers.size(); ) {
       ServerAddress server = servers.get(serverIndex);
-      HttpClient client =
-          clients.computeIfAbsent(server.keyFingerprint(), TitleDownload::createClient);
-      URI url = URI.create("https://" + server.endpoint() + path);
-      HttpRequest request =
-          HttpRequest.newBuilder(url)
-              .header("Authorization", PieceProtocol.PASS_PREFIX + accessPass.get())
-              .build();
-      Future<HttpResponse<byte[]>> pending =
-          client.sendAsync(request, BoundedBody.createHandler(maxBytes));
-      try {
-        HttpResponse<byte[]> response = pending.get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
-        if (response.statusCode() == 200 && isIntact.test(response.body())) {
-          return response.body();
-        }
-        failure =
-            url
-                + (response.statusCode() == 200
-                    ? " has a wrong hash"
-                    : " has status " + response.statusCode());
-      } catch (ExecutionException | TimeoutException e) {
-        failure = url + ": " + e;
-      } finally {
-        pending.cancel(true);
+      var received = new ByteArrayOutputStream();
+      String error = receiveBody(server, path, maxBytes, prefix, received);
+      byte[] body = received.toByteArray();
+      if (isIntact.test(body)) {
+        return body;
       }
-      serverIndex = (serverIndex + 1) % servers.size();
+      if (error != null && body.length > prefix.length && body.length < maxBytes) {
+        prefix = body;
+      } else {
+        failure = server.endpoint() + path + ": " + Objects.requireNonNullElse(error, "wrong hash");
+        prefix = new byte[0];
+        failureCount++;
+        serverIndex = (serverIndex + 1) % servers.size();
+      }
     }
     throw new IOException(failure);
+  }
+
+  /** Writes the resource from its start, as far as it arrives. Returns the error, or null. */
+  private @Nullable String receiveBody(
+      ServerAddress server, String path, int maxBytes, byte[] prefix, ByteArrayOutputStream output)
+      throws InterruptedException {
+    HttpRequest.Builder request = DirectClient.createRequest(server, path, accessPass.get());
+    if (prefix.length > 0) {
+      request.header("Range", "bytes=" + prefix.length + "-");
+    }
+    HttpResponse.BodyHandler<Void> handler =
+        response -> {
+          if (response.statusCode() == 206) {
+            output.writeBytes(prefix);
+          } else if (response.statusCode() != 200) {
+            return BodySubscribers.discarding();
+          }
+          return BodySubscribers.limiting(
+              BodySubscribers.ofByteArrayConsumer(chunk -> chunk.ifPresent(output::writeBytes)),
+              maxBytes - output.size());
+        };
+    Future<HttpResponse<Void>> pending = client.sendRequest(server, request.build(), handler);
+    try {
+      for (int checkedBytes = -1; output.size() > checkedBytes; ) {
+        checkedBytes = output.size();
+        try {
+          int status = pending.get(timeout.toMillis(), TimeUnit.MILLISECONDS).statusCode();
+          return status == 200 || status == 206 ? null : "status " + status;
+        } catch (TimeoutException _) {
+          // It continues while bytes arrive.
+        }
+      }
+      return "no byte in " + timeout.toMillis() + " ms";
+    } catch (ExecutionException e) {
+      return String.valueOf(e.getCause());
+    } finally {
+      pending.cancel(true);
+    }
   }
 }

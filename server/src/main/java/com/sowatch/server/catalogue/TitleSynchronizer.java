@@ -12,6 +12,7 @@ import com.sowatch.source.net.LogThrottle;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -43,6 +44,11 @@ public final class TitleSynchronizer implements AutoCloseable {
   private static final int ROUND_INTERVAL_MS = 1_000;
   private static final int MIN_BACKOFF_MS = 2_000;
   private static final int MAX_BACKOFF_MS = 120_000;
+
+  /** The timeout doubles with a copy's failures, so that a slow path eventually succeeds. */
+  private static final int MIN_TIMEOUT_MS = 4_000;
+
+  private static final int MAX_TIMEOUT_MS = 32_000;
 
   /**
    * The server's part in copying.
@@ -99,7 +105,6 @@ public final class TitleSynchronizer implements AutoCloseable {
   private void planUntilInterrupted() {
     try {
       while (true) {
-
         for (TitleRecord record : catalogue.listRecords()) {
           planTitle(record, settings.fileVersions.apply(record.getId()));
         }
@@ -169,7 +174,12 @@ public final class TitleSynchronizer implements AutoCloseable {
         admin.locateTitle(entry.name(), titleId, settings.address).servers().stream()
             .filter(server -> server.serverId() != settings.serverId)
             .toList();
-    try (var download = new TitleDownload(entry, servers, () -> issuePass(titleId))) {
+    Backoff backoff = backoffs.get(titleId);
+    Duration timeout =
+        Duration.ofMillis(
+            Math.clamp(
+                backoff == null ? 0 : 2L * backoff.durationMs, MIN_TIMEOUT_MS, MAX_TIMEOUT_MS));
+    try (var download = new TitleDownload(entry, servers, () -> issuePass(titleId), timeout)) {
       Manifest manifest = download.fetchManifest();
       copier.copyTitle(titleId, manifest, piece -> download.fetchPiece(manifest, piece));
     }

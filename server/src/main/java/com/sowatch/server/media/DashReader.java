@@ -1,6 +1,5 @@
 package com.sowatch.server.media;
 
-import java.util.stream.Stream;
 import com.sowatch.protocol.Arguments;
 import java.io.IOException;
 import java.time.Instant;
@@ -9,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import javax.xml.datatype.DatatypeFactory;
 
 /** Reads a static MPD (ISO/IEC 23009-1) into a {@link TitleBuilder}. */

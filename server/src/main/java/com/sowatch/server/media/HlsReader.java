@@ -1,8 +1,5 @@
 package com.sowatch.server.media;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.regex.Matcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sowatch.server.media.TitleBuilder.Rendition;
@@ -22,10 +19,13 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.commons.io.ByteOrderMark;
@@ -51,8 +51,7 @@ final class HlsReader {
   /** These may also name a file, so only the parser does not see them. */
   private static final Pattern DATE_RANGE_PATTERN = Pattern.compile("(?m)^#EXT-X-DATERANGE:.*\n?");
 
-  private static final Pattern DEFINE_ATTRIBUTE_PATTERN =
-      Pattern.compile("([A-Z]+)=\"([^\"]*)\"");
+  private static final Pattern DEFINE_ATTRIBUTE_PATTERN = Pattern.compile("([A-Z]+)=\"([^\"]*)\"");
   private static final Pattern VARIABLE_PATTERN = Pattern.compile("\\{\\$([\\w-]+)}");
 
   private final PackageDirectory directory;
@@ -95,8 +94,7 @@ final class HlsReader {
       if (!MASTER_PATTERN.matcher(text).find()) {
         addSegments(path, new MediaPlaylistParser(ParsingMode.LENIENT).readPlaylist(parsedText));
       } else if (isEntry) {
-        addRenditions(
-            path, new MasterPlaylistParser(ParsingMode.LENIENT).readPlaylist(parsedText));
+        addRenditions(path, new MasterPlaylistParser(ParsingMode.LENIENT).readPlaylist(parsedText));
       } else {
         throw new IOException("expected a media playlist, not a master playlist");
       }

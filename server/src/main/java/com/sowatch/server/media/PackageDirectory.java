@@ -90,7 +90,8 @@ final class PackageDirectory {
     if (!file.startsWith(root)) {
       throw refuseReference(path, "is a symbolic link to outside the published directory");
     }
-    if (!Files.isRegularFile(file) || (Files.size(file) == 0 && !SUBTITLE_PATTERN.matcher(path).find())) {
+    if (!Files.isRegularFile(file)
+        || (Files.size(file) == 0 && !SUBTITLE_PATTERN.matcher(path).find())) {
       throw refuseReference(path, "is not a regular file with at least one byte");
     }
     return file;

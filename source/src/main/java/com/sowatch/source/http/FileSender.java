@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * while it queues.
  */
 final class FileSender {
-  private static final int CHUNK_BYTES = 64 * 1_024;
+  static final int CHUNK_BYTES = 64 * 1_024;
 
   private final Channel channel;
   private final FileChannel file;

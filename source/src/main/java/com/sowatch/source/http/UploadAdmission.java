@@ -1,5 +1,7 @@
 package com.sowatch.source.http;
 
+import com.sowatch.protocol.AddressFamily;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Timing;
@@ -9,9 +11,12 @@ import com.sowatch.protocol.auth.SessionKey;
 import com.sowatch.protocol.auth.TicketVerifier;
 import com.sowatch.source.UploadGate;
 import com.sowatch.source.runtime.MonotonicClock;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.time.Instant;
-import java.util.Collections;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +26,18 @@ public final class UploadAdmission {
   /** An authenticated viewer, with its ticket unless it presented an access pass. */
   record Requester(long viewerId, @Nullable Ticket ticket) {}
 
+  /** {@code network} is an IPv4 address, or the /56 prefix of an IPv6 subscriber. */
+  private record DirectRequester(long viewerId, long network) {}
+
   /** The most concurrent transfers that any bitrate needs. */
   private static final int MAX_DIRECT_UPLOADS_PER_VIEWER = Limits.MAX_LIST_SIZE;
 
   private final UploadGate gate;
-  private final IdentityHashMap<UploadGate.Upload, Long> viewerIdsByDirectUpload =
-      new IdentityHashMap<>();
+
+  /** Oldest first. */
+  private final Map<UploadGate.Upload, DirectRequester> directUploads = new LinkedHashMap<>();
+
+  private final Map<Long, Integer> directCountsByNetwork = new HashMap<>();
   private final TicketVerifier ticketVerifier;
   private final LongAdder unauthorizedCount = new LongAdder();
   private volatile @Nullable AccessKeys accessKeys;
@@ -123,15 +134,22 @@ public final class UploadAdmission {
   }
 
   /** Takes a slot for {@code upload}, and returns the time by which it must have ended. */
-  synchronized long admitUpload(UploadGate.Upload upload, Requester requester, int titleId)
+  synchronized long admitUpload(
+      UploadGate.Upload upload, Requester requester, int titleId, @Nullable SocketAddress address)
       throws RefusedException {
     Ticket ticket = requester.ticket();
     if (ticket == null
-        && Collections.frequency(viewerIdsByDirectUpload.values(), requester.viewerId())
+        && directUploads.values().stream()
+                .filter(other -> other.viewerId() == requester.viewerId())
+                .count()
             >= MAX_DIRECT_UPLOADS_PER_VIEWER) {
       busyCount++;
       throw new RefusedException(
           429, "this viewer already has " + MAX_DIRECT_UPLOADS_PER_VIEWER + " direct uploads");
+    }
+    long network = findNetwork(address);
+    if (ticket == null && gate.isFull()) {
+      reclaimExcessSlot(network);
     }
     long nowMs = MonotonicClock.readMs();
     UploadGate.Verdict verdict =
@@ -152,7 +170,8 @@ public final class UploadAdmission {
     peakActiveCount = Math.max(peakActiveCount, gate.getUploadCount());
     if (ticket == null) {
       directCount++;
-      viewerIdsByDirectUpload.put(upload, requester.viewerId());
+      directUploads.put(upload, new DirectRequester(requester.viewerId(), network));
+      directCountsByNetwork.merge(network, 1, Integer::sum);
       return nowMs + Timing.LEASE_MS;
     }
     ticketedCount++;
@@ -161,14 +180,56 @@ public final class UploadAdmission {
 
   /** Call once for every admitted upload. */
   synchronized void endUpload(UploadGate.Upload upload, long sentBytes, boolean isComplete) {
-    gate.releaseSlot(upload);
-    viewerIdsByDirectUpload.remove(upload);
+    releaseSlot(upload);
     byteCount += sentBytes;
     long nowMs = MonotonicClock.readMs();
     busyMs += nowMs - busySinceMs;
     busySinceMs = nowMs;
     runningCount--;
     abortedCount += isComplete ? 0 : 1;
+  }
+
+  /**
+   * Viewer ids are free, so one host could hold every idle slot. Many viewers may also share an
+   * address, so it loses a slot only to a request that would otherwise be refused.
+   */
+  private void reclaimExcessSlot(long network) {
+    int maxCount = Math.max(MAX_DIRECT_UPLOADS_PER_VIEWER, countDirectUploads(network) + 1) + 1;
+    UploadGate.Upload newest = null;
+    for (var entry : directUploads.entrySet()) {
+      int count = countDirectUploads(entry.getValue().network());
+      if (count >= maxCount) {
+        maxCount = count;
+        newest = entry.getKey();
+      }
+    }
+    if (newest != null) {
+      releaseSlot(newest);
+      newest.abort();
+    }
+  }
+
+  private void releaseSlot(UploadGate.Upload upload) {
+    gate.releaseSlot(upload);
+    DirectRequester requester = directUploads.remove(upload);
+    if (requester != null) {
+      directCountsByNetwork.computeIfPresent(
+          requester.network(), (network, count) -> count == 1 ? null : count - 1);
+    }
+  }
+
+  private int countDirectUploads(long network) {
+    return directCountsByNetwork.getOrDefault(network, 0);
+  }
+
+  private static long findNetwork(@Nullable SocketAddress address) {
+    if (!(address instanceof InetSocketAddress socketAddress)) {
+      return 0;
+    }
+    Endpoint endpoint = Endpoint.fromSocketAddress(socketAddress);
+    return endpoint.getFamily() == AddressFamily.IPV4
+        ? endpoint.addressLow()
+        : endpoint.addressHigh() >>> 8;
   }
 
   RefusedException refuseUnauthorized(String message) {

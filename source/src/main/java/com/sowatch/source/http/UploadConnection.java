@@ -14,8 +14,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -27,6 +28,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
@@ -41,6 +43,8 @@ import org.slf4j.LoggerFactory;
 /** One TCP connection or QUIC stream of a {@link PieceServer}. It answers one request at a time. */
 final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final Logger LOGGER = LoggerFactory.getLogger(UploadConnection.class);
+
+  private static final String BINARY_TYPE = "application/octet-stream";
 
   /** An upload that sends nothing for this long can no longer meet any deadline. */
   private static final int STALL_TIMEOUT_MS = Timing.PIECE_DEADLINE_MS;
@@ -128,7 +132,8 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
       return;
     }
     Upload admitted = new Upload(titleId, piece, range);
-    admitted.expiryMs = server.admission().admitUpload(admitted, requester, titleId);
+    admitted.expiryMs =
+        server.admission().admitUpload(admitted, requester, titleId, connection.remoteAddress());
     upload = admitted;
     server.interceptor().onUploadStarted(titleId, piece.index());
     addUploadCount(1);
@@ -151,37 +156,58 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
                 if (manifest == null) {
                   sendError(404, "the title is not held");
                 } else {
-                  sendBody(
-                      200,
-                      "application/octet-stream",
-                      Unpooled.wrappedBuffer(manifest.getEncoding()));
+                  ByteBuffer encoding = manifest.getEncoding();
+                  var unused =
+                      channel.write(createResponse(200, BINARY_TYPE, encoding.remaining()));
+                  sendManifestChunk(encoding);
                 }
               });
         });
   }
 
-  private void sendError(int status, String message) {
-    sendBody(status, "text/plain; charset=utf-8", Unpooled.copiedBuffer(message + "\n", UTF_8));
+  /** Each chunk has its own timeout, since a large manifest can take minutes on a slow link. */
+  private void sendManifestChunk(ByteBuffer remainder) {
+    setTimer(this::closeChannel, Timing.LEASE_MS);
+    int length = Math.min(remainder.remaining(), FileSender.CHUNK_BYTES);
+    ByteBuf chunk = Unpooled.wrappedBuffer(remainder.slice(remainder.position(), length));
+    if (!remainder.position(remainder.position() + length).hasRemaining()) {
+      finishResponse(channel.writeAndFlush(new DefaultLastHttpContent(chunk)));
+      return;
+    }
+    var unused =
+        channel
+            .writeAndFlush(new DefaultHttpContent(chunk))
+            .addListener(write -> {
+              if (write.isSuccess()) {
+                sendManifestChunk(remainder);
+              } else {
+                closeChannel();
+              }
+            });
   }
 
-  private void sendBody(int status, String contentType, ByteBuf body) {
+  private void sendError(int status, String message) {
+    ByteBuf body = Unpooled.copiedBuffer(message + "\n", UTF_8);
+    var unused =
+        channel.write(createResponse(status, "text/plain; charset=utf-8", body.readableBytes()));
+    finishResponse(channel.writeAndFlush(new DefaultLastHttpContent(body)));
+  }
+
+  private HttpResponse createResponse(int status, String contentType, long contentLength) {
     var response =
-        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), body);
+        new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status));
     response.headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
     if (status == 405) {
       response.headers().set(HttpHeaderNames.ALLOW, "GET");
     }
-    HttpUtil.setContentLength(response, body.readableBytes());
+    HttpUtil.setContentLength(response, contentLength);
     HttpUtil.setKeepAlive(response, isKeepAlive);
-    finishResponse(channel.writeAndFlush(response));
+    return response;
   }
 
   private HttpResponse buildRangeResponse(ByteRange range) {
-    var response =
-        new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(range.status()));
-    response.headers().set(HttpHeaderNames.CONTENT_TYPE, "application/octet-stream");
+    HttpResponse response = createResponse(range.status(), BINARY_TYPE, range.length());
     range.writeHeaders(response.headers()::set);
-    HttpUtil.setKeepAlive(response, isKeepAlive);
     return response;
   }
 

@@ -1,0 +1,150 @@
+package com.sowatch.cli.tracker;
+
+import static com.sowatch.cli.CommandRunner.runLocal;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sowatch.cli.Main;
+import com.sowatch.configuration.ConfigLoader;
+import com.sowatch.launcher.PortBlock;
+import com.sowatch.protocol.Role;
+import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.auth.SecretFiles;
+import com.sowatch.source.runtime.CloseStack;
+import com.sowatch.tracker.Tracker;
+import com.sowatch.tracker.TrackerConfig;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** A server and a publisher whose files, secrets or trackers have changed. */
+@Timeout(180)
+class ServerOperationTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+  private final CloseStack resources = new CloseStack();
+  @TempDir private Path directory;
+  private SingleTracker single;
+  private PortBlock ports;
+
+  @BeforeEach
+  void startTrackerAndServer() throws Exception {
+    ports = resources.push(PortBlock.reserve());
+    single = resources.push(new SingleTracker(directory, false));
+    resources.push(
+        new SingleTrackerRoles(single).startServer("health_address: " + ports.getAddress(0)));
+    awaitReadiness("\"ready\"");
+  }
+
+  @AfterEach
+  void closeResources() {
+    resources.close();
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void serverIsNotReadyWithoutTheActiveAccessKey() {
+    Path keyFile = single.getKeyFile();
+    runLocal("keys", "add", "--key-file", keyFile);
+    runLocal("keys", "activate", "2", "--key-file", keyFile);
+    awaitReadiness("lacks the active key 2");
+
+    runLocal("keys", "access", "--key-file", keyFile, "--output", directory.resolve("access.keys"));
+    awaitReadiness("\"ready\"");
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void serverIsNotReadyWithAnExpiredCredential() throws Exception {
+    KeyRing keyRing = SecretFiles.readSecret(single.getKeyFile(), KeyRing::parse);
+    SecretFiles.writeSecret(
+        directory.resolve("server.credential"),
+        keyRing.issueCredential(Role.SERVER, 1, Instant.now(), null).toText());
+
+    awaitReadiness("the credential has expired");
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void serverRegistersWithTrackersOnOtherDatagramAddresses() throws Exception {
+    single.stopTracker();
+    Path file = directory.resolve("tracker.yaml");
+    Files.writeString(
+        file,
+        Files.readString(file)
+            .replace("data_directory: data", "data_directory: empty")
+            .replaceFirst("datagram_address: .*", "datagram_address: " + ports.getAddress(1)));
+    single.tracker =
+        Tracker.start(ConfigLoader.loadConfig(file, TrackerConfig.ROLE, TrackerConfig.class));
+    single.waitUntilReady();
+    single.runner.runCommand(
+        "publish",
+        Files.writeString(directory.resolve("film"), "film"),
+        "--content-directory=" + directory.resolve("content"));
+
+    InetAddress viewer = InetAddress.getLoopbackAddress();
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> !single.client.locateTitle("film", viewer).servers().isEmpty());
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void libraryWithUnreadableFilesListsThemAllAndPublishesNothing() throws Exception {
+    Path library = Files.createDirectory(directory.resolve("library"));
+    Files.writeString(library.resolve("a"), "readable");
+    for (String name : List.of("b", "c")) {
+      Files.setPosixFilePermissions(Files.writeString(library.resolve(name), name), Set.of());
+    }
+    List<String> command = new ArrayList<>();
+    if (Files.isReadable(library.resolve("b"))) {
+      // Root reads any file, unless it gives up these capabilities.
+      command.addAll(List.of("setpriv", "--bounding-set=-dac_override,-dac_read_search"));
+    }
+    command.addAll(
+        List.of(
+            ProcessHandle.current().info().command().orElseThrow(),
+            "--class-path=" + System.getProperty("java.class.path"),
+            Main.class.getName(),
+            "publish",
+            "--each=" + library,
+            "--content-directory=" + directory.resolve("content"),
+            "--trackers=" + single.settings.urls().getFirst(),
+            "--credential-file=" + directory.resolve("operator.credential")));
+
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+
+    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
+        .contains("library/b", "library/c");
+    assertThat(process.waitFor()).isOne();
+    assertThat(single.client.listTitles()).isEmpty();
+  }
+
+  private void awaitReadiness(String expectedText) {
+    var request = HttpRequest.newBuilder(URI.create("http://" + ports.getAddress(0) + "/readyz"));
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () -> http.send(request.build(), HttpResponse.BodyHandlers.ofString()).body(),
+              body -> body.contains(expectedText));
+    }
+  }
+}

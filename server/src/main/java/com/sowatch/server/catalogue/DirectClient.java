@@ -1,0 +1,50 @@
+package com.sowatch.server.catalogue;
+
+import com.sowatch.protocol.KeyFingerprint;
+import com.sowatch.protocol.ServerAddress;
+import com.sowatch.source.http.PieceProtocol;
+import com.sowatch.source.tls.PinnedTls;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Sends requests on the direct path of servers that have a key fingerprint. Thread-safe. */
+public final class DirectClient implements AutoCloseable {
+  private final Map<KeyFingerprint, HttpClient> clients = new ConcurrentHashMap<>();
+  private final Duration connectTimeout;
+
+  public DirectClient(Duration connectTimeout) {
+    this.connectTimeout = connectTimeout;
+  }
+
+  public static HttpRequest.Builder createRequest(ServerAddress server, String path, String pass) {
+    return HttpRequest.newBuilder(URI.create("https://" + server.endpoint() + path))
+        .header("Authorization", PieceProtocol.PASS_PREFIX + pass);
+  }
+
+  public <T> CompletableFuture<HttpResponse<T>> sendRequest(
+      ServerAddress server, HttpRequest request, HttpResponse.BodyHandler<T> handler) {
+    return clients
+        .computeIfAbsent(Objects.requireNonNull(server.keyFingerprint()), this::createClient)
+        .sendAsync(request, handler);
+  }
+
+  @Override
+  public void close() {
+    clients.values().forEach(HttpClient::shutdownNow);
+  }
+
+  private HttpClient createClient(KeyFingerprint fingerprint) {
+    return HttpClient.newBuilder()
+        .version(HttpClient.Version.HTTP_1_1)
+        .connectTimeout(connectTimeout)
+        .sslContext(PinnedTls.createJdkContext(fingerprint))
+        .build();
+  }
+}

@@ -1,0 +1,82 @@
+package com.sowatch.server.catalogue;
+
+import com.sowatch.protocol.FileMoves;
+import com.sowatch.protocol.Json;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JavaType;
+
+/**
+ * State on disk, as gzip of JSON. The trackers have it too, so a failure here is only logged. Not
+ * thread-safe.
+ */
+public final class StoredCopy<T> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoredCopy.class);
+
+  private record Document<T>(String format, T content) {}
+
+  private final Path path;
+  private final String format;
+  private final JavaType documentType;
+  private boolean isFailing;
+
+  public StoredCopy(Path path, String format, Class<T> contentType) {
+    this.path = path;
+    this.format = format;
+    documentType =
+        Json.MAPPER.getTypeFactory().constructParametricType(Document.class, contentType);
+  }
+
+  public @Nullable T readContent() {
+    try (InputStream input = new GZIPInputStream(Files.newInputStream(path))) {
+      // Only reading to the end verifies the checksum.
+      Document<T> document = Json.MAPPER.readValue(input.readAllBytes(), documentType);
+      if (!format.equals(document.format())) {
+        throw new IOException("expected the format " + format);
+      }
+      return document.content();
+    } catch (NoSuchFileException e) {
+      return null;
+    } catch (IOException | JacksonException e) {
+      LOGGER.warn("Ignoring {}: {}", path, e.getMessage());
+      return null;
+    }
+  }
+
+  /** Returns whether the content is durable. */
+  public boolean writeContent(T content) {
+    Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
+    try {
+      try (OutputStream output =
+          new GZIPOutputStream(Files.newOutputStream(temporaryPath), 1 << 16)) {
+        Json.MAPPER.writeValue(output, new Document<>(format, content));
+      }
+      try (FileChannel channel = FileChannel.open(temporaryPath, StandardOpenOption.WRITE)) {
+        channel.force(true);
+      }
+      FileMoves.moveDurably(temporaryPath, path);
+      isFailing = false;
+    } catch (IOException | JacksonException e) {
+      if (!isFailing) {
+        LOGGER.warn(
+            "Cannot write {}, so a restart forgets its content until a tracker answers: {}",
+            path,
+            e.toString());
+      }
+      isFailing = true;
+    }
+    return !isFailing;
+  }
+}
