@@ -44,7 +44,10 @@ public final class AdminClient implements AutoCloseable {
   /** A tracker waits 8 s for the control group. */
   private static final Duration REVISION_TIMEOUT = Duration.ofSeconds(10);
 
-  private static final Duration CONFLICT_RETRY_DURATION = Duration.ofSeconds(10);
+  /** A write that conflicted after this long may have waited in a paused tracker. */
+  private static final Duration MAX_CONCURRENT_ATTEMPT = Duration.ofSeconds(10);
+
+  private static final int MAX_CONFLICT_COUNT = 200;
   private static final int MAX_ERROR_BYTES = 16_384;
 
   private final Supplier<String> credential;
@@ -195,15 +198,18 @@ public final class AdminClient implements AutoCloseable {
    */
   public HttpResponse<InputStream> sendWrite(String path, Consumer<HttpRequest.Builder> customizer)
       throws IOException {
-    long deadlineNs = System.nanoTime() + CONFLICT_RETRY_DURATION.toNanos();
-    while (true) {
+    for (int conflictCount = 1; ; conflictCount++) {
       Consumer<HttpRequest.Builder> guarded = customizer.andThen(fetchGuardHeaders());
+      long deadlineNs = System.nanoTime() + MAX_CONCURRENT_ATTEMPT.toNanos();
       List<String> failures = new ArrayList<>();
       try {
         return sendToEachTracker(path, guarded, failures);
       } catch (HttpError e) {
         // After a failed attempt, the conflicting write may be a reaction to that failure.
-        if (!e.isRetryable() || !failures.isEmpty() || System.nanoTime() - deadlineNs > 0) {
+        if (!e.isRetryable()
+            || !failures.isEmpty()
+            || conflictCount == MAX_CONFLICT_COUNT
+            || System.nanoTime() - deadlineNs > 0) {
           throw e;
         }
       }

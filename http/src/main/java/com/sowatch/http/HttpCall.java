@@ -31,6 +31,7 @@ import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -232,6 +233,14 @@ public final class HttpCall {
 
   public void sendJson(int status, Object body) throws IOException {
     sendBytes(status, "application/json", Json.toBytes(body));
+  }
+
+  public void sendError(Exception failure) throws IOException {
+    if (failure instanceof HttpError error && error.isRetryable()) {
+      setResponseHeader("Retry-After", "0");
+    }
+    String message = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+    sendJson(HttpError.findStatus(failure), new HttpError.Body(message));
   }
 
   public void sendBytes(int status, String contentType, byte[] body) throws IOException {

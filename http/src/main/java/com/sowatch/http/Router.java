@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -93,15 +92,10 @@ final class Router {
       if (call.isResponseStarted()) {
         throw new IOException("the handler failed after the headers", e);
       }
-      int status = HttpError.findStatus(e);
-      if (status == 500 && e instanceof RuntimeException) {
+      if (HttpError.findStatus(e) == 500 && e instanceof RuntimeException) {
         LOG.error("A {} request failed", call.getMethod(), e);
       }
-      if (e instanceof HttpError error && error.isRetryable()) {
-        call.setResponseHeader("Retry-After", "0");
-      }
-      String message = Objects.requireNonNullElse(e.getMessage(), e.toString());
-      call.sendJson(status, new HttpError.Body(message));
+      call.sendError(e);
     }
   }
 

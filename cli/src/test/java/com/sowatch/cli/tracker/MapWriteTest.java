@@ -19,6 +19,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -66,6 +70,18 @@ class MapWriteTest {
         .isInstanceOfSatisfying(
             HttpError.class, error -> assertThat(error.getStatus()).isEqualTo(409));
     assertThat(maps.getActiveVersion().version()).isEqualTo(version);
+  }
+
+  @Test
+  void concurrentPushesAreAllPublished() throws Exception {
+    List<Callable<Long>> pushes =
+        IntStream.range(80, 86)
+            .<Callable<Long>>mapToObj(cost -> () -> pushMaps(maps, cost, false))
+            .toList();
+
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      assertThat(executor.invokeAll(pushes).stream().map(Future::resultNow).distinct()).hasSize(6);
+    }
   }
 
   @Test

@@ -58,7 +58,7 @@ final class Routes {
         method,
         pattern,
         Access.OPERATOR,
-        call -> handler.computeBody(call, WriteGuard.fromCall(call, store)));
+        call -> handler.computeBody(call, WriteGuard.fromBriefCall(call, store)));
   }
 
   static HttpService.Handler reportUnavailability(HttpService.Handler handler) {

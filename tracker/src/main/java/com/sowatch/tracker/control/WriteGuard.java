@@ -30,6 +30,7 @@ public final class WriteGuard {
   private final BooleanSupplier isInArrivalWindow;
   private long baseRevision;
   private boolean hasDraftedClaim;
+  private boolean isPartlyCommitted;
 
   /** A request that wrote a subject's key, and the revision that the key had before. */
   private record Claim(String requestId, long previousRevision) {}
@@ -52,6 +53,18 @@ public final class WriteGuard {
 
   /** Returns the guard of {@code call}. A handler calls this before anything that takes time. */
   public static WriteGuard fromCall(HttpCall call, ControlStore store)
+      throws HttpError, InterruptedException {
+    WriteGuard guard = fromBriefCall(call, store);
+    if (!guard.hasClientBase) {
+      // The copy may lack a write that the same client has just made through another tracker.
+      var _ = store.getBarrier().awaitConfirmation(ARRIVAL_WINDOW);
+      guard.advanceBase(store.getCopy().getRevision());
+    }
+    return guard;
+  }
+
+  /** Like {@link #fromCall}, for a handler that commits at once, within the arrival window. */
+  public static WriteGuard fromBriefCall(HttpCall call, ControlStore store)
       throws HttpError, InterruptedException {
     String requestId = call.findRequestHeader(AdminClient.REQUEST_ID_HEADER);
     String baseText = call.findRequestHeader(AdminClient.BASE_REVISION_HEADER);
@@ -84,8 +97,7 @@ public final class WriteGuard {
    * revision from before any recent pause. The base advances only while the request is provably new
    * and its client still waits.
    */
-  private static WriteGuard fromArrival(HttpCall call, ControlStore store)
-      throws InterruptedException {
+  private static WriteGuard fromArrival(HttpCall call, ControlStore store) {
     PauseMonitor.Arrival arrival = store.getPauseMonitor().boundArrival(call.getStartNs());
     long windowEndNs = arrival.earliestNs() + ARRIVAL_WINDOW.toNanos();
     var guard =
@@ -94,9 +106,6 @@ public final class WriteGuard {
             arrival.revision(),
             false,
             () -> System.nanoTime() - windowEndNs < 0 && !call.isInputClosed());
-    guard.advanceBase(store.getCopy().getRevision());
-    // The copy may lack a write that the same client has just made through another tracker.
-    var _ = store.getBarrier().awaitConfirmation(ARRIVAL_WINDOW);
     guard.advanceBase(store.getCopy().getRevision());
     return guard;
   }
@@ -114,7 +123,9 @@ public final class WriteGuard {
     if (parseClaims(entry).stream().limit(1).noneMatch(this::isOwnClaim)) {
       throw describeConflict(subject, false);
     }
-    return fromBase(requestId, entry.revision());
+    WriteGuard guard = fromBase(requestId, entry.revision());
+    guard.isPartlyCommitted = true;
+    return guard;
   }
 
   /** See {@link ControlStore.Draft#claimSubject}. */
@@ -159,7 +170,7 @@ public final class WriteGuard {
       advanceBase(revision);
     }
     if (revision > baseRevision) {
-      draft.refuseWrites(describeConflict(subject, isUncommitted));
+      draft.refuseWrites(describeConflict(subject, isUncommitted && !isPartlyCommitted));
     }
     return revision <= baseRevision;
   }

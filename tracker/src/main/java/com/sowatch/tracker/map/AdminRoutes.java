@@ -179,8 +179,7 @@ record AdminRoutes(
                 : updater.restoreMaps(request, version, editor));
       }
     } catch (IllegalArgumentException | HttpError e) {
-      int status = e instanceof HttpError error ? error.getStatus() : 400;
-      call.sendJson(status, new HttpError.Body(String.valueOf(e.getMessage())));
+      call.sendError(e);
     }
     // Many clients read the response only once they have sent the whole body.
     call.getResponseBody().flush();

@@ -209,7 +209,7 @@ final class MapPublisher {
       }
       return isCommitted;
     } catch (IOException e) {
-      if (e instanceof HttpError error && error.getStatus() != 503) {
+      if (e instanceof HttpError error && (error.getStatus() != 503 || error.isRetryable())) {
         throw e;
       }
       throw new HttpError(

@@ -158,6 +158,14 @@ class ControlBackupTest {
   }
 
   @Test
+  void conflictInALaterStepOfARestoreIsNotRetryable() throws Exception {
+    WriteGuard laterGuard = node.createBackup().restoreInto(node.store, node.createGuard(), false);
+    node.publishTitle("film", 1);
+
+    GuardedWriteTest.assertConflict(() -> node.publishTitle(laterGuard, "film", 2), false);
+  }
+
+  @Test
   void trackerWithoutTheMapAsksBeforeReplacingIt() throws Exception {
     ControlBackup backup = node.createBackup();
     group.writeValue("maps/head", "1");
