@@ -1,5 +1,27 @@
-# core-3: random loss causes false overload
+# core-3: random loss made idle trackers refuse joins and pace viewers
 
-Status: open
+Status: fixed
 
-Found by a model testing the trackers. Accepting the whole measured loss in `LossDetector` still left 9% of joins refused, so it was removed. No test yet.
+Found by a model testing the trackers. With 40% of 3,000 viewers' datagrams dropped at random, 32% of other viewers' joins were still refused from 30 to 90 s.
+`PacketLimitEstimatorTest` had been lowered from 30% to 16% of loss, which hid it.
+
+A tracker cannot tell random loss from a packet limit until it has lowered the rate. That test never ended, for four reasons. The last three showed only in a trace of the estimator, once a second.
+
+| Cause | Fix |
+|---|---|
+| The accepted loss was capped at 15%, so above 22% the next test began at once | The whole loss is accepted. The cap applies only if the rate has not recovered 30 s after the pace, as under a limit that has fallen |
+| The accepted loss was one window of 2 s, about 50 samples, and could be 0.1 too low | It is the mean over the test |
+| The pace lowered a small tracker's rate below 60 a second, which counts as an outage. Retries were then ignored for 8 s, so the loss seemed to end, which **confirmed** the limit | A rate that the pace has lowered is no outage |
+| Ignoring retries after an outage also eroded the accepted loss, from 0.31 to 0.10 in 8 s | Only retries beyond the usual share are ignored |
+
+| Build | Joins refused from 30 to 90 s; the reproduction allows 5% |
+|---|---|
+| ec8b68cd | 32% |
+| Only the cap removed, in an attempt that was reverted | 9% |
+| The first two fixes | 5.5%, 6.5% |
+| The first three | 0.6% |
+
+**Cost.** The test itself stays: it refused 31 to 55% of the joins in the first 30 s, and recurs when the accepted loss has decayed, by calculation after about 8 minutes. Beside an accepted loss of 35%, a real limit is noticed only from 46%.
+
+**Tests.** `PacketLimitEstimatorTest` has its 30% again, and `lossThatContinuesAtAlmostNoRateIsIgnored`. `heavyLossIsNeverIgnoredForLong` asserted the bug: that a loss of 35% at two rates is
+a limit. `heavyLossIsNotIgnoredForLongIfTheRateStaysLow` and `limitIsFoundBesideHeavyRandomLoss` keep what it protected.

@@ -1,5 +1,20 @@
-# core-4: false retries cause false overload
+# core-4: twelve viewers' false retries caused false overload
 
-Status: open
+Status: fixed
 
-Found by a model testing the trackers. One sample for each viewer in 15 s in `LossSampler` still left 38% of joins refused, so it was removed. No test yet.
+Found by two models, testing the trackers and the guards. Beside 3,000 viewers, 12 ids sent each shard a `REFRESH` with `is_retry` every 0.8 s. Idle trackers refused 32 to 56% of the joins.
+
+**Cause.** `LossSampler` took a sample from each link every 700 ms, while an ordinary viewer gives one in 20 s. Eight retries above 4% set a packet limit.
+
+**Failed attempt.** One sample for each viewer in 15 s still left 38% refused. By reading, the twelve then counted together every 15 s, once for each serving thread, and the estimator
+dismisses a brief loss only once in 20 s.
+
+**Fix.** `RetryQuota`, one for each tracker, excludes a viewer from the sample for 60 to 120 s after each counted retry. Its other exchanges are excluded too, so a loss that
+affects everyone is measured without bias, and viewers with a bad path mostly drop out. The random duration scatters a group. Retries during an exclusion must not extend it: with half a million viewers in
+65,536 entries, a real overload would then exclude them all.
+
+**Measured.** 2 of 180 joins were refused in the first 30 s, when the twelve first counted, and 0 of 354 in the next 60 s, with no pace.
+
+**What remains.** The flag cannot be verified. Someone who controls enough ids to send 4% of a tracker's list requests with a fresh id for each still fakes a loss; the pace then tests it ([core-3](core-3.md)).
+
+**Test.** `OverloadControllerTest.retriesOfTwelveViewersBesideManyOthersRefuseNoJoinForLong`.

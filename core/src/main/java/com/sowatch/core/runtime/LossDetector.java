@@ -9,7 +9,9 @@ final class LossDetector {
   private static final double MIN_LOSS = 0.04;
 
   /** Bounds the loss that an overload can cause for long after a wrong finding. */
-  private static final double MAX_USUAL_LOSS = 0.15;
+  private static final double MAX_UNPROVEN_LOSS = 0.15;
+
+  private static final double HEAVY_EXCESS_LOSS = 0.15;
 
   /** This many such retries are no coincidence. */
   private static final int SUFFICIENT_EVIDENCE = 8;
@@ -34,7 +36,7 @@ final class LossDetector {
     double excessCount = retryCount - (1.2 * usualLoss + MIN_LOSS) * exchangeCount;
     evidence += excessCount / (SUFFICIENT_EVIDENCE + 40 * usualLoss);
     // Evidence also fades, but not during a heavy loss that few exchanges report.
-    boolean isLossHeavy = getLoss() > usualLoss + MAX_USUAL_LOSS;
+    boolean isLossHeavy = getLoss() > usualLoss + HEAVY_EXCESS_LOSS;
     evidence -= isLossHeavy ? 0 : (double) elapsedMs / EVIDENCE_LIFETIME_MS;
     evidence = Math.clamp(evidence, 0, 1);
     double weight = Math.min(1, (double) elapsedMs / EVIDENCE_LIFETIME_MS);
@@ -44,6 +46,10 @@ final class LossDetector {
       usualLoss += weight / 2 * Math.max(0, Math.min(getLoss(), MIN_LOSS) - usualLoss);
     }
     usualLoss = Math.max(0, usualLoss - USUAL_LOSS_DECAY * elapsedMs / 60_000);
+  }
+
+  int computeUsualRetryCount(int exchangeCount) {
+    return (int) Math.round(usualLoss * exchangeCount);
   }
 
   /** Returns the recent share of retries. */
@@ -65,9 +71,14 @@ final class LossDetector {
     return evidence > 0.75;
   }
 
-  /** Takes the recent loss for one that has other causes than this tracker's load. */
-  void acceptLoss() {
-    usualLoss = Math.min(getLoss(), MAX_USUAL_LOSS);
+  /** Takes {@code loss} for one that has other causes than this tracker's load. */
+  void acceptLoss(double loss) {
+    usualLoss = loss;
     evidence = 0;
+  }
+
+  /** Call if the accepted loss may be that of a limit after all. */
+  void capAcceptedLoss() {
+    usualLoss = Math.min(usualLoss, MAX_UNPROVEN_LOSS);
   }
 }

@@ -14,6 +14,12 @@ final class LossSampler {
   /** By a hash of the link, that hash plus the time of the link's latest urgent exchange. */
   private final long[] arrivalKeys = new long[1 << 14];
 
+  private final RetryQuota viewerQuota;
+
+  LossSampler(RetryQuota viewerQuota) {
+    this.viewerQuota = viewerQuota;
+  }
+
   /** Counts {@code exchange} in {@code sample} if it qualifies. */
   void sampleExchange(
       long peerId, boolean isServer, Exchange exchange, TrafficSample sample, long nowMs) {
@@ -29,7 +35,8 @@ final class LossSampler {
     long gapMs = hash + nowMs - arrivalKeys[index];
     arrivalKeys[index] = hash + nowMs;
     // If the previous datagram arrived, its reply was late or lost, or the sender is lying.
-    if (gapMs < 0 || gapMs > REPETITION_MS) {
+    if ((gapMs < 0 || gapMs > REPETITION_MS)
+        && (isServer || viewerQuota.trySampleExchange(peerId, exchange.isRetry(), nowMs))) {
       sample.urgentCount++;
       sample.retryCount += exchange.isRetry() ? 1 : 0;
     }

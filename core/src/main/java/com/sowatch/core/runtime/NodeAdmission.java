@@ -4,11 +4,13 @@ package com.sowatch.core.runtime;
  * Paces all threads of a tracker to the lower of its packet limit and any fixed limit. Thread-safe.
  */
 final class NodeAdmission {
+  final RetryQuota retryQuota;
   private final PacketLimitEstimator estimator;
   private final Pacer pacer;
   private double fixedLimit = Double.POSITIVE_INFINITY;
 
   NodeAdmission(long nowMs) {
+    retryQuota = new RetryQuota(nowMs);
     estimator = new PacketLimitEstimator(nowMs);
     pacer = new Pacer(nowMs);
   }

@@ -24,7 +24,7 @@ public final class OverloadController {
   private final LoadMeter meter;
   private final NodeAdmission node;
   private final Pacer pacer;
-  private final LossSampler lossSampler = new LossSampler();
+  private final LossSampler lossSampler;
 
   private TrafficSample sample = new TrafficSample();
   private volatile Admission admission = Admission.OPEN;
@@ -35,6 +35,7 @@ public final class OverloadController {
   OverloadController(LoadMeter meter, NodeAdmission node, long nowMs) {
     this.meter = meter;
     this.node = node;
+    lossSampler = new LossSampler(node.retryQuota);
     pacer = new Pacer(nowMs);
   }
 

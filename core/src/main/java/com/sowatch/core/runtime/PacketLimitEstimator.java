@@ -7,7 +7,8 @@ package com.sowatch.core.runtime;
  *
  * <p>A limit holds the received rate constant while it drops datagrams. So that rate is the
  * estimate until the loss proves to have another cause: it ends before any pace has acted, it
- * continues at a lower rate, or a higher rate passes.
+ * continues at a lower rate, or a higher rate passes. A limit that has fallen also continues at a
+ * lower rate, so a heavy loss stays accepted only if the rate recovers once the pace has ended.
  */
 final class PacketLimitEstimator {
   private static final int PERIOD_MS = 250;
@@ -33,6 +34,11 @@ final class PacketLimitEstimator {
   private static final int MIN_GROWTH_STEP_MS = 5_000;
   private static final int MAX_GROWTH_STEP_MS = 50_000;
 
+  /** Every viewer returns from the pace of a disproved limit within this time. */
+  private static final int RECOVERY_TIMEOUT_MS = 30_000;
+
+  private static final int MEAN_LOSS_WINDOW_MS = 20_000;
+
   private final LossDetector detector = new LossDetector();
   private final MovingRate received = new MovingRate(SETTLING_MS / 4.0);
   private TrafficSample period = new TrafficSample();
@@ -48,6 +54,15 @@ final class PacketLimitEstimator {
   private double confirmedMs;
   private long lowRateMs;
 
+  // The exchanges in the time with loss. Their share of retries is less noisy than the detector's.
+  private MovingRate lossyExchanges = new MovingRate(MEAN_LOSS_WINDOW_MS);
+  private MovingRate lossyRetries = new MovingRate(MEAN_LOSS_WINDOW_MS);
+
+  /** The latest disproved limit, until the rate has returned to it; else 0. */
+  private double disprovedLimit;
+
+  private long recoveredMs;
+  private long recoveryDeadlineMs;
   private long highRateMs;
   private long nextDismissalMs = Long.MIN_VALUE;
 
@@ -74,22 +89,35 @@ final class PacketLimitEstimator {
       return;
     }
     double rate = received.getPerSecond();
-    if (rate < MIN_LIMIT || period.exchangeCount <= TOLERANCE * rate * elapsedMs / 1_000) {
+    // Ignoring the retries at a rate that the pace has lowered would seem to confirm the limit.
+    boolean isPaced = isSaturated() && measuredMs >= SETTLING_MS;
+    if ((rate < MIN_LIMIT && !isPaced) || period.exchangeCount <= TOLERANCE * rate * elapsedMs / 1_000) {
       silentMs = nowMs;
     }
-    int retryCount = nowMs - silentMs < OUTAGE_RECOVERY_MS ? 0 : period.retryCount;
+    int retryCount = period.retryCount;
+    if (nowMs - silentMs < OUTAGE_RECOVERY_MS) {
+      // Ignoring the usual retries too would make the detector forget their share.
+      retryCount = Math.min(retryCount, detector.computeUsualRetryCount(period.urgentCount));
+    }
     received.addEvents(period.exchangeCount, elapsedMs);
     detector.addPeriod(period.urgentCount, retryCount, elapsedMs);
+    if (detector.isLossElevated()) {
+      lossyExchanges.addEvents(period.urgentCount, elapsedMs);
+      lossyRetries.addEvents(retryCount, elapsedMs);
+    }
     period = new TrafficSample();
     periodStartMs = nowMs;
+    if (disprovedLimit > 0) {
+      checkRecovery(received.getPerSecond(), elapsedMs, nowMs);
+    }
     if (detector.isLossCertain()) {
-      recordLoss(received.getPerSecond(), elapsedMs);
+      recordLoss(received.getPerSecond(), elapsedMs, nowMs);
     } else {
       recordAbsenceOfLoss(received.getPerSecond(), elapsedMs, nowMs);
     }
   }
 
-  private void recordLoss(double rate, long elapsedMs) {
+  private void recordLoss(double rate, long elapsedMs, long nowMs) {
     growthStepCount = 0;
     highRateMs = 0;
     if (measuredMs < SETTLING_MS) {
@@ -111,9 +139,28 @@ final class PacketLimitEstimator {
       if (detector.isLossAbove(measuredLoss + TOLERANCE)) {
         measuredMs = 0;
       } else {
-        detector.acceptLoss();
-        forgetLimit();
+        disproveLimit(nowMs);
       }
+    }
+  }
+
+  private void disproveLimit(long nowMs) {
+    double meanLoss = lossyRetries.getCount() / Math.max(1, lossyExchanges.getCount());
+    // If the lower rate has lowered the loss, only the rest has another cause.
+    detector.acceptLoss(Math.min(meanLoss, detector.getLoss() + TOLERANCE));
+    disprovedLimit = measuredLimit;
+    recoveredMs = 0;
+    recoveryDeadlineMs = nowMs + RECOVERY_TIMEOUT_MS;
+    forgetLimit();
+  }
+
+  private void checkRecovery(double rate, long elapsedMs, long nowMs) {
+    recoveredMs += rate > (1 - TOLERANCE / 2) * disprovedLimit ? elapsedMs : 0;
+    if (recoveredMs >= SETTLING_MS) {
+      disprovedLimit = 0;
+    } else if (nowMs >= recoveryDeadlineMs) {
+      disprovedLimit = 0;
+      detector.capAcceptedLoss();
     }
   }
 
@@ -137,5 +184,7 @@ final class PacketLimitEstimator {
     measuredMs = 0;
     confirmedMs = 0;
     highRateMs = 0;
+    lossyExchanges = new MovingRate(MEAN_LOSS_WINDOW_MS);
+    lossyRetries = new MovingRate(MEAN_LOSS_WINDOW_MS);
   }
 }

@@ -6,8 +6,10 @@ import com.sowatch.core.Shard;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.Hashing;
 import com.sowatch.protocol.Reply;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,9 @@ public final class ShardLeader {
   private int exchangeCount;
   private int retryCount;
 
+  /** By a hash of the sender. Only its first exchange counts toward the share of retries. */
+  private final BitSet sampledSenders = new BitSet();
+
   ShardLeader(int shardId, Shard shard, ShardLog log, ShardRuntime<?> runtime, long nowMs) {
     this.shardId = shardId;
     this.shard = shard;
@@ -94,9 +99,11 @@ public final class ShardLeader {
         && nowMs - Math.max(oldest.proposedMs(), committedMs) >= MAX_COMMIT_DELAY_MS;
   }
 
-  void countExchange(Exchange exchange) {
+  void countExchange(long peerId, Exchange exchange) {
     exchangeCount++;
-    retryCount += exchange.isRetry() ? 1 : 0;
+    int index = (int) Hashing.mixBits(peerId) & 0xffff;
+    retryCount += exchange.isRetry() && !sampledSenders.get(index) ? 1 : 0;
+    sampledSenders.set(index);
   }
 
   /**
@@ -105,13 +112,14 @@ public final class ShardLeader {
    */
   int takeExchangeCount(long nowMs) {
     int count = exchangeCount;
-    if (retryCount <= MAX_RETRY_SHARE * count
+    if (retryCount <= Math.max(1, MAX_RETRY_SHARE * sampledSenders.cardinality())
         && commitDelayMs < MAX_COMMIT_DELAY_MS
         && !isBacklogged(nowMs)) {
       healthyMs = nowMs;
     }
     exchangeCount = 0;
     retryCount = 0;
+    sampledSenders.clear();
     return nowMs - healthyMs < MAX_UNHEALTHY_MS ? count : 0;
   }
 

@@ -313,7 +313,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     if (leader == null || leader.isStalled(nowMs)) {
       return node.refuseAsNonLeader(exchange);
     }
-    leader.countExchange(exchange);
+    leader.countExchange(sender.getPeerId(), exchange);
     overload.recordLoss(sender.getPeerId(), sender.getRole(), exchange, nowMs);
     // Every join of a split title comes to its home shard first. A redirect costs as much as a
     // refusal and adds no member, so it is not shed.

@@ -1,5 +1,7 @@
 package com.sowatch.core.runtime;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.core.Authenticator;
@@ -173,6 +175,25 @@ class HeldExchangesTest {
     runFor(1_000);
 
     assertThat(replies).hasSize(1).allMatch(reply -> reply.acknowledgement() != null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "100, false"})
+  void leaderReportsItsLoadUnlessMostSendersRetry(int retryingCount, boolean isLoadReported) {
+    startLeader();
+    for (int step = 0; step < 12_000; step++) {
+      int peerId = 1 + step % retryingCount;
+      runtime.submitExchange(
+          new FixedSender(peerId, Role.VIEWER, Endpoint.fromIpv4(peerId, 0)),
+          new Exchange(0, peerId, 1, Purpose.HEARTBEAT, Stamp.NONE, 1, null, null, Usage.NONE, 0)
+              .withRetry(true));
+      if (step % 200 == 0) {
+        submitHeartbeat(1_000 + step, Role.VIEWER);
+      }
+      runFor(1);
+    }
+
+    assertThat(runtime.getLoad().exchangesPerSecondByShardId().get(0) > 0).isEqualTo(isLoadReported);
   }
 
   private ShardLeader startLeader() {

@@ -37,6 +37,26 @@ class OverloadControllerTest {
   }
 
   @Test
+  void retriesOfTwelveViewersBesideManyOthersRefuseNoJoinForLong() {
+    int refusingMs = 0;
+    var demand = new Demand(1, 0, 1, 1, 0, false, false);
+    for (int nowMs = 0; nowMs < 300_000; nowMs += 10) {
+      // Every 800 ms, each of the twelve sends once, and so do 68 of 1,700 others.
+      int slot = nowMs / 10 % 80;
+      boolean isRetry = slot < 12 && nowMs >= 20_000;
+      var echo = new Stamp(1, nowMs - echoAgeMs, 0);
+      var refresh = new Exchange(0, 1, 1, Purpose.REFRESH, echo, 1, null, demand, Usage.NONE, 0);
+      controller.recordExchange();
+      controller.recordLoss(
+          slot < 12 ? slot : nowMs / 10 % 2_000, Role.VIEWER, refresh.withRetry(isRetry), nowMs);
+      controller.updateAdmission(nowMs);
+      refusingMs += controller.getAdmission().joinAllowance() == 0 ? 10 : 0;
+    }
+
+    assertThat(refusingMs).isLessThan(2_500);
+  }
+
+  @Test
   void retriesOfPastLossChangeNothing() {
     echoAgeMs = 3_800;
 

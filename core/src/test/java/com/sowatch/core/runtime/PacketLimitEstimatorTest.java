@@ -95,33 +95,59 @@ class PacketLimitEstimatorTest {
 
   @Test
   void lossThatContinuesAtLowerRateIsIgnored() {
-    runFor(10, 1_000, 0.16);
+    runFor(10, 1_000, 0.3);
 
-    runFor(5, 800, 0.16);
+    runFor(5, 800, 0.3);
     assertThat(estimator.getLimit()).isInfinite();
 
-    runFor(100, 1_000, 0.16);
+    runFor(100, 1_000, 0.3);
+    assertThat(estimator.getLimit()).isInfinite();
+  }
+
+  @Test
+  void lossThatContinuesAtAlmostNoRateIsIgnored() {
+    runFor(10, 112, 0);
+    runFor(10, 112, 0.3);
+
+    runFor(5, 48, 0.34);
+    assertThat(estimator.getLimit()).isInfinite();
+
+    runFor(30, 112, 0.3);
     assertThat(estimator.getLimit()).isInfinite();
   }
 
   @Test
   void ignoredLossIsTestedAgain() {
-    runFor(10, 1_000, 0.16);
-    runFor(5, 800, 0.16);
+    runFor(10, 1_000, 0.3);
+    runFor(5, 800, 0.3);
 
-    runFor(600, 1_000, 0.16);
+    runFor(600, 1_000, 0.3);
 
     assertThat(estimator.isSaturated()).isTrue();
   }
 
   @Test
-  void heavyLossIsNeverIgnoredForLong() {
+  void limitIsFoundBesideHeavyRandomLoss() {
     runFor(10, 1_000, 0.35);
     runFor(5, 800, 0.35);
 
-    runFor(5, 1_000, 0.35);
+    runFor(60, 1_000, 0.35);
+    assertThat(estimator.getLimit()).isInfinite();
+
+    runFor(5, 1_000, 0.55);
 
     assertThat(estimator.isSaturated()).isTrue();
+  }
+
+  @Test
+  void heavyLossIsNotIgnoredForLongIfTheRateStaysLow() {
+    runFor(10, 1_000, 0.35);
+    runFor(5, 800, 0.35);
+
+    runFor(35, 800, 0.35);
+
+    assertThat(estimator.isSaturated()).isTrue();
+    assertThat(estimator.getLimit()).isBetween(790.0, 810.0);
   }
 
   @Test
