@@ -1,5 +1,11 @@
-# K19: viewers without a lease ban a peer
+# K19: viewers without a lease banned any peer
 
-Status: open
+Status: fixed
 
-Found by an earlier review. Unproven reports count. No fix was tried. Test: `ShardAnswerTest`.
+Found by a model reviewing the times to return. Four viewer ids banned any peer from a shard, and two sufficed in the 30 s after an election.
+
+**Cause.** The shard forgot ended leases, so it had two exceptions for true reports without proof.
+
+**Fix.** The proof is now logged ([K10](K10.md)), and both exceptions are gone. Two ids that do get a lease on a peer can still ban it falsely: the tracker never sees the bytes.
+
+**Test.** `ShardAnswerTest.viewersWithoutALeaseCannotBanAPeer` was an expected failure.

@@ -1,5 +1,9 @@
-# core-6: a copier made the leader throw
+# core-6: a copier's heartbeat made the leader throw
 
 Status: fixed
 
-Found by a model testing the trackers. A copy reused a lease with the role EARLY; the role is now reset. The reproduction passes. It has no test of its own; `ExtremeExchangeTest` sends copiers' exchanges.
+Found by a model testing the trackers. A viewer with a lease for skipped pieces sent a heartbeat with `is_copier` and a later demand, and forced 10 elections in 10 s.
+
+**Cause.** `LeaseSelector.selectForCopy` reused the lease with its role `EARLY`, so the list had a negative `skipped_piece_count`. **Fix.** The role is reset.
+
+**Tests.** `ShardCopierTest.copyMayReuseALeaseForSkippedPieces`. `ExtremeExchangeTest` searches for other exchanges that throw.

@@ -144,7 +144,7 @@ public final class Shard {
     prefetcher = new MemberPrefetcher(members, swarms, locator);
     ledger = new LeaseLedger(shardId, table, writer, members, swarms, term, nowMs);
     guard = new SessionGuard(term, authenticator, nowMs);
-    usageProcessor = new UsageProcessor(members, swarms, locator, observer, nowMs);
+    usageProcessor = new UsageProcessor(members, swarms, locator, observer);
     Ranker ranker = new Ranker(locator, servers, swarms, pairRules);
     scheduler = new HeartbeatScheduler(ranker, random);
     caches = new CacheService(shardId, table, writer, members, locator, ranker, nowMs);
@@ -417,6 +417,7 @@ public final class Shard {
     if (exchange.offer() != null) {
       boolean hasRoom = members.applyUpdate(member, exchange.offer().update());
       if (isEchoFresh) {
+        member.supply.heartbeatDueMs = nowMs + dueMs + HeartbeatScheduler.JITTER_MS;
         member.supply.overdueMs = nowMs + HeartbeatScheduler.computeOverdueMs(dueMs, returnDelayMs);
         long stampExpiryMs = echoMs + Timing.STAMP_VALIDITY_MS;
         // Lost heartbeats must not leave a shard without servers. An overdue one is ranked last.

@@ -16,6 +16,7 @@ public final class ShardStandby implements ShardTable.Listener {
   private ShardStandby(ShardTable table) {
     members = new LoggedMembers(table.getRecordCount(ShardTable.Kind.LEASE));
     table.forEachRecord(ShardTable.Kind.SOURCE, members::putSource);
+    table.forEachRecord(ShardTable.Kind.SHARED_ENDPOINT, (_, value) -> members.putHistory(value));
     table.forEachRecord(
         ShardTable.Kind.LEASE, (id, value) -> LeaseLedger.loadLease(members, id, value));
   }
@@ -39,6 +40,7 @@ public final class ShardStandby implements ShardTable.Listener {
     switch (kind) {
       case SOURCE -> members.putSource(key, value);
       case LEASE -> LeaseLedger.loadLease(members, key, value);
+      case SHARED_ENDPOINT -> members.putHistory(value);
       default -> {} // The few other records are read when the term starts.
     }
   }
@@ -48,6 +50,7 @@ public final class ShardStandby implements ShardTable.Listener {
     switch (kind) {
       case SOURCE -> members.removeSource(key);
       case LEASE -> LeaseLedger.unloadLease(members, key, value);
+      case SHARED_ENDPOINT -> members.removeHistory(value);
       default -> {}
     }
   }

@@ -10,10 +10,11 @@ import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Role;
-import com.sowatch.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ShardAnswerTest {
   private final ShardFixture fixture = new ShardFixture();
@@ -47,7 +48,18 @@ class ShardAnswerTest {
   }
 
   @Test
-  @ExpectedFailure("K19")
+  void oneReportUnlistsOnlyAPeerThatAlsoMissesAHeartbeat() {
+    ScriptedClient peer = fixture.addPeer(0, 9, 0, 50);
+    joinViewer().reportFailure(peer.peerId, FailureKind.UNREACHABLE, 5);
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(peer.peerId);
+
+    fixture.sources.remove(peer);
+    fixture.advanceTime(5_100);
+
+    assertThat(fixture.findSourceId(0, 5)).isZero();
+  }
+
+  @Test
   void viewersWithoutALeaseCannotBanAPeer() {
     long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
     for (int i = 0; i < 4; i++) {
@@ -58,7 +70,6 @@ class ShardAnswerTest {
   }
 
   @Test
-  @ExpectedFailure("core-5")
   void accusersInDifferentTermsBanAPeer() {
     long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
     for (int i = 0; i < 2; i++) {
@@ -70,7 +81,6 @@ class ShardAnswerTest {
   }
 
   @Test
-  @ExpectedFailure("K10")
   void twoLateAccusersBanAPeer() {
     long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
     List<ScriptedClient> viewers = List.of(joinViewer(), joinViewer());
@@ -82,7 +92,6 @@ class ShardAnswerTest {
   }
 
   @Test
-  @ExpectedFailure("K33")
   void slotOfADeadViewerIsFreedInShortTerms() {
     long peerId = fixture.addPeer(0, 1, 0, 50).peerId;
     joinViewer();
@@ -126,8 +135,9 @@ class ShardAnswerTest {
     }
   }
 
-  @Test
-  void peerBehindNatIsNotRenewedAtANewAddressWithoutUdp() {
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, true"})
+  void peerBehindNatIsRenewedWithoutUdpOnlyAtItsAddress(boolean hasMoved, boolean isLeaderNew) {
     long serverId = fixture.addServer(0, 1).peerId;
     ScriptedClient peer = fixture.addPeer(0, 1, 0, 50);
     peer.setReachability(Reachability.INDEPENDENT_MAPPING);
@@ -135,11 +145,16 @@ class ShardAnswerTest {
     ScriptedClient viewer = fixture.addViewer(0);
     viewer.setReachability(Reachability.INDEPENDENT_MAPPING);
     assertThat(getSourceIds(viewer.requestList(Purpose.JOIN, 5))).containsExactly(peer.peerId);
-    peer.moveTo(Role.VIEWER, 1);
+    peer.moveTo(Role.VIEWER, hasMoved ? 1 : 0);
     peer.turnToHttps();
     peer.sendHeartbeat();
     peer.sendHeartbeat();
-    assertThat(getSourceIds(viewer.requestList(Purpose.REFRESH, 5))).containsExactly(serverId);
+    if (isLeaderNew) {
+      fixture.electLeader();
+      fixture.advanceTime(14_000);
+    }
+    assertThat(getSourceIds(viewer.requestList(Purpose.REFRESH, 5)))
+        .containsExactly(hasMoved ? serverId : peer.peerId);
   }
 
   @Test

@@ -2,6 +2,7 @@ package com.sowatch.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.core.member.LeaseHistory;
 import com.sowatch.core.ranking.Explanation;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Holding;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -191,18 +193,28 @@ class ShardRankingTest {
   }
 
   @Test
-  void fourAccusersBanAPeerEvenIfTheirLeasesAreForgotten() {
+  void twoAccusersBanAPeerLongAfterTheirLeasesAndManyOthersHaveEnded() {
     long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
-    fixture.advanceTime(30_000);
-    for (int i = 0; i < 3; i++) {
-      ScriptedClient accuser = fixture.addViewer(0);
-      accuser.reportFailure(peerId, FailureKind.CORRUPT, 99);
-      accuser.reportFailure(peerId, FailureKind.CORRUPT, 99);
+    List<ScriptedClient> viewers =
+        Stream.generate(() -> fixture.addViewer(0))
+            .limit(LeaseHistory.MAX_VIEWER_COUNT + 1)
+            .toList();
+    for (ScriptedClient viewer : viewers) {
+      viewer.requestList(Purpose.JOIN, 5);
+      viewer.leases = List.of();
+      viewer.sendHeartbeat();
     }
+    fixture.advanceTime(600_000);
+    fixture.electLeader();
+    for (int index : List.of(0, 1, 1)) { // The first viewer has left the history.
+      viewers.get(index).reportFailure(peerId, FailureKind.CORRUPT, 99);
+    }
+    fixture.advanceTime(60_000);
     assertThat(fixture.findSourceId(0, 5)).isEqualTo(peerId);
 
-    fixture.addViewer(0).reportFailure(peerId, FailureKind.CORRUPT, 99);
+    viewers.get(2).reportFailure(peerId, FailureKind.CORRUPT, 99);
 
+    fixture.advanceTime(60_000);
     assertThat(fixture.findSourceId(0, 5)).isZero();
   }
 

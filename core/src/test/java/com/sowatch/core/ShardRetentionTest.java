@@ -3,8 +3,10 @@ package com.sowatch.core;
 import static com.sowatch.protocol.Timing.HOLDINGS_RETENTION_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.core.table.RecordWriter;
 import com.sowatch.core.table.RetentionEpoch;
 import com.sowatch.core.table.ShardTable;
+import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.Timing;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,6 +38,7 @@ class ShardRetentionTest {
 
     assertThat(readStoredSourceIds()).isEmpty();
     assertThat(fixture.table.getRecordCount(ShardTable.Kind.LEASE)).isZero();
+    assertThat(fixture.table.getRecordCount(ShardTable.Kind.SHARED_ENDPOINT)).isZero();
   }
 
   /** The sources never change their holdings, and each run outlasts the range of epoch numbers. */
@@ -90,6 +93,51 @@ class ShardRetentionTest {
     assertThat(fixture.findSourceId(0, 5)).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2_000, 10_000, 30_000})
+  void leaseIsChargedInFullAfterItsLastRenewalAndFreedInShortTerms(int termMs) {
+    long peerId = fixture.addPeer(0, 1, 0, 50).peerId;
+    ScriptedClient viewer = fixture.addViewer(0);
+    for (int renewalCount = 1; renewalCount < 12; renewalCount++) {
+      for (int i = 0; i < renewalCount; i++) {
+        runTerms(termMs, 10_000);
+        assertThat(viewer.requestList(Purpose.REFRESH, 5).list()).isNotNull();
+      }
+      runTerms(termMs, Timing.LEASE_MS);
+      assertThat(fixture.table.getRecordCount(ShardTable.Kind.LEASE)).isOne();
+
+      runTerms(termMs, 3 * Timing.LEASE_MS);
+      assertThat(fixture.table.getRecordCount(ShardTable.Kind.LEASE)).isZero();
+    }
+    fixture.advanceTime(4_000);
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(peerId);
+  }
+
+  @Test
+  void leaderOfAnEarlierReleaseRestartsTheLeaseEpoch() {
+    fixture.addPeer(0, 1, 0, 50);
+    fixture.advanceTime(Timing.LEASE_MS);
+    fixture.findSourceId(0, 5);
+    fixture.advanceTime(2_000);
+    fixture.electLeader();
+    fixture.advanceTime(20_000);
+
+    // Such a leader replaces a complete epoch's record at once, and may then renew the lease.
+    var writer = new RecordWriter();
+    fixture.table.forEachRecord(
+        ShardTable.Kind.RETENTION_EPOCH,
+        (key, value) -> {
+          byte number = (byte) ((value.get() + 1) % (1 << RetentionEpoch.NUMBER_BITS));
+          assertThat(value.getInt()).isEqualTo(HOLDINGS_RETENTION_MS);
+          writer.putRecord(ShardTable.Kind.RETENTION_EPOCH, key, 5).put(number).putInt(0);
+        });
+    fixture.table.apply(writer.takeRecords());
+    fixture.electLeader();
+    fixture.advanceTime(Timing.LEASE_MS);
+
+    assertThat(fixture.table.getRecordCount(ShardTable.Kind.LEASE)).isOne();
+  }
+
   @Test
   void idleSourceIsLoggedOnceInANewEpochAndNeverUnderAStableLeader() {
     List<ScriptedClient> sources = List.of(fixture.addPeer(0, 1, 0, 50), fixture.addServer(0, 1));
@@ -101,6 +149,19 @@ class ShardRetentionTest {
     for (ScriptedClient source : sources) {
       assertThat(measureLoggedBytes(source::sendHeartbeat)).isBetween(1L, 40L);
       assertThat(measureLoggedBytes(source::sendHeartbeat)).isZero();
+    }
+  }
+
+  /** Elects a leader 100 ms after each multiple of {@code termMs}, and ends with a heartbeat. */
+  private void runTerms(int termMs, int durationMs) {
+    for (int timeMs = 0; timeMs < durationMs; timeMs += 100) {
+      fixture.advanceTime(100);
+      if (fixture.nowMs % termMs == 100) {
+        fixture.electLeader();
+      }
+    }
+    for (int i = 0; i < 2; i++) {
+      fixture.sources.forEach(ScriptedClient::sendHeartbeat);
     }
   }
 

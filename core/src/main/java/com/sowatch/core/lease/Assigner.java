@@ -196,7 +196,7 @@ public final class Assigner {
     }
     List<Assignment> assignments = new ArrayList<>(selected.size());
     for (Lease lease : selected) {
-      LeaseLedger.renewLease(lease, nowMs);
+      ledger.renewLease(lease, nowMs);
       Member source = lease.source;
       int firstPiece = lease.role == Lease.Role.EARLY ? lease.firstPiece : demand.firstPiece();
       int leadMs =

@@ -1,6 +1,7 @@
 package com.sowatch.core.lease;
 
 import com.sowatch.core.member.Member;
+import com.sowatch.core.table.RetentionEpoch;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.LeaseWindow;
 
@@ -19,6 +20,8 @@ public final class Lease {
     EARLY
   }
 
+  static final int NO_EPOCH = -1;
+
   public final long id;
   public final Member source;
   final Member viewer;
@@ -26,6 +29,9 @@ public final class Lease {
 
   /** The exchange that granted it. Only a later exchange can show that the viewer lacks it. */
   final long grantedSequence;
+
+  /** The {@link RetentionEpoch#getLeaseNumber} in its record, or {@link #NO_EPOCH}. */
+  int epochNumber = NO_EPOCH;
 
   public long expiryMs = Long.MIN_VALUE;
 

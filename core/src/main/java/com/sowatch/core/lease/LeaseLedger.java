@@ -6,6 +6,7 @@ import com.sowatch.core.member.LoggedMembers;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.member.MemberRegistry;
 import com.sowatch.core.table.RecordWriter;
+import com.sowatch.core.table.RetentionEpoch;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.HeldLease;
 import com.sowatch.protocol.LeaseWindow;
@@ -18,22 +19,24 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Charges and frees slots. Grants and releases are logged; renewals are not. A new leader counts a
- * full lease from its takeover for every lease that it inherits, which covers any renewal that its
- * predecessor could have committed.
+ * Charges and frees slots. Grants and releases are logged, and a lease's first renewal in a {@link
+ * RetentionEpoch}. A new leader counts a full lease from the latest time at which a predecessor can
+ * have committed a renewal: the takeover, or the start of an epoch that the lease's record
+ * predates.
  */
 public final class LeaseLedger {
   public static final int CHARGED_MS = Timing.LEASE_MS + Timing.DRIFT_MARGIN_MS;
   private static final int MAX_EXPIRIES_PER_TICK = 2_000;
   private static final int RECORD_BYTES = 32;
 
-  /** They end the record of a lease with a window. A reader that ignores them charges more. */
+  /** The window and the epoch's number follow. A reader that ignores them charges more. */
   private static final int WINDOW_BYTES = 2;
 
   private final RecordWriter writer;
   private final SwarmRegistry swarms;
   private final ExpiryWheel<Lease> expiries;
   private final MemberRegistry members;
+  private final RetentionEpoch epoch;
   private final long termStartMs;
   private final long idPrefix;
   private long idCounter;
@@ -54,6 +57,7 @@ public final class LeaseLedger {
     // A source tells its leases apart by id, so ids are unique across shards and recent terms.
     idPrefix = ((long) shardId << 51) | ((term & 0xffff) << 35);
     this.members = members;
+    epoch = members.getEpoch();
     termStartMs = nowMs;
     leaseCount = table.getRecordCount(ShardTable.Kind.LEASE);
     table.forEachRecord(
@@ -72,21 +76,21 @@ public final class LeaseLedger {
   public static void loadLease(LoggedMembers members, long id, ByteBuffer value) {
     Member source = members.getOrAddMember(value.getLong());
     Member viewer = members.getOrAddMember(value.getLong());
-    for (Lease lease : viewer.account.leases) {
-      if (lease.id == id) {
-        detachLease(lease);
+    for (Lease earlier : viewer.account.leases) {
+      if (earlier.id == id) {
+        detachLease(earlier);
       }
     }
-    attachLease(
-        new Lease(
-            id,
-            source,
-            viewer,
-            value.getLong(),
-            value.getLong(),
-            value.remaining() >= WINDOW_BYTES
-                ? new LeaseWindow(value.get(), value.get())
-                : LeaseWindow.WHOLE));
+    Lease lease =
+        new Lease(id, source, viewer, value.getLong(), value.getLong(), readWindow(value));
+    lease.epochNumber = value.hasRemaining() ? Byte.toUnsignedInt(value.get()) : Lease.NO_EPOCH;
+    attachLease(lease);
+  }
+
+  private static LeaseWindow readWindow(ByteBuffer value) {
+    LeaseWindow window =
+        value.hasRemaining() ? new LeaseWindow(value.get(), value.get()) : LeaseWindow.WHOLE;
+    return window.isWhole() ? LeaseWindow.WHOLE : window;
   }
 
   /** Reverses {@link #loadLease}. */
@@ -105,10 +109,13 @@ public final class LeaseLedger {
   public void scheduleInheritedLeases(Member viewer) {
     for (Lease lease : viewer.account.leases) {
       if (!lease.isScheduled) {
-        // No lease outlasts its source's budget. Without this bound, terms that are shorter than a
-        // lease would keep the leases of departed sources, and so their records, forever.
+        if (lease.epochNumber == Lease.NO_EPOCH) {
+          logLease(lease);
+        }
+        long renewedMs = termStartMs - epoch.getInheritedLeaseAgeMs(lease.epochNumber);
+        // No lease outlasts its source's budget.
         long reclaimMs = members.getLastExchangeMs(lease.source) + Timing.BUDGET_RECLAIM_MS;
-        lease.expiryMs = Math.max(lease.expiryMs, Math.min(termStartMs, reclaimMs) + CHARGED_MS);
+        lease.expiryMs = Math.max(lease.expiryMs, Math.min(renewedMs, reclaimMs) + CHARGED_MS);
         scheduleLease(lease);
       }
     }
@@ -155,19 +162,16 @@ public final class LeaseLedger {
 
   private void logLease(Lease lease) {
     LeaseWindow window = lease.chargedWindow;
-    ByteBuffer record =
-        writer
-            .putRecord(
-                ShardTable.Kind.LEASE,
-                lease.id,
-                RECORD_BYTES + (window.isWhole() ? 0 : WINDOW_BYTES))
-            .putLong(lease.source.peerId)
-            .putLong(lease.viewer.peerId)
-            .putLong(lease.viewerIncarnation)
-            .putLong(lease.grantedSequence);
-    if (!window.isWhole()) {
-      record.put((byte) window.firstCell()).put((byte) window.cellCount());
-    }
+    lease.epochNumber = epoch.getLeaseNumber();
+    writer
+        .putRecord(ShardTable.Kind.LEASE, lease.id, RECORD_BYTES + WINDOW_BYTES + Byte.BYTES)
+        .putLong(lease.source.peerId)
+        .putLong(lease.viewer.peerId)
+        .putLong(lease.viewerIncarnation)
+        .putLong(lease.grantedSequence)
+        .put((byte) window.firstCell())
+        .put((byte) window.cellCount())
+        .put((byte) lease.epochNumber);
   }
 
   /**
@@ -226,7 +230,10 @@ public final class LeaseLedger {
         || (!lease.isRetired && (leased.minus(retired).findCellsAbove(limit) & cells) == 0);
   }
 
-  static void renewLease(Lease lease, long nowMs) {
+  void renewLease(Lease lease, long nowMs) {
+    if (lease.epochNumber != epoch.getLeaseNumber()) {
+      logLease(lease);
+    }
     setRetired(lease, false);
     lease.expiryMs = nowMs + CHARGED_MS;
     lease.isTicketCurrent = true;
@@ -250,10 +257,9 @@ public final class LeaseLedger {
     }
   }
 
-  /** The viewer can still accuse the lease's peer, such as after a partition. */
   private void endLease(Lease lease, long nowMs) {
     if (!lease.source.isServer) {
-      lease.viewer.account.lastReleasedSourceId = lease.source.peerId;
+      members.recordEndedLease(lease.source, lease.viewer);
     }
     releaseLease(lease, nowMs);
   }
@@ -285,9 +291,6 @@ public final class LeaseLedger {
           if (nowMs < lease.expiryMs) {
             expiries.schedule(lease, lease.expiryMs);
           } else {
-            if (!lease.source.isServer) {
-              lease.source.account.recordExpiredLease(lease.viewer.peerId);
-            }
             endLease(lease, nowMs);
           }
         });

@@ -29,6 +29,7 @@ public final class LoggedMembers {
   /** Forgets {@code member} unless a record still names it. */
   public void removeIfUnused(Member member) {
     if (!member.record.hasRecord
+        && member.record.history == null
         && member.account.leaseCount == 0
         && member.account.leases.length == 0) {
       members.remove(member.peerId);
@@ -54,6 +55,22 @@ public final class LoggedMembers {
     }
     for (int i = 0; i < count; i++) {
       record.ranges[i] = value.getLong();
+    }
+  }
+
+  /** Reads a {@link LeaseHistory}'s record, and ignores an endpoint's. */
+  public void putHistory(ByteBuffer value) {
+    if (LeaseHistory.isHistoryRecord(value)) {
+      getOrAddMember(value.getLong()).record.getOrAddHistory().readRecord(value);
+    }
+  }
+
+  /** Reverses {@link #putHistory}. */
+  public void removeHistory(ByteBuffer value) {
+    if (LeaseHistory.isHistoryRecord(value)) {
+      Member peer = getOrAddMember(value.getLong());
+      peer.record.history = null;
+      removeIfUnused(peer);
     }
   }
 

@@ -18,7 +18,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a leader knows about one peer or server. The holdings, the ban and the leases are durable;
+ * What a leader knows about one peer or server. Its {@link SourceRecord} and leases are durable;
  * everything else is restated by each exchange.
  */
 public final class Member {

@@ -91,7 +91,15 @@ public final class MemberRegistry {
     inheritedMembers = members.values().toArray();
     table.forEachRecord(
         ShardTable.Kind.SHARED_ENDPOINT,
-        (peerId, value) -> endpoints.loadSource(getOrAddMember(peerId, nowMs), value.getLong()));
+        (peerId, value) -> {
+          if (!LeaseHistory.isHistoryRecord(value)) {
+            endpoints.loadSource(getOrAddMember(peerId, nowMs), value.getLong());
+          }
+        });
+  }
+
+  public RetentionEpoch getEpoch() {
+    return epoch;
   }
 
   public @Nullable Member findMember(long peerId) {
@@ -250,8 +258,21 @@ public final class MemberRegistry {
     }
   }
 
-  public void banPeer(Member peer) {
-    if (!peer.record.isBanned) {
+  /** Lets {@code viewer} accuse {@code peer} after its lease has ended, as after a partition. */
+  public void recordEndedLease(Member peer, Member viewer) {
+    LeaseHistory history = peer.record.getOrAddHistory();
+    if (history.addViewer(viewer.peerId)) {
+      history.writeRecord(peer.peerId, writer);
+    }
+  }
+
+  /** Bans {@code peer} at the report of a second viewer. Successes in between do not excuse it. */
+  public void recordCorruption(Member peer, Member accuser) {
+    LeaseHistory history = peer.record.getOrAddHistory();
+    if (!history.hasAccuser()) {
+      history.setAccuser(accuser.peerId);
+      history.writeRecord(peer.peerId, writer);
+    } else if (!history.isAccuser(accuser.peerId) && !peer.record.isBanned) {
       peer.record.isBanned = true;
       writePeerRecord(peer);
     }
@@ -305,6 +326,9 @@ public final class MemberRegistry {
     paths.removeMember(member);
     servers.removeServer(member);
     ClaimBroker.withdrawClaim(member);
+    if (member.record.history != null) {
+      LeaseHistory.deleteRecord(member.peerId, writer);
+    }
     if (member.record.hasRecord) {
       writer.deleteRecord(ShardTable.Kind.SOURCE, member.peerId);
     }
@@ -313,7 +337,7 @@ public final class MemberRegistry {
   private boolean tryRetainOffender(Member member, long nowMs) {
     boolean isOffender =
         member.record.isBanned
-            || (member.reputation != null && member.reputation.isAccusedOfCorruption());
+            || (member.record.history != null && member.record.history.hasAccuser());
     if (!isOffender || nowMs >= member.session.lastExchangeMs + OFFENDER_RETENTION_MS) {
       return false;
     }

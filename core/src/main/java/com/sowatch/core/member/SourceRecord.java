@@ -20,4 +20,19 @@ public final class SourceRecord {
   public @Nullable TitleSet titles;
 
   boolean isBanned;
+
+  /** A peer's, once a lease on it has ended or a viewer has accused it. */
+  @Nullable LeaseHistory history;
+
+  /** Returns whether the viewer is among the latest whose leases on this peer have ended. */
+  public boolean hasEndedLeaseOf(long viewerId) {
+    return history != null && history.containsViewer(viewerId);
+  }
+
+  LeaseHistory getOrAddHistory() {
+    if (history == null) {
+      history = new LeaseHistory();
+    }
+    return history;
+  }
 }

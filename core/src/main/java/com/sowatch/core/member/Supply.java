@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 public final class Supply {
   public long listableUntilMs = Member.NEVER;
 
+  /** When the source will have missed a heartbeat. */
+  public long heartbeatDueMs = Member.NEVER;
+
   /** When the source will have missed a heartbeat and its repetition. */
   public long overdueMs = Member.NEVER;
 

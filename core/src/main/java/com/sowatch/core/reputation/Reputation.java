@@ -1,7 +1,6 @@
 package com.sowatch.core.reputation;
 
 import com.sowatch.core.member.Member;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,16 +10,9 @@ import org.jspecify.annotations.Nullable;
 public final class Reputation {
   private static final int INITIAL_BACKOFF_MS = 15_000;
   private static final int MAX_DOUBLING_COUNT = 6;
-  private static final int DEPARTURE_SPACING_MS = 600_000;
 
-  /** A shard forgets a lease soon after its end, so a late report may be true without proof. */
-  private static final int UNPROVEN_ACCUSER_COUNT = 4;
-
-  private long[] corruptionReporterIds = {};
   private @Nullable Long lastAccuserId;
-  private @Nullable Long corruptionAccuserId;
   private int backoffCount;
-  private long nextDepartureMs = Member.NEVER;
   private long backedOffUntilMs = Member.NEVER;
 
   void recordFailure(long accuserId, long nowMs) {
@@ -30,38 +22,6 @@ public final class Reputation {
           nowMs + ((long) INITIAL_BACKOFF_MS << Math.min(backoffCount++, MAX_DOUBLING_COUNT));
     }
     lastAccuserId = accuserId;
-  }
-
-  /** Returns whether a second viewer has now reported corruption. Successes do not excuse it. */
-  boolean recordCorruption(long accuserId) {
-    if (corruptionAccuserId == null) {
-      corruptionAccuserId = accuserId;
-    }
-    return corruptionAccuserId != accuserId;
-  }
-
-  /** Returns whether so many viewers have reported corruption that their leases need no proof. */
-  boolean recordCorruptionReport(long reporterId) {
-    if (corruptionReporterIds.length < UNPROVEN_ACCUSER_COUNT) {
-      corruptionReporterIds =
-          LongStream.concat(LongStream.of(corruptionReporterIds), LongStream.of(reporterId))
-              .distinct()
-              .toArray();
-    }
-    return corruptionReporterIds.length == UNPROVEN_ACCUSER_COUNT;
-  }
-
-  /** Returns whether one report may unlist the peer. Repeated reports must not keep it so. */
-  boolean tryAssumeDeparture(long nowMs) {
-    if (nowMs < nextDepartureMs) {
-      return false;
-    }
-    nextDepartureMs = nowMs + DEPARTURE_SPACING_MS;
-    return true;
-  }
-
-  public boolean isAccusedOfCorruption() {
-    return corruptionAccuserId != null;
   }
 
   void recordSuccess(long nowMs) {

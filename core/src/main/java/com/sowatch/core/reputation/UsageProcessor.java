@@ -10,7 +10,6 @@ import com.sowatch.core.member.MemberRegistry;
 import com.sowatch.core.reachability.FailedPairs;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.SourceFailure;
-import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Usage;
 import java.util.Arrays;
 
@@ -24,16 +23,8 @@ public final class UsageProcessor {
   private final Locator locator;
   private final ShardObserver observer;
 
-  /** Until then, a report may be about a lease that an earlier leader has released. */
-  private final long historyCompleteMs;
-
   public UsageProcessor(
-      MemberRegistry members,
-      SwarmRegistry swarms,
-      Locator locator,
-      ShardObserver observer,
-      long nowMs) {
-    historyCompleteMs = nowMs + Timing.LEASE_MS;
+      MemberRegistry members, SwarmRegistry swarms, Locator locator, ShardObserver observer) {
     this.members = members;
     this.swarms = swarms;
     this.locator = locator;
@@ -51,25 +42,11 @@ public final class UsageProcessor {
     }
     for (SourceFailure failure : usage.failures()) {
       Member source = members.findMember(failure.sourceId());
-      boolean isTrusted = failure.kind() == FailureKind.CORRUPT && nowMs < historyCompleteMs;
-      if (source != null && source != viewer && (isTrusted || wasAssigned(viewer, source, nowMs))) {
+      if (source != null && source != viewer && wasAssigned(viewer, source, nowMs)) {
         recordFailure(viewer, source, failure.kind(), nowMs);
-      }
-      if (failure.kind() == FailureKind.CORRUPT && source != null && !source.isServer) {
-        recordCorruptionReport(viewer, source, nowMs);
       }
     }
     observer.onUsage(usage);
-  }
-
-  private void recordCorruptionReport(Member viewer, Member peer, long nowMs) {
-    if (peer.reputation == null) {
-      peer.reputation = new Reputation();
-    }
-    if (peer.reputation.recordCorruptionReport(viewer.peerId)) {
-      members.banPeer(peer);
-      swarms.updateIndexes(peer, nowMs);
-    }
   }
 
   private void recordDelivery(
@@ -103,8 +80,7 @@ public final class UsageProcessor {
   /** A source that was abandoned earlier can still turn out to have sent corrupt bytes. */
   private static boolean wasAssigned(Member viewer, Member source, long nowMs) {
     return viewer.isAvoiding(source, nowMs)
-        || source.account.hasExpiredLeaseOf(viewer.peerId)
-        || viewer.account.lastReleasedSourceId == source.peerId
+        || source.record.hasEndedLeaseOf(viewer.peerId)
         || Arrays.stream(viewer.account.leases).anyMatch(lease -> lease.source == source);
   }
 
@@ -139,13 +115,12 @@ public final class UsageProcessor {
     source.reputation.recordFailure(viewer.peerId, nowMs);
     if (source.index.site != null) {
       source.index.site.reputation.recordFailure(viewer.peerId, nowMs);
-    } else if (kind == FailureKind.CORRUPT
-        && !source.isServer
-        && source.reputation.recordCorruption(viewer.peerId)) {
-      members.banPeer(source);
-    } else if (kind == FailureKind.UNREACHABLE && source.reputation.tryAssumeDeparture(nowMs)) {
-      // It has probably left. Its next heartbeat, if there is one, lists it again.
-      source.supply.listableUntilMs = Member.NEVER;
+    } else if (kind == FailureKind.CORRUPT && !source.isServer) {
+      members.recordCorruption(source, viewer);
+    } else if (kind == FailureKind.UNREACHABLE) {
+      // One viewer proves nothing, but if the peer also misses a heartbeat, it has probably left.
+      source.supply.listableUntilMs =
+          Math.min(source.supply.listableUntilMs, source.supply.heartbeatDueMs);
     }
     swarms.updateIndexes(source, nowMs);
   }

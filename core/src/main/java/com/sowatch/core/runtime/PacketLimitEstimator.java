@@ -91,7 +91,8 @@ final class PacketLimitEstimator {
     double rate = received.getPerSecond();
     // Ignoring the retries at a rate that the pace has lowered would seem to confirm the limit.
     boolean isPaced = isSaturated() && measuredMs >= SETTLING_MS;
-    if ((rate < MIN_LIMIT && !isPaced) || period.exchangeCount <= TOLERANCE * rate * elapsedMs / 1_000) {
+    if ((rate < MIN_LIMIT && !isPaced)
+        || period.exchangeCount <= TOLERANCE * rate * elapsedMs / 1_000) {
       silentMs = nowMs;
     }
     int retryCount = period.retryCount;

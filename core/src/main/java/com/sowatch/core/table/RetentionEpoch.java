@@ -12,6 +12,8 @@ import com.sowatch.protocol.Timing;
  *
  * <p>An epoch ends at the first election after it has lasted a whole retention period. Under a
  * stable leader it never ends, so no record is rewritten for its number.
+ *
+ * <p>Leases have shorter epochs of the same kind, which bound the time since their last renewal.
  */
 public final class RetentionEpoch {
   /** Numbers wrap around, which can only make a record seem more recent. */
@@ -20,13 +22,22 @@ public final class RetentionEpoch {
   private static final int NUMBER_MASK = (1 << NUMBER_BITS) - 1;
   private static final int LOG_INTERVAL_MS = 1_000;
 
+  /** Longer than a lease, so that the leases of earlier epochs are gone by the end of this one. */
+  private static final int LEASE_EPOCH_MS = Timing.LEASE_MS + Timing.DRIFT_MARGIN_MS + 5_000;
+
+  /** An epoch's number and duration. */
+  private static final int EPOCH_BYTES = Byte.BYTES + Integer.BYTES;
+
   private final RecordWriter writer;
+  private final int inheritedLeaseDurationMs;
   private final int inheritedDurationMs;
   private int number;
 
   /** The logged duration, at most {@link Timing#HOLDINGS_RETENTION_MS}. */
   private int durationMs;
 
+  private int leaseNumber;
+  private int leaseDurationMs = LEASE_EPOCH_MS;
   private long loggedAtMs;
 
   public RetentionEpoch(ShardTable table, RecordWriter writer, long nowMs) {
@@ -35,14 +46,25 @@ public final class RetentionEpoch {
     table.forEachRecord(
         ShardTable.Kind.RETENTION_EPOCH,
         (_, value) -> {
+          boolean hasLeaseEpoch = value.remaining() > EPOCH_BYTES;
+          if (hasLeaseEpoch) {
+            value.position(value.position() + EPOCH_BYTES);
+            leaseNumber = Byte.toUnsignedInt(value.get());
+            leaseDurationMs = value.getInt();
+          }
           number = value.get();
           durationMs = value.getInt();
         });
-    if (isComplete()) {
+    if (durationMs == Timing.HOLDINGS_RETENTION_MS) {
       number = (number + 1) & NUMBER_MASK;
       durationMs = 0;
-      writeRecord();
     }
+    if (leaseDurationMs == LEASE_EPOCH_MS) {
+      leaseNumber = (leaseNumber + 1) & 0xff;
+      leaseDurationMs = 0;
+    }
+    writeRecord();
+    inheritedLeaseDurationMs = leaseDurationMs;
     inheritedDurationMs = durationMs;
   }
 
@@ -62,21 +84,44 @@ public final class RetentionEpoch {
     };
   }
 
+  /** From 0 to 255. */
+  public int getLeaseNumber() {
+    return leaseNumber;
+  }
+
+  /**
+   * Returns how long a lease whose record has {@code recordNumber} had not been renewed, at least,
+   * at the term's start.
+   */
+  public int getInheritedLeaseAgeMs(int recordNumber) {
+    return recordNumber == leaseNumber ? 0 : inheritedLeaseDurationMs;
+  }
+
   public void logDuration(long nowMs) {
     if (!isComplete() && nowMs - loggedAtMs >= LOG_INTERVAL_MS) {
       durationMs = (int) Math.min(durationMs + nowMs - loggedAtMs, Timing.HOLDINGS_RETENTION_MS);
+      leaseDurationMs = (int) Math.min(leaseDurationMs + nowMs - loggedAtMs, LEASE_EPOCH_MS);
       loggedAtMs = nowMs;
       writeRecord();
     }
   }
 
   private boolean isComplete() {
-    return durationMs == Timing.HOLDINGS_RETENTION_MS;
+    return durationMs == Timing.HOLDINGS_RETENTION_MS && leaseDurationMs == LEASE_EPOCH_MS;
   }
 
+  /**
+   * A leader of an earlier release reads only the first epoch, and does not log renewals. It finds
+   * the previous epoch complete, so it restarts the current one, and that write removes the lease
+   * epoch before any renewal can make it wrong.
+   */
   private void writeRecord() {
     writer
-        .putRecord(ShardTable.Kind.RETENTION_EPOCH, 0, Byte.BYTES + Integer.BYTES)
+        .putRecord(ShardTable.Kind.RETENTION_EPOCH, 0, 3 * EPOCH_BYTES)
+        .put((byte) ((number - 1) & NUMBER_MASK))
+        .putInt(Timing.HOLDINGS_RETENTION_MS)
+        .put((byte) leaseNumber)
+        .putInt(leaseDurationMs)
         .put((byte) number)
         .putInt(durationMs);
   }

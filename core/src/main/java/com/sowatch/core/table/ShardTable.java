@@ -26,7 +26,7 @@ public final class ShardTable {
   static final int PATCH_FLAG = 0x40;
   static final int PATCH_PART_HEADER_BYTES = 8;
 
-  /** The kinds of record. */
+  /** The kinds of record. A tracker of an earlier release throws on a kind that it lacks. */
   public enum Kind {
     MAP_VERSION(0),
     SOURCE(1),

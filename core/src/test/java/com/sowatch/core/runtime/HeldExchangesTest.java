@@ -1,7 +1,5 @@
 package com.sowatch.core.runtime;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.core.Authenticator;
@@ -27,6 +25,8 @@ import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a replica that does not lead does with an exchange. */
 class HeldExchangesTest {
@@ -193,7 +193,8 @@ class HeldExchangesTest {
       runFor(1);
     }
 
-    assertThat(runtime.getLoad().exchangesPerSecondByShardId().get(0) > 0).isEqualTo(isLoadReported);
+    assertThat(runtime.getLoad().exchangesPerSecondByShardId().get(0) > 0)
+        .isEqualTo(isLoadReported);
   }
 
   private ShardLeader startLeader() {
