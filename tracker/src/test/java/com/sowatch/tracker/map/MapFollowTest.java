@@ -192,6 +192,8 @@ class MapFollowTest {
         deposed.pauseLatch = new CountDownLatch(1);
         documents.put("c", formatCosts(200));
         waitUntil(() -> deposed.isReadPaused);
+        // A paused process does not learn that its session has ended.
+        deposed.staleTable = Map.copyOf(cluster.table);
         cluster.leaderIndex = 1;
         cluster.assertConverges(2, 200);
         documents.put("c", formatCosts(3));
@@ -202,8 +204,11 @@ class MapFollowTest {
         deposed.pauseLatch.countDown();
       }
 
+      var subscriptions = new Subscriptions(cluster.nodes.get(1));
       waitUntil(
-          () -> node.getTopology().getVersion() > 3 || getFollowStatus().startsWith("retrying"));
+          () ->
+              node.getTopology().getVersion() > 3
+                  || subscriptions.getLocalStatus(MapSources.OPERATOR).startsWith("retrying"));
       cluster.assertConverges(3, 3);
     }
   }

@@ -109,6 +109,10 @@ final class TestCluster implements AutoCloseable {
     volatile CountDownLatch pauseLatch;
 
     volatile boolean isReadPaused;
+
+    /** If set, this node's copy of the table, which no longer follows the commits. */
+    volatile Map<String, String> staleTable;
+
     volatile Runnable beforeTransaction = () -> {};
     MapService service;
     AdminClient admin;
@@ -182,7 +186,7 @@ final class TestCluster implements AutoCloseable {
     @Override
     public Map<String, String> readLocalValues(String prefix) {
       synchronized (table) {
-        return table.entrySet().stream()
+        return (staleTable == null ? table : staleTable).entrySet().stream()
             .filter(entry -> !isControlUnreachable && entry.getKey().startsWith(prefix))
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
       }
