@@ -11,3 +11,5 @@ Found by a model testing maps and ALTO. A push timed out on a paused tracker and
 **Cost.** Of two overlapping changes to one source, the one that commits second may be refused and has to be sent again.
 
 **Test.** `MapWriteTest.lateRequestDoesNotUndoALaterChange`.
+
+The test fails when the fix's deciding line is removed, and the reproduction exits with 0.

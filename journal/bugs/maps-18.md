@@ -9,3 +9,5 @@ Found by a model testing maps and ALTO. 13 slow downloads filled a 2 GB heap at 
 **Fix.** At most two earlier versions are sent at a time; further requests get 503. Exports of the active version had the same flaw while versions kept changing, and now share the ALTO service's limit of four pinned versions.
 
 **Test.** `MapReplicationTest.exportsOfEarlierVersionsAreLimited`.
+
+The test fails when the fix's deciding line is removed, and the reproduction exits with 0.

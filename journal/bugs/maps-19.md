@@ -11,3 +11,5 @@ Found by a model testing maps and ALTO. After one flipped bit, every `map revert
 **Cost.** A start reads every retained map file once. A repair uses one of the four retained snapshots.
 
 **Test.** `MapReplicationTest.runningTrackerRepairsACorruptFileOfItsHistory`.
+
+The test fails when the fix's deciding line is removed, and the reproduction exits with 0.

@@ -13,3 +13,5 @@ Found by a model testing maps and ALTO. After a pause, the old leader published 
 **Cost.** One control write for each connection attempt.
 
 **Test.** `MapFollowTest.deposedFollowerCannotPublishWhatItReceivedEarlier`.
+
+**Wrong test.** Its first version passed without the session check, because the paused node saw the current table and stopped its follower. With a frozen copy it fails without the check.

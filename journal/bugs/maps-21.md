@@ -8,4 +8,6 @@ Found by a model testing maps and ALTO. With 1 MB free on the leader, no version
 
 **Fix.** A failure to store a candidate is reported as a map problem for 35 s. The controller moves leaderships off such a tracker; once its successor publishes, the missing head keeps it unready.
 
-**Test.** `MapReplicationTest.trackerThatCannotStoreAMapReportsThatAndPassesThePushOn`.
+**Failed attempt.** Reporting the problem alone left the reproduction failing: a leader at the same version as the others stayed eligible. `ClusterView` now prefers trackers without a map problem.
+
+**Test.** `ReplicaPlannerTest.trackerThatCannotStoreNextMapLeadsNothing`, `MapReplicationTest.trackerThatCannotStoreAMapReportsThatAndPassesThePushOn`.

@@ -13,3 +13,5 @@ Found by a model testing maps and ALTO. After a push that added a distant PID, s
 **Cost.** A split that followed the viewers' load becomes even by PIDs.
 
 **Test.** `MapWriteTest.splitIsDividedAgainAfterNewLocalityCodes`.
+
+The test fails when the fix's deciding line is removed, and the reproduction exits with 0.

@@ -9,3 +9,5 @@ Found by a model testing maps and ALTO. A model testing backup and restore found
 **Fix.** The maps and subscriptions of a restore commit in one transaction, which also ends every follower's session (maps-2). A crash between the former three steps can no longer drop the subscriptions either.
 
 **Test.** `MapWriteTest.followingResumesAfterARestore`.
+
+The test fails when the fix's deciding line is removed, and the reproduction exits with 0.

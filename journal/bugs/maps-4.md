@@ -11,3 +11,5 @@ Found by a model testing maps and ALTO. A model testing the control group found 
 **Cost.** Up to about 1 MB in the control table, by arithmetic. A bare `request_id` that is repeated after 4,096 later operator changes is a new request; with the base revision header, which the CLI sends, it is refused instead.
 
 **Test.** `MapReplicationTest.requestIsRecognizedAfterACatchUpBySnapshot`.
+
+The test fails when the fix's deciding line is removed, and the reproduction exits with 0.

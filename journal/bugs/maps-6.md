@@ -13,3 +13,5 @@ Found by a model testing maps and ALTO. With a feed that changed twice a second,
 **Cost.** A publisher that dies with the lease delays the next version by 30 s.
 
 **Test.** `MapReplicationTest.pushThatLosesARaceMakesOtherPublishersWait`.
+
+The test fails when the fix's deciding line is removed, and the reproduction exits with 0.

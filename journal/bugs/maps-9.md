@@ -9,3 +9,5 @@ Found by a model testing maps and ALTO. A model testing the control group found 
 **Fix.** It is 503 with the cause, and the client's message names the URL. The retry is safe since maps-4 and maps-16.
 
 **Test.** `MapReplicationTest.trackerThatCannotStoreAMapReportsThatAndPassesThePushOn`.
+
+The test fails when the fix's deciding line is removed, and the reproduction exits with 0.

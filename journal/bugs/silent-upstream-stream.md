@@ -9,3 +9,5 @@ A model testing maps suspected it from the code. Behind a proxy that buffers or 
 **Fix.** Any stream that ends or times out before its first maps does, at most once for each poll interval.
 
 **Test.** `MapFollowTest.serverWhoseStreamDeliversNothingIsPolled`.
+
+The test fails when the fix's deciding line is removed.
