@@ -12,4 +12,4 @@ Found by a model testing the lab against a packet capture. After the generator w
 
 **Measured.** The reproduction gave 0 violations in the report and in the capture of 80,365 listings, at a lag of 24.8 s. An earlier attempt ended without a report, because other work on its cores pushed the lag over 30 s.
 
-**Test.** `SourceCheckerTest`.
+**Test.** `SourceCheckerTest`, which fails without the fix.

@@ -10,4 +10,4 @@ Found by a model testing the lab. With two of three trackers stopped until 15 s 
 
 **Siblings,** from the same model's leads. A fault in the first 5 or 10 s left no normal level, and the missing stability figure counted as met: it now misses the gate. A `sim` run of the product without a list, and any run whose audits were never answered, are void.
 
-**Test.** `TrackerTimelineTest`; `StabilityTest.earlyFaultDoesNotRemoveAStabilityLimit` and `runWithoutListsOrAnsweredAuditsIsVoid`. The reproduction now reports that the groups were ready 16.9 s too late.
+**Test.** `TrackerTimelineTest`; `StabilityTest.earlyFaultDoesNotRemoveAStabilityLimit` and `runWithoutListsOrAnsweredAuditsIsVoid`. Each fails without its fix. The reproduction now reports that the groups were ready 16.9 s too late.

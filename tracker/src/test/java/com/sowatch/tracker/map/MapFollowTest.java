@@ -205,10 +205,9 @@ class MapFollowTest {
       }
 
       var subscriptions = new Subscriptions(cluster.nodes.get(1));
-      waitUntil(
-          () ->
-              node.getTopology().getVersion() > 3
-                  || subscriptions.getLocalStatus(MapSources.OPERATOR).startsWith("retrying"));
+      waitUntil(() ->
+          node.getTopology().getVersion() > 3
+              || subscriptions.getLocalStatus(MapSources.OPERATOR).startsWith("retrying"));
       cluster.assertConverges(3, 3);
     }
   }

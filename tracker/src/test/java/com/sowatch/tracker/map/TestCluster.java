@@ -186,9 +186,10 @@ final class TestCluster implements AutoCloseable {
     @Override
     public Map<String, String> readLocalValues(String prefix) {
       synchronized (table) {
-        return (staleTable == null ? table : staleTable).entrySet().stream()
-            .filter(entry -> !isControlUnreachable && entry.getKey().startsWith(prefix))
-            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        return (staleTable == null ? table : staleTable)
+            .entrySet().stream()
+                .filter(entry -> !isControlUnreachable && entry.getKey().startsWith(prefix))
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
       }
     }
 
