@@ -16,6 +16,9 @@ final class UplinkMonitor {
   /** Uploads resume this long after the last sign of a queue. */
   static final int YIELD_MS = 30_000;
 
+  /** A longer route looks like a queue that never goes, so the uploads are measured again. */
+  private static final int MAX_YIELD_MS = 600_000;
+
   private static final int IDLE_QUEUE_DELAY_MS = 30;
 
   /** An upload of its own adds one or two round trips of its path to the queue. */
@@ -32,9 +35,10 @@ final class UplinkMonitor {
   private long periodEndMs = Long.MIN_VALUE;
   private int delayedCount;
 
-  /** As of the last heartbeat that was not delayed. */
+  /** As of the last heartbeat that was not delayed, or that prolonged a yield. */
   private UploadTotals earlierTotals = new UploadTotals(0, 0);
 
+  private long yieldStartMs;
   private long yieldEndMs = Long.MIN_VALUE;
 
   UplinkMonitor(long promisedBitsPerSecond) {
@@ -50,7 +54,11 @@ final class UplinkMonitor {
       earlierTotals = totals;
     } else if (!wasUploading || queueDelayMs >= BUSY_QUEUE_DELAY_MS) {
       delayedCount++;
-      if (delayedCount >= MIN_DELAYED_COUNT && (isYielding(nowMs) || areUploadsSlow(totals))) {
+      if (delayedCount >= MIN_DELAYED_COUNT && isYielding(nowMs)) {
+        yieldEndMs = Math.min(nowMs + YIELD_MS, yieldStartMs + MAX_YIELD_MS);
+        earlierTotals = totals;
+      } else if (delayedCount >= MIN_DELAYED_COUNT && areUploadsSlow(totals)) {
+        yieldStartMs = nowMs;
         yieldEndMs = nowMs + YIELD_MS;
       }
     }

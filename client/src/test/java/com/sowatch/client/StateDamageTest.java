@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Playback survives damage to the state directory, and no peer id returns to an older map. */
 @Timeout(60)
@@ -141,6 +142,38 @@ class StateDamageTest extends ViewerFixture {
       try (StateDirectory state = StateDirectory.open(stateDirectory)) {
         assertThat(state.readCredential()).isNull();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"credential", "map-version map-version-copy"})
+  void readErrorAtAStartDoesNotEndThePeerId(String names) throws IOException {
+    Path directory = stateDirectory.resolve("state");
+    Credential credential = fetchCredential(null).credential();
+    try (StateDirectory state = StateDirectory.open(directory)) {
+      state.writeCredential(credential);
+      state.writeMapVersion(MAP_VERSION);
+    }
+    // A loop of links fails every read, also for root, until its second link is replaced.
+    for (String name : names.split(" ", -1)) {
+      Files.move(directory.resolve(name), stateDirectory.resolve(name + ".saved"));
+      Files.createSymbolicLink(directory.resolve(name), stateDirectory.resolve(name));
+      Files.createSymbolicLink(stateDirectory.resolve(name), directory.resolve(name));
+    }
+
+    try (StateDirectory state = StateDirectory.open(directory)) {
+      assertThat(state.readCredential()).isNull();
+      state.writeCredential(fetchCredential(null).credential());
+      state.writeMapVersion(1);
+    }
+
+    for (String name : names.split(" ", -1)) {
+      Files.delete(stateDirectory.resolve(name));
+      Files.move(stateDirectory.resolve(name + ".saved"), stateDirectory.resolve(name));
+    }
+    try (StateDirectory state = StateDirectory.open(directory)) {
+      assertThat(state.readCredential()).isEqualTo(credential);
+      assertThat(state.readMapVersion()).isEqualTo(MAP_VERSION);
     }
   }
 

@@ -62,6 +62,19 @@ class UplinkMonitorTest {
     assertThat(monitor.isYielding(nowMs)).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"19, false", "8, true"})
+  void uploadsAreTriedAgainDuringALastingDelay(int megabits, boolean isYieldExpected) {
+    sendHeartbeats(1, 0, false, 19);
+    sendHeartbeats(3, 150, true, 8);
+    sendHeartbeats(11 * 60_000 / INTERVAL_MS, 150, false, 0);
+    assertThat(monitor.isYielding(nowMs)).isFalse();
+
+    sendHeartbeats(1, 150, true, megabits);
+
+    assertThat(monitor.isYielding(nowMs)).isEqualTo(isYieldExpected);
+  }
+
   /** Uploads run for a second between heartbeats, unless {@code megabits} is 0. */
   private void sendHeartbeats(int count, int delayMs, boolean isUploading, int megabits) {
     for (int i = 0; i < count; i++) {

@@ -18,6 +18,10 @@ final class DeadlineMonitor {
 
   private static final int SLOW_START_ROUND_TRIP_COUNT = 7;
   private static final int MIN_SLOW_START_MS = 1_400;
+  private static final int MAX_SHORT_ROUND_TRIP_MS = 200;
+
+  /** RFC 6928. */
+  private static final int INITIAL_WINDOW_BYTES = 14_600;
 
   /** A slow path gets this multiple of the usual time. */
   private static final int SLOW_PATH_FACTOR = 4;
@@ -139,7 +143,8 @@ final class DeadlineMonitor {
     boolean isInSlowStart =
         nowMs - job.silentUntilMs
                 < Math.max(MIN_SLOW_START_MS, SLOW_START_ROUND_TRIP_COUNT * roundTripMs)
-            && bytesPerMs > SLOW_START_GROWTH * job.lastBytesPerMs;
+            && (bytesPerMs > SLOW_START_GROWTH * job.lastBytesPerMs
+                || isWindowLimited(receivedBytes, nowMs - job.silentUntilMs));
     if (!isTooSlow) {
       long lastSafeMs =
           job.getDeadlineMs()
@@ -171,6 +176,19 @@ final class DeadlineMonitor {
     }
     recordSample(job, receivedBytes, bytesPerMs, nowMs);
     return null;
+  }
+
+  /**
+   * Returns whether slow start on a long path explains {@code receivedBytes}, so that a replacement
+   * would be as slow. A sender that paces its packets shows no doubling from check to check.
+   */
+  private boolean isWindowLimited(int receivedBytes, long elapsedMs) {
+    int roundTripMs = latency.getTrackerRoundTripMs();
+    if (roundTripMs <= MAX_SHORT_ROUND_TRIP_MS) {
+      return false;
+    }
+    double expectedBytes = INITIAL_WINDOW_BYTES * Math.pow(2, (double) elapsedMs / roundTripMs);
+    return receivedBytes >= expectedBytes / 3 && receivedBytes <= 2 * expectedBytes;
   }
 
   /** Overrules a verdict of {@link FailureKind#SLOW}. */

@@ -18,7 +18,7 @@ final class Downlink {
   private static final double MIN_FAST_SHARE = 0.85;
 
   /** The estimate falls by at most this factor with each sample, which may be of a slow source. */
-  private static final double DECAY_FACTOR = 0.9;
+  static final double DECAY_FACTOR = 0.9;
 
   /** Concurrent transfers must together end within this share of the deadline. */
   private static final double MAX_DEADLINE_SHARE = 0.85;
@@ -42,6 +42,8 @@ final class Downlink {
 
   /** 0 before the first sample. */
   private double totalBytesPerMs;
+
+  private double peakBytesPerMs;
 
   Downlink(long slotBitsPerSecond) {
     slotBytesPerMs = slotBitsPerSecond / 8_000.0;
@@ -78,6 +80,7 @@ final class Downlink {
 
   void recordSample(Sample sample) {
     totalBytesPerMs = Math.max(sample.totalBytesPerMs(), DECAY_FACTOR * totalBytesPerMs);
+    peakBytesPerMs = Math.max(peakBytesPerMs, totalBytesPerMs);
     if (sample.totalBytesPerMs() > MIN_OVERLAP_FACTOR * sample.bytesPerMs()) {
       isOverlapSlow = !isSlotRate(sample.bytesPerMs());
     }
@@ -85,7 +88,17 @@ final class Downlink {
 
   /** Returns whether one more transfer, which playback does not need, would delay none. */
   boolean hasSpareCapacity(int pieceBytes) {
-    return transferCount < Math.max(isOverlapSlow ? 1 : 2, countTimelyTransfers(pieceBytes));
+    return transferCount
+        < Math.max(canOverlap(pieceBytes) ? 2 : 1, countTimelyTransfers(pieceBytes));
+  }
+
+  /**
+   * Returns whether two pieces at once may both be on time. Sources at the slot rate hide what the
+   * link carries, so its peak counts until an overlap has been slow.
+   */
+  boolean canOverlap(int pieceBytes) {
+    return countTimelyTransfers(pieceBytes) > 1
+        || (!isOverlapSlow && peakBytesPerMs >= slotBytesPerMs);
   }
 
   /** Returns whether the running transfers would end in time beside one of {@code addedBytes}. */

@@ -16,7 +16,7 @@ final class ParallelismProbe {
 
   private final Downlink downlink;
 
-  // The latest sample for each number of concurrent transfers.
+  // For each number of concurrent transfers, the decaying maximum and the time of the last sample.
   private final double[] totalBytesPerMs = new double[Limits.MAX_LIST_SIZE + 1];
   private final long[] sampledMs = new long[Limits.MAX_LIST_SIZE + 1];
 
@@ -30,7 +30,12 @@ final class ParallelismProbe {
   void recordSample(Downlink.Sample sample, long nowMs) {
     long concurrency = Math.round(sample.totalBytesPerMs() / sample.bytesPerMs());
     int count = Numbers.clamp(concurrency, 1, Limits.MAX_LIST_SIZE);
-    totalBytesPerMs[count] = sample.totalBytesPerMs();
+    // One more transfer begins with a handshake and slow start, so one low sample proves nothing.
+    boolean isRecent = nowMs - sampledMs[count] < RETRY_MS;
+    totalBytesPerMs[count] =
+        Math.max(
+            sample.totalBytesPerMs(),
+            isRecent ? Downlink.DECAY_FACTOR * totalBytesPerMs[count] : 0);
     sampledMs[count] = nowMs;
     // The harmonic mean, because a reader waits for the slower source.
     bytesPerMs =

@@ -24,7 +24,7 @@ final class PathLatency {
   private static final int LONG_ROUND_TRIP_MS = 400;
 
   /** TCP, TLS and the request. */
-  private static final int FIRST_BYTE_ROUND_TRIP_COUNT = 3;
+  static final int FIRST_BYTE_ROUND_TRIP_COUNT = 3;
 
   private int trackerRoundTripMs = -1;
   private int sourceRoundTripMs;

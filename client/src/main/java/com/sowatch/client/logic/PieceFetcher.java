@@ -3,7 +3,6 @@ package com.sowatch.client.logic;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Cadence;
 import com.sowatch.protocol.FailureKind;
-import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.Usage;
@@ -49,15 +48,11 @@ public final class PieceFetcher {
   private final Downlink downlink;
   private final SilenceMonitor silenceMonitor;
   private final FailureAttribution attribution;
+  private final UsageCounter usage = new UsageCounter();
   private final ServerComparison comparison;
 
   /** Null while no title is playing. */
   private @Nullable JobQueue queue;
-
-  // Since the previous call of takeUsage.
-  private int pieceCount;
-  private int latePieceCount;
-  private long directBytes;
 
   public PieceFetcher(
       long slotBitsPerSecond,
@@ -153,14 +148,13 @@ public final class PieceFetcher {
       }
     }
     silenceMonitor.cancelTransfers(nowMs);
+    usage.clearWaits();
     queue = newQueue;
     inventory.unpinPieces();
   }
 
   private void recordMiss(PieceJob job, long nowMs) {
-    if (queue != null && job.isAwaited() && job.isLate(nowMs)) {
-      pieceCount++;
-      latePieceCount++;
+    if (queue != null && job.isAwaited() && usage.countAbandonedPiece(queue, job, nowMs)) {
       environment.onPieceMissed(queue.title.id(), job.piece);
     }
   }
@@ -181,18 +175,7 @@ public final class PieceFetcher {
 
   /** Returns the counts since the previous call, without leases or failures. */
   Usage takeUsage() {
-    int reportedCount = Math.min(pieceCount, 65_535);
-    Usage usage =
-        new Usage(
-            List.of(),
-            List.of(),
-            reportedCount,
-            Math.min(latePieceCount, reportedCount),
-            Numbers.clamp(directBytes / 1_024, 0, Integer.MAX_VALUE));
-    pieceCount = 0;
-    latePieceCount = 0;
-    directBytes = 0;
-    return usage;
+    return usage.takeUsage();
   }
 
   /** The transfer ended before its last byte. */
@@ -248,9 +231,7 @@ public final class PieceFetcher {
     endTransfer(job, transfer, nowMs);
     queue.completeJob(job, nowMs);
     attribution.onPieceVerified(job, transfer, sample, nowMs);
-    boolean isLate = job.isLate(nowMs);
-    pieceCount++;
-    latePieceCount += isLate ? 1 : 0;
+    boolean isLate = usage.countAcceptedPiece(job, nowMs);
     environment.onPieceAccepted(transfer, isLate);
     if (environment.isPieceStored(transfer)) {
       inventory.addPieces(transfer.getTitle().id(), job.piece, job.piece + 1);
@@ -265,7 +246,8 @@ public final class PieceFetcher {
       return Long.MAX_VALUE;
     }
     int previousSlotCount = current.getSlotCount();
-    long nextMs = current.updateJobs(selector.getLeadMs(), countOverlappingSources(), nowMs);
+    int sourceCount = countOverlappingSources(current.title.pieceBytes());
+    long nextMs = current.updateJobs(selector.getLeadMs(), sourceCount, nowMs);
     if (current.getSlotCount() > previousSlotCount) {
       selector.requestSources();
     }
@@ -302,11 +284,9 @@ public final class PieceFetcher {
     return Math.min(nextMs, silenceMonitor.poll(nowMs));
   }
 
-  /**
-   * Prefetches overlap only once the link has carried the slot rate: on a slow one, both are late.
-   */
-  private int countOverlappingSources() {
-    return downlink.isFast() ? selector.getSourceCount() : 1;
+  /** On a link that has not carried the slot rate, overlapping prefetches would both be late. */
+  private int countOverlappingSources(int pieceBytes) {
+    return downlink.isFast() && downlink.canOverlap(pieceBytes) ? selector.getSourceCount() : 1;
   }
 
   /**
@@ -535,7 +515,7 @@ public final class PieceFetcher {
     detachTransfer(job, transfer, nowMs);
     int receivedBytes = environment.getReceivedBytes(transfer);
     if (transfer.isDirect()) {
-      directBytes += receivedBytes;
+      usage.countDirectBytes(receivedBytes);
     } else {
       selector.releaseSource(transfer.getSource(), receivedBytes, nowMs);
     }

@@ -94,7 +94,11 @@ final class PieceJob {
 
   /** Unlike the deadline, this does not rely on an estimate of a reader's pace. */
   boolean isLate(long nowMs) {
-    return nowMs - Timing.PIECE_DEADLINE_MS > Math.min(neededMs, firstAttemptMs);
+    return nowMs - Timing.PIECE_DEADLINE_MS > getWaitStartMs();
+  }
+
+  long getWaitStartMs() {
+    return Math.min(neededMs, firstAttemptMs);
   }
 
   long getNextCheckMs() {

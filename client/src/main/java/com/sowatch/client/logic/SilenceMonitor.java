@@ -80,9 +80,15 @@ final class SilenceMonitor {
     long latestStartMs =
         job.getDeadlineMs() - downlink.estimateTimeMs(transfer.getLength() - receivedBytes);
     int roundTripMs = latency.getTrackerRoundTripMs();
-    // The first byte takes two round trips.
-    long timeoutEndMs =
-        job.progressMs + (long) ((receivedBytes == 0 ? 2 : 1) * Math.max(timeoutMs, roundTripMs));
+    // The path to a peer is opened in advance, but the connection to a server may be new.
+    int firstByteMs =
+        (transfer.getSource().isServer() ? PathLatency.FIRST_BYTE_ROUND_TRIP_COUNT : 2)
+            * roundTripMs;
+    double silenceMs =
+        receivedBytes == 0
+            ? Math.max(2 * timeoutMs, firstByteMs)
+            : Math.max(timeoutMs, roundTripMs);
+    long timeoutEndMs = job.progressMs + (long) silenceMs;
     if (receivedBytes == transfer.getLength() || timeoutEndMs + roundTripMs > latestStartMs) {
       job.silenceCheckMs = Long.MAX_VALUE; // Done, or no replacement would be in time.
       return false;

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -30,6 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class StateDirectory implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateDirectory.class);
   private static final String FORMAT = "sowatch-viewer-state/1";
+  private static final int MAX_FILE_BYTES = 4_096;
   private static final Set<String> ENTRY_NAMES =
       Set.of("format", "lock", "credential", "map-version", "map-version-copy", "cache");
 
@@ -54,6 +56,10 @@ public final class StateDirectory implements AutoCloseable {
   /** Whether the next start could find {@link #credential}. */
   private boolean isCredentialStored;
 
+  /** The stored peer id could not be read, so its files are left for a later start. */
+  private boolean isIdentityUnreadable;
+
+  private @Nullable IOException readFailure;
   private boolean isClosed;
 
   private StateDirectory(Path directory) {
@@ -167,9 +173,19 @@ public final class StateDirectory implements AutoCloseable {
     } catch (IOException e) {
       LOGGER.debug("The lock file cannot be written", e); // Nor can any other, as reported below.
     }
+    readFailure = null;
     long storedVersion = Math.max(readPlainVersion(), readCopiedVersion());
     mapVersion = Math.max(0, storedVersion);
-    credential = storedVersion < 0 ? null : parseCredential(readText("credential"));
+    if (storedVersion >= 0) {
+      readFailure = null;
+      credential = parseCredential(readText("credential"));
+    }
+    if (readFailure != null) {
+      LOGGER.warn(
+          "Using a temporary peer id; cannot read the stored one: {}", readFailure.toString());
+      isIdentityUnreadable = true;
+      return;
+    }
     try {
       acquireLock();
       if (credential == null && Files.exists(directory.resolve("credential"))) {
@@ -192,6 +208,9 @@ public final class StateDirectory implements AutoCloseable {
     }
     acquireLock();
     writeText("format", FORMAT + "\n");
+    if (isIdentityUnreadable) {
+      return;
+    }
     writeText("map-version-copy", formatCopy(mapVersion));
     if (mapVersion > 0 || Files.exists(directory.resolve("map-version"))) {
       writeText("map-version", mapVersion + "\n");
@@ -268,10 +287,18 @@ public final class StateDirectory implements AutoCloseable {
     }
   }
 
+  /** Returns null if the file is missing or damaged, or after setting {@link #readFailure}. */
   private @Nullable String readText(String name) {
+    Path file = directory.resolve(name);
     try {
-      return SecretFiles.readSecret(directory.resolve(name), text -> text);
+      BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+      return attributes.isRegularFile() && attributes.size() <= MAX_FILE_BYTES
+          ? SecretFiles.readSecret(file, text -> text)
+          : null;
+    } catch (NoSuchFileException e) {
+      return null;
     } catch (IOException e) {
+      readFailure = e;
       return null;
     }
   }

@@ -2,6 +2,7 @@ package com.sowatch.client.transfer;
 
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.KeyFingerprint;
+import com.sowatch.protocol.Limits;
 import com.sowatch.source.http.PieceProtocol;
 import com.sowatch.source.net.TcpChannels;
 import com.sowatch.source.tls.PinnedTls;
@@ -22,16 +23,17 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.net.InetAddress;
 import java.nio.channels.ClosedChannelException;
-import java.util.HashMap;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The client side of the piece protocol over TCP and TLS. It keeps one idle connection to each
- * source, so that the next piece needs no handshake and no slow start. Callers time downloads out
+ * The client side of the piece protocol over TCP and TLS. It keeps idle connections to each source,
+ * so that the next piece needs no handshake and no slow start. Callers time downloads out
  * themselves.
  */
 public final class Downloader {
@@ -39,7 +41,7 @@ public final class Downloader {
 
   private final EventLoop eventLoop;
   private final Bootstrap bootstrap;
-  private final Map<SourceAddress, Connection> idleConnections = new HashMap<>();
+  private final Deque<Connection> idleConnections = new ArrayDeque<>();
 
   /** {@code localAddress} is null to let the kernel choose. */
   public Downloader(EventLoop eventLoop, @Nullable InetAddress localAddress) {
@@ -57,8 +59,9 @@ public final class Downloader {
   }
 
   public void startDownload(Download download) {
-    Connection idle = idleConnections.remove(download.source);
+    Connection idle = streamIdleConnections(download.source).findFirst().orElse(null);
     if (idle != null) {
+      idleConnections.remove(idle);
       idle.sendRequest(download);
     } else {
       downloadOnNewConnection(download);
@@ -66,7 +69,7 @@ public final class Downloader {
   }
 
   public void closeIdleConnections() {
-    for (Connection connection : List.copyOf(idleConnections.values())) {
+    for (Connection connection : List.copyOf(idleConnections)) {
       connection.closeChannel();
     }
   }
@@ -74,7 +77,7 @@ public final class Downloader {
   /** Opens an idle connection, and succeeds when its handshake has. Cancel it to give up. */
   Future<Boolean> connectInAdvance(SourceAddress source, KeyFingerprint fingerprint) {
     Promise<Boolean> result = eventLoop.newPromise();
-    if (idleConnections.containsKey(source)) {
+    if (streamIdleConnections(source).findAny().isPresent()) {
       return result.setSuccess(true);
     }
     ChannelFuture connecting = openConnection(source, fingerprint);
@@ -105,6 +108,10 @@ public final class Downloader {
         var unusedClose = channel.close();
       }
     });
+  }
+
+  private Stream<Connection> streamIdleConnections(SourceAddress source) {
+    return idleConnections.stream().filter(connection -> connection.source.equals(source));
   }
 
   private void downloadOnNewConnection(Download download) {
@@ -174,7 +181,11 @@ public final class Downloader {
 
     @Override
     void onResponseEnded(boolean isReusable) {
-      if (isReusable && channel.isActive() && idleConnections.putIfAbsent(source, this) == null) {
+      if (isReusable
+          && channel.isActive()
+          && streamIdleConnections(source).count() < Limits.MAX_LIST_SIZE) {
+        // The latest is used first, so that those which the viewer no longer needs time out.
+        idleConnections.addFirst(this);
         idleTimer =
             eventLoop.schedule(
                 this::closeChannel, PieceProtocol.IDLE_TIMEOUT_MS / 2, TimeUnit.MILLISECONDS);
@@ -196,7 +207,7 @@ public final class Downloader {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      idleConnections.remove(source, this);
+      idleConnections.remove(this);
       super.channelInactive(context);
     }
   }

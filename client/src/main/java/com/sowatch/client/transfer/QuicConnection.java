@@ -9,6 +9,7 @@ import io.netty.handler.codec.http3.Http3;
 import io.netty.handler.codec.http3.Http3RequestStreamInitializer;
 import io.netty.handler.codec.quic.QuicChannel;
 import io.netty.handler.codec.quic.QuicStreamChannel;
+import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,12 @@ final class QuicConnection {
   private static final int CHECK_INTERVAL_MS = 250;
 
   private static final int MAX_SILENT_CHECK_COUNT = 12;
+
+  /**
+   * After a change of mapping the connection lives on, but quiche does not resend what was lost on
+   * the old path.
+   */
+  private static final int STREAM_TIMEOUT_SECONDS = 6;
 
   /** RFC 9114 section 7.2.8: receivers ignore it. Netty cannot send QUIC's own PING. */
   private static final long RESERVED_FRAME_TYPE = 0x40;
@@ -79,7 +86,7 @@ final class QuicConnection {
     }
     var unused = stream.closeFuture().addListener(ignored -> onStreamClosed());
     var reader = new ResponseReader(stream);
-    stream.pipeline().addLast(reader);
+    stream.pipeline().addLast(new ReadTimeoutHandler(STREAM_TIMEOUT_SECONDS), reader);
     if (download.isEnded()) {
       reader.closeChannel();
     } else {

@@ -63,12 +63,16 @@ class ResponseReader extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    if (download == null && message.equals(LastHttpContent.EMPTY_LAST_CONTENT)) {
+      return;
+    }
     if (download == null || download.isEnded() || message.decoderResult().isFailure()) {
       closeChannel();
     } else if (!acceptMessage(download, message)) {
       download.end(FailureKind.REFUSED);
       closeChannel();
-    } else if (message instanceof LastHttpContent) {
+    } else if (message instanceof LastHttpContent || download.getRemainingBytes() == 0) {
+      // QUIC ends the stream with a frame of its own, which a complete download does not await.
       Download finished = download;
       download = null;
       onResponseEnded(isKeepAlive);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.protocol.Title;
-import com.sowatch.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -102,7 +101,6 @@ class CopyTest {
   }
 
   @Test
-  @ExpectedFailure("downlink-near-slot-rate")
   void noPieceIsLateWithoutCopiesJustBelowTheSlotRate() {
     startSwarms(100);
     TestViewer viewer = addCopier(0);

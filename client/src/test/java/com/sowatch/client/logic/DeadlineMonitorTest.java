@@ -48,6 +48,25 @@ class DeadlineMonitorTest {
     assertThat(findVerdict(timeMs -> countTcpBytes(roundTripMs, 5_000, timeMs))).isNull();
   }
 
+  /** The bytes are those of a Linux server with BBR, whose rate does not double in each check. */
+  @Test
+  void keepsPacedSlowStartOnALongPath() {
+    monitor.latency.recordTrackerRoundTrip(414);
+    int[] bytesByRoundTrip = {0, 0, 0, 28_000, 60_000, 100_000, 220_000, 500_000, 1_100_000};
+
+    assertThat(
+            findVerdict(timeMs -> {
+              int index = (int) (timeMs / 414);
+              return index + 1 >= bytesByRoundTrip.length
+                  ? TITLE.pieceBytes()
+                  : bytesByRoundTrip[index]
+                      + (bytesByRoundTrip[index + 1] - bytesByRoundTrip[index])
+                          * (timeMs % 414)
+                          / 414;
+            }))
+        .isNull();
+  }
+
   @Test
   void replacesDistantSourceThatIsBelowTheSlotRateAndWillBeLate() {
     monitor.latency.recordTrackerRoundTrip(460);

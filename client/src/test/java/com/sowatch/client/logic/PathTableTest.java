@@ -7,6 +7,7 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.PathKind;
 import com.sowatch.protocol.Ticket;
+import com.sowatch.testing.ExpectedFailure;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,14 @@ class PathTableTest {
     table.poll(table.poll(100));
 
     assertThat(listDialedEndpoints()).containsExactly(LOCAL, SOURCE);
+  }
+
+  @Test
+  @ExpectedFailure("K20")
+  void localEndpointThatNoPeerHasProvedGetsNoHandshake() {
+    retainConnector(PathKind.RENDEZVOUS, LOCAL);
+
+    assertThat(listDialedEndpoints()).doesNotContain(LOCAL);
   }
 
   @Test

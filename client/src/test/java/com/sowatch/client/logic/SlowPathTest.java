@@ -83,4 +83,51 @@ class SlowPathTest extends ClusterFixture {
     viewer.firstByteDelayMs = 400;
     assertThat(readPieces(new Title(1, 250_000_000, 250_000, 333), 120)).isLessThan(120 * 333);
   }
+
+  @Test
+  void slowStartOfASecondTransferDoesNotHideItsGain() {
+    var probe = new ParallelismProbe(new Downlink(ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND));
+    probe.recordSample(new Downlink.Sample(420, 420), 0);
+    probe.recordSample(new Downlink.Sample(420, 840), 600);
+
+    probe.recordSample(new Downlink.Sample(80, 160), 700);
+
+    assertThat(probe.findUsefulCount(1, 250_000, 750, 700)).isGreaterThan(1);
+  }
+
+  @Test
+  void newConnectionToAServerGetsThreeRoundTripsOnASlowDownlink() {
+    var downlink = new Downlink(ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND);
+    downlink.recordSample(new Downlink.Sample(580, 580));
+    var latency = new PathLatency();
+    latency.recordTrackerRoundTrip(120);
+    var monitor =
+        new SilenceMonitor(downlink, latency, new LeaseTable(new PathTable(viewer)), viewer);
+    var source = new DirectServers.DirectSource(cluster.servers.getFirst());
+    var transfer = new Transfer(TITLE, 0, 0, source, null, 0);
+    viewer.startTransfer(transfer);
+    var job = new PieceJob(0, 0, 0);
+    monitor.onTransferStarted(job, transfer, 0);
+
+    assertThat(monitor.checkTransfer(job, transfer, 350)).isFalse();
+    assertThat(monitor.checkTransfer(job, transfer, 370)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 2_000, 5_000})
+  void stallIsOneLatePieceWhateverTheReadTimeout(int readTimeoutMs) {
+    openTitle(TITLE);
+    viewer.downlinkBytesPerMs = 0;
+    for (int elapsedMs = 0; elapsedMs < 12_000; elapsedMs += readTimeoutMs) {
+      viewer.readAt(0);
+      cluster.runFor(readTimeoutMs);
+      viewer.abandonPiece(0);
+    }
+    viewer.downlinkBytesPerMs = Integer.MAX_VALUE;
+
+    viewer.readAt(0);
+    viewer.fetchPieces(1);
+
+    assertThat(viewer.latePieceCount).isEqualTo(1);
+  }
 }

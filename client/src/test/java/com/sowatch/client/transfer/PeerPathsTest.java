@@ -139,6 +139,18 @@ class PeerPathsTest {
   }
 
   @Test
+  void transferEndsAfterAChangeOfTheViewersMapping() throws IOException {
+    UdpRelay relay = resources.push(new UdpRelay(source.getEndpoint(false)));
+    Path path = viewer.openPath(relay.getEndpoint(), source.getFingerprint(), false);
+    TestPeer.Fetch interrupted = startSlowFetch(relay, path);
+
+    relay.changeMapping();
+    relay.setSlow(false);
+
+    assertThat(interrupted.awaitFailure()).isIn(null, FailureKind.UNREACHABLE);
+  }
+
+  @Test
   void silentSourceFailsItsTransferAndItsPath() throws IOException {
     UdpRelay relay = resources.push(new UdpRelay(source.getEndpoint(false)));
     Path path = viewer.openPath(relay.getEndpoint(), source.getFingerprint(), false);
