@@ -5,15 +5,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sowatch.admin.AdminClient;
 import com.sowatch.cli.Main;
+import com.sowatch.client.HttpAccountClient;
 import com.sowatch.configuration.ConfigLoader;
 import com.sowatch.launcher.PortBlock;
 import com.sowatch.protocol.Role;
+import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.SecretFiles;
+import com.sowatch.protocol.content.TitleDescriptor;
+import com.sowatch.server.ContentServer;
+import com.sowatch.server.account.AccountService;
 import com.sowatch.source.runtime.CloseStack;
+import com.sowatch.testing.ExpectedFailure;
 import com.sowatch.tracker.Tracker;
 import com.sowatch.tracker.TrackerConfig;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -25,6 +33,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,13 +52,15 @@ class ServerOperationTest {
   @TempDir private Path directory;
   private SingleTracker single;
   private PortBlock ports;
+  private SingleTrackerRoles roles;
+  private ContentServer server;
 
   @BeforeEach
   void startTrackerAndServer() throws Exception {
     ports = resources.push(PortBlock.reserve());
     single = resources.push(new SingleTracker(directory, false));
-    resources.push(
-        new SingleTrackerRoles(single).startServer("health_address: " + ports.getAddress(0)));
+    roles = new SingleTrackerRoles(single);
+    server = resources.push(roles.startServer("health_address: " + ports.getAddress(0)));
     awaitReadiness("\"ready\"");
   }
 
@@ -94,10 +105,7 @@ class ServerOperationTest {
     single.tracker =
         Tracker.start(ConfigLoader.loadConfig(file, TrackerConfig.ROLE, TrackerConfig.class));
     single.waitUntilReady();
-    single.runner.runCommand(
-        "publish",
-        Files.writeString(directory.resolve("film"), "film"),
-        "--content-directory=" + directory.resolve("content"));
+    publishFilm();
 
     InetAddress viewer = InetAddress.getLoopbackAddress();
     await()
@@ -135,6 +143,74 @@ class ServerOperationTest {
         .contains("library/b", "library/c");
     assertThat(process.waitFor()).isOne();
     assertThat(single.client.listTitles()).isEmpty();
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  @ExpectedFailure("K25")
+  void descriptorNamesTheAddressThatAServerTookDuringATrackerOutage() throws Exception {
+    publishFilm();
+    AccountService service = resources.push(roles.startAccountService(""));
+    fetchDescriptor(service);
+    single.stopTracker();
+    ContentServer moved = resources.push(roles.startServer());
+    server.close();
+    Thread.sleep(Duration.ofSeconds(5));
+
+    assertThat(fetchDescriptor(service).servers())
+        .extracting(ServerAddress::endpoint)
+        .contains(moved.getAddress());
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  @ExpectedFailure("K21")
+  void exchangeUrlsHoldNoAccessPass() throws Exception {
+    publishFilm();
+    TitleDescriptor descriptor =
+        fetchDescriptor(
+            resources.push(roles.startAccountService("exchange_urls: ['https://127.0.0.1:1']")));
+
+    assertThat(descriptor.exchangeUrls().toString()).doesNotContain(descriptor.accessPass());
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  @ExpectedFailure("K34")
+  void accountServicesShareAShardsJoinRate() throws Exception {
+    KeyRing keyRing = SecretFiles.readSecret(single.getKeyFile(), KeyRing::parse);
+    List<AdminClient> services = new ArrayList<>();
+    for (int id = 0; id < 2; id++) {
+      Instant expiry = Instant.now().plus(TIMEOUT);
+      services.add(
+          resources.push(
+              single.createClient(
+                  keyRing.issueCredential(Role.ACCOUNT, id, expiry, null).toText())));
+    }
+    double wholeRate =
+        await()
+            .atMost(TIMEOUT)
+            .until(
+                () -> services.getFirst().getJoinRates().ratesByShardId().get(0), Objects::nonNull);
+    services.getLast().getJoinRates();
+
+    double rateSum = 0;
+    for (AdminClient service : services) {
+      rateSum += service.getJoinRates().ratesByShardId().get(0);
+    }
+    assertThat(rateSum).isLessThan(1.5 * wholeRate);
+  }
+
+  private void publishFilm() throws IOException {
+    single.runner.runCommand(
+        "publish",
+        Files.writeString(directory.resolve("film"), "film"),
+        "--content-directory=" + directory.resolve("content"));
+  }
+
+  private static TitleDescriptor fetchDescriptor(AccountService service) throws IOException {
+    var account = new HttpAccountClient(service.getUri());
+    return account.fetchDescriptor("film", account.fetchCredential(null).credential());
   }
 
   private void awaitReadiness(String expectedText) {

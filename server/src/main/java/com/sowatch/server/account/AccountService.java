@@ -80,6 +80,7 @@ public final class AccountService implements AutoCloseable {
     proxies = new TrustedProxies(config.trustedProxies(), config.forwardedHeader());
     authenticator = new ViewerAuthenticator(keys::readValue, admin);
     catalogue = resources.push(new CatalogueFollower(admin, resolveStateFile("catalogue")));
+    catalogue.disableResigningSpread();
     catalogue.startPolling(Duration.ZERO);
     joinRates =
         new JoinRateCache(admin::getJoinRates, Thread::startVirtualThread, MonotonicClock::readMs);

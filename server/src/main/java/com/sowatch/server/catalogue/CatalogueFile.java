@@ -20,8 +20,14 @@ final class CatalogueFile {
     }
   }
 
-  /** A record that is not in force, and the cluster that issued it, if that is known. */
-  record InactiveRecord(@Nullable String clusterId, SignedTitleRecord signed) {}
+  /**
+   * A record that the catalogue lacks or contradicts.
+   *
+   * @param clusterId of the cluster that issued it, if that is known
+   * @param hasRemovedKey true if it was rejected after a key rotation; null means false
+   */
+  record InactiveRecord(
+      @Nullable String clusterId, SignedTitleRecord signed, @Nullable Boolean hasRemovedKey) {}
 
   private CatalogueFile() {}
 

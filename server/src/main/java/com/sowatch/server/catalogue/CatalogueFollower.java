@@ -70,11 +70,13 @@ public final class CatalogueFollower implements AutoCloseable {
   private final LongSupplier clockMs;
   private final @Nullable StoredCopy<CatalogueFile.Content> file;
   private final Map<Integer, SignedTitleRecord> records = new ConcurrentHashMap<>();
+  private final Map<Integer, TitleRecord> unverifiedWithdrawals = new ConcurrentHashMap<>();
   private final SetMultimap<String, Integer> idsByName = HashMultimap.create();
   private final Semaphore pollRequests = new Semaphore(0);
   private volatile CountDownLatch nextPoll = new CountDownLatch(1);
   private volatile long currentUntilMs = Long.MIN_VALUE;
   private volatile int activeKeyId;
+  private volatile boolean isResigningSpread = true;
   private final LogThrottle throttle = new LogThrottle();
   private final Thread thread = Thread.ofVirtual().unstarted(this::pollUntilInterrupted);
 
@@ -107,9 +109,18 @@ public final class CatalogueFollower implements AutoCloseable {
       keyId = content.keyId();
       clusterId = content.clusterId();
       inactiveRecords.addAll(Objects.requireNonNullElse(content.inactiveRecords(), List.of()));
+      inactiveRecords.forEach(this::enforceWithdrawal);
       reconciliationMs = inactiveRecords.isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;
       isChanged = false;
     }
+  }
+
+  /**
+   * Gets new signatures at the first poll after a key rotation. Account services are few enough for
+   * that, and one follower suffices to return the records.
+   */
+  public void disableResigningSpread() {
+    isResigningSpread = false;
   }
 
   /** Starts polling, and waits at most {@code timeout} for the first poll to succeed or fail. */
@@ -143,7 +154,15 @@ public final class CatalogueFollower implements AutoCloseable {
 
   public @Nullable TitleRecord findRecord(int titleId) {
     SignedTitleRecord signed = records.get(titleId);
-    return signed == null ? null : signed.record();
+    if (signed == null) {
+      return null;
+    }
+    TitleRecord withdrawal = unverifiedWithdrawals.get(titleId);
+    return withdrawal != null
+            && withdrawal.entry().equals(signed.record().entry())
+            && withdrawal.isNewerThan(signed.record())
+        ? withdrawal
+        : signed.record();
   }
 
   /** Returns the record of the last title that had {@code name}, in any state. */
@@ -196,7 +215,8 @@ public final class CatalogueFollower implements AutoCloseable {
       keyId = changes.keyId();
     } else if (changes.keyId() != keyId && !isResigning) {
       isResigning = true;
-      long spreadMs = (long) RESIGNING_SPREAD_MS_PER_RECORD * records.size();
+      long spreadMs =
+          isResigningSpread ? (long) RESIGNING_SPREAD_MS_PER_RECORD * records.size() : 0;
       // Polls are spread already.
       reconciliationMs =
           Math.min(
@@ -268,7 +288,7 @@ public final class CatalogueFollower implements AutoCloseable {
     all.records().forEach(signed -> remote.put(signed.record().getId(), signed));
     Set<Integer> ambiguousIds = findAmbiguousIds(remote);
     ambiguousIds.forEach(titleId -> deactivateRecord(titleId, null));
-    returnActiveRecords(remote);
+    returnActiveRecords(remote, keyId != all.keyId());
     long nowMs = clockMs.getAsLong();
     boolean isRestored = nowMs >= restoreEndMs;
     boolean hasRejection = !returnInactiveRecords(remote, isRestored ? Set.of() : ambiguousIds);
@@ -302,7 +322,8 @@ public final class CatalogueFollower implements AutoCloseable {
   }
 
   /** Returns the highest id first, so that the catalogue at once stops assigning the others. */
-  private void returnActiveRecords(Map<Integer, SignedTitleRecord> remote) throws IOException {
+  private void returnActiveRecords(Map<Integer, SignedTitleRecord> remote, boolean isKeyRotated)
+      throws IOException {
     NavigableMap<Integer, SignedTitleRecord> lost = new TreeMap<>(records);
     lost.entrySet().removeAll(remote.entrySet());
     for (List<SignedTitleRecord> batch :
@@ -313,11 +334,15 @@ public final class CatalogueFollower implements AutoCloseable {
         if (rejectedIds.contains(record.getId())) {
           LOGGER.error(
               "The trackers reject the record of title {} (\"{}\", {}), since its key is not in"
-                  + " their key ring or its id is in use",
+                  + " their key ring or its id is in use; repeat its last publication, withdrawal"
+                  + " or deletion",
               record.getId(),
               record.entry().name(),
               record.state());
-          deactivateRecord(record.getId(), remote.get(record.getId()));
+          var inactive = new InactiveRecord(clusterId, signed, isKeyRotated);
+          inactiveRecords.addLast(inactive);
+          enforceWithdrawal(inactive);
+          replaceRecord(record.getId(), remote.get(record.getId()));
         }
       }
     }
@@ -346,10 +371,21 @@ public final class CatalogueFollower implements AutoCloseable {
         .toList();
   }
 
+  /** The trackers cannot verify a removed key's record, but this follower got it from them. */
+  private void enforceWithdrawal(InactiveRecord inactive) {
+    TitleRecord record = inactive.signed().record();
+    if (Objects.equals(inactive.hasRemovedKey(), true)
+        && isOwnCluster(inactive.clusterId())
+        && !record.isAvailable()) {
+      unverifiedWithdrawals.merge(
+          record.getId(), record, (old, _) -> old.isNewerThan(record) ? old : record);
+    }
+  }
+
   private void deactivateRecord(int titleId, @Nullable SignedTitleRecord replacement) {
     SignedTitleRecord signed = records.get(titleId);
     if (signed != null) {
-      inactiveRecords.addLast(new InactiveRecord(clusterId, signed));
+      inactiveRecords.addLast(new InactiveRecord(clusterId, signed, false));
     }
     replaceRecord(titleId, replacement);
   }
@@ -384,6 +420,7 @@ public final class CatalogueFollower implements AutoCloseable {
           "The trackers have cluster_id {}, so the records of {} no longer apply",
           changes.clusterId(),
           clusterId);
+      unverifiedWithdrawals.clear();
       List.copyOf(records.keySet()).forEach(titleId -> deactivateRecord(titleId, null));
       reconciliationMs = Long.MIN_VALUE;
     }
@@ -410,11 +447,11 @@ public final class CatalogueFollower implements AutoCloseable {
 
   private boolean isSuperseded(InactiveRecord inactive) {
     TitleRecord record = inactive.signed().record();
-    TitleRecord known = findRecord(record.getId());
+    SignedTitleRecord known = records.get(record.getId());
     return isOwnCluster(inactive.clusterId())
         && known != null
-        && known.entry().equals(record.entry())
-        && !record.isNewerThan(known);
+        && known.record().entry().equals(record.entry())
+        && !record.isNewerThan(known.record());
   }
 
   private static boolean isConflict(

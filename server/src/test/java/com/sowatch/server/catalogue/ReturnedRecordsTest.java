@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -121,6 +122,37 @@ class ReturnedRecordsTest {
     pollOnce();
 
     assertThat(tracker.records.values()).containsExactly(film);
+  }
+
+  @Test
+  void accountServiceGetsNewSignaturesForALargeCatalogueAtOnce() {
+    IntStream.range(1, 20_000).forEach(titleId -> tracker.addTitle(titleId, "film " + titleId));
+    try (var follower = new CatalogueFollower(tracker.client, null)) {
+      follower.disableResigningSpread();
+      follower.startPolling(MockTracker.TIMEOUT);
+      tracker.keyId = 2;
+      follower.requestPoll(MockTracker.TIMEOUT);
+
+      tracker.records.remove(0);
+      follower.requestPoll(MockTracker.TIMEOUT);
+    }
+
+    assertThat(tracker.records.get(0)).isEqualTo(film);
+  }
+
+  @Test
+  void withdrawalUnderARemovedKeyBindsUntilALaterDecision() {
+    tracker.changeTitle(0, TitleRecord.State.WITHDRAWN, 0);
+    pollOnce();
+    tracker.records.put(0, film);
+    tracker.keyId = 2;
+
+    assertThat(pollOnce().isUnavailable(0)).isTrue();
+    assertThat(pollOnce().isUnavailable(0)).isTrue();
+
+    tracker.changeTitle(0, TitleRecord.State.WITHDRAWN, 0);
+    tracker.changeTitle(0, TitleRecord.State.AVAILABLE, 0);
+    assertThat(pollOnce().isUnavailable(0)).isFalse();
   }
 
   @Test
