@@ -111,9 +111,11 @@ public final class AdminClient implements AutoCloseable {
     return List.of(getJson("/v1/catalogue/records", TitleRecord[].class));
   }
 
-  /** Returns the record of every id that {@code name} has had, by id. */
-  public List<TitleRecord> listTitleRecords(String name) throws IOException {
-    return List.of(getJson("/v1/catalogue/records?name=" + encodeText(name), TitleRecord[].class));
+  /** Returns the record of every id that {@code name} has had, as {@link #getJsonOrStale} does. */
+  public List<TitleRecord> listTitleRecords(String name, Runnable staleListener)
+      throws IOException {
+    String path = "/v1/catalogue/records?name=" + encodeText(name);
+    return List.of(getJsonOrStale(path, TitleRecord[].class, staleListener));
   }
 
   public CatalogueChanges fetchCatalogueChanges(long afterRevision) throws IOException {
@@ -163,8 +165,8 @@ public final class AdminClient implements AutoCloseable {
   }
 
   /**
-   * Like {@link #getJson}, for a {@code path} without a query. If no tracker can confirm its copy,
-   * this returns what one of them has stored, and runs {@code staleListener}.
+   * Like {@link #getJson}. If no tracker can confirm its copy, this returns what one of them has
+   * stored, and runs {@code staleListener}.
    */
   public <T> T getJsonOrStale(String path, Class<T> type, Runnable staleListener)
       throws IOException {
@@ -174,7 +176,7 @@ public final class AdminClient implements AutoCloseable {
       if (e.getStatus() != 503) {
         throw e;
       }
-      T result = getJson(path + "?allow_stale=true", type);
+      T result = getJson(path + (path.contains("?") ? "&" : "?") + "allow_stale=true", type);
       staleListener.run();
       return result;
     }
@@ -258,18 +260,26 @@ public final class AdminClient implements AutoCloseable {
       throws IOException {
     List<URI> candidates = new ArrayList<>(urls);
     Collections.rotate(candidates, -Math.max(0, candidates.indexOf(preferredUrl)));
+    HttpError missingRoute = null;
     for (URI url : candidates) {
       try {
         HttpResponse<InputStream> response = sendRequest(url, path, customizer);
         preferredUrl = url;
         return response;
       } catch (IOException e) {
+        if (e instanceof HttpError error && HttpError.NO_ROUTE.equals(error.getMessage())) {
+          missingRoute = error; // During a rolling upgrade, another tracker may have it.
+          continue;
+        }
         if (Thread.currentThread().isInterrupted()
             || (e instanceof HttpError error && error.getStatus() != 503)) {
           throw e;
         }
         failures.add(url + ": " + ServiceRequests.describeFailure(e));
       }
+    }
+    if (missingRoute != null) {
+      throw missingRoute;
     }
     throw new HttpError(503, "no tracker could answer (" + String.join("; ", failures) + ")");
   }

@@ -194,6 +194,16 @@ class AdminClientTest {
     assertThat(warningCount).hasValue(1);
   }
 
+  @Test
+  void clientSkipsATrackerThatLacksTheRoute() throws IOException {
+    HttpService upgraded = startService(null);
+    upgraded.addRoute("GET", "/value", Access.PUBLIC, call -> call.sendJson(7));
+    AdminClient client =
+        createClient("", null, getUrl("http", startService(null)), getUrl("http", upgraded));
+
+    assertThat(client.getJson("/value", Integer.class)).isEqualTo(7);
+  }
+
   private TlsFiles generateTls(String name, String host) throws IOException {
     var tls = new TlsFiles(directory.resolve(name + ".pem"), directory.resolve(name + ".key"));
     tls.generateSelfSigned(List.of(host), Duration.ofDays(1));

@@ -4,6 +4,9 @@ import java.io.IOException;
 
 /** An HTTP error response. A handler throws it, and the admin client rethrows it. */
 public final class HttpError extends IOException {
+  /** The message of status 404 for a path that the listener does not know. */
+  public static final String NO_ROUTE = "no such route";
+
   private static final long serialVersionUID = 1;
 
   private final int status;

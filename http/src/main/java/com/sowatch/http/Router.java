@@ -123,7 +123,7 @@ final class Router {
       allowedMethods.add(route.method);
     }
     if (allowedMethods.isEmpty()) {
-      throw new HttpError(404, "no such route");
+      throw new HttpError(404, HttpError.NO_ROUTE);
     }
     call.setResponseHeader("Allow", String.join(", ", allowedMethods));
     throw new HttpError(405, "expected one of the methods " + allowedMethods);

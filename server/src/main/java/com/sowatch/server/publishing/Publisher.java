@@ -7,6 +7,7 @@ import com.sowatch.admin.RegistrationBatch;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
+import com.sowatch.http.HttpError;
 import com.sowatch.protocol.FileMoves;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.Manifest;
@@ -75,6 +76,7 @@ public final class Publisher {
   private final Semaphore diskPermits = new Semaphore(THREAD_COUNT, true);
   private final AtomicBoolean hasWarned = new AtomicBoolean();
   private @Nullable SourceDigests digests;
+  private boolean isLookupStale;
 
   /**
    * Creates a publisher for one run.
@@ -167,7 +169,7 @@ public final class Publisher {
       for (TitleSource.Extent extent : source.extents()) {
         FileChannel.open(extent.file()).close();
       }
-      if (existing != null && replacedRetention == null) {
+      if (existing != null && replacedRetention == null && !isLookupStale) {
         checkUnchanged(request, source, existing);
       }
     } catch (IllegalArgumentException e) {
@@ -191,11 +193,11 @@ public final class Publisher {
     }
   }
 
-  /** A tracker answers only from a copy that its leader has confirmed. */
+  /** A stale entry only supplies defaults, so that a single title is staged during an election. */
   private void fetchEntries(List<PublishRequest> requests) throws IOException {
     List<TitleRecord> records =
         requests.size() == 1
-            ? admin.listTitleRecords(requests.getFirst().name())
+            ? admin.listTitleRecords(requests.getFirst().name(), () -> isLookupStale = true)
             : admin.listTitleRecords();
     for (TitleRecord record : records) {
       if (record.isCurrent()) {
@@ -300,24 +302,37 @@ public final class Publisher {
     return results;
   }
 
-  /** Titles that are registered already need no operator's credential. */
+  /**
+   * Titles that are registered already need no operator's credential. With one, a copied title is
+   * registered again, so that a deletion that was abandoned earlier cannot take effect afterwards.
+   */
   private Map<String, CatalogueEntry> registerTitles(List<Prepared> batch) throws IOException {
     List<TitleRegistration> registrations = new ArrayList<>();
+    boolean isRequired = isLookupStale;
     for (Prepared title : batch) {
       CatalogueEntry existing = entriesByName.get(title.request.name());
       if (existing == null || !TitleRegistration.fromEntry(existing).equals(title.registration)) {
-        if (existing != null && replacedRetention == null) {
+        if (existing != null && replacedRetention == null && !isLookupStale) {
           throw title.request.describeConflict("other content");
         }
+        isRequired = true;
+      }
+      if (title.staged != null) {
         registrations.add(title.registration);
       }
     }
     Map<String, CatalogueEntry> entries = new HashMap<>();
     if (!registrations.isEmpty()) {
       Integer seconds = replacedRetention == null ? null : (int) replacedRetention.toSeconds();
-      admin
-          .registerTitles(new RegistrationBatch(registrations, seconds))
-          .forEach(entry -> entries.put(entry.name(), entry));
+      try {
+        admin
+            .registerTitles(new RegistrationBatch(registrations, seconds))
+            .forEach(entry -> entries.put(entry.name(), entry));
+      } catch (HttpError e) {
+        if (isRequired || e.getStatus() != 403) {
+          throw e;
+        }
+      }
     }
     return entries;
   }

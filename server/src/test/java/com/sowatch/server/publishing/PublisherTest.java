@@ -1,0 +1,99 @@
+package com.sowatch.server.publishing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.AdminSettings;
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.RegistrationBatch;
+import com.sowatch.admin.TitleRecord;
+import com.sowatch.http.Access;
+import com.sowatch.http.HttpCall;
+import com.sowatch.http.HttpError;
+import com.sowatch.http.HttpService;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Publishes a title again through a tracker whose copy lists it. */
+class PublisherTest {
+  private final AtomicInteger registrationCount = new AtomicInteger();
+  @TempDir Path directory;
+  private HttpService http;
+  private AdminClient client;
+  private volatile List<TitleRecord> records = List.of();
+  private volatile boolean isCopyStale;
+  private volatile int registrationStatus = 200;
+
+  @BeforeEach
+  void publishFirstTime() throws IOException {
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    http = new HttpService(address, null, _ -> null);
+    http.addRoute("GET", "/v1/catalogue/records", Access.PUBLIC, this::sendRecords);
+    http.addRoute("POST", "/v1/catalogue/registrations", Access.PUBLIC, this::registerTitle);
+    http.start();
+    URI url = URI.create("http://127.0.0.1:" + http.getLocalAddress().getPort());
+    client = new AdminClient(new AdminSettings(List.of(url), null), () -> "");
+    Files.write(directory.resolve("film"), new byte[1_000]);
+    records = List.of(TitleRecord.fromEntry(publishTitle()));
+  }
+
+  @AfterEach
+  void stopTracker() {
+    client.close();
+    http.close();
+  }
+
+  @Test
+  void staleEntryDoesNotCountAsARegistration() throws IOException {
+    isCopyStale = true;
+    for (int status : List.of(503, 403)) {
+      registrationStatus = status;
+      assertThatThrownBy(this::publishTitle).hasMessageContaining("the registration is refused");
+    }
+    registrationStatus = 200;
+
+    assertThat(publishTitle().title().id()).isEqualTo(1);
+  }
+
+  @Test
+  void registeredTitleIsRegisteredAgainIfTheCredentialAllowsIt() throws IOException {
+    publishTitle();
+    assertThat(registrationCount).hasValue(2);
+
+    registrationStatus = 403;
+    assertThat(publishTitle()).isEqualTo(records.getFirst().entry());
+  }
+
+  private CatalogueEntry publishTitle() throws IOException {
+    return Publisher.publishFile(
+        client, directory.resolve("film"), directory.resolve("content"), "film", 16_384, 1e6);
+  }
+
+  private void sendRecords(HttpCall call) throws IOException {
+    if (isCopyStale && call.getQueryParameter("allow_stale") == null) {
+      throw new HttpError(503, "the copy may be out of date");
+    }
+    call.sendJson(records);
+  }
+
+  /** The title that a stale copy lists has been deleted. */
+  private void registerTitle(HttpCall call) throws IOException {
+    RegistrationBatch batch = call.readJson(RegistrationBatch.class);
+    if (registrationStatus != 200) {
+      throw new HttpError(registrationStatus, "the registration is refused");
+    }
+    registrationCount.incrementAndGet();
+    call.sendJson(List.of(batch.titles().getFirst().createEntry(isCopyStale ? 1 : 0)));
+  }
+}
