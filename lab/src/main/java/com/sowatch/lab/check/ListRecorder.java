@@ -203,7 +203,6 @@ final class ListRecorder {
                 nowMs,
                 failure.sourceId(),
                 exchange.shardId(),
-                acknowledgement.stamp().term(),
                 viewer.id));
       }
     }

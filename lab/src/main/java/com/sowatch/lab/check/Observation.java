@@ -69,6 +69,6 @@ sealed interface Observation {
       implements Observation {}
 
   /** A shard acknowledged a viewer's report that the source sent corrupt bytes. */
-  record CorruptionReported(long timeMs, long sourceId, int shardId, long term, long viewerId)
+  record CorruptionReported(long timeMs, long sourceId, int shardId, long viewerId)
       implements Observation {}
 }

@@ -14,8 +14,8 @@ final class SourceChecker {
   /** No list may name a source this long after its last message to that shard. */
   private static final int SILENCE_MS = 20_000;
 
-  /** A peer is a repeat offender once a leader has acknowledged this many distinct accusers. */
-  private static final int OFFENDER_ACCUSER_COUNT = 4;
+  /** A peer is a repeat offender once a shard has acknowledged this many distinct accusers. */
+  private static final int OFFENDER_ACCUSER_COUNT = 2;
 
   /** The observations whose state is prefetched together. */
   private static final int BATCH_SIZE = 256;
@@ -226,17 +226,13 @@ final class SourceChecker {
         && source.accusations.stream()
             .filter(report -> report.shardId() == listing.shardId())
             .filter(report -> report.timeMs() + toleranceMs < listing.firstSentMs())
-            .collect(Collectors.groupingBy(report -> report.term(), Collectors.counting()))
-            .values()
-            .stream()
-            .anyMatch(count -> count >= OFFENDER_ACCUSER_COUNT);
+            .count() >= OFFENDER_ACCUSER_COUNT;
   }
 
   private static boolean isSameAccusation(
       Observation.CorruptionReported first, Observation.CorruptionReported second) {
     return first.viewerId() == second.viewerId()
-        && first.shardId() == second.shardId()
-        && first.term() == second.term();
+        && first.shardId() == second.shardId();
   }
 
   private void recordViolation(Promise promise, Observation.SourceListed listing, String detail) {
