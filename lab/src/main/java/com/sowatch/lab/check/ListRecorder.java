@@ -200,10 +200,7 @@ final class ListRecorder {
       if (failure.kind() == FailureKind.CORRUPT) {
         partition.recordObservation(
             new Observation.CorruptionReported(
-                nowMs,
-                failure.sourceId(),
-                exchange.shardId(),
-                viewer.id));
+                nowMs, failure.sourceId(), exchange.shardId(), viewer.id));
       }
     }
   }

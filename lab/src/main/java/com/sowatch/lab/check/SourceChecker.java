@@ -5,7 +5,6 @@ import com.sowatch.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -224,15 +223,15 @@ final class SourceChecker {
   private boolean isRepeatOffender(SourceRecord source, Observation.SourceListed listing) {
     return source.accusations.size() >= OFFENDER_ACCUSER_COUNT
         && source.accusations.stream()
-            .filter(report -> report.shardId() == listing.shardId())
-            .filter(report -> report.timeMs() + toleranceMs < listing.firstSentMs())
-            .count() >= OFFENDER_ACCUSER_COUNT;
+                .filter(report -> report.shardId() == listing.shardId())
+                .filter(report -> report.timeMs() + toleranceMs < listing.firstSentMs())
+                .count()
+            >= OFFENDER_ACCUSER_COUNT;
   }
 
   private static boolean isSameAccusation(
       Observation.CorruptionReported first, Observation.CorruptionReported second) {
-    return first.viewerId() == second.viewerId()
-        && first.shardId() == second.shardId();
+    return first.viewerId() == second.viewerId() && first.shardId() == second.shardId();
   }
 
   private void recordViolation(Promise promise, Observation.SourceListed listing, String detail) {

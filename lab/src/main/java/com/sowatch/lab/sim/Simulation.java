@@ -28,7 +28,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 
@@ -51,8 +51,8 @@ public final class Simulation {
   private final TrackerService trackers;
   private final Mailbox<TransferMessage> transfers;
   private final HostGroup[] groups;
-  private final List<ForkJoinTask<UplinkCensus.Use>> uplinkUses = new ArrayList<>();
-  private final List<ForkJoinTask<Double>> bounds = new ArrayList<>();
+  private final List<CompletableFuture<UplinkCensus.Use>> uplinkUses = new ArrayList<>();
+  private final List<CompletableFuture<Double>> bounds = new ArrayList<>();
 
   private final class GroupRuntime implements HostRuntime {
     private final int groupIndex;
@@ -189,14 +189,11 @@ public final class Simulation {
       if (bounds.isEmpty()) {
         runner.runTasks(groups.length, index -> groups[index].startDemandLog());
       }
-      bounds.add(
-          runner.getPool().submit(() -> SlotMatching.computeUnmatchedShare(List.of(snapshots))));
+      bounds.add(runner.startTask(() -> SlotMatching.computeUnmatchedShare(List.of(snapshots))));
       uplinkUses.add(
-          runner
-              .getPool()
-              .submit(() ->
-                  UplinkCensus.computeUse(
-                      Arrays.stream(snapshots).map(snapshot -> snapshot.uplinks).toList())));
+          runner.startTask(() ->
+              UplinkCensus.computeUse(
+                  Arrays.stream(snapshots).map(snapshot -> snapshot.uplinks).toList())));
     }
   }
 
@@ -209,10 +206,10 @@ public final class Simulation {
   private RunResult createResult() {
     Map<String, Object> extras = new LinkedHashMap<>();
     List<Double> boundSeries =
-        bounds.stream().map(ForkJoinTask::join).filter(Double::isFinite).toList();
+        bounds.stream().map(CompletableFuture::join).filter(Double::isFinite).toList();
     UplinkCensus.Use use =
         uplinkUses.stream()
-            .map(ForkJoinTask::join)
+            .map(CompletableFuture::join)
             .reduce(UplinkCensus.Use.NONE, UplinkCensus.Use::plus);
     if (use.usedRate() + use.idleRate() > 0) {
       extras.put("scarce_uplink_use_share", use.usedRate() / (use.usedRate() + use.idleRate()));

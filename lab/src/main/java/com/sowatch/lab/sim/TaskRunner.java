@@ -2,10 +2,12 @@ package com.sowatch.lab.sim;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 
 /** Runs the independent tasks of one window on the caller's thread and on a pool. */
 final class TaskRunner implements AutoCloseable {
@@ -41,8 +43,9 @@ final class TaskRunner implements AutoCloseable {
     }
   }
 
-  ForkJoinPool getPool() {
-    return pool;
+  /** The result does not keep {@code task} and its input reachable, as a ForkJoinTask would. */
+  <T> CompletableFuture<T> startTask(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, pool);
   }
 
   @Override
