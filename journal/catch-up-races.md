@@ -31,7 +31,7 @@ With all four fixes and the delays, 865 runs of the driver and 468 of `RandomFau
 | | After each heartbeat, probe if the replicator waits for nothing | Chosen. The test is exact under the replicator's lock, and a needless probe is harmless |
 | Second | Throw from the read | JRaft also reads terms that way, outside its `finally`, and would keep the lock. Not built |
 | | Delete segments one compaction later | Half as much log again on disk. Not built |
-| | Delete at once, and close 5 s later | Chosen. A thread that stalls for longer at that point would still quarantine its replica |
+| | Delete at once, and close 5 s later | Chosen. A thread that stalls for longer at that point would still quarantine its replica, until [K17](bugs/K17.md) |
 | Third | Ignore I/O errors after a cancellation | The two threads would still share the directory. Not built |
 | | Do not interrupt, so that JRaft's own `join` waits | Chosen. The next download can wait for one sync |
 | Fourth | Probe again from the end of the leader's log | The entries that the follower holds would not count towards a commit until the next proposal. Not built |

@@ -56,4 +56,4 @@ the full-restart case had left a partition in place, so nobody would have been e
 - A group of one has nobody to ask. If it could grow, its founder would create it again from an empty disk, so a group created with one
   member cannot change members. For the same reason, never restore a copy taken while a forced recovery had left a single member.
 - `model/fencing.pml` checks the rule for three nodes. One case is known to be outside the argument: a disk is lost during a change of members,
-  just after voting for a candidate that only the other half of that change names, and the survey misses that candidate's term.
+  just after voting for a candidate that only the other half of that change names, and the survey misses that candidate's term. [K2](bugs/K2.md) closed it.

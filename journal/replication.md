@@ -19,18 +19,19 @@ So JRaft runs elections, replication and changes of members, and no JRaft type a
 | The election timer's period equals the timeout | Noticing a dead leader takes up to two timeouts plus the random delay | `ElectionTimer` calls JRaft's handler when the leader has failed |
 
 ## Private members
-This page used to say that four private members were reached. The [catch-up fixes](catch-up-races.md) had made it ten, looked up by name at each use, some only in a rare race. There are now twelve, all in `JraftInternals`,
+This page used to say that four private members were reached. The [catch-up fixes](catch-up-races.md) had made it ten, looked up by name at each use, some only in a rare race. There are now fourteen, all in `JraftInternals`,
 which resolves each by name and type when the first host starts.
 
 | Class | Members |
 |---|---|
-| `NodeImpl` | `fsmCaller`, `logManager`, `getConf`, `increaseTermTo`, `lastLeaderTimestamp`, `handleElectionTimeout` |
+| `NodeImpl` | `fsmCaller`, `logManager`, `getConf`, `increaseTermTo`, `lastLeaderTimestamp`, `handleElectionTimeout`, `replicatorGroup` |
+| `ThreadId` | `lock` |
 | `Replicator` | `state`, `inflights`, `blockTimer`, `setState`, `sendProbeRequest` |
 | `LocalSnapshotCopier` | `future` |
 
-The two new ones replace a trick: `resetElectionTimeoutMs` was called with a tenth of the timeout to shorten the timer's period, which worked only because the heartbeat interval and the RPC timeout that it also sets
+`lastLeaderTimestamp` and `handleElectionTimeout` replace a trick: `resetElectionTimeoutMs` was called with a tenth of the timeout to shorten the timer's period, which worked only because the heartbeat interval and the RPC timeout that it also sets
 are ignored after the start. A field read fell from about 170 ns to under 10, and a method call from 15 µs to 50 ns (one loop, on a busy machine); each append request made two such reads.
-A patched build would make the same twelve members public and add a fork to maintain, so it was not built.
+A patched build would make the same members public and add a fork to maintain, so it was not built.
 
 ## No gap after a failed proposal
 The first guess was to keep fewer proposals pending than the queues hold. That fails: two followers can commit entries while the

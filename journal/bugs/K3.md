@@ -1,7 +1,16 @@
-# K3: a forced recovery replaces a newer, unreachable copy
+# K3: a forced recovery replaces a newer copy, and a sole survivor's old disk leads
 
 Status: open
 
-Found by a model reading the journal. A recovery of the control group now requires every member to answer or be named as lost (`MembershipFaultTest`). Restoring a disk copy from a time with one member remains unsafe, and has no test.
+**Found** by a model reading the journal. It has two parts.
 
-The fix is written but unconfirmed: no test was seen to fail without it.
+**Fixed: an unreachable newer copy.** The recovery took the best copy among the trackers that answered. Now every member must answer or be named as lost.
+`MembershipFaultTest.recoveryNeedsEveryCopyThatIsNotLostAndRaisesMapVersion` fails without the check. It costs the operator one more id for a tracker that is down.
+
+**Partly fixed: a disk copy from a time with one member.** After a recovery from one survivor, its log names only itself. If that copy was restored after the group had grown, it led at once, beside the real leader.
+JRaft elects a sole member inside `init`, without any request that the recovery gate could stop. Now the vote file reports such a vote as failed until the replica has recovered, and a sole survivor
+waits 10 election timeouts before its survey, in which later members call it. Its election timer is suspended meanwhile, since each refused election raises the term.
+`RecoveryTest.oldDiskOfSoleSurvivorFollowsLaterMembers` failed before. A sole survivor's restart takes 5 s longer.
+
+**Open.** If the restored replica is also cut off for those 5 s, it still leads. It then sees exactly what a sole survivor sees at a plain restart. Requiring `node recover` after each such restart would close this,
+but would turn an ordinary restart into an outage. `RecoveryTest.oldDiskOfSoleSurvivorDoesNotLeadWhileCutOff` is the expected failure.

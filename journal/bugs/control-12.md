@@ -1,9 +1,13 @@
-# control-12: a hung disk stays a ready voter
+# control-12: a tracker whose disk hangs stays a ready voter
 
-Status: open
+Status: fixed
 
-Found by a model testing the control group. Nothing timed a write. A probe that takes over 10 s now makes the tracker not ready, and it is fenced (`VoterPlannerTest`).
+**Found** by a model testing the control group. With one disk hung for 40 s, `status` exited with 0, so another tracker was restarted. It waited for the hung voter, and 5 of 7 groups had no leader 45 s later.
 
-The fix is written but unconfirmed: no test was seen to fail without it.
+**Cause.** Only a failed write quarantined a replica, and this write never returned.
 
-The reproduction on real processes passed in its one run with the fix.
+**Fix.** A write of the [disk probe](control-9.md) that takes over 10 s makes the tracker not ready, and its replicas are fenced 15 s later. The probe has its own thread, and needs none of JRaft's locks, which the hung writes hold.
+
+**Cost.** Until the fencing, up to 27 s after the hang, a restart of another tracker is still [K12](K12.md); `status` warns from 12 s on.
+
+**Tests.** `DiskProbeTest`. `VoterPlannerTest.replicaOnFailedDiskIsFenced` fails if the report is ignored. The reproduction passes (2 runs).

@@ -1,9 +1,12 @@
 # control-8: added shards wait for a dead founder
 
-Status: open
+Status: fixed
 
-Found by a model testing the control group. An unannounced shard, which has acknowledged nothing, is now forced to its other two founders after 15 s. It has no test.
+**Found** by a model testing the control group. A tracker died just after `shard grow 12`. After 90 s, 5 of 13 groups had no leader, no tracker was ready, and the dead one could not be removed.
 
-The fix is written but unconfirmed: no test was seen to fail without it.
+**Cause.** A new group waits for all its founders, while fencing and repair need a leader.
 
-The reproduction on real processes passed in its one run with the fix.
+**Fix.** After 15 s the control leader forces such a shard to its other two founders, and the ordinary repair follows. That is safe only before clients learn of the shard, which until then has acknowledged nothing.
+"All answering logs are empty" was rejected as the condition: it also holds after two disks are lost.
+
+**Tests.** `VoterPlannerTest.addedShardStartsWithoutDeadFounderOnlyBeforeItsAnnouncement` fails without the rule. The reproduction passes (2 runs).

@@ -1,9 +1,13 @@
-# control-9: rebuilds wait for a full disk
+# control-9: rebuilds wait for a tracker with a full disk
 
-Status: open
+Status: fixed
 
-Found by a model testing the control group. Any reporting tracker counted as a target. `DiskProbe` now syncs 4 KiB every 2 s, and a tracker that fails it counts as down (`ReplicaPlannerTest`).
+**Found** by a model testing the control group. With one tracker dead and another's disk full, a group still had two voters after 100 s, although a healthy tracker could take it.
 
-The fix is written but unconfirmed: no test was seen to fail without it.
+**Cause.** Any tracker that reported counted as a target. This one could not save the layout, so it never started the replica, and nothing abandoned the change. An idle replica writes nothing, so none was quarantined.
 
-The reproduction on real processes passed in its one run with the fix.
+**Fix.** `DiskProbe` replaces and syncs a 4 KiB file every 2 s. A tracker that fails it is not ready and counts as down, so a change toward it is abandoned. A timeout on changes was rejected, since the planner would pick the same target again.
+
+**Cost.** Those syncs, and the file `disk-probe`.
+
+**Tests.** `DiskProbeTest`. `ReplicaPlannerTest.rebuildLeavesTargetWhoseDiskFails` fails if the report is ignored. The reproduction passes (2 runs).

@@ -1,9 +1,11 @@
-# field-1: an Error leaves a tracker half started
+# field-1: an `Error` during the start leaves a tracker half started
 
-Status: open
+Status: fixed
 
-Found by a model testing installation. The handler of errors was installed after the start, and now precedes it. It has no test.
+**Found** by a model testing installation. With a full temporary directory, an `UnsatisfiedLinkError` ended the main thread. The process kept voting and led shards, without an admin API, and was never restarted.
 
-The fix is written but unconfirmed: no test was seen to fail without it.
+**Cause.** The handler that exits on an `Error` was installed after the start, by when the replicas' threads kept the JVM alive.
 
-The reproduction on real processes passed in its one run with the fix.
+**Fix.** Every role installs it before its start, and exits with 3.
+
+**Tests.** `ConfigOptionsTest` fails without it. The reproduction passed once with only this fix. It no longer raises the `Error`, since TLS now falls back to the JDK's.

@@ -1,9 +1,13 @@
-# field-7: an unresolvable seed blocks a restart
+# field-7: a dead tracker's host name blocks the others' restart
 
-Status: open
+Status: fixed
 
-Found by a model testing installation. Seeds were resolved once, while the file was loaded. Now only the own name must resolve, and the others are tried every 5 s (`MembershipFaultTest`).
+**Found** by a model testing installation. A dead tracker's DNS record disappeared, as in container platforms. Each of 9 starts of another tracker exited with "cannot resolve", so no group had a quorum.
 
-The fix is written but unconfirmed: no test was seen to fail without it.
+**Cause.** All seeds were resolved once, while the file was loaded, and any failure was fatal.
 
-The reproduction on real processes passed in its one run with the fix.
+**Fix.** Only the tracker's own name must resolve. `SeedResolver` resolves the others every 5 s, and keeps the last address of a name that disappears; without one, the layout's applies.
+
+**Cost.** A mistyped name of another seed is now a warning in the log, not an error at the start.
+
+**Tests.** `MembershipFaultTest.trackerRestartsWhileSeedDoesNotResolve` fails if seeds must resolve. The reproduction passes (2 runs).

@@ -1,11 +1,19 @@
-# restore-1: a forced recovery loses an acknowledged write
+# restore-1: a forced recovery loses an acknowledged write, or fails permanently
 
-Status: open
+Status: fixed
 
-Found by a model testing backup and restore. The forced leader committed uncommitted entries under revisions that the lost majority had used, and copies were compared by revision alone.
+**Found** by a model testing backup and restore. A partitioned control leader appended a write that could not commit, while the other two acknowledged `block-peer` and were then lost.
+After `node recover`, the block was gone from all three running trackers, although two had held it. If the revision was a layout's, every recovery failed with "concurrent writes conflict".
 
-Each leader now writes its term to the table. Survivors store the best copy before they are forced, and the leader adopts the better table by epoch, term and revision (`TermOpening`, `TermOpeningTest`). It costs one write for each election.
+**Cause.** The forced leader committed its uncommitted entries, under revisions that the lost majority had used for other writes. Copies were compared by revision alone, so the two tables looked equal.
 
-The fix is written but unconfirmed: no test was seen to fail without it.
+**Fix.** Each control leader commits its term before it accepts writes (`TermOpening`). Before the group is forced, each survivor stores the most recent copy (`ControlRecovery`), so it does not matter
+which tracker stops meanwhile. The new leader adopts the better table by epoch, term and revision, whole, and starts the epoch before it opens. The recovery is planned from the most recent layout.
 
-The reproduction on real processes passed in its one run with the fix.
+**Wrong guesses.**
+- Starting an epoch at every adoption skipped title ids after the mere loss of `replication/`, which `StoredDataTest` caught. An empty group now continues a copy's revisions if every member has answered.
+- `node recover` without ids on a healthy cluster looked like a request to refuse or ignore. It is the first release's way to finish a restore from copied files, and must start an epoch; `TitleLifecycleTest` caught that.
+
+**Cost.** One write for each control election.
+
+**Tests.** `TermOpeningTest` fails if the term is not compared. Both reproductions pass in 3 of 3 runs. The first had to read the copies with `allow_stale`, since a plain read now needs a quorum.
