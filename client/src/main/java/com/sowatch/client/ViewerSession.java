@@ -580,7 +580,7 @@ final class ViewerSession
     if (agent == null) {
       return Long.MAX_VALUE;
     }
-    downlinkLimitBytesPerMs = agent.getDownlinkLimitBytesPerMs();
+    downlinkLimitBytesPerMs = agent.getDownlinkLimitBytesPerMs(nowMs);
     return agent.poll(nowMs);
   }
 }

@@ -46,6 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** One tracker, one server and the account service play a title to viewers of both families. */
 class DualStackTest {
+  private static final int PIECE_BYTES = 100_000;
   private static final InetAddress IPV4 = InetAddress.ofLiteral("127.0.0.1");
   private static final InetAddress IPV6 = InetAddress.ofLiteral("::1");
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -63,18 +64,18 @@ class DualStackTest {
       KeyRing keyRing = KeyRing.parse(Files.readString(tracker.getKeyFile()));
       Path file = Files.write(directory.resolve("film"), content);
       Publisher.publishFile(
-          tracker.client, file, directory.resolve("content"), "film", 100_000, 2e5);
+          tracker.client, file, directory.resolve("content"), "film", PIECE_BYTES, 2e5);
       try (var _ = startServer(tracker, keyRing, ports);
           AccountService account = startAccountService(tracker, keyRing)) {
         var client = new HttpAccountClient(account.getUri());
         for (InetAddress address : List.of(IPV6, IPV4)) {
           checkEndpoints(client, Endpoint.fromAddress(address, 0).getFamily());
           try (Viewer first = startViewer(client, address)) {
-            // Until it has a list, a viewer falls back to the direct path.
+            // Only the first piece is direct, unless the viewer gets no list.
             await()
                 .atMost(TIMEOUT)
                 .pollInSameThread()
-                .until(() -> playWithoutSlots(client, address).directBytes() == 0);
+                .until(() -> playWithoutSlots(client, address).directBytes() <= PIECE_BYTES);
             playTitle(first);
             await()
                 .atMost(TIMEOUT)
@@ -146,8 +147,7 @@ class DualStackTest {
 
   private ViewerBuilder createBuilder(HttpAccountClient client, InetAddress address) {
     return Viewer.createBuilder(client, directory.resolve("viewer-" + viewerCount++))
-        .setLocalAddress(address)
-        .setStartFromServer(false);
+        .setLocalAddress(address);
   }
 
   private void playTitle(Viewer viewer) throws Exception {

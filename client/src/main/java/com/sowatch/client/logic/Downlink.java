@@ -29,6 +29,8 @@ final class Downlink {
   /** Before the first sample, the link is taken to carry this many slots. */
   private static final int ASSUMED_SLOT_COUNT = 2;
 
+  private static final int MAX_IDLE_MS = 60_000;
+
   private final double slotBytesPerMs;
   private int transferCount;
 
@@ -135,6 +137,14 @@ final class Downlink {
   long estimateBestTimeMs(int byteCount) {
     return (long)
         (byteCount / (isMeasured() ? totalBytesPerMs : ASSUMED_SLOT_COUNT * slotBytesPerMs));
+  }
+
+  /**
+   * Returns the rate of a slow link, or infinity. Without transfers it cannot be known for long.
+   */
+  double getLimitBytesPerMs(long nowMs) {
+    boolean isCurrent = transferCount > 0 || nowMs - updatedMs < MAX_IDLE_MS;
+    return isSlow() && isCurrent ? totalBytesPerMs : Double.POSITIVE_INFINITY;
   }
 
   double getExpectedBytesPerMs() {

@@ -168,6 +168,11 @@ public final class PieceFetcher {
     return queue == null ? null : queue.findJob(piece);
   }
 
+  private @Nullable PieceJob findJob(Transfer transfer) {
+    boolean isPlaying = queue != null && queue.title.equals(transfer.getTitle());
+    return isPlaying ? findJob(transfer.getPiece()) : null;
+  }
+
   /** Returns the concurrent transfers that playback needs. */
   public int getSlotCount() {
     return queue == null ? 1 : queue.getSlotCount();
@@ -182,7 +187,7 @@ public final class PieceFetcher {
   public void onTransferFailed(Transfer transfer, FailureKind failure, long nowMs) {
     silenceMonitor.onTransferEnded(transfer, failure, nowMs);
     comparison.onTransferEnded(transfer, nowMs);
-    PieceJob job = findJob(transfer.getPiece());
+    PieceJob job = findJob(transfer);
     if (job != null && job.transfer == transfer) {
       if (!job.isWaiting()
           && !transfer.isDirect()
@@ -206,7 +211,7 @@ public final class PieceFetcher {
    */
   public boolean onTransferFinished(Transfer transfer, boolean isVerified, long nowMs) {
     silenceMonitor.onTransferEnded(transfer, null, nowMs);
-    PieceJob job = findJob(transfer.getPiece());
+    PieceJob job = findJob(transfer);
     if (job != null) {
       adoptSearchRequest(job, transfer, nowMs);
       adoptFasterRequest(job, transfer, nowMs);
@@ -573,7 +578,7 @@ public final class PieceFetcher {
     return downlink.isSlow() || monitor.latency.isPathLong();
   }
 
-  double getDownlinkLimitBytesPerMs() {
-    return downlink.isSlow() ? downlink.getExpectedBytesPerMs() : Double.POSITIVE_INFINITY;
+  double getDownlinkLimitBytesPerMs(long nowMs) {
+    return downlink.getLimitBytesPerMs(nowMs);
   }
 }

@@ -298,7 +298,7 @@ public final class ViewerAgent {
   }
 
   /** Returns the measured rate of a downlink that is slower than one slot, else infinity. */
-  public double getDownlinkLimitBytesPerMs() {
-    return fetcher.getDownlinkLimitBytesPerMs();
+  public double getDownlinkLimitBytesPerMs(long nowMs) {
+    return fetcher.getDownlinkLimitBytesPerMs(nowMs);
   }
 }

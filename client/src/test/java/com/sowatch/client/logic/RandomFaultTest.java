@@ -15,20 +15,33 @@ import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 
 class RandomFaultTest {
+  private static final int CACHE_PIECE_COUNT = 40;
   private static final List<Title> TITLES =
       List.of(
           ClusterFixture.createTitle(1, 4_000),
           ClusterFixture.createTitle(2, 4_000),
           ClusterFixture.createTitle(3, 1_000));
 
-  /** The cluster checks the promises throughout; the end checks that nothing is stuck or leaked. */
   @Property(tries = 50, seed = "1", shrinking = ShrinkingMode.OFF)
   void keepsPromisesUnderFaultsAndRecovers(@ForAll long seed) {
+    runSchedule(new TestCluster(3, seed));
+  }
+
+  /** As by default in the SDK. A second server also lets viewers compare and search. */
+  @Property(tries = 50, seed = "1", shrinking = ShrinkingMode.OFF)
+  void keepsPromisesWithFirstPiecesFromServers(@ForAll long seed) {
     TestCluster cluster = new TestCluster(3, seed);
+    cluster.isStartDirect = true;
+    cluster.addServer(40);
+    runSchedule(cluster);
+  }
+
+  /** The cluster checks the promises throughout; the end checks that nothing is stuck or leaked. */
+  private static void runSchedule(TestCluster cluster) {
     TestServer server = cluster.addServer(40);
     List<TestViewer> viewers =
         IntStream.range(0, 8).mapToObj(index -> cluster.addViewer(index % 3)).toList();
-    viewers.forEach(viewer -> viewer.inventory.setCapacity(40));
+    viewers.forEach(viewer -> viewer.inventory.setCapacity(CACHE_PIECE_COUNT));
     cluster.lossProbability = cluster.random.nextDouble(0.3);
     cluster.duplicationProbability = 0.1;
     cluster.maxJitterMs = cluster.random.nextInt(1_000);
@@ -65,6 +78,11 @@ class RandomFaultTest {
           .isBetween(
               Math.min(lastPieces.get(viewer) + 8, turnPiece - 1),
               turnPiece + 2 + viewer.maxLeadSeconds / 4);
+      // Neither bound depends on the tracker's lists, and one early piece is not progress.
+      assertThat(lastPiece).isLessThanOrEqualTo(turnPiece + CACHE_PIECE_COUNT / 2 + 2);
+      assertThat(viewer.acceptedTransfers)
+          .extracting(Transfer::getPiece)
+          .containsAll(IntStream.range(startPieces.get(viewer), turnPiece).boxed().toList());
       assertThat(viewer.startedTransfers)
           .hasSizeLessThanOrEqualTo(
               viewer.acceptedTransfers.size() - acceptedCounts.get(viewer) + 4)
@@ -81,6 +99,7 @@ class RandomFaultTest {
     }
 
     viewers.forEach(TestViewer::leave);
+    assertThat(viewers).allMatch(viewer -> viewer.countOpenTransfers() == 0);
     cluster.runFor(15_000);
     viewers.forEach(viewer -> viewer.sentExchanges.clear());
     cluster.runFor(10_000);
@@ -105,7 +124,10 @@ class RandomFaultTest {
       case 5 -> resumeNode(viewer);
       case 6 -> viewer.uploadBytesPerMs = random.nextInt(1, 1_500);
       case 7 -> viewer.isCorrupt = random.nextInt(3) == 0;
-      case 8 -> viewer.stop();
+      case 8 -> {
+        viewer.stop();
+        assertThat(viewer.countOpenTransfers()).isZero();
+      }
       case 9 -> viewer.leave();
       case 10 -> {
         viewer.agent.setSlotCount(random.nextInt(viewer.slotCount + 1), cluster.nowMs);

@@ -130,4 +130,29 @@ class SlowPathTest extends ClusterFixture {
 
     assertThat(viewer.latePieceCount).isEqualTo(1);
   }
+
+  @Test
+  void oldEstimateOfTheDownlinkDoesNotPaceCachedPieces() {
+    viewer.downlinkBytesPerMs = 125;
+    readPieces(TITLE, 1);
+    viewer.stop();
+    assertThat(viewer.agent.getDownlinkLimitBytesPerMs(cluster.nowMs)).isLessThan(200);
+
+    assertThat(viewer.agent.getDownlinkLimitBytesPerMs(cluster.nowMs + 60_000)).isInfinite();
+  }
+
+  @Test
+  void stopCancelsTheRequestOfAComparison() {
+    cluster.addServer(4);
+    viewer.downlinkBytesPerMs = 375;
+    viewer.restart();
+    viewer.agent.setStartDirect(true);
+    openTitle(TITLE);
+    viewer.readAt(0);
+    cluster.runUntil(() -> viewer.countOpenTransfers() == 2);
+
+    viewer.stop();
+
+    assertThat(viewer.countOpenTransfers()).isZero();
+  }
 }

@@ -188,6 +188,9 @@ final class TestCluster {
   double duplicationProbability;
   int maxJitterMs;
 
+  /** Off, because most tests put a fault into the first transfer and must know its source. */
+  boolean isStartDirect;
+
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::timeMs).thenComparingLong(Event::order));
   private long eventCount;

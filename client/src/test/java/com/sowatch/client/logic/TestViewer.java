@@ -24,6 +24,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
   private static final int STEP_MS = 50;
 
   private final Set<Download> runningDownloads = new HashSet<>();
+  private final Set<Download> openDownloads = new HashSet<>();
   private boolean isDescriptorRequested;
   private @Nullable Title readTitle;
 
@@ -67,6 +68,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
 
     void receiveBytes() {
       runningDownloads.remove(this);
+      openDownloads.remove(this);
       if (isCancelled || isCrashed || viewerIncarnation != incarnation) {
         source.gate.releaseSlot(this);
         return;
@@ -95,6 +97,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
         if (!source.isCrashed) {
           runningDownloads.add(this);
         }
+        openDownloads.add(this);
         cluster.scheduleEvent(cluster.nowMs + STEP_MS, this::receiveBytes);
       } else {
         source.gate.releaseSlot(this);
@@ -156,6 +159,11 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
   void abandonPiece(int piece) {
     agent.abandonPiece(piece, cluster.nowMs);
     poll();
+  }
+
+  /** Counts the transfers of this process that have neither ended nor been cancelled. */
+  long countOpenTransfers() {
+    return openDownloads.stream().filter(open -> open.viewerIncarnation == incarnation).count();
   }
 
   long countReceivedBytes(int piece) {
@@ -223,6 +231,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
     Download download = new Download(transfer);
     transfer.setAttachment(download);
     startedTransfers.add(transfer);
+    openDownloads.add(download);
     download.requestPiece();
   }
 
@@ -230,6 +239,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
   public void cancelTransfer(Transfer transfer) {
     Download download = getDownload(transfer);
     download.isCancelled = true;
+    openDownloads.remove(download);
     download.source.gate.releaseSlot(download);
   }
 
@@ -347,8 +357,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
             this,
             cluster.random,
             cluster.nowMs);
-    // Most tests put a fault into the first transfer, and must know its source.
-    newAgent.setStartDirect(false);
+    newAgent.setStartDirect(cluster.isStartDirect);
     newAgent.applyDescriptor(cluster.directory, List.copyOf(cluster.servers));
     return newAgent;
   }

@@ -83,6 +83,7 @@ final class PlaybackScorer {
   private final Measurements measurements;
   private final Title title;
   private final int pieceCount;
+  private final double clockRate;
   private final RecordList<Fetch> fetches = new RecordList<>(3, Fetch::new);
 
   /** The highest piece that has been attempted. */
@@ -94,9 +95,10 @@ final class PlaybackScorer {
   private long turnMs;
   private boolean isAtFirstPiece = true;
 
-  PlaybackScorer(ViewerRecorder viewer, Title title, int piece, long nowMs) {
+  PlaybackScorer(ViewerRecorder viewer, Title title, int piece, double clockRate, long nowMs) {
     this.viewer = viewer;
     this.title = title;
+    this.clockRate = clockRate;
     measurements = viewer.measurements;
     pieceCount = title.getPieceCount();
     nextPiece = piece;
@@ -146,7 +148,7 @@ final class PlaybackScorer {
       }
       addTime(Metric.PLAYED_MS, Metric.GATED_PLAYED_MS, turnMs + stallMs, title.pieceDurationMs());
       measurements.add(Metric.PLAYED_BYTES, turnMs + stallMs, title.getPieceLength(nextPiece));
-      turnMs += title.pieceDurationMs() + stallMs;
+      turnMs += computeIntervalMs(nextPiece + 1) + stallMs;
       isAtFirstPiece = false;
       nextPiece++;
     }
@@ -169,9 +171,7 @@ final class PlaybackScorer {
       Fetch fetch = fetches.get(i);
       measurements.add(Metric.EXTRA_BYTES, nowMs, isEndOfRun ? 0 : fetch.unplayedBytes);
       long fetchTurnMs =
-          fetch.piece == nextPiece
-              ? turnMs
-              : turnMs + stallMs + (long) (fetch.piece - nextPiece) * title.pieceDurationMs();
+          fetch.piece == nextPiece ? turnMs : turnMs + stallMs + computeIntervalMs(fetch.piece);
       boolean isLate = Math.min(fetch.acceptedMs, nowMs) > getDeadlineMs(fetch, fetchTurnMs);
       if (fetch.piece >= nextPiece && (isLate || (isEndOfRun && fetch.acceptedMs != NEVER))) {
         if (fetch.runningCount > 0) {
@@ -181,6 +181,12 @@ final class PlaybackScorer {
         scorePiece(fetch, fetchTurnMs, Math.min(fetch.acceptedMs, nowMs));
       }
     }
+  }
+
+  /** Returns the run time from the turn of {@link #nextPiece} to that of {@code piece}. */
+  private long computeIntervalMs(int piece) {
+    double durationMs = title.pieceDurationMs() / clockRate;
+    return Math.round(piece * durationMs) - Math.round(nextPiece * durationMs);
   }
 
   private void addTime(Metric metric, Metric gatedMetric, long timeMs, long durationMs) {

@@ -25,6 +25,7 @@ public final class ViewerRecorder extends ClientRecorder {
 
   private @Nullable PlaybackScorer playback;
   private long connectedSinceMs;
+  private double clockRate = 1;
 
   /** The latest transfer of a copy, if it delivered the published piece. */
   private @Nullable Transfer soundCopy;
@@ -34,6 +35,11 @@ public final class ViewerRecorder extends ClientRecorder {
   ViewerRecorder(PartitionRecorder partition, long id, boolean isGated, TrackerTransport network) {
     super(partition, id, network);
     this.isGated = isGated;
+  }
+
+  /** Sets how fast the viewer's clock, by which it plays, runs. Call before it plays. */
+  public void setClockRate(double newClockRate) {
+    clockRate = newClockRate;
   }
 
   /** Sets the router that the viewer is really behind. Call before its first exchange. */
@@ -53,7 +59,7 @@ public final class ViewerRecorder extends ClientRecorder {
     } else {
       playback.finish(nowMs, false);
     }
-    playback = new PlaybackScorer(this, title, piece, nowMs);
+    playback = new PlaybackScorer(this, title, piece, clockRate, nowMs);
   }
 
   public void onStop(long nowMs) {

@@ -85,6 +85,10 @@ abstract sealed class Host extends Alarm implements TrackerTransport
     return clock.toLocalTime(nowMs);
   }
 
+  final double getClockRate() {
+    return clock.rate();
+  }
+
   final long getRunTime(long localMs) {
     return clock.toRunTime(localMs);
   }

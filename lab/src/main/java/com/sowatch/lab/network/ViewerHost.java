@@ -81,6 +81,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
         group.recorder.addViewer(
             peerId, profile.slotCount(), !leavesIfShed, this::transmitExchange, nowMs);
     recorder.setRouterKind(routerKind);
+    recorder.setClockRate(getClockRate());
     inventory = new PieceInventory(profile.cachePieceCount());
     for (Session.Run run : plan.cache().runs()) {
       inventory.addPieces(run.titleId(), run.start(), run.end());

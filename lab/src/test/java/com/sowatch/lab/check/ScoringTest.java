@@ -28,6 +28,7 @@ import com.sowatch.protocol.Title;
 import com.sowatch.protocol.Usage;
 import java.lang.reflect.InvocationHandler;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -78,6 +79,19 @@ class ScoringTest {
 
     assertThat(run.finish().getHistogram(Measurements.FIRST_PIECE_TIME).getMinValue())
         .isBetween(7_900L, 8_000L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.8, 5000, 0", "0.8, 5001, 1", "1.25, 3200, 0", "1.25, 3201, 1"})
+  void turnsFollowTheViewersClock(double clockRate, int intervalMs, int lateCount) {
+    viewer.setClockRate(clockRate);
+    viewer.addCachedPieces(TITLE.id(), 0, 1);
+    viewer.onPlay(TITLE, 0, 0);
+    fetchPiece(1, intervalMs + 3_000, intervalMs + 4_000);
+    viewer.onStop(intervalMs + 4_000);
+
+    assertThat(Arrays.stream(run.finish().getSeries(Metric.LATE_PIECES)).sum())
+        .isEqualTo(lateCount);
   }
 
   @Test

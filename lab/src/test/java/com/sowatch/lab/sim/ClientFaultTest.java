@@ -38,7 +38,10 @@ class ClientFaultTest {
 
     Measurements actual = runTimeline("[{at: %ds, event: %s}]".formatted(FAULT_SECOND, event));
 
-    assertThat(countFailedTransfers(actual)).isGreaterThan(1.5 * countFailedTransfers(expected));
+    assertThat(countFailedTransfers(actual, 5))
+        .isGreaterThan(1.5 * countFailedTransfers(expected, 5));
+    assertThat(countFailedTransfers(actual, 20))
+        .isGreaterThan(1.2 * countFailedTransfers(expected, 20));
     assertRecovery(actual, expected);
   }
 
@@ -57,11 +60,9 @@ class ClientFaultTest {
     assertThat(sumSeconds(actual, Metric.DIRECT_PIECES, 120, 150)).isLessThan(10);
   }
 
-  /**
-   * Every fault breaks transfers at once. Later, drifting clocks break about as many without it.
-   */
-  private static double countFailedTransfers(Measurements measurements) {
-    return sumSeconds(measurements, Metric.INCOMPLETE_TRANSFERS, FAULT_SECOND, FAULT_SECOND + 5);
+  private static double countFailedTransfers(Measurements measurements, int seconds) {
+    return sumSeconds(
+        measurements, Metric.INCOMPLETE_TRANSFERS, FAULT_SECOND, FAULT_SECOND + seconds);
   }
 
   private Measurements runTimeline(String timeline) throws IOException {
