@@ -8,6 +8,7 @@ import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.ServerAddress;
+import com.sowatch.testing.ExpectedFailure;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -177,6 +178,33 @@ class ShardEndpointTest {
     nearIds.forEach(_ -> firstIds.add(findServers(IPV4_VIEWER).getFirst().serverId()));
 
     assertThat(firstIds).containsExactlyInAnyOrderElementsOf(nearIds);
+  }
+
+  @Test
+  void nearestSiteIsFirstAlthoughSomeOfItsServersLackTheTitle() {
+    fixture.addServer(5, 1);
+    long holderId = fixture.addServer(0, 1).peerId;
+    var empty = new ScriptedClient(fixture, 9_000, Role.SERVER, 0);
+    empty.slotCount = 1;
+    empty.reportHoldings();
+    fixture.sources.add(empty);
+    fixture.advanceTime(6_000);
+
+    assertThat(IntStream.range(0, 4).mapToObj(_ -> findServers(IPV4_VIEWER).getFirst().serverId()))
+        .containsOnly(holderId);
+  }
+
+  @Test
+  @ExpectedFailure("K21")
+  void viewerCredentialWithAServersIdDoesNotLockThatServerOut() {
+    ScriptedClient viewer = fixture.addPeer(0, 1, 0, 50);
+    var server = new ScriptedClient(fixture, viewer.peerId, Role.SERVER, 0);
+    server.incarnation = 2;
+
+    assertThat(server.sendHeartbeat().refusal())
+        .satisfiesAnyOf(
+            refusal -> assertThat(refusal).isNull(),
+            refusal -> assertThat(refusal.reason()).isEqualTo(RefusalReason.ECHO_REQUIRED));
   }
 
   private List<ServerAddress> findServers(Endpoint viewer) {

@@ -49,21 +49,21 @@ final class DescriptorServers {
     List<Member> accepting = new ArrayList<>();
     List<Member> refusing = new ArrayList<>();
     List<Member> silent = new ArrayList<>();
+    List<List<Member>> holdersBySite =
+        Arrays.stream(sites)
+            .map(site -> listHolders(site, family))
+            .filter(holders -> !holders.isEmpty())
+            .toList();
     int roundCount = 1;
     for (int round = 0;
         round < roundCount && accepting.size() < Limits.MAX_DESCRIPTOR_SERVER_COUNT;
         round++) {
-      for (ServerIndex.Site site : sites) {
-        int size = site.servers.size();
-        roundCount = Math.max(roundCount, size);
-        Member server =
-            round < size ? site.servers.get(Math.floorMod((long) queryCount + round, size)) : null;
-        if (server == null
-            || !server.isReachableFrom(family)
-            || ranker.findEndPiece(server) == 0
-            || ranker.isExcluded(server)) {
+      for (List<Member> holders : holdersBySite) {
+        roundCount = Math.max(roundCount, holders.size());
+        if (round >= holders.size()) {
           continue;
         }
+        Member server = holders.get(Math.floorMod((long) queryCount + round, holders.size()));
         if (!server.isListable(nowMs) || nowMs >= server.supply.overdueMs) {
           silent.add(server);
         } else {
@@ -81,6 +81,15 @@ final class DescriptorServers {
                 server.peerId,
                 Objects.requireNonNull(server.findEndpoint(family)),
                 server.path.getKeyFingerprint()))
+        .toList();
+  }
+
+  private List<Member> listHolders(ServerIndex.Site site, AddressFamily family) {
+    return site.servers.stream()
+        .filter(server ->
+            server.isReachableFrom(family)
+                && ranker.findEndPiece(server) != 0
+                && !ranker.isExcluded(server))
         .toList();
   }
 }
