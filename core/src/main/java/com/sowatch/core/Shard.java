@@ -189,6 +189,14 @@ public final class Shard {
   public @Nullable Reply handleExchange(Sender sender, Exchange exchange, int paceMs, long nowMs) {
     detectPause(nowMs);
     Member known = members.findMember(sender.getPeerId());
+    if (known != null
+        && !known.isServer
+        && sender.getRole() == Role.SERVER
+        && known.session.incarnation != exchange.incarnation()) {
+      // The account service can issue any id, but must not be able to lock a server out.
+      caches.forgetPeer(known);
+      members.convertToServer(known);
+    }
     if (!isValid(known, sender, exchange)) {
       return Reply.refuse(exchange, new Refusal(RefusalReason.INVALID, 5_000), null);
     }
@@ -406,6 +414,9 @@ public final class Shard {
         member.session.incarnation == exchange.incarnation()
             && member.session.lastSequence == exchange.sequence();
     long elapsedMs = nowMs - member.session.lastExchangeMs;
+    if (sender.getOrigin() != null || exchange.connectivity() != null) {
+      members.getEpoch().finishUpgrade();
+    }
     updateSession(member, sender, exchange, stamp);
     Mapping mapping =
         paths.updateMember(member, sender, exchange.connectivity(), isEchoFresh, nowMs);

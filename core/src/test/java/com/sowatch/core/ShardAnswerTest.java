@@ -28,6 +28,18 @@ class ShardAnswerTest {
   }
 
   @Test
+  void unmetDemandReachesTheServerBesideAFailingOne() {
+    long failingId = fixture.addServer(0, 9).peerId;
+    ScriptedClient neighbour = fixture.addServer(0, 0);
+    ScriptedClient viewer = joinViewer();
+    assertThat(neighbour.sendHeartbeat().acknowledgement().demandWeight()).isEqualTo(2);
+
+    viewer.reportFailure(failingId, FailureKind.UNREACHABLE, 5);
+
+    assertThat(neighbour.sendHeartbeat().acknowledgement().demandWeight()).isGreaterThan(2);
+  }
+
+  @Test
   void urgentRequestPrefersAPeerToAFailedServer() {
     long serverId = fixture.addServer(0, 9).peerId;
     ScriptedClient viewer = joinViewer();

@@ -1,5 +1,7 @@
 package com.sowatch.core;
 
+import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Holding;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Assignment;
@@ -8,7 +10,6 @@ import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.ServerAddress;
-import com.sowatch.testing.ExpectedFailure;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -195,7 +196,6 @@ class ShardEndpointTest {
   }
 
   @Test
-  @ExpectedFailure("K21")
   void viewerCredentialWithAServersIdDoesNotLockThatServerOut() {
     ScriptedClient viewer = fixture.addPeer(0, 1, 0, 50);
     var server = new ScriptedClient(fixture, viewer.peerId, Role.SERVER, 0);
@@ -205,6 +205,17 @@ class ShardEndpointTest {
         .satisfiesAnyOf(
             refusal -> assertThat(refusal).isNull(),
             refusal -> assertThat(refusal.reason()).isEqualTo(RefusalReason.ECHO_REQUIRED));
+
+    fixture.sources.set(0, server);
+    fixture.advanceTime(100);
+    server.slotCount = 1;
+    server.sendHeartbeat();
+    server.sendHeartbeat();
+    server.reportHoldings(new Holding(0, RangeSet.of(ShardFixture.TITLE, ShardFixture.TITLE + 1)));
+    assertThat(viewer.sendHeartbeat().refusal().reason()).isEqualTo(RefusalReason.INVALID);
+    fixture.electLeader();
+    fixture.advanceTime(14_000);
+    assertThat(fixture.findSourceId(0, 99)).isEqualTo(server.peerId);
   }
 
   private List<ServerAddress> findServers(Endpoint viewer) {

@@ -1,5 +1,9 @@
 package com.sowatch.core;
 
+import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Holding;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Role;
 import static com.sowatch.protocol.Timing.HOLDINGS_RETENTION_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -136,6 +140,36 @@ class ShardRetentionTest {
     fixture.advanceTime(Timing.LEASE_MS);
 
     assertThat(fixture.table.getRecordCount(ShardTable.Kind.LEASE)).isOne();
+  }
+
+  @Test
+  void upgradedLeaderLogsNoNewKindOfRecordUntilAClientIsUpgraded() {
+    var writer = new RecordWriter();
+    writer.putRecord(ShardTable.Kind.RETENTION_EPOCH, 0, 5).put((byte) 0).putInt(1_000);
+    fixture.table.apply(writer.takeRecords());
+    fixture.electLeader();
+    fixture.advanceTime(100);
+    fixture.electLeader();
+    ScriptedClient viewer = fixture.addViewer(0);
+    viewer.turnToHttps();
+    for (int i = 0; i < 2; i++) {
+      ScriptedClient peer = fixture.addViewer(0);
+      peer.sender = new ScriptedClient.RoutedSender(peer.peerId, Role.VIEWER, Endpoint.fromIpv4(1, 0), null);
+      peer.slotCount = 1;
+      peer.reportHoldings(new Holding(ShardFixture.TITLE, RangeSet.of(0, 50)));
+      fixture.sources.add(peer);
+    }
+    fixture.advanceTime(14_000);
+    assertThat(viewer.requestList(Purpose.JOIN, 5).list()).isNotNull();
+    fixture.advanceTime(40_000);
+    assertThat(fixture.table.getRecordCount(ShardTable.Kind.SHARED_ENDPOINT)).isZero();
+
+    ScriptedClient upgraded = fixture.addViewer(0);
+    upgraded.setOriginPort(40_000);
+    upgraded.requestList(Purpose.JOIN, 5);
+    fixture.advanceTime(40_000);
+
+    assertThat(fixture.table.getRecordCount(ShardTable.Kind.SHARED_ENDPOINT)).isOne();
   }
 
   @Test

@@ -320,11 +320,26 @@ public final class MemberRegistry {
       return;
     }
     members.remove(member.peerId);
-    rangeCount -= member.record.ranges.length;
-    silentOffenderIds.remove(member.peerId);
     endpoints.removeSource(member);
     paths.removeMember(member);
     servers.removeServer(member);
+    deleteRecords(member);
+  }
+
+  /** Discards what a viewer with a server's id has reported. Its leases stay until they end. */
+  public void convertToServer(Member member) {
+    swarms.removeFromIndexes(member);
+    deleteRecords(member);
+    member.record.clear();
+    member.reputation = null;
+    member.supply.listableUntilMs = Member.NEVER;
+    member.session.rateLimitMs = Member.NEVER;
+    member.isServer = true;
+  }
+
+  private void deleteRecords(Member member) {
+    rangeCount -= member.record.ranges.length;
+    silentOffenderIds.remove(member.peerId);
     ClaimBroker.withdrawClaim(member);
     if (member.record.history != null) {
       LeaseHistory.deleteRecord(member.peerId, writer);

@@ -29,6 +29,15 @@ public final class SourceRecord {
     return history != null && history.containsViewer(viewerId);
   }
 
+  /** Forgets a peer's state. */
+  void clear() {
+    hasRecord = false;
+    holdingsSequence = 0;
+    ranges = PieceRanges.NONE;
+    isBanned = false;
+    history = null;
+  }
+
   LeaseHistory getOrAddHistory() {
     if (history == null) {
       history = new LeaseHistory();

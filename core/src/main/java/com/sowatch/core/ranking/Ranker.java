@@ -387,9 +387,11 @@ public final class Ranker implements HolderIndex.Visitor {
       float siteScore = scoreSite(site);
       if (siteScore < lowestScore) {
         Member server = findServerInSite(site);
-        if (server == null) {
+        // A failing server's free slots must not hide the demand for the others of its site.
+        if (server == null || scoreServerInSite(server) >= FAILURE_PENALTY) {
           exhaustedSites.add(site);
-        } else if (siteScore + scoreServerInSite(server) < lowestScore) {
+        }
+        if (server != null && siteScore + scoreServerInSite(server) < lowestScore) {
           best = server;
           lowestScore = siteScore + scoreServerInSite(server);
         }

@@ -302,6 +302,11 @@ public final class CacheService {
       return;
     }
     peer.cache.isExpiryScheduled = false;
+    forgetPeer(peer);
+  }
+
+  /** Removes {@code peer} from the census and from the dormant peers. */
+  public void forgetPeer(Member peer) {
     peer.cache.copyOrder = null;
     peer.cache.areHoldingsCounted = false;
     census.replaceCopies(peer.cache, CacheState.NO_RANGES, "", false);

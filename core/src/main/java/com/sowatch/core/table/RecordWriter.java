@@ -7,8 +7,18 @@ import java.util.Arrays;
 public final class RecordWriter {
   private ByteBuffer buffer = ByteBuffer.allocate(4_096).put(ShardTable.FORMAT_VERSION);
 
+  private boolean hasOnlyOriginalKinds;
+
+  /** While set, records of {@link ShardTable.Kind#isOptional optional} kinds are discarded. */
+  void setOnlyOriginalKinds(boolean isSet) {
+    hasOnlyOriginalKinds = isSet;
+  }
+
   /** Starts a record. The caller writes exactly {@code length} bytes to the result. */
   public ByteBuffer putRecord(ShardTable.Kind kind, long key, int length) {
+    if (hasOnlyOriginalKinds && kind.isOptional()) {
+      return ByteBuffer.allocate(Math.max(0, length));
+    }
     return startRecord(kind.code, key, length);
   }
 

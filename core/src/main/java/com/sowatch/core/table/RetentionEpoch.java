@@ -36,6 +36,9 @@ public final class RetentionEpoch {
   /** The logged duration, at most {@link Timing#HOLDINGS_RETENTION_MS}. */
   private int durationMs;
 
+  /** Whether an earlier release has led the shard, and only its clients have been heard since. */
+  private boolean isUpgrading;
+
   private int leaseNumber;
   private int leaseDurationMs = LEASE_EPOCH_MS;
   private long loggedAtMs;
@@ -54,7 +57,9 @@ public final class RetentionEpoch {
           }
           number = value.get();
           durationMs = value.getInt();
+          isUpgrading = !hasLeaseEpoch || value.get() != 0;
         });
+    writer.setOnlyOriginalKinds(isUpgrading);
     if (durationMs == Timing.HOLDINGS_RETENTION_MS) {
       number = (number + 1) & NUMBER_MASK;
       durationMs = 0;
@@ -82,6 +87,18 @@ public final class RetentionEpoch {
       case 1 -> inheritedDurationMs;
       default -> Timing.HOLDINGS_RETENTION_MS;
     };
+  }
+
+  /**
+   * Call for an exchange that no client of release 0.1 can send. Clients are upgraded after all
+   * trackers, so every follower then knows every kind of record.
+   */
+  public void finishUpgrade() {
+    if (isUpgrading) {
+      isUpgrading = false;
+      writer.setOnlyOriginalKinds(false);
+      writeRecord();
+    }
   }
 
   /** From 0 to 255. */
@@ -117,12 +134,13 @@ public final class RetentionEpoch {
    */
   private void writeRecord() {
     writer
-        .putRecord(ShardTable.Kind.RETENTION_EPOCH, 0, 3 * EPOCH_BYTES)
+        .putRecord(ShardTable.Kind.RETENTION_EPOCH, 0, 3 * EPOCH_BYTES + Byte.BYTES)
         .put((byte) ((number - 1) & NUMBER_MASK))
         .putInt(Timing.HOLDINGS_RETENTION_MS)
         .put((byte) leaseNumber)
         .putInt(leaseDurationMs)
         .put((byte) number)
-        .putInt(durationMs);
+        .putInt(durationMs)
+        .put((byte) (isUpgrading ? 1 : 0));
   }
 }

@@ -41,6 +41,11 @@ public final class ShardTable {
     Kind(int code) {
       this.code = (byte) code;
     }
+
+    /** Returns whether release 0.1 lacks the kind, and a leader can serve its clients without. */
+    boolean isOptional() {
+      return this == SHARED_ENDPOINT || this == DORMANT_PEER;
+    }
   }
 
   /** Follows the table's changes. A {@code value} is valid only during the call. */
