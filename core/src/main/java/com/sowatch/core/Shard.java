@@ -79,6 +79,9 @@ public final class Shard {
   /** A peer with a large record that sends more often yields to those that do not. */
   private static final int LARGE_RECORD_SPACING_MS = 2_000;
 
+  /** A full shard may refuse several dormant peers for each of its viewers. */
+  private static final int DORMANT_RETRY_MS = 60_000;
+
   private final int shardId;
   private final RecordWriter writer = new RecordWriter();
   private final EndpointLedger endpoints = new EndpointLedger(writer);
@@ -99,6 +102,7 @@ public final class Shard {
   private final CacheService caches;
   private final ShardCountRecord shardCount;
   private final LargeRecordLimiter largeRecords = new LargeRecordLimiter();
+  private final StateLimiter limiter;
   private ShardCapacity capacity = ShardCapacity.UNLIMITED;
   private RoutingTable routing;
   private List<Batch.AddressedReply> replies = new ArrayList<>();
@@ -148,6 +152,7 @@ public final class Shard {
     Ranker ranker = new Ranker(locator, servers, swarms, pairRules);
     scheduler = new HeartbeatScheduler(ranker, random);
     caches = new CacheService(shardId, table, writer, members, locator, ranker, nowMs);
+    limiter = new StateLimiter(members, swarms, ledger, caches);
     inspector = new RankingInspector(locator, servers, swarms, ranker);
     serverInspector = new ServerInspector(locator, servers, ranker);
     listService =
@@ -200,10 +205,13 @@ public final class Shard {
     if (!isValid(known, sender, exchange)) {
       return Reply.refuse(exchange, new Refusal(RefusalReason.INVALID, 5_000), null);
     }
+    boolean hasDemand = exchange.demand() != null;
+    long stateBytes = limiter.updateLimits(capacity, hasDemand);
     if (known == null
         && sender.getRole() != Role.SERVER
-        && members.getMemberCount() >= capacity.getMaxMemberCount()) {
-      return Reply.refuse(exchange, new Refusal(RefusalReason.OVERLOADED, 5_000), null);
+        && stateBytes >= capacity.getMaxAdmissionBytes(hasDemand)) {
+      int retryMs = exchange.wakeShardId() == null ? 5_000 : DORMANT_RETRY_MS;
+      return Reply.refuse(exchange, new Refusal(RefusalReason.OVERLOADED, retryMs), null);
     }
     Member member = members.getOrAddMember(sender.getPeerId(), nowMs);
     boolean isAudit = exchange.purpose() == Purpose.AUDIT;
@@ -258,6 +266,7 @@ public final class Shard {
   /** Expires leases and members. Call at least every 100 ms. */
   public void tick(long nowMs) {
     detectPause(nowMs);
+    limiter.updateLimits(capacity, false);
     members.scheduleInheritedMembers(ledger::scheduleInheritedLeases);
     ledger.releaseExpiredLeases(nowMs);
     caches.tick(nowMs);
@@ -310,10 +319,6 @@ public final class Shard {
 
   public void setCapacity(ShardCapacity newCapacity) {
     capacity = newCapacity;
-    members.setMaxRangeCount(capacity.getMaxRangeCount());
-    swarms.setMaxSwarmCount(capacity.getMaxIndexedTitleCount());
-    ledger.setMaxLeaseCount(capacity.getMaxLeaseCount());
-    caches.setCapacity(capacity);
   }
 
   /** Returns the load since the previous call. Call about every second. */

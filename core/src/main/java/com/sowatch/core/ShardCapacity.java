@@ -2,14 +2,31 @@ package com.sowatch.core;
 
 /**
  * Bounds a leader's state over all its members, since peer ids are free. The bounds are
- * proportional to the shard's share of the heap. See journal/bugs/core-1.md.
+ * proportional to the shard's share of the heap: one for each kind of state, and one for their sum.
+ * See journal/bugs/core-1.md.
  */
 public record ShardCapacity(long heapBytes) {
   /** For a shard that shares no tracker's heap, as in a simulation. */
   public static final ShardCapacity UNLIMITED = new ShardCapacity(Long.MAX_VALUE);
 
-  public long getMaxMemberCount() {
-    return heapBytes / 1_024;
+  // What a leader and its table take for each, measured and rounded up.
+  public static final int MEMBER_BYTES = 1_150;
+  public static final int LEASE_BYTES = 240;
+  public static final int RANGE_BYTES = 160;
+  public static final int INDEXED_TITLE_BYTES = 512;
+
+  /**
+   * Returns the state from which an exchange adds none. The rest of the heap is for snapshots, maps
+   * and garbage. An exchange without a demand, such as a dormant peer's, needs no pass, so it must
+   * leave room for the others.
+   */
+  public long getMaxStateBytes(boolean hasDemand) {
+    return heapBytes / 10 * (hasDemand ? 7 : 5);
+  }
+
+  /** Returns the state from which new viewers are refused, so that members can still grow. */
+  public long getMaxAdmissionBytes(boolean hasDemand) {
+    return getMaxStateBytes(hasDemand) / 20 * 19;
   }
 
   public long getMaxLeaseCount() {

@@ -10,6 +10,7 @@ import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
+import com.sowatch.protocol.Reply;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -55,6 +56,20 @@ class ShardCapacityTest {
   }
 
   @Test
+  void rangesOfPeersWithoutADemandLeaveRoomForAViewersRanges() {
+    fixture.shard.setCapacity(new ShardCapacity(1 << 20));
+    for (int titleCount : List.of(250, 16, 1)) {
+      IntStream.range(0, 20).forEach(_ -> addCachePeer(titleCount, createRanges(1)));
+    }
+    ScriptedClient viewer = fixture.addViewer(0);
+    viewer.slotCount = 1;
+    viewer.update =
+        new HoldingsUpdate(0, 1, true, List.of(new Holding(ShardFixture.TITLE, createRanges(8))));
+
+    assertThat(viewer.requestList(Purpose.JOIN, 50).acknowledgement().holdingsSequence()).isOne();
+  }
+
+  @Test
   void fullShardRefusesOnlyNewViewers() {
     fixture.shard.setCapacity(new ShardCapacity(100 << 10));
     ScriptedClient first = fixture.addViewer(0);
@@ -67,6 +82,45 @@ class ShardCapacityTest {
         .isEqualTo(RefusalReason.OVERLOADED);
     assertThat(ScriptedClient.getSourceIds(first.requestList(Purpose.JOIN, 5)))
         .containsExactly(serverId);
+  }
+
+  @Test
+  void dormantPeersFillNeitherTheHeapNorTheRoomOfViewers() {
+    long heapBytes = 32 << 20;
+    fixture.shard.setCapacity(new ShardCapacity(heapBytes));
+    long serverId = fixture.addServer(0, 1).peerId;
+    for (int i = 0; i < 40_000; i++) {
+      ScriptedClient peer = fixture.addViewer(0);
+      peer.slotCount = 0;
+      peer.wakeShardId = 0;
+      peer.reportHoldings(
+          IntStream.range(4 * i, 4 * i + 4)
+              .mapToObj(titleId -> new Holding(titleId, RangeSet.of(0, 100)))
+              .toArray(Holding[]::new));
+    }
+
+    // Such a peer was measured at about 1,500 bytes.
+    assertThat(1_500L * fixture.shard.getStatistics().memberCount()).isLessThan(heapBytes / 2);
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(serverId);
+  }
+
+  /** The largest shard of docs/performance.md, in a heap of 6 GB with seven replicas. */
+  @Test
+  void documentedShardFitsItsShareOfTheHeap() {
+    int scaleDivisor = 20;
+    fixture.shard.setCapacity(new ShardCapacity(((6L << 30) - (64 << 20)) / 7 / scaleDivisor));
+    fixture.addServer(0, 60_000);
+
+    for (int i = 0; i < 200_000 / scaleDivisor; i++) {
+      ScriptedClient viewer = fixture.addViewer(i % ShardFixture.GROUP_COUNT);
+      viewer.slotCount = 1;
+      viewer.update =
+          new HoldingsUpdate(0, 1, true, List.of(new Holding(ShardFixture.TITLE, createRanges(2))));
+      Reply reply = viewer.send(viewer.buildExchange(Purpose.JOIN, viewer.buildDemand(5, 1, 2)));
+
+      assertThat(reply.list().assignments()).hasSize(2);
+      assertThat(reply.acknowledgement().holdingsSequence()).isOne();
+    }
   }
 
   @Test

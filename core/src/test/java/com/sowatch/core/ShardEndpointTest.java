@@ -1,12 +1,12 @@
 package com.sowatch.core;
 
-import com.sowatch.protocol.RangeSet;
-import com.sowatch.protocol.Holding;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.ServerAddress;

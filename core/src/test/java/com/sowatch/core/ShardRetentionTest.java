@@ -1,16 +1,16 @@
 package com.sowatch.core;
 
-import com.sowatch.protocol.RangeSet;
-import com.sowatch.protocol.Holding;
-import com.sowatch.protocol.Endpoint;
-import com.sowatch.protocol.Role;
 import static com.sowatch.protocol.Timing.HOLDINGS_RETENTION_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.core.table.RecordWriter;
 import com.sowatch.core.table.RetentionEpoch;
 import com.sowatch.core.table.ShardTable;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Timing;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -154,7 +154,8 @@ class ShardRetentionTest {
     viewer.turnToHttps();
     for (int i = 0; i < 2; i++) {
       ScriptedClient peer = fixture.addViewer(0);
-      peer.sender = new ScriptedClient.RoutedSender(peer.peerId, Role.VIEWER, Endpoint.fromIpv4(1, 0), null);
+      peer.sender =
+          new ScriptedClient.RoutedSender(peer.peerId, Role.VIEWER, Endpoint.fromIpv4(1, 0), null);
       peer.slotCount = 1;
       peer.reportHoldings(new Holding(ShardFixture.TITLE, RangeSet.of(0, 50)));
       fixture.sources.add(peer);

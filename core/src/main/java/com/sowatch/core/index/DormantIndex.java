@@ -22,7 +22,8 @@ public final class DormantIndex implements HolderIndex.Visitor {
   /** By {@link #createKey}. Open peers are apart, because some viewers can use no others. */
   private final Int2ObjectHashMap<HolderIndex> indexes = new Int2ObjectHashMap<>();
 
-  private ShardCapacity capacity = ShardCapacity.UNLIMITED;
+  private long maxRangeCount = Long.MAX_VALUE;
+  private long maxIndexCount = Long.MAX_VALUE;
   private long rangeCount;
 
   // The search in progress.
@@ -39,14 +40,23 @@ public final class DormantIndex implements HolderIndex.Visitor {
     this.locator = locator;
   }
 
-  public void setCapacity(ShardCapacity newCapacity) {
-    capacity = newCapacity;
+  /** {@code freeBytes} is what the shard's state may still grow by. */
+  public void setCapacity(ShardCapacity capacity, long freeBytes) {
+    maxRangeCount = capacity.getMaxRangeCount();
+    maxIndexCount =
+        Math.min(
+            capacity.getMaxIndexedTitleCount(),
+            indexes.size() + freeBytes / ShardCapacity.INDEXED_TITLE_BYTES);
+  }
+
+  public int getIndexCount() {
+    return indexes.size();
   }
 
   /** Indexes the ranges of a peer that is not in the index, as far as there is room. */
   public void addPeer(Member peer) {
     // Inherited records may exceed this tracker's capacity.
-    if (rangeCount + peer.record.ranges.length > capacity.getMaxRangeCount()) {
+    if (rangeCount + peer.record.ranges.length > maxRangeCount) {
       return;
     }
     rangeCount += peer.record.ranges.length;
@@ -58,7 +68,7 @@ public final class DormantIndex implements HolderIndex.Visitor {
       keys[i] =
           createKey(
               PieceRanges.getTitleId(ranges[i]), peer.cache.reachability == Reachability.OPEN);
-      if (indexes.size() < capacity.getMaxIndexedTitleCount() || indexes.containsKey(keys[i])) {
+      if (indexes.size() < maxIndexCount || indexes.containsKey(keys[i])) {
         entries[i] =
             indexes
                 .computeIfAbsent(keys[i], _ -> new HolderIndex())

@@ -146,6 +146,11 @@ public final class MemberRegistry {
     return members.size();
   }
 
+  /** Returns the ranges in all peers' records. */
+  public long getRangeCount() {
+    return rangeCount;
+  }
+
   public void setMaxRangeCount(long count) {
     maxRangeCount = count;
   }

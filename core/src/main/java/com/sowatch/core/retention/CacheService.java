@@ -84,9 +84,17 @@ public final class CacheService {
     copyBudget.setPercent(policy.copyBudgetPercent());
   }
 
-  public void setCapacity(ShardCapacity capacity) {
-    census.setMaxByteCount(capacity.getMaxCensusBytes());
-    dormant.setCapacity(capacity);
+  /** {@code freeBytes} is what the shard's state may still grow by. */
+  public void setCapacity(ShardCapacity capacity, long freeBytes) {
+    census.setMaxByteCount(
+        Math.min(capacity.getMaxCensusBytes(), census.getByteCount() + freeBytes));
+    dormant.setCapacity(capacity, freeBytes);
+  }
+
+  /** Returns about what the census and the dormant peers' titles take of the heap. */
+  public long estimateBytes() {
+    return census.getByteCount()
+        + (long) dormant.getIndexCount() * ShardCapacity.INDEXED_TITLE_BYTES;
   }
 
   /** Call before the leases that {@code usage} omits are released. */

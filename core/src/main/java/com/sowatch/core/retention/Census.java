@@ -75,6 +75,10 @@ final class Census {
     startMs = nowMs;
   }
 
+  long getByteCount() {
+    return byteCount;
+  }
+
   void setMaxByteCount(long count) {
     maxByteCount = count;
   }

@@ -46,6 +46,9 @@ import org.slf4j.LoggerFactory;
 public final class DataPlane implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DataPlane.class);
 
+  /** What a tracker needs without any member. */
+  private static final long IDLE_HEAP_BYTES = 64 << 20;
+
   private final NodeState node;
   private final IntFunction<ShardObserver> observers;
   private final EventLoopGroup loops;
@@ -276,8 +279,9 @@ public final class DataPlane implements AutoCloseable {
   }
 
   private synchronized void divideHeap() {
-    node.context.capacity =
-        new ShardCapacity(Runtime.getRuntime().maxMemory() / Math.max(1, node.replicas.size()));
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    long sharedBytes = heapBytes - Math.min(IDLE_HEAP_BYTES, heapBytes / 2);
+    node.context.capacity = new ShardCapacity(sharedBytes / Math.max(1, node.replicas.size()));
   }
 
   private ServingThread getThread(int shardId) {
