@@ -8,7 +8,7 @@ Found by a model testing maps and ALTO. A push timed out on a paused tracker and
 
 **Fix.** Besides the ring of maps-4, every push, revert, feed removal, `follow` and restore claims its sources with the request's `WriteGuard`, in the transaction that commits it. Recognizing ids alone would miss a request that never committed anywhere.
 
-**Cost.** Of two overlapping changes to one source, the one that commits second may be refused and has to be sent again.
+**Cost.** Of two overlapping changes to one source, the one that commits second is refused, and the command sends it again (operator-5).
 
 **Test.** `MapWriteTest.lateRequestDoesNotUndoALaterChange`.
 
