@@ -158,7 +158,7 @@ public final class Tracker implements AutoCloseable {
     var warnings = new NodeWarnings(plane, config.shardCount(), readCertificateExpiries());
     new ClusterRoutes(config.clusterId(), plane, fleet, warnings).addRoutes(http);
     new BackupRoutes(plane, maps, config.dataDirectory().resolve("restore")).addRoutes(http);
-    new PolicyRoutes(plane, maps::getTopology, fleet).addRoutes(http);
+    new PolicyRoutes(plane, maps, fleet).addRoutes(http);
     addPart(new MonitoringRoutes(plane, dataPlane.getMetrics(), traffic, fleet, warnings))
         .addRoutes(http);
     addPart(maps).start(http);

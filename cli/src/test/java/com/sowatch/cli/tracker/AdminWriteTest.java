@@ -1,5 +1,6 @@
 package com.sowatch.cli.tracker;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,8 +8,11 @@ import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.ClusterStatus;
 import com.sowatch.http.HttpError;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +69,22 @@ class AdminWriteTest {
         .close();
 
     assertConflict("PUT", path, BodyPublishers.ofString(abandonedBody), baseRevision);
+  }
+
+  @Test
+  void delayedRequestOfAClientThatHasClosedDoesNotDeleteALaterTitle() throws IOException {
+    single.client.registerTitle(ControlFailureTest.createRegistration("series"));
+    URI url = single.settings.urls().getFirst();
+    String request =
+        "DELETE /v1/titles/series HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n"
+            .formatted(Files.readString(single.runner.credentialFile()).strip());
+    try (var socket = new Socket(url.getHost(), url.getPort())) {
+      socket.getOutputStream().write(request.getBytes(US_ASCII));
+      socket.shutdownOutput();
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII)).contains(" 503 ");
+    }
+    assertThat(single.client.getTitle("series").name()).isEqualTo("series");
   }
 
   @Test

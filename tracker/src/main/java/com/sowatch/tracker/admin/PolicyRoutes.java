@@ -17,12 +17,14 @@ import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.ControlStore;
 import com.sowatch.tracker.control.Setting;
 import com.sowatch.tracker.control.WriteGuard;
+import com.sowatch.tracker.map.MapService;
+import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -33,8 +35,7 @@ public final class PolicyRoutes {
   /** The whole policy is one value of the control table. */
   private static final int MAX_SET_SIZE = 20_000;
 
-  private final Supplier<Topology> topology;
-
+  private final MapService maps;
   private final ControlStore store;
   private final Setting<ShardPolicy> policy;
   private final Catalogue catalogue;
@@ -67,9 +68,9 @@ public final class PolicyRoutes {
     }
   }
 
-  public PolicyRoutes(ControlPlane control, Supplier<Topology> topology, FleetMonitor fleet) {
+  public PolicyRoutes(ControlPlane control, MapService maps, FleetMonitor fleet) {
     this.fleet = fleet;
-    this.topology = topology;
+    this.maps = maps;
     policy = control.getPolicy();
     store = control.getStore();
     catalogue = new Catalogue(store);
@@ -218,14 +219,18 @@ public final class PolicyRoutes {
       String kind,
       BiFunction<Topology, Integer, String> names,
       Function<ShardPolicy, Set<String>> set)
-      throws HttpError, InterruptedException {
+      throws IOException, InterruptedException {
     String name = call.getPathParameter("name");
-    Topology map = topology.get();
-    boolean isRemovable =
-        call.getMethod().equals("DELETE") && set.apply(readLatestPolicy()).contains(name);
-    if (!isRemovable
-        && IntStream.range(0, map.getGroupCount())
-            .noneMatch(group -> names.apply(map, group).equals(name))) {
+    Predicate<Topology> hasName =
+        map ->
+            IntStream.range(0, map.getGroupCount())
+                .anyMatch(group -> names.apply(map, group).equals(name));
+    if (hasName.test(maps.getTopology())
+        || (call.getMethod().equals("DELETE") && set.apply(readLatestPolicy()).contains(name))) {
+      return name;
+    }
+    Topology map = maps.readCommittedTopology();
+    if (!hasName.test(map)) {
       throw new HttpError(
           404, "map version %d has no %s named \"%s\"".formatted(map.getVersion(), kind, name));
     }

@@ -56,7 +56,7 @@ public final class TitleRoutes {
   private static final int MAX_SHARD_ATTEMPTS = 3;
 
   /** After a withdrawal is undone, a listed server may refuse the title until its next poll. */
-  private static final int UNDO_HOLD_MS = 7_000;
+  private static final Duration UNDO_HOLD = Duration.ofSeconds(7);
 
   private final ControlPlane control;
   private final Catalogue catalogue;
@@ -148,8 +148,7 @@ public final class TitleRoutes {
       throw new HttpError(410, record.describeState());
     }
     Endpoint address = parseAddress(call);
-    if (record.isCurrent()
-        && Math.abs(System.currentTimeMillis() - record.version()) < UNDO_HOLD_MS) {
+    if (record.isCurrent() && catalogue.hasRecentUndo(titleId, UNDO_HOLD)) {
       return new TitleLocation(
           record.entry(), control.getRouting().directory(), List.of(), record.version());
     }

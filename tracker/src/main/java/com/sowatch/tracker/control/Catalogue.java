@@ -48,12 +48,24 @@ public final class Catalogue {
       WriteGuard guard, List<TitleRegistration> registrations, @Nullable Duration retention)
       throws InterruptedException {
     return runEdit(edit ->
-        registrations.stream()
-            .map(each ->
-                edit.claimName(guard, each.name())
-                    ? edit.registerTitle(each, retention)
-                    : findRegisteredEntry(each))
-            .toList());
+        registrations.stream().map(each -> registerTitle(edit, guard, each, retention)).toList());
+  }
+
+  /** A refused registration claims nothing, or its repetition would count as committed. */
+  private CatalogueEntry registerTitle(
+      CatalogueEdit edit,
+      WriteGuard guard,
+      TitleRegistration registration,
+      @Nullable Duration retention) {
+    String name = registration.name();
+    if (edit.hasClaimedName(guard, name)) {
+      return findRegisteredEntry(registration);
+    }
+    CatalogueEntry entry = edit.registerTitle(registration, retention);
+    if (entry.equals(registration.createEntry(entry.title().id()))) {
+      edit.claimName(guard, name);
+    }
+    return entry;
   }
 
   /** The result of a request that has already committed, whatever became of the name since. */
@@ -74,7 +86,7 @@ public final class Catalogue {
       throws InterruptedException {
     boolean isKnown =
         runEdit(edit -> {
-          if (!edit.claimName(guard, name)) {
+          if (edit.hasClaimedName(guard, name)) {
             return true;
           }
           TitleRecord current = edit.findCurrentRecord(name);
@@ -88,6 +100,7 @@ public final class Catalogue {
               current != null
                   || (state == TitleRecord.State.DELETED && !listRecords(name).isEmpty());
           if (hasTitle) {
+            edit.claimName(guard, name);
             edit.recordDecision(name, state);
           }
           return hasTitle;
@@ -102,6 +115,7 @@ public final class Catalogue {
     return runEdit(edit -> {
       PolicyMirror policy = edit.getPolicy();
       if (edit.getDraft().claimSubject(guard, "policy/" + subject)) {
+        policy.checkEarlierRelease(guard);
         policy.setPolicy(change.apply(policy.getPolicy()));
       }
       return policy.getPolicy();
@@ -243,6 +257,12 @@ public final class Catalogue {
         .filter(record -> record.state() == TitleRecord.State.WITHDRAWN)
         .map(TitleRecord::getId)
         .collect(Collectors.toSet());
+  }
+
+  /** Returns whether this tracker learnt of an undone withdrawal less than {@code age} ago. */
+  public boolean hasRecentUndo(int titleId, Duration age) {
+    Long undoNs = index.findUndoTimeNs(titleId);
+    return undoNs != null && System.nanoTime() - undoNs < age.toNanos();
   }
 
   /** Returns the withdrawn and the deleted ids. */

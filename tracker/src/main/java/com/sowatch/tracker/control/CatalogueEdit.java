@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The catalogue within one attempt at a transaction. Reads see the attempt's own writes. */
 final class CatalogueEdit {
   static final String NAME_PREFIX = "titles/name/";
+  private static final String SUBJECT_PREFIX = "titles/";
   private static final String NEXT_ID_KEY = "titles/count";
 
   /** The control table's epoch in which the latest id was assigned; -1 if it was returned. */
@@ -110,9 +111,23 @@ final class CatalogueEdit {
     writeValue(RECOVERY_EPOCH_KEY, Long.toString(findRecoveryEpoch()));
   }
 
-  /** See {@link ControlStore.Draft#claimSubject}. */
-  boolean claimName(WriteGuard guard, String name) {
-    return draft.claimSubject(guard, "titles/" + name);
+  boolean hasClaimedName(WriteGuard guard, String name) {
+    return guard.hasClaimed(draft, SUBJECT_PREFIX + name);
+  }
+
+  /** See {@link ControlStore.Draft#claimSubject}. Earlier releases write without a claim. */
+  void claimName(WriteGuard guard, String name) {
+    draft.claimSubject(guard, SUBJECT_PREFIX + name);
+    long revision = draft.getEntry(CatalogueIndex.ENTRY_PREFIX + name).revision();
+    for (TitleRecord record : index.listRecords(name)) {
+      if (record.isCurrent()) {
+        revision =
+            Math.max(
+                revision, draft.getEntry(CatalogueIndex.RECORD_PREFIX + record.getId()).revision());
+      }
+    }
+    guard.checkData(draft, SUBJECT_PREFIX + name, revision);
+    policy.checkEarlierRelease(guard);
   }
 
   @Nullable TitleRecord findRecord(int titleId) {

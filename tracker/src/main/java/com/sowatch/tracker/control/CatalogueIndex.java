@@ -45,6 +45,7 @@ final class CatalogueIndex {
       MultimapBuilder.hashKeys().treeSetValues().build();
   private final Set<Integer> replacedIds = new TreeSet<>();
   private final Set<Integer> unavailableIds = new HashSet<>();
+  private final Map<Integer, Long> undoTimesNs = new HashMap<>();
   private @Nullable Set<Integer> unavailableIdsCopy;
   private Set<Integer> policyWithdrawnIds = Set.of();
   private long revision;
@@ -58,6 +59,12 @@ final class CatalogueIndex {
     applyChanges();
     Change change = changesById.get(titleId);
     return change == null ? null : change.record;
+  }
+
+  /** Returns the {@link System#nanoTime} at which the title last became available again. */
+  synchronized @Nullable Long findUndoTimeNs(int titleId) {
+    applyChanges();
+    return undoTimesNs.get(titleId);
   }
 
   synchronized List<TitleRecord> listRecords() {
@@ -125,6 +132,7 @@ final class CatalogueIndex {
       unavailableIds.clear();
       unavailableIdsCopy = null;
       checksum = 0;
+      revision = 0;
     }
     policyWithdrawnIds = withdrawnIds;
     for (ControlTable.Entry entry : page.entries()) {
@@ -160,6 +168,9 @@ final class CatalogueIndex {
     if (previous != null) {
       if (!record.isNewerThan(previous.record)) {
         return;
+      }
+      if (record.isAvailable() && record.isCurrent() && previous.revision <= revision) {
+        undoTimesNs.put(titleId, System.nanoTime());
       }
       changes.remove(previous);
       checksum -= previous.record.computeChecksum();

@@ -16,7 +16,8 @@ final class PauseMonitor {
   /** After a pause, the listener has this many intervals to read what its sockets hold. */
   private static final int BACKLOG_SAMPLE_COUNT = 60;
 
-  private static final int MAX_SAMPLE_COUNT = 20 * BACKLOG_SAMPLE_COUNT;
+  /** TCP retransmits the data of a closed socket for about 2 minutes. */
+  private static final long MAX_SAMPLE_COUNT = Duration.ofMinutes(5).dividedBy(SAMPLE_INTERVAL);
 
   /** Newest first. */
   private final Deque<Arrival> samples = new ArrayDeque<>();
@@ -30,6 +31,11 @@ final class PauseMonitor {
     if (samples.size() > MAX_SAMPLE_COUNT) {
       samples.removeLast();
     }
+  }
+
+  /** Bounds the sending of a request that the network may have delayed. */
+  synchronized Arrival getOldestSample() {
+    return samples.isEmpty() ? new Arrival(0, 0) : samples.getLast();
   }
 
   /** Bounds the arrival of a request that was read from its socket at {@code readNs}. */

@@ -17,18 +17,24 @@ import org.jspecify.annotations.Nullable;
 final class PolicyMirror {
   private static final String MIRROR_KEY = "policy-mirror";
 
+  /** The revision at which an earlier release last wrote the policy. */
+  private static final String EARLIER_WRITE_KEY = "policy-earlier-write";
+
   /** The limit of release 0.1. Further withdrawals are only in the catalogue. */
   private static final int MAX_WITHDRAWN_COUNT = 20_000;
 
   private final ControlStore.Draft draft;
   private final ShardPolicy stored;
   private final ShardPolicy mirrored;
+  private final long unmirroredRevision;
   private ShardPolicy policy;
 
   PolicyMirror(ControlStore.Draft draft) {
     this.draft = draft;
     String text = draft.getValue(ControlPlane.POLICY_KEY);
     String mirrorText = draft.getValue(MIRROR_KEY);
+    long revision = draft.getEntry(ControlPlane.POLICY_KEY).revision();
+    unmirroredRevision = revision > draft.getEntry(MIRROR_KEY).revision() ? revision : 0;
     stored = parsePolicy(text);
     mirrored = mirrorText == null ? stored : parsePolicy(mirrorText);
     policy =
@@ -58,6 +64,13 @@ final class PolicyMirror {
     policy = newPolicy.withWithdrawnTitleIds(policy.withdrawnTitleIds());
   }
 
+  /** Refuses the draft's writes if an earlier release has written the policy since the base. */
+  void checkEarlierRelease(WriteGuard guard) {
+    String text = draft.getValue(EARLIER_WRITE_KEY);
+    guard.checkData(
+        draft, "the policy", Math.max(unmirroredRevision, text == null ? 0 : Long.parseLong(text)));
+  }
+
   /** Records in the catalogue what release 0.1 has withdrawn or made available again. */
   void adoptWithdrawals(CatalogueEdit edit) {
     Set<Integer> ids = stored.withdrawnTitleIds();
@@ -79,9 +92,10 @@ final class PolicyMirror {
       }
     }
     policy = policy.withWithdrawnTitleIds(ids);
-    if (!policy.equals(stored)
-        || draft.getEntry(ControlPlane.POLICY_KEY).revision()
-            > draft.getEntry(MIRROR_KEY).revision()) {
+    if (unmirroredRevision != 0) {
+      draft.putValue(EARLIER_WRITE_KEY, Long.toString(unmirroredRevision));
+    }
+    if (!policy.equals(stored) || unmirroredRevision != 0) {
       String text = Json.toText(policy);
       draft.putValue(ControlPlane.POLICY_KEY, text);
       draft.putValue(MIRROR_KEY, text);

@@ -25,12 +25,14 @@ public final class WriteGuard {
   /** For this long, a request without a base revision is concurrent with other writes. */
   private static final Duration ARRIVAL_WINDOW = Duration.ofMillis(500);
 
+  private static final Duration CLOSE_DETECTION_DELAY = Duration.ofMillis(20);
+
   private final String requestId;
   private final boolean hasClientBase;
   private final BooleanSupplier isInArrivalWindow;
   private long baseRevision;
   private boolean hasDraftedClaim;
-  private boolean isPartlyCommitted;
+  private boolean mayHaveCommitted;
 
   /** A request that wrote a subject's key, and the revision that the key had before. */
   private record Claim(String requestId, long previousRevision) {}
@@ -97,8 +99,13 @@ public final class WriteGuard {
    * revision from before any recent pause. The base advances only while the request is provably new
    * and its client still waits.
    */
-  private static WriteGuard fromArrival(HttpCall call, ControlStore store) {
-    PauseMonitor.Arrival arrival = store.getPauseMonitor().boundArrival(call.getStartNs());
+  private static WriteGuard fromArrival(HttpCall call, ControlStore store)
+      throws InterruptedException {
+    // The network may deliver a request long after its client has given up, followed by its FIN.
+    Thread.sleep(CLOSE_DETECTION_DELAY);
+    PauseMonitor monitor = store.getPauseMonitor();
+    PauseMonitor.Arrival arrival =
+        call.isInputClosed() ? monitor.getOldestSample() : monitor.boundArrival(call.getStartNs());
     long windowEndNs = arrival.earliestNs() + ARRIVAL_WINDOW.toNanos();
     var guard =
         new WriteGuard(
@@ -124,7 +131,7 @@ public final class WriteGuard {
       throw describeConflict(subject, false);
     }
     WriteGuard guard = fromBase(requestId, entry.revision());
-    guard.isPartlyCommitted = true;
+    guard.mayHaveCommitted = true;
     return guard;
   }
 
@@ -160,17 +167,24 @@ public final class WriteGuard {
 
   /** Refuses the draft's writes if any subject {@code category/...} is newer than the base. */
   void checkCategory(ControlStore.Draft draft, String category) {
-    long revision = draft.getEntry(KEY_PREFIX + category + "/").revision();
-    var _ = checkRevision(draft, "the " + category, revision, true);
+    checkData(draft, "the " + category, draft.getEntry(KEY_PREFIX + category + "/").revision());
+  }
+
+  /** After a claim, also refuses the draft's writes if {@code revision} is newer than the base. */
+  void checkData(ControlStore.Draft draft, String description, long revision) {
+    var _ = checkRevision(draft, description, revision, true);
+  }
+
+  boolean hasClaimed(ControlStore.Draft draft, String subject) {
+    return parseClaims(draft.getEntry(KEY_PREFIX + subject)).stream().anyMatch(this::isOwnClaim);
   }
 
   private boolean checkRevision(
       ControlStore.Draft draft, String subject, long revision, boolean isUncommitted) {
-    if (isUncommitted) {
-      advanceBase(revision);
-    }
+    mayHaveCommitted |= !isUncommitted;
+    advanceBase(revision);
     if (revision > baseRevision) {
-      draft.refuseWrites(describeConflict(subject, isUncommitted && !isPartlyCommitted));
+      draft.refuseWrites(describeConflict(subject, !mayHaveCommitted));
     }
     return revision <= baseRevision;
   }
@@ -188,7 +202,7 @@ public final class WriteGuard {
 
   /** {@code revision} must have been read before this call. */
   private void advanceBase(long revision) {
-    if (revision > baseRevision && isInArrivalWindow.getAsBoolean()) {
+    if (revision > baseRevision && !mayHaveCommitted && isInArrivalWindow.getAsBoolean()) {
       baseRevision = revision;
     }
   }

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.alto.Topology;
 import com.sowatch.alto.service.ResponseBody;
+import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.source.runtime.FatalErrors;
 import com.sowatch.tracker.control.RepeatingTask;
@@ -97,6 +98,16 @@ public final class MapService implements AutoCloseable {
     return new Snapshot(
         version.getVersion(),
         output -> MapFile.writeVersion(version.info(), null, version.getContent(), output));
+  }
+
+  /** Returns the active topology; status 503 unless it is that of the committed version. */
+  public Topology readCommittedTopology() throws IOException {
+    long headVersion = VersionInfo.parseVersion(cluster.readLatestValue(MapPublisher.HEAD_KEY));
+    Topology topology = getTopology();
+    if (topology.getVersion() < headVersion) {
+      throw new HttpError(503, "this tracker does not have map version " + headVersion + " yet");
+    }
+    return topology;
   }
 
   /**

@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.TitleRecord;
 import com.sowatch.http.HttpError;
 import com.sowatch.replication.ReplicationException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,6 +67,37 @@ class GuardedWriteTest {
 
     assertConflict(() -> node.catalogue.changeState(abandoned, "film", WITHDRAWN), true);
     assertThat(node.readStates("film")).containsExactly(AVAILABLE);
+  }
+
+  @Test
+  void refusedRequestDoesNotSucceedWhenItIsRepeated() throws Exception {
+    WriteGuard withdrawal = node.createGuard();
+    assertThat(node.catalogue.changeState(withdrawal, "film", WITHDRAWN)).isEmpty();
+    node.publishTitle("film", 1);
+    CatalogueEntry current = node.publishTitle("film", 2);
+    WriteGuard registration = node.createGuard();
+    var replacedContent = List.of(MockControlGroup.createRegistration("film", 1));
+
+    assertConflict(() -> node.catalogue.changeState(withdrawal, "film", WITHDRAWN), true);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(node.catalogue.registerTitles(registration, replacedContent, null))
+          .containsExactly(current);
+    }
+  }
+
+  @Test
+  void undoIsRecentByTheLocalClockOnly() throws Exception {
+    CatalogueEntry entry = node.publishTitle("film", 1);
+    node.changeState("film", WITHDRAWN);
+    assertThat(node.catalogue.hasRecentUndo(0, Duration.ofMinutes(1))).isFalse();
+    long skewedMs = Instant.now().plusSeconds(3_600).toEpochMilli();
+
+    node.returnRecord(new TitleRecord(entry, AVAILABLE, 0, skewedMs));
+
+    assertThat(node.catalogue.hasRecentUndo(0, Duration.ofMinutes(1))).isTrue();
+    MockControlGroup.Node restarted = group.addNode();
+    restarted.store.confirmCopy();
+    assertThat(restarted.catalogue.hasRecentUndo(0, Duration.ofMinutes(1))).isFalse();
   }
 
   @Test

@@ -101,6 +101,21 @@ class PolicyMirrorTest {
     assertThat(node.catalogue.findRecord(0)).isEqualTo(record);
   }
 
+  @Test
+  void abandonedRequestsDoNotReverseWritesOfEarlierReleases() throws Exception {
+    var record = new TitleRecord(node.publishTitle("film", 1), WITHDRAWN, 0, 5);
+    WriteGuard undo = node.createGuard();
+    group.writeValue(CatalogueIndex.RECORD_PREFIX + 0, Json.toText(record));
+    GuardedWriteTest.assertConflict(
+        () -> node.catalogue.changeState(undo, "film", AVAILABLE), true);
+
+    WriteGuard reset = node.createGuard();
+    writeEarlierPolicy(Set.of());
+    adoptEarlierRelease();
+    GuardedWriteTest.assertConflict(
+        () -> node.catalogue.updatePolicy(reset, "price", _ -> ShardPolicy.DEFAULT), true);
+  }
+
   private void adoptEarlierRelease() throws InterruptedException {
     node.store.confirmCopy();
     node.catalogue.adoptEarlierRelease();
