@@ -18,6 +18,7 @@ final class SeedResolver {
 
   private final Map<Integer, String> seeds;
   private final Map<Integer, Endpoint> addresses = new ConcurrentHashMap<>();
+  private final Map<Integer, Endpoint> confirmedAddresses = new ConcurrentHashMap<>();
   private final Set<Integer> unresolvedIds = ConcurrentHashMap.newKeySet();
 
   SeedResolver(Map<Integer, String> seeds) {
@@ -55,7 +56,19 @@ final class SeedResolver {
     });
   }
 
-  @Nullable Endpoint findAddress(int nodeId) {
-    return addresses.get(nodeId);
+  /**
+   * Returns a node's seed address, so that an operator can move every tracker at once. A seed that
+   * the cluster has confirmed follows {@code clusterAddress} from then on, because a running
+   * tracker does not read corrections to its seeds.
+   */
+  @Nullable Endpoint selectAddress(int nodeId, @Nullable Endpoint clusterAddress) {
+    Endpoint address = addresses.get(nodeId);
+    if (address != null && address.equals(clusterAddress)) {
+      confirmedAddresses.put(nodeId, address);
+    }
+    return address == null
+            || (clusterAddress != null && address.equals(confirmedAddresses.get(nodeId)))
+        ? clusterAddress
+        : address;
   }
 }

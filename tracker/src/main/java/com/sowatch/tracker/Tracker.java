@@ -41,6 +41,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -127,6 +128,8 @@ public final class Tracker implements AutoCloseable {
     ControlPlane plane = addPart(new ControlPlane(config.createControlSettings(), host, dataPlane));
     boolean isRestart = plane.getLayout().hasValue();
     control = plane;
+    // Connections may predate the layout, and so never compare their address with it.
+    plane.getStore().addListener(() -> config.seeds().keySet().forEach(this::resolveAddress));
     plane.reportKeyIds(keys.listKeyIds());
     AdminSettings adminSettings = config.admin().createClientSettings();
     AdminClient adminClient = addPart(new AdminClient(adminSettings, keys::issueOwnCredential));
@@ -240,15 +243,14 @@ public final class Tracker implements AutoCloseable {
         (long) config.snapshotThresholdMib() << 20);
   }
 
-  /** The seeds override the layout, so that an operator can move every tracker at once. */
   private @Nullable InetSocketAddress resolveAddress(int nodeId) {
-    Endpoint address = seeds.findAddress(nodeId);
     ControlPlane plane = control;
-    if (address == null && nodeId == config.nodeId()) {
-      address = config.replicationAddress();
-    } else if (address == null && plane != null) {
-      address = plane.findAddress(nodeId);
-    }
+    Endpoint clusterAddress = plane == null ? null : plane.findAddress(nodeId);
+    Endpoint address =
+        nodeId == config.nodeId()
+            ? Objects.requireNonNullElse(
+                seeds.selectAddress(nodeId, null), config.replicationAddress())
+            : seeds.selectAddress(nodeId, clusterAddress);
     return address == null ? null : address.toSocketAddress();
   }
 

@@ -49,6 +49,7 @@ final class Controller implements AutoCloseable {
   private final Map<Integer, Long> lastSeenMs = new HashMap<>();
   private final TransferPacer transferPacer = new TransferPacer();
   private SplitPlanner splitPlanner = new SplitPlanner();
+  private StalledMoveDetector stalledMoves = new StalledMoveDetector();
   private VoterPlanner voterPlanner;
   private List<Integer> leaderHints = List.of();
   private long nextPollMs = Long.MIN_VALUE;
@@ -101,9 +102,10 @@ final class Controller implements AutoCloseable {
       nextSplitMs = nowMs + 1_000;
       updateSplits(view, nowMs);
     }
+    stalledMoves.recordView(view, nowMs);
     String mapHead = store.getValue(ControlMapCluster.HEAD_KEY);
     Layout planned =
-        new ReplicaPlanner(view, findFailedIds(view, nowMs))
+        new ReplicaPlanner(view, findFailedIds(view, nowMs), stalledMoves)
             .planLayout(ControlMapCluster.parseHeadVersion(mapHead))
             .withSuccessors(chooseSuccessors(view, nowMs));
     if (!planned.equals(view.layout())) {
@@ -141,6 +143,7 @@ final class Controller implements AutoCloseable {
     lastSeenMs.clear();
     observedAddition = null;
     splitPlanner = new SplitPlanner();
+    stalledMoves = new StalledMoveDetector();
     voterPlanner = new VoterPlanner(settings.replacementTimeout());
     recovery.openLeadership(reports);
   }

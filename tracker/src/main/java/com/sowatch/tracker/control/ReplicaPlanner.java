@@ -15,6 +15,7 @@ final class ReplicaPlanner {
 
   private final ClusterView view;
   private final Set<Integer> failedIds;
+  private final StalledMoveDetector stalledMoves;
   private Layout layout;
 
   /**
@@ -22,6 +23,11 @@ final class ReplicaPlanner {
    * to be replaced.
    */
   ReplicaPlanner(ClusterView view, Set<Integer> failedIds) {
+    this(view, failedIds, new StalledMoveDetector());
+  }
+
+  ReplicaPlanner(ClusterView view, Set<Integer> failedIds, StalledMoveDetector stalledMoves) {
+    this.stalledMoves = stalledMoves;
     this.view = view;
     this.failedIds = failedIds;
     layout = view.layout();
@@ -65,15 +71,17 @@ final class ReplicaPlanner {
     return view.layout().getNode(nodeId).state() == TrackerNode.State.REMOVING;
   }
 
-  /**
-   * Returns whether a group's leader should now be told its intended members. One that removes
-   * itself causes an election, so it first hands over, if any member can take over.
-   */
+  /** A leader that removes itself causes an election, so it first hands over if it can. */
+  static boolean awaitsHandover(ClusterView view, Placement group) {
+    return !group.replicaIds().contains(view.findLeaderId(group))
+        && !view.findFollowerIds(group).isEmpty();
+  }
+
+  /** Returns whether a group's leader should now be told its intended members. */
   static boolean isChangeDue(ClusterView view, Placement group) {
     return group.isChanging()
         && view.findLeader(group) != null
-        && (group.replicaIds().contains(view.findLeaderId(group))
-            || view.findFollowerIds(group).isEmpty())
+        && !awaitsHandover(view, group)
         && group.replicaIds().stream()
             .allMatch(id -> view.findReplica(id, group) != null || !view.isAvailable(id));
   }
@@ -91,9 +99,13 @@ final class ReplicaPlanner {
     if (group.isChanging()
         && leader != null
         && group.replicaIds().stream()
-            .anyMatch(id -> !leader.memberIds().contains(id) && !view.isAvailable(id))) {
+            .anyMatch(id -> !leader.memberIds().contains(id) && !canJoin(group, id))) {
       layout = layout.withGroup(group.startChange(leader.memberIds()));
     }
+  }
+
+  private boolean canJoin(Placement group, int nodeId) {
+    return view.isAvailable(nodeId) && !stalledMoves.hasStalled(group, nodeId);
   }
 
   private void repairGroup(Placement group) {
@@ -141,7 +153,7 @@ final class ReplicaPlanner {
 
   private Optional<Integer> findTarget(Placement group, List<Integer> keptIds) {
     return layout.getMemberIds().stream()
-        .filter(id -> view.isAvailable(id) && !group.replicaIds().contains(id))
+        .filter(id -> canJoin(group, id) && !group.replicaIds().contains(id))
         // A node that still runs an earlier replica of the group must delete it first.
         .filter(id -> view.findReplica(id, group) == null)
         .min(layout.createHostComparator(keptIds));

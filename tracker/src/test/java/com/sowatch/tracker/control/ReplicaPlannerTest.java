@@ -62,6 +62,27 @@ class ReplicaPlannerTest extends ModelCluster {
   }
 
   @Test
+  void stalledRebuildMovesToAnotherTarget() {
+    foundCluster(5, 1);
+    deadIds.add(2);
+    var detector = new StalledMoveDetector();
+    for (int nowMs = 0; nowMs <= StalledMoveDetector.MOVE_TIMEOUT_MS; nowMs += 500) {
+      runPlanner(detector, nowMs);
+      assertThat(layout.groups().getFirst().replicaIds()).contains(3);
+    }
+    Placement group = layout.groups().getFirst();
+
+    runPlanner(detector, StalledMoveDetector.MOVE_TIMEOUT_MS + 500);
+    layout = layout.withGroup(layout.groups().getFirst().finishChange());
+    runPlanner(detector, StalledMoveDetector.MOVE_TIMEOUT_MS + 1_000);
+
+    assertThat(layout.groups().getFirst().replicaIds()).containsExactly(0, 1, 4);
+    runPlanner(
+        detector, 1_000 + StalledMoveDetector.MOVE_TIMEOUT_MS + StalledMoveDetector.RETRY_DELAY_MS);
+    assertThat(detector.hasStalled(group, 3)).isFalse();
+  }
+
+  @Test
   void commandExpiresWithItsTermOrPlacement() {
     foundCluster(4, 1);
     Placement group = layout.groups().getFirst();
@@ -82,6 +103,12 @@ class ReplicaPlannerTest extends ModelCluster {
 
     deadIds.add(1);
     assertThat(Operations.needsRecovery(createView(), group, deadIds)).isTrue();
+  }
+
+  private void runPlanner(StalledMoveDetector detector, long nowMs) {
+    ClusterView view = createView();
+    detector.recordView(view, nowMs);
+    layout = new ReplicaPlanner(view, deadIds, detector).planLayout();
   }
 
   /** The model would replace a leaving leader at once. */
