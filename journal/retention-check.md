@@ -34,7 +34,7 @@ I wrote `scenarios/epoch-silence.yaml`, and checked that it can fail, in `sim` a
 On real trackers, which had never crossed the end of an epoch, the logs of all eight shards show two complete epochs and a third of 50 s.
 
 Its late pieces rose steadily from second 470 on, as in long runs of `process-faults`. That confirms the [earlier guess](faults.md#wrong-guesses) in part: with `clock_drift: 0`, the simulated run's last 30 s had 0 late pieces in place of 280.
-I did not examine whether the viewer or the scorer is at fault.
+The scorer was at fault ([K28](bugs/K28.md)).
 
 ### Runs
 | Runs at cb0112d | Result |

@@ -2,4 +2,8 @@
 
 Status: open
 
-Found by a model reading [server-search.md](../server-search.md). Without trackers, servers after the first 64 are asked once a second in all. A faster pass conflicts with the limit of 11 requests a second to overloaded servers. No fix was tried. `ServerSearchTest.findsServerWhoseOverloadEndsAfterMoreThan64OverloadedOnes` shows it.
+Found by a model reading [server-search.md](../server-search.md). Without trackers, servers after the first 64 are asked once a second in all.
+
+**Two promises conflict.** A viewer sends overloaded servers at most 11 requests a second, and nothing tells it which one has recovered. In the 10 s that count as starvation it can ask 110, so no schedule serves a larger fleet in time. Asking all in turn would take 47 s for 512 in place of minutes, but would give up the 7 s for the nearest 64. It was not built.
+
+**Test.** `ServerSearchTest.findsServerWhoseOverloadEndsAfterMoreThan64OverloadedOnes` is an expected failure.

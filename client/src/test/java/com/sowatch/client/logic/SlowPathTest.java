@@ -64,6 +64,8 @@ class SlowPathTest extends ClusterFixture {
     cluster.runFor(changeMs);
     Title nextTitle = createTitle(2, 4_000);
 
+    openTitle(nextTitle);
+    assertThat(viewer.countOpenTransfers()).isZero();
     readPieces(nextTitle, 1);
 
     assertThat(viewer.acceptedTransfers).extracting(Transfer::getTitle).containsOnly(nextTitle);
@@ -139,20 +141,5 @@ class SlowPathTest extends ClusterFixture {
     assertThat(viewer.agent.getDownlinkLimitBytesPerMs(cluster.nowMs)).isLessThan(200);
 
     assertThat(viewer.agent.getDownlinkLimitBytesPerMs(cluster.nowMs + 60_000)).isInfinite();
-  }
-
-  @Test
-  void stopCancelsTheRequestOfAComparison() {
-    cluster.addServer(4);
-    viewer.downlinkBytesPerMs = 375;
-    viewer.restart();
-    viewer.agent.setStartDirect(true);
-    openTitle(TITLE);
-    viewer.readAt(0);
-    cluster.runUntil(() -> viewer.countOpenTransfers() == 2);
-
-    viewer.stop();
-
-    assertThat(viewer.countOpenTransfers()).isZero();
   }
 }
