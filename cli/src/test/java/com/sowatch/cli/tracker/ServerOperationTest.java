@@ -147,6 +147,22 @@ class ServerOperationTest {
 
   @Test
   @Execution(ExecutionMode.CONCURRENT)
+  void impossibleNameOrIdIsUnknownAndNoOutage() throws Exception {
+    URI url = resources.push(roles.startAccountService("")).getUri();
+    String credential = new HttpAccountClient(url).fetchCredential(null).credential().toText();
+    HttpClient http = resources.push(HttpClient.newHttpClient());
+
+    for (String query : List.of("title=a&id=9999999", "title=" + ".".repeat(6_000))) {
+      var request =
+          HttpRequest.newBuilder(url.resolve("/v1/descriptor?" + query))
+              .header("Authorization", "Bearer " + credential);
+      assertThat(http.send(request.build(), HttpResponse.BodyHandlers.discarding()).statusCode())
+          .isEqualTo(404);
+    }
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
   @ExpectedFailure("K25")
   void descriptorNamesTheAddressThatAServerTookDuringATrackerOutage() throws Exception {
     publishFilm();

@@ -6,6 +6,7 @@ import com.sowatch.admin.JoinLimiter;
 import com.sowatch.admin.JoinRateCache;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
+import com.sowatch.admin.TitleRegistration;
 import com.sowatch.admin.TrackerDiscovery;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
@@ -13,6 +14,7 @@ import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.AccountKeys;
@@ -213,6 +215,11 @@ public final class AccountService implements AutoCloseable {
   private String findTitleName(HttpCall call) throws HttpError {
     String name = call.getQueryParameter("title");
     if (name != null && !name.isEmpty()) {
+      try {
+        TitleRegistration.checkName(name);
+      } catch (IllegalArgumentException e) {
+        throw new HttpError(404, "no title has that name: " + e.getMessage());
+      }
       return name;
     }
     Integer titleId = parseTitleId(call);
@@ -243,7 +250,11 @@ public final class AccountService implements AutoCloseable {
     if (text != null && !text.matches("[0-9]{1,7}")) {
       throw new HttpError(400, "the query parameter id is not a title id");
     }
-    return text == null ? null : Integer.valueOf(text);
+    Integer titleId = text == null ? null : Integer.valueOf(text);
+    if (titleId != null && titleId > Limits.MAX_TITLE_ID) {
+      throw new HttpError(404, "no title has the id " + titleId);
+    }
+    return titleId;
   }
 
   /** A cached location, or a restored tracker's, may be that of a withdrawn title. */

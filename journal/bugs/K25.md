@@ -1,0 +1,11 @@
+# K25: servers and titles are lost to viewers during a tracker outage
+
+Status: open
+
+From the journal of [the server search](../sequential-search.md). One of two parts is fixed.
+
+**Fixed: an account service that restarted during an outage could open no title,** because its cache was in memory. It now stores the catalogue and the locations in its state directory. The catalogue is needed too, so that a restart forgets no withdrawal; one from while it was down comes from the servers ([K22](K22.md)). The first version loaded only locations that the stored catalogue confirmed, which would have dropped a title published within the last poll interval. Such a location is now kept until a current tracker contradicts it.
+
+The cost is two files, and that a restarted account service also returns its records to an empty cluster with the same keys and `cluster_id`. `TitleLifecycleTest.accountServiceRestartsWithoutTrackersAndLearnsOfAWithdrawalFromServers` fails without the fix.
+
+**Open: a server that changes its address during an outage is lost until a tracker returns.** Only trackers hear from servers, so a fix needs a second registry, such as servers that report to the account services. That was not attempted. Keep servers' addresses during an outage. Test: `ServerOperationTest.descriptorNamesTheAddressThatAServerTookDuringATrackerOutage`.
