@@ -73,6 +73,23 @@ class MapWriteTest {
   }
 
   @Test
+  void lateRequestForANewSourceDoesNotFollowARevert() throws IOException {
+    long version = pushMaps(maps, 50, false);
+    String baseRevision = single.client.getJson("/v1/revision", Long.class).toString();
+    single.runner.runCommand("map", "revert", version);
+
+    assertThatThrownBy(() ->
+            single.client.sendRequest(
+                "/v1/maps/subscription?isp=unused",
+                request ->
+                    request
+                        .DELETE()
+                        .header(AdminClient.REQUEST_ID_HEADER, AdminClient.createRequestId())
+                        .header(AdminClient.BASE_REVISION_HEADER, baseRevision)))
+        .hasMessageContaining("another write changed the map reverts");
+  }
+
+  @Test
   void concurrentPushesAreAllPublished() throws Exception {
     List<Callable<Long>> pushes =
         IntStream.range(80, 86)

@@ -203,6 +203,7 @@ public final class TitleRoutes {
   private TitleSplit splitTitle(HttpCall call, WriteGuard guard)
       throws IOException, InterruptedException {
     SplitRequest request = call.readJson(SplitRequest.class);
+    control.getStore().confirmCopy(); // The name may have a newer id.
     return new Operations(control)
         .splitTitle(
             guard,

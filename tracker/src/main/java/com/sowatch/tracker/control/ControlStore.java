@@ -55,7 +55,12 @@ public final class ControlStore implements AutoCloseable {
     private @Nullable RuntimeException refusal;
     private @Nullable Long minEpoch;
 
-    private Draft() {}
+    /** Whether an earlier attempt at this transaction may have committed. */
+    final boolean followsUnknownOutcome;
+
+    private Draft(boolean followsUnknownOutcome) {
+      this.followsUnknownOutcome = followsUnknownOutcome;
+    }
 
     /** Reads {@code key}. The transaction commits only if the value is still current then. */
     public @Nullable String getValue(String key) {
@@ -77,6 +82,11 @@ public final class ControlStore implements AutoCloseable {
      */
     public boolean claimSubject(WriteGuard guard, String subject) {
       return guard.claimSubject(this, subject);
+    }
+
+    /** Refuses this draft's writes if any subject {@code category/...} has a later claim. */
+    public void checkCategory(WriteGuard guard, String category) {
+      guard.checkCategory(this, category);
     }
 
     ControlTable.Entry getEntry(String key) {
@@ -153,8 +163,9 @@ public final class ControlStore implements AutoCloseable {
     }
     try {
       String cause = "concurrent writes conflict";
+      boolean hasUnknownOutcome = false;
       do {
-        Draft draft = new Draft();
+        Draft draft = new Draft(hasUnknownOutcome);
         Supplier<T> outcome = evaluateBody(body, draft);
         int nodeId = chooseContact();
         boolean isCommitted = false;
@@ -163,8 +174,10 @@ public final class ControlStore implements AutoCloseable {
               new Transaction(
                   draft.expectedRevisions, draft.writes, draft.minEpoch != null, draft.minEpoch);
           boolean isApplied = rpc.callNode(nodeId, ControlServer.COMMIT, transaction);
+          hasUnknownOutcome |= isApplied;
           isCommitted = fetchChanges(nodeId, false) && isApplied;
         } catch (ReplicationException e) {
+          hasUnknownOutcome = true;
           cause = String.valueOf(e.getMessage());
           lastLeaderId = Replica.NO_LEADER;
           Thread.sleep(RETRY_INTERVAL);

@@ -13,8 +13,8 @@ final class PauseMonitor {
 
   private static final long MIN_PAUSE_NS = Duration.ofMillis(300).toNanos();
 
-  /** After a pause, the listener has this many intervals to read what its sockets hold. */
-  private static final int BACKLOG_SAMPLE_COUNT = 60;
+  /** After a pause, the listener has about this many intervals to read what its sockets hold. */
+  private static final int BACKLOG_SAMPLE_COUNT = 5;
 
   /** TCP retransmits the data of a closed socket for about 2 minutes. */
   private static final long MAX_SAMPLE_COUNT = Duration.ofMinutes(5).dividedBy(SAMPLE_INTERVAL);
@@ -31,6 +31,21 @@ final class PauseMonitor {
     if (samples.size() > MAX_SAMPLE_COUNT) {
       samples.removeLast();
     }
+  }
+
+  /** Returns whether the process has been paused between {@code startNs} and {@code nowNs}. */
+  synchronized boolean hasPausedSince(long startNs, long nowNs) {
+    long nextNs = nowNs;
+    for (Arrival sample : samples) {
+      if (nextNs - sample.earliestNs >= MIN_PAUSE_NS) {
+        return true;
+      }
+      if (sample.earliestNs - startNs <= 0) {
+        break;
+      }
+      nextNs = sample.earliestNs;
+    }
+    return false;
   }
 
   /** Bounds the sending of a request that the network may have delayed. */

@@ -23,7 +23,7 @@ public final class WriteGuard {
   private static final int RETAINED_ID_COUNT = 8;
 
   /** For this long, a request without a base revision is concurrent with other writes. */
-  private static final Duration ARRIVAL_WINDOW = Duration.ofMillis(500);
+  private static final Duration ARRIVAL_WINDOW = Duration.ofSeconds(2);
 
   private static final Duration CLOSE_DETECTION_DELAY = Duration.ofMillis(20);
 
@@ -31,7 +31,6 @@ public final class WriteGuard {
   private final boolean hasClientBase;
   private final BooleanSupplier isInArrivalWindow;
   private long baseRevision;
-  private boolean hasDraftedClaim;
   private boolean mayHaveCommitted;
 
   /** A request that wrote a subject's key, and the revision that the key had before. */
@@ -59,7 +58,7 @@ public final class WriteGuard {
     WriteGuard guard = fromBriefCall(call, store);
     if (!guard.hasClientBase) {
       // The copy may lack a write that the same client has just made through another tracker.
-      var _ = store.getBarrier().awaitConfirmation(ARRIVAL_WINDOW);
+      var _ = store.getBarrier().awaitConfirmation(ARRIVAL_WINDOW.dividedBy(2));
       guard.advanceBase(store.getCopy().getRevision());
     }
     return guard;
@@ -112,7 +111,10 @@ public final class WriteGuard {
             AdminClient.createRequestId(),
             arrival.revision(),
             false,
-            () -> System.nanoTime() - windowEndNs < 0 && !call.isInputClosed());
+            () ->
+                !call.isInputClosed()
+                    && System.nanoTime() - windowEndNs < 0
+                    && !monitor.hasPausedSince(arrival.earliestNs(), System.nanoTime()));
     guard.advanceBase(store.getCopy().getRevision());
     return guard;
   }
@@ -144,13 +146,12 @@ public final class WriteGuard {
     }
     // The claim of an attempt with a lost response may have been evicted by later ones.
     boolean isUncommitted =
-        (!hasClientBase && !hasDraftedClaim)
+        (!hasClientBase && !draft.followsUnknownOutcome)
             || claims.isEmpty()
             || claims.getLast().previousRevision <= baseRevision;
     if (checkRevision(draft, subject, entry.revision(), isUncommitted)
         && checkRevision(
             draft, "the cluster", draft.getEntry(Transaction.EPOCH_KEY).revision(), true)) {
-      hasDraftedClaim = true;
       draft.putGuardValue(
           entry.key(),
           Json.toText(
@@ -167,7 +168,10 @@ public final class WriteGuard {
 
   /** Refuses the draft's writes if any subject {@code category/...} is newer than the base. */
   void checkCategory(ControlStore.Draft draft, String category) {
-    checkData(draft, "the " + category, draft.getEntry(KEY_PREFIX + category + "/").revision());
+    checkData(
+        draft,
+        "the " + category.replace('-', ' '),
+        draft.getEntry(KEY_PREFIX + category + "/").revision());
   }
 
   /** After a claim, also refuses the draft's writes if {@code revision} is newer than the base. */

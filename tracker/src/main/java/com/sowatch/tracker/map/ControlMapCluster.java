@@ -133,7 +133,18 @@ public record ControlMapCluster(ControlPlane plane) implements MapCluster {
 
     @Override
     public boolean claimSource(WriteGuard guard, String sourceName) {
-      return draft.claimSubject(guard, "maps/" + sourceName);
+      boolean isNew = draft.claimSubject(guard, "maps/" + sourceName);
+      if (isNew) {
+        draft.checkCategory(guard, "map-reverts");
+      }
+      return isNew;
+    }
+
+    @Override
+    public void claimAllSources(WriteGuard guard) {
+      if (draft.claimSubject(guard, "map-reverts/all")) {
+        draft.checkCategory(guard, "maps");
+      }
     }
 
     @Override

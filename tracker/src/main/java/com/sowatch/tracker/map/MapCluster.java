@@ -21,6 +21,9 @@ public interface MapCluster {
     /** See {@link ControlStore.Draft#claimSubject}. */
     boolean claimSource(WriteGuard guard, String sourceName);
 
+    /** Like {@link #claimSource}, also for the sources that no version has yet. */
+    void claimAllSources(WriteGuard guard);
+
     List<URI> getPeerUrls();
   }
 

@@ -192,7 +192,12 @@ final class MapUpdater {
                 .forEach(changedNames::add);
             return sources;
           },
-          (table, info) -> prepareCommit(table, request, info, claimedNames, changedNames));
+          (table, info) -> {
+            prepareCommit(table, request, info, claimedNames, changedNames);
+            if (sourceName == null) {
+              table.claimAllSources(request.guard());
+            }
+          });
     } finally {
       updateLock.unlock();
     }

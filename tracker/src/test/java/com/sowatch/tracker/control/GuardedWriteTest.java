@@ -156,8 +156,13 @@ class GuardedWriteTest {
     }
 
     assertThat(monitor.boundArrival(resumeNs - 1)).isEqualTo(new PauseMonitor.Arrival(0, 5));
-    assertThat(monitor.boundArrival(resumeNs + 20 * intervalNs).revision()).isEqualTo(5);
-    assertThat(monitor.boundArrival(resumeNs + 99 * intervalNs).revision()).isEqualTo(9);
+    assertThat(monitor.boundArrival(resumeNs + 3 * intervalNs).revision()).isEqualTo(5);
+    long laterNs = resumeNs + 6 * intervalNs;
+    long nowNs = resumeNs + 99 * intervalNs;
+    assertThat(monitor.boundArrival(laterNs)).isEqualTo(new PauseMonitor.Arrival(laterNs, 9));
+    assertThat(monitor.hasPausedSince(0, nowNs)).isTrue();
+    assertThat(monitor.hasPausedSince(laterNs, nowNs)).isFalse();
+    assertThat(monitor.hasPausedSince(laterNs, 2 * nowNs)).isTrue();
   }
 
   static void assertConflict(ThrowingCallable write, boolean isRetryable) {

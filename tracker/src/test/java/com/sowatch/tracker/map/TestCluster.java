@@ -240,6 +240,9 @@ final class TestCluster implements AutoCloseable {
       }
 
       @Override
+      public void claimAllSources(WriteGuard guard) {}
+
+      @Override
       public List<URI> getPeerUrls() {
         return Node.this.getPeerUrls();
       }
