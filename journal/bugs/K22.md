@@ -4,10 +4,10 @@ Status: fixed
 
 From the journal of [title grants](../title-grants.md), which called it unavoidable: the service cannot tell a partition from a total outage, in which viewers must still play. Viewers that reached only the service kept playing from their caches.
 
-**Fix.** The servers can tell. When its catalogue is over 10 s old, `WithdrawalProbe` asks three random servers of a requested title, at most every 5 s, for a piece that cannot exist. That takes no slot, and gets 410 from a server that knows of a withdrawal. The service then answers 410 until the same server says otherwise, or a current tracker answers. Failing closed after a timeout would have ended all playback in an outage.
+**Fix.** The servers can tell. When its catalogue is over 10 s old, `WithdrawalProbe` asks three servers of a requested title, at most every 5 s, for a piece that cannot exist. That takes no slot, and gets 410 from a server that knows of a withdrawal. The service then answers 410 until the same server says otherwise, or a current tracker answers. Failing closed after a timeout would have ended all playback in an outage.
 
-**Limits.** If no server that the service reaches has heard of the withdrawal either, it issues passes. That is indistinguishable from an outage without a withdrawal. At most 16 probes run at once, so with thousands of active titles some wait for a later request.
+**Limits.** If no server that the service reaches has heard of the withdrawal either, it issues passes. That is indistinguishable from an outage without a withdrawal. The first version had two faults of its own: [delivery-7](delivery-7.md).
 
-**Cost.** During an outage a descriptor can wait 500 ms for a probe, and each probe costs up to three TLS handshakes. The load was not measured.
+**Cost.** During an outage a descriptor can wait 500 ms for a probe. The load was not measured.
 
 **Test.** `TitleLifecycleTest.accountServiceRestartsWithoutTrackersAndLearnsOfAWithdrawalFromServers` fails without the probe.

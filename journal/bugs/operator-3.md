@@ -9,7 +9,7 @@ Suspected from reading `CatalogueFollower`, and reproduced by a model testing op
 **Fix.**
 - Account services fetch new signatures at their next poll. Servers spread that over 15 ms for each title, so a small catalogue does not wait either. One follower suffices to return a record.
 - A rejected record is kept, logged as an error, and offered again with a backoff, so it returns if the operator puts the key back.
-- A withdrawal or deletion that was rejected after a rotation stays in force on its follower until the catalogue has a later decision. Applying that to every rejection would let a trial cluster's withdrawal block the same title in production, so it requires that the key id has changed.
+- A withdrawal or deletion that was rejected after a rotation stays in force on its follower until the catalogue has a later decision. Applying that to every rejection would let a trial cluster's withdrawal block the same title in production, so it requires that the key id has changed. Its first version could not be undone: [delivery-6](delivery-6.md).
 
 **Limits.** Trackers must not accept a removed key, which may have leaked. So if every follower was down from the rotation until the restore, the operator must repeat the writes that the log names. Until then `title list` shows such a withdrawal as available, while followers refuse the title.
 

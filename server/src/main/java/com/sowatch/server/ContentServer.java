@@ -62,6 +62,9 @@ public final class ContentServer implements AutoCloseable {
   /** A title may have been withdrawn while the server was down. */
   private static final Duration FIRST_POLL_TIMEOUT = Duration.ofSeconds(3);
 
+  /** By then a total outage has made the shards silent too. */
+  private static final Duration MAX_CATALOGUE_SILENCE = Duration.ofSeconds(45);
+
   private final ServerConfig config;
   private final CloseStack resources;
   private final SecureRandom random = new SecureRandom();
@@ -75,6 +78,9 @@ public final class ContentServer implements AutoCloseable {
   private final TcpListener listener;
   private final TrackerSession session;
   private final LogThrottle throttle = new LogThrottle();
+
+  /** Only the thread that joins the trackers writes it. */
+  private volatile @Nullable RouteMonitor routes;
 
   private ContentServer(ServerConfig config, SourceInterceptor interceptor, CloseStack resources)
       throws IOException {
@@ -103,6 +109,7 @@ public final class ContentServer implements AutoCloseable {
     catalogue = resources.push(new CatalogueFollower(admin, catalogueFile));
     catalogue.startPolling(FIRST_POLL_TIMEOUT);
     admission.setWithdrawalCheck(this::checkWithdrawal);
+    admission.setDeletionCheck(this::isDeleted);
     content = new ContentDirectory(config.contentDirectory(), verifier, this::findDigest);
     content.scanFiles();
     report = new TitleReport(content, catalogue);
@@ -137,7 +144,7 @@ public final class ContentServer implements AutoCloseable {
         admission,
         session,
         credential::readValue,
-        this::findSecretProblem);
+        this::findProblem);
     health.start();
     startSynchronizer(admin, serverId);
     resources.<AutoCloseable>push(Thread.startVirtualThread(() -> joinTrackers(admin))::interrupt);
@@ -208,16 +215,30 @@ public final class ContentServer implements AutoCloseable {
     return record == null ? null : record.entry().manifestDigest();
   }
 
-  /** Returns why trackers or viewers cannot use this server until a file is replaced, or null. */
-  private @Nullable String findSecretProblem() {
+  /** Returns why this server needs an operator, or null. An outage of all trackers is no reason. */
+  private @Nullable String findProblem() {
     if (credential.readValue().token().isExpired(Instant.now().getEpochSecond())) {
       return "the credential has expired; replace credential_file";
+    }
+    if (catalogue.isCredentialRejected()) {
+      return "the trackers reject the credential; replace credential_file";
+    }
+    RouteMonitor monitor = routes;
+    if (monitor != null
+        && !monitor.hasSilentShard(MonotonicClock.readMs())
+        && catalogue.getSilence().compareTo(MAX_CATALOGUE_SILENCE) > 0) {
+      return "the shards answer, but no withdrawal can be learned from trackers.urls";
     }
     int keyId = catalogue.getActiveKeyId();
     return keyId == 0 || accessKeys.readValue().containsKey(keyId)
         ? null
         : "access_keys_file lacks the active key %d, so new passes are refused; run `sowatch keys access` again"
             .formatted(keyId);
+  }
+
+  private boolean isDeleted(int titleId) {
+    TitleRecord record = catalogue.findRecord(titleId);
+    return record != null && record.state() == TitleRecord.State.DELETED;
   }
 
   private boolean checkWithdrawal(int titleId) {
@@ -230,7 +251,6 @@ public final class ContentServer implements AutoCloseable {
 
   /** Registers with the trackers, and again whenever they have moved out of reach of its routes. */
   private void joinTrackers(AdminClient admin) {
-    RouteMonitor routes = null;
     while (!Thread.currentThread().isInterrupted()) {
       try {
         if (routes == null || routes.hasSilentShard(MonotonicClock.readMs())) {
@@ -278,7 +298,7 @@ public final class ContentServer implements AutoCloseable {
     admission.setAccessKeys(accessKeys.readValue());
     session.setCredential(current);
     session.reportState(report.selectTitleIds(), admission.getLoadPercent());
-    String problem = findSecretProblem();
+    String problem = findProblem();
     if (problem != null && throttle.tryAcquire()) {
       LOGGER.error("Not ready: {}", problem);
     }

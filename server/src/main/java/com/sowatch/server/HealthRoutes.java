@@ -30,7 +30,7 @@ final class HealthRoutes {
       UploadAdmission admission,
       TrackerSession session,
       Supplier<Credential> credential,
-      Supplier<@Nullable String> secretProblem)
+      Supplier<@Nullable String> problems)
       throws IOException {
     var routes = new HealthRoutes();
     routes.metrics.addCertificate("health", config.healthTls());
@@ -59,7 +59,7 @@ final class HealthRoutes {
           if (!session.isRegistered()) {
             throw new HttpError(503, "the server is draining, or not registered with every shard");
           }
-          String problem = secretProblem.get();
+          String problem = problems.get();
           if (problem != null) {
             throw new HttpError(503, problem);
           }

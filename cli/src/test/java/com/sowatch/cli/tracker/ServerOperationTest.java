@@ -17,6 +17,7 @@ import com.sowatch.protocol.auth.SecretFiles;
 import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.server.ContentServer;
 import com.sowatch.server.account.AccountService;
+import com.sowatch.server.catalogue.DirectClient;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.testing.ExpectedFailure;
 import com.sowatch.tracker.Tracker;
@@ -215,6 +216,42 @@ class ServerOperationTest {
       rateSum += service.getJoinRates().ratesByShardId().get(0);
     }
     assertThat(rateSum).isLessThan(1.5 * wholeRate);
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void serverIsNotReadyWithARejectedCredential() throws Exception {
+    installForeignCredential();
+
+    awaitReadiness("the trackers reject the credential");
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  @ExpectedFailure("delivery-2")
+  void serverWithARejectedCredentialRefusesAWithdrawnTitle() throws Exception {
+    publishFilm();
+    TitleDescriptor film = fetchDescriptor(resources.push(roles.startAccountService("")));
+    installForeignCredential();
+    awaitReadiness("the trackers reject the credential");
+    single.runner.runCommand("policy", "withdraw-title", "film");
+    Thread.sleep(Duration.ofSeconds(6)); // Longer than the interval between polls.
+
+    ServerAddress address = film.servers().getFirst();
+    var request =
+        DirectClient.createRequest(address, "/v1/titles/0/pieces/0", film.accessPass()).build();
+    var response =
+        resources
+            .push(new DirectClient(TIMEOUT))
+            .sendRequest(address, request, HttpResponse.BodyHandlers.discarding());
+    assertThat(response.get().statusCode()).isEqualTo(410);
+  }
+
+  private void installForeignCredential() throws IOException {
+    Instant expiry = Instant.now().plusSeconds(3_600);
+    SecretFiles.writeSecret(
+        directory.resolve("server.credential"),
+        KeyRing.generate().issueCredential(Role.SERVER, 1, expiry, null).toText());
   }
 
   private void publishFilm() throws IOException {

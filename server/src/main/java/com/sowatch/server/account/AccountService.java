@@ -90,7 +90,8 @@ public final class AccountService implements AutoCloseable {
         resources.push(
             new LocationCache(
                 admin, catalogue, MonotonicClock::readMs, resolveStateFile("locations")));
-    withdrawalProbe = new WithdrawalProbe(this::issueOwnPass, MonotonicClock::readMs);
+    withdrawalProbe =
+        resources.push(new WithdrawalProbe(this::issueOwnPass, MonotonicClock::readMs));
     http =
         resources.push(
             new HttpService(config.listenAddress().toSocketAddress(), config.tls(), _ -> null));
@@ -272,8 +273,15 @@ public final class AccountService implements AutoCloseable {
     checkAvailable(location.entry().title().id());
     if (catalogue.isCurrent()) {
       withdrawalProbe.discardResults();
-    } else if (withdrawalProbe.isWithdrawn(location)) {
-      throw new HttpError(410, "title \"" + name + "\" is withdrawn");
+      return location;
+    }
+    TitleRecord.State state = withdrawalProbe.findState(location);
+    if (state == TitleRecord.State.DELETED && titleId == null) {
+      throw new HttpError(
+          503, "the title is deleted, and the trackers cannot name a successor now");
+    }
+    if (state != TitleRecord.State.AVAILABLE) {
+      throw new HttpError(410, new TitleRecord(location.entry(), state, 0, 0).describeState());
     }
     return location;
   }

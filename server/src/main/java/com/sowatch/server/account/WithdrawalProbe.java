@@ -1,21 +1,26 @@
 package com.sowatch.server.account;
 
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
 import com.sowatch.admin.TitleLocation;
+import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.server.catalogue.DirectClient;
 import com.sowatch.source.http.PieceProtocol;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * It cannot tell a partition from an outage of all trackers, but the servers' answers can.
  * Thread-safe.
  */
-final class WithdrawalProbe {
+final class WithdrawalProbe implements AutoCloseable {
   private static final int INTERVAL_MS = 5_000;
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
@@ -33,46 +38,57 @@ final class WithdrawalProbe {
   private static final int MAX_WAIT_MS = 500;
 
   private static final int SERVER_COUNT = 3;
-  private static final int MAX_CONCURRENT_PROBE_COUNT = 16;
+  private static final int MAX_CONCURRENT_PROBE_COUNT = 256;
+
+  /** For this long, all titles prefer the same servers, and so share their connections. */
+  private static final int SELECTION_INTERVAL_MS = 10_000;
+
+  /** A server's 410. Only its own later answer reverses that. */
+  private record Refusal(ServerAddress server, TitleRecord.State state) {}
 
   private static final class Probe {
     final CountDownLatch completion = new CountDownLatch(1);
+    final AtomicReference<@Nullable Refusal> refusal;
     final long startMs;
 
-    /** The server that has answered 410. Only its own later answer reverses that. */
-    volatile @Nullable ServerAddress refusingServer;
-
-    Probe(long startMs, @Nullable ServerAddress refusingServer) {
+    Probe(long startMs, @Nullable Probe previous) {
       this.startMs = startMs;
-      this.refusingServer = refusingServer;
+      refusal = new AtomicReference<>(previous == null ? null : previous.refusal.get());
     }
   }
 
   private final IntFunction<String> passIssuer;
   private final LongSupplier clockMs;
+  private final DirectClient client = new DirectClient(TIMEOUT);
   private final Map<Integer, Probe> probesByTitleId = new ConcurrentHashMap<>();
   private final Semaphore permits = new Semaphore(MAX_CONCURRENT_PROBE_COUNT);
+
+  /** A silent server would hold every permit, so one probe at a time asks it. */
+  private final Set<ServerAddress> silentServers = ConcurrentHashMap.newKeySet();
+
+  private final Set<ServerAddress> retriedServers = ConcurrentHashMap.newKeySet();
 
   WithdrawalProbe(IntFunction<String> passIssuer, LongSupplier clockMs) {
     this.passIssuer = passIssuer;
     this.clockMs = clockMs;
   }
 
-  boolean isWithdrawn(TitleLocation location) throws InterruptedException {
+  /** Returns {@code AVAILABLE} unless a server has said otherwise. */
+  TitleRecord.State findState(TitleLocation location) throws InterruptedException {
     long nowMs = clockMs.getAsLong();
     Probe probe =
         probesByTitleId.compute(
             location.entry().title().id(),
             (_, old) ->
                 (old == null || nowMs >= old.startMs + INTERVAL_MS) && permits.tryAcquire()
-                    ? startProbe(
-                        location, new Probe(nowMs, old == null ? null : old.refusingServer))
+                    ? startProbe(location, new Probe(nowMs, old))
                     : old);
     if (probe == null) {
-      return false;
+      return TitleRecord.State.AVAILABLE;
     }
     var _ = probe.completion.await(probe.startMs + MAX_WAIT_MS - nowMs, TimeUnit.MILLISECONDS);
-    return probe.refusingServer != null;
+    Refusal refusal = probe.refusal.get();
+    return refusal == null ? TitleRecord.State.AVAILABLE : refusal.state();
   }
 
   /** Call it while the catalogue is current. */
@@ -82,15 +98,19 @@ final class WithdrawalProbe {
     }
   }
 
+  @Override
+  public void close() {
+    client.close();
+  }
+
   private Probe startProbe(TitleLocation location, Probe probe) {
     Thread.startVirtualThread(() -> {
-      try (var client = new DirectClient(TIMEOUT)) {
+      try {
         int titleId = location.entry().title().id();
         CompletableFuture.allOf(
                 selectServers(location, probe).stream()
-                    .map(server -> askServer(client, server, titleId, probe))
+                    .map(server -> askServer(server, titleId, probe))
                     .toArray(CompletableFuture<?>[]::new))
-            .exceptionally(_ -> null)
             .join();
       } finally {
         probe.completion.countDown();
@@ -100,33 +120,45 @@ final class WithdrawalProbe {
     return probe;
   }
 
-  private static List<ServerAddress> selectServers(TitleLocation location, Probe probe) {
-    ServerAddress refusingServer = probe.refusingServer;
-    if (refusingServer != null) {
-      return List.of(refusingServer);
-    }
-    List<ServerAddress> servers = new ArrayList<>(location.servers());
-    Collections.shuffle(servers);
-    return servers.stream()
-        .filter(server -> server.keyFingerprint() != null)
-        .limit(SERVER_COUNT)
-        .toList();
+  private List<ServerAddress> selectServers(TitleLocation location, Probe probe) {
+    Refusal refusal = probe.refusal.get();
+    HashFunction order = Hashing.murmur3_32_fixed((int) (probe.startMs / SELECTION_INTERVAL_MS));
+    return (refusal == null ? location.servers() : List.of(refusal.server()))
+        .stream()
+            .filter(server -> server.keyFingerprint() != null)
+            .sorted(Comparator.comparingInt(server -> order.hashLong(server.serverId()).asInt()))
+            .filter(server -> !silentServers.contains(server) || retriedServers.add(server))
+            .limit(SERVER_COUNT)
+            .toList();
   }
 
   /** No title has the requested piece, so the answer is 404 or 410, and takes no slot. */
-  private CompletableFuture<Void> askServer(
-      DirectClient client, ServerAddress server, int titleId, Probe probe) {
+  private CompletableFuture<?> askServer(ServerAddress server, int titleId, Probe probe) {
     String path = PieceProtocol.formatPiecePath(titleId, Limits.MAX_PIECE_COUNT);
-    var request = DirectClient.createRequest(server, path, passIssuer.apply(titleId)).build();
+    var request = DirectClient.createRequest(server, path, passIssuer.apply(titleId));
     return client
-        .sendRequest(server, request, HttpResponse.BodyHandlers.discarding())
+        .sendRequest(server, request.timeout(TIMEOUT).build(), BodyHandlers.ofString())
         .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-        .thenAccept(response -> {
-          if (response.statusCode() == 410) {
-            probe.refusingServer = server;
-          } else if (response.statusCode() == 404 && server.equals(probe.refusingServer)) {
-            probe.refusingServer = null;
+        .handle((response, failure) -> {
+          if (failure == null) {
+            silentServers.remove(server);
+            recordAnswer(server, response, probe);
+          } else {
+            silentServers.add(server);
           }
+          return retriedServers.remove(server);
         });
+  }
+
+  private static void recordAnswer(
+      ServerAddress server, HttpResponse<String> response, Probe probe) {
+    if (response.statusCode() == 410) {
+      boolean isDeleted = response.body().startsWith(PieceProtocol.DELETED_MESSAGE);
+      probe.refusal.set(
+          new Refusal(server, isDeleted ? TitleRecord.State.DELETED : TitleRecord.State.WITHDRAWN));
+      probe.completion.countDown();
+    } else if (response.statusCode() == 404) {
+      probe.refusal.updateAndGet(old -> old != null && old.server().equals(server) ? null : old);
+    }
   }
 }

@@ -25,9 +25,16 @@ final class CatalogueFile {
    *
    * @param clusterId of the cluster that issued it, if that is known
    * @param hasRemovedKey true if it was rejected after a key rotation; null means false
+   * @param hold set if it is from a later epoch than the catalogue's
    */
   record InactiveRecord(
-      @Nullable String clusterId, SignedTitleRecord signed, @Nullable Boolean hasRemovedKey) {}
+      @Nullable String clusterId,
+      SignedTitleRecord signed,
+      @Nullable Boolean hasRemovedKey,
+      @Nullable Hold hold) {}
+
+  /** A record is returned only from {@code minEpoch} on, and is dropped at the expiry. */
+  record Hold(long minEpoch, long expiryEpochSecond) {}
 
   private CatalogueFile() {}
 

@@ -7,12 +7,15 @@ import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueChanges;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
+import com.sowatch.http.HttpError;
+import com.sowatch.server.catalogue.CatalogueFile.Hold;
 import com.sowatch.server.catalogue.CatalogueFile.InactiveRecord;
 import com.sowatch.source.net.LogThrottle;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -66,6 +69,9 @@ public final class CatalogueFollower implements AutoCloseable {
   /** A restore starts its epoch first, and has adopted the backup's records within this time. */
   private static final int RESTORE_DURATION_MS = 30_000;
 
+  /** Long enough for a restore, and too short for a drill's records to meet a later one. */
+  private static final Duration HOLD_DURATION = Duration.ofDays(1);
+
   private final AdminClient admin;
   private final LongSupplier clockMs;
   private final @Nullable StoredCopy<CatalogueFile.Content> file;
@@ -75,6 +81,8 @@ public final class CatalogueFollower implements AutoCloseable {
   private final Semaphore pollRequests = new Semaphore(0);
   private volatile CountDownLatch nextPoll = new CountDownLatch(1);
   private volatile long currentUntilMs = Long.MIN_VALUE;
+  private volatile long answerMs;
+  private volatile boolean isCredentialRejected;
   private volatile int activeKeyId;
   private volatile boolean isResigningSpread = true;
   private final LogThrottle throttle = new LogThrottle();
@@ -101,6 +109,7 @@ public final class CatalogueFollower implements AutoCloseable {
   CatalogueFollower(AdminClient admin, @Nullable Path storedCopy, LongSupplier clockMs) {
     this.admin = admin;
     this.clockMs = clockMs;
+    answerMs = clockMs.getAsLong();
     file = storedCopy == null ? null : CatalogueFile.createCopy(storedCopy);
     CatalogueFile.Content content = file == null ? null : file.readContent();
     if (content != null) {
@@ -147,6 +156,15 @@ public final class CatalogueFollower implements AutoCloseable {
     return clockMs.getAsLong() < currentUntilMs;
   }
 
+  /** Returns the time since any tracker answered a poll, or since the start. */
+  public Duration getSilence() {
+    return Duration.ofMillis(clockMs.getAsLong() - answerMs);
+  }
+
+  public boolean isCredentialRejected() {
+    return isCredentialRejected;
+  }
+
   /** Returns the id of the trackers' active key, or 0 until one has answered. */
   public int getActiveKeyId() {
     return activeKeyId;
@@ -160,7 +178,8 @@ public final class CatalogueFollower implements AutoCloseable {
     TitleRecord withdrawal = unverifiedWithdrawals.get(titleId);
     return withdrawal != null
             && withdrawal.entry().equals(signed.record().entry())
-            && withdrawal.isNewerThan(signed.record())
+            && signed.record().isAvailable()
+            && withdrawal.version() > signed.record().version()
         ? withdrawal
         : signed.record();
   }
@@ -197,6 +216,8 @@ public final class CatalogueFollower implements AutoCloseable {
   private boolean pollChanges() throws IOException {
     boolean isComplete = revision == 0 && records.isEmpty();
     CatalogueChanges changes = fetchChanges(revision);
+    answerMs = clockMs.getAsLong();
+    isCredentialRejected = false;
     if (!changes.isCurrent()) {
       // Its withdrawals still bind, but its history may be one that the cluster has abandoned.
       if (isOwnCluster(changes.clusterId())) {
@@ -206,6 +227,12 @@ public final class CatalogueFollower implements AutoCloseable {
       }
       admin.preferNextTracker();
       return false;
+    }
+    if (changes.revision() >>> EPOCH_SHIFT < revision >>> EPOCH_SHIFT
+        && changes.checksum() != 0
+        && isOwnCluster(changes.clusterId())) {
+      changes = fetchCurrentCatalogue();
+      holdRecords(changes);
     }
     adoptChanges(changes);
     long nowMs = clockMs.getAsLong();
@@ -247,6 +274,9 @@ public final class CatalogueFollower implements AutoCloseable {
         try {
           maxDelayMs = pollChanges() ? MAX_POLL_INTERVAL_MS : maxDelayMs;
         } catch (IOException | RuntimeException e) {
+          if (e instanceof HttpError error && error.getStatus() == 401) {
+            isCredentialRejected = true;
+          }
           if (!thread.isInterrupted() && throttle.tryAcquire()) {
             LOGGER.warn("Cannot learn of withdrawn titles: {}", e.getMessage());
           }
@@ -275,17 +305,47 @@ public final class CatalogueFollower implements AutoCloseable {
     }
   }
 
-  /** Compares the whole catalogue, since a restore has made revisions meaningless. */
-  private void reconcileRecords() throws IOException {
-    reconciliationMs = Long.MIN_VALUE; // Until it has succeeded.
+  /**
+   * A catalogue with titles and an earlier epoch is either the original of the restored cluster
+   * that these records are from, such as a drill's, or a new cluster to which other followers have
+   * begun to return theirs. Only the second is about to be restored, which raises its epoch.
+   */
+  private void holdRecords(CatalogueChanges all) {
+    var hold =
+        new Hold(revision >>> EPOCH_SHIFT, Instant.now().plus(HOLD_DURATION).getEpochSecond());
+    Map<Integer, SignedTitleRecord> remote = indexRecords(all);
+    for (SignedTitleRecord signed : List.copyOf(records.values())) {
+      SignedTitleRecord other = remote.get(signed.record().getId());
+      if (other == null || !other.record().equals(signed.record())) {
+        inactiveRecords.addLast(new InactiveRecord(clusterId, signed, false, hold));
+        replaceRecord(signed.record().getId(), other);
+      }
+    }
+    LOGGER.warn(
+        "The catalogue's epoch has decreased, so records return to it only after a restore");
+  }
+
+  private CatalogueChanges fetchCurrentCatalogue() throws IOException {
     CatalogueChanges all = fetchChanges(0);
     if (!all.isCurrent()) {
       admin.preferNextTracker();
       throw new IOException("the tracker has lost its leader");
     }
+    return all;
+  }
+
+  private static Map<Integer, SignedTitleRecord> indexRecords(CatalogueChanges changes) {
+    Map<Integer, SignedTitleRecord> recordsById = new HashMap<>();
+    changes.records().forEach(signed -> recordsById.put(signed.record().getId(), signed));
+    return recordsById;
+  }
+
+  /** Compares the whole catalogue, since a restore has made revisions meaningless. */
+  private void reconcileRecords() throws IOException {
+    reconciliationMs = Long.MIN_VALUE; // Until it has succeeded.
+    CatalogueChanges all = fetchCurrentCatalogue();
     adoptChanges(all);
-    Map<Integer, SignedTitleRecord> remote = new HashMap<>();
-    all.records().forEach(signed -> remote.put(signed.record().getId(), signed));
+    Map<Integer, SignedTitleRecord> remote = indexRecords(all);
     Set<Integer> ambiguousIds = findAmbiguousIds(remote);
     ambiguousIds.forEach(titleId -> deactivateRecord(titleId, null));
     returnActiveRecords(remote, keyId != all.keyId());
@@ -339,7 +399,7 @@ public final class CatalogueFollower implements AutoCloseable {
               record.getId(),
               record.entry().name(),
               record.state());
-          var inactive = new InactiveRecord(clusterId, signed, isKeyRotated);
+          var inactive = new InactiveRecord(clusterId, signed, isKeyRotated, null);
           inactiveRecords.addLast(inactive);
           enforceWithdrawal(inactive);
           replaceRecord(record.getId(), remote.get(record.getId()));
@@ -367,25 +427,35 @@ public final class CatalogueFollower implements AutoCloseable {
   private List<SignedTitleRecord> listOwnInactiveRecords() {
     return inactiveRecords.stream()
         .filter(inactive -> isOwnCluster(inactive.clusterId()))
+        .filter(inactive -> inactive.hold() == null || inactive.hold().minEpoch() <= epoch)
         .map(InactiveRecord::signed)
         .toList();
   }
 
-  /** The trackers cannot verify a removed key's record, but this follower got it from them. */
+  /**
+   * The trackers cannot verify a removed key's record, but this follower got it from them. A
+   * deletion binds as a withdrawal, which the operator can undo.
+   */
   private void enforceWithdrawal(InactiveRecord inactive) {
     TitleRecord record = inactive.signed().record();
     if (Objects.equals(inactive.hasRemovedKey(), true)
         && isOwnCluster(inactive.clusterId())
         && !record.isAvailable()) {
       unverifiedWithdrawals.merge(
-          record.getId(), record, (old, _) -> old.isNewerThan(record) ? old : record);
+          record.getId(),
+          new TitleRecord(
+              record.entry(),
+              TitleRecord.State.WITHDRAWN,
+              record.deletionEpochSecond(),
+              record.version()),
+          (old, added) -> old.version() > added.version() ? old : added);
     }
   }
 
   private void deactivateRecord(int titleId, @Nullable SignedTitleRecord replacement) {
     SignedTitleRecord signed = records.get(titleId);
     if (signed != null) {
-      inactiveRecords.addLast(new InactiveRecord(clusterId, signed, false));
+      inactiveRecords.addLast(new InactiveRecord(clusterId, signed, false, null));
     }
     replaceRecord(titleId, replacement);
   }
@@ -448,10 +518,16 @@ public final class CatalogueFollower implements AutoCloseable {
   private boolean isSuperseded(InactiveRecord inactive) {
     TitleRecord record = inactive.signed().record();
     SignedTitleRecord known = records.get(record.getId());
+    Hold hold = inactive.hold();
+    if (hold != null && Instant.now().getEpochSecond() >= hold.expiryEpochSecond()) {
+      return true;
+    }
     return isOwnCluster(inactive.clusterId())
         && known != null
         && known.record().entry().equals(record.entry())
-        && !record.isNewerThan(known.record());
+        && (!record.isNewerThan(known.record())
+            || (Objects.equals(inactive.hasRemovedKey(), true)
+                && known.record().version() > record.version()));
   }
 
   private static boolean isConflict(

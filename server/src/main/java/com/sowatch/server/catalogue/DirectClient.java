@@ -1,5 +1,7 @@
 package com.sowatch.server.catalogue;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.source.http.PieceProtocol;
@@ -9,14 +11,19 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** Sends requests on the direct path of servers that have a key fingerprint. Thread-safe. */
 public final class DirectClient implements AutoCloseable {
-  private final Map<KeyFingerprint, HttpClient> clients = new ConcurrentHashMap<>();
+  /** Each has a thread, so an unused one is shut down, once its requests have ended. */
+  private final Cache<KeyFingerprint, HttpClient> clients =
+      CacheBuilder.newBuilder()
+          .expireAfterAccess(Duration.ofMinutes(1))
+          .<KeyFingerprint, HttpClient>removalListener(
+              removal -> Objects.requireNonNull(removal.getValue()).shutdown())
+          .build();
+
   private final Duration connectTimeout;
 
   public DirectClient(Duration connectTimeout) {
@@ -30,14 +37,16 @@ public final class DirectClient implements AutoCloseable {
 
   public <T> CompletableFuture<HttpResponse<T>> sendRequest(
       ServerAddress server, HttpRequest request, HttpResponse.BodyHandler<T> handler) {
+    clients.cleanUp();
     return clients
+        .asMap()
         .computeIfAbsent(Objects.requireNonNull(server.keyFingerprint()), this::createClient)
         .sendAsync(request, handler);
   }
 
   @Override
   public void close() {
-    clients.values().forEach(HttpClient::shutdownNow);
+    clients.asMap().values().forEach(HttpClient::shutdownNow);
   }
 
   private HttpClient createClient(KeyFingerprint fingerprint) {

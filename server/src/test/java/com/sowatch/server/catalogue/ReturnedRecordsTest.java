@@ -55,6 +55,39 @@ class ReturnedRecordsTest {
   }
 
   @Test
+  void recordsOfARestoredClusterReturnToAnEarlierEpochOnlyAfterItsRestore() {
+    tracker.epoch = 5;
+    tracker.changeTitle(0, TitleRecord.State.DELETED, 0);
+    TitleRecord successor = tracker.addTitle(1, "film");
+    pollOnce();
+
+    tracker.epoch = 0;
+    tracker.records.clear();
+    tracker.records.put(0, film);
+    assertThat(pollOnce().listRecords()).containsExactly(film);
+    tracker.epoch = 1;
+    pollOnce();
+    assertThat(tracker.records.values()).containsExactly(film);
+
+    tracker.epoch = 5;
+    pollOnce();
+    assertThat(tracker.records.get(0).state()).isEqualTo(TitleRecord.State.DELETED);
+    assertThat(tracker.records.get(1)).isEqualTo(successor);
+  }
+
+  @Test
+  void recordsOfARestoredClusterReturnToAnEmptyOneAtOnce() {
+    tracker.epoch = 5;
+    pollOnce();
+
+    tracker.epoch = 0;
+    tracker.records.clear();
+    pollOnce();
+
+    assertThat(tracker.records.values()).containsExactly(film);
+  }
+
+  @Test
   void reusedIdIsLeftToTheBackup() {
     pollOnce();
     TitleRecord episode = tracker.addTitle(0, "episode");
@@ -140,9 +173,10 @@ class ReturnedRecordsTest {
     assertThat(tracker.records.get(0)).isEqualTo(film);
   }
 
-  @Test
-  void withdrawalUnderARemovedKeyBindsUntilALaterDecision() {
-    tracker.changeTitle(0, TitleRecord.State.WITHDRAWN, 0);
+  @ParameterizedTest
+  @CsvSource({"WITHDRAWN", "DELETED"})
+  void withdrawalUnderARemovedKeyBindsUntilALaterDecision(TitleRecord.State state) {
+    tracker.changeTitle(0, state, 0);
     pollOnce();
     tracker.records.put(0, film);
     tracker.keyId = 2;
@@ -153,6 +187,9 @@ class ReturnedRecordsTest {
     tracker.changeTitle(0, TitleRecord.State.WITHDRAWN, 0);
     tracker.changeTitle(0, TitleRecord.State.AVAILABLE, 0);
     assertThat(pollOnce().isUnavailable(0)).isFalse();
+    tracker.keyId = 1;
+    pollOnce();
+    assertThat(tracker.records.get(0).isAvailable()).isTrue();
   }
 
   @Test

@@ -10,6 +10,9 @@ public final class PieceProtocol {
   /** No slot is free. After any other error status, a viewer backs off. */
   public static final int BUSY_STATUS = 503;
 
+  /** The body of a server's 410 for a title whose name may have a successor. */
+  public static final String DELETED_MESSAGE = "the title is deleted";
+
   public static final String TICKET_PREFIX = "Sowatch-Ticket ";
   public static final String PASS_PREFIX = "Sowatch-Pass ";
 

@@ -42,6 +42,7 @@ public final class UploadAdmission {
   private final LongAdder unauthorizedCount = new LongAdder();
   private volatile @Nullable AccessKeys accessKeys;
   private volatile IntPredicate withdrawalCheck = titleId -> false;
+  private volatile IntPredicate deletionCheck = titleId -> false;
   private int peakActiveCount;
   private long ticketedCount;
   private long directCount;
@@ -66,6 +67,11 @@ public final class UploadAdmission {
   /** Refuses every ticket and pass for the titles that {@code check} accepts. It must not block. */
   public void setWithdrawalCheck(IntPredicate check) {
     withdrawalCheck = check;
+  }
+
+  /** Tells which of the refused titles are deleted. It must not block. */
+  public void setDeletionCheck(IntPredicate check) {
+    deletionCheck = check;
   }
 
   /** See {@link TicketVerifier#setSessionKey}. */
@@ -108,7 +114,9 @@ public final class UploadAdmission {
     Requester requester = verifyAuthorization(authorization, titleId);
     if (withdrawalCheck.test(titleId)) {
       unauthorizedCount.increment();
-      throw new RefusedException(410, "the title is withdrawn");
+      throw new RefusedException(
+          410,
+          deletionCheck.test(titleId) ? PieceProtocol.DELETED_MESSAGE : "the title is withdrawn");
     }
     return requester;
   }

@@ -1,0 +1,17 @@
+# delivery-5: a drill's deletion reaches production when both have the default `cluster_id`
+
+Status: fixed
+
+Found by a model testing the fixes of titles and servers. It ran [catalogue-15](catalogue-15.md) without a `cluster_id` for the drill, and production lost the title's only file. The first fix had depended on an option, so its default was unsafe.
+
+**Cause.** To a follower, the original of a restored cluster looked like a cluster that had lost records.
+
+**Fix.** They differ in their epoch. A restore raises it to the number of hours since 1970, so a drill's is higher than production's. A follower that meets a lower epoch in a catalogue that has titles adopts that catalogue, and holds its differing records, new titles too. It returns them only if the epoch reaches its own within a day. That happens after a second disaster, in which another follower was the first to fill the empty catalogue. An empty catalogue still gets the records at once, to protect their ids. Stored copies of the previous release have a revision, and so are covered.
+
+The tester proposed signing a random lineage id, with a list of ancestors. Records that followers have stored have none, and an empty cluster has no ancestors until its restore.
+
+**Limits.** With one `cluster_id`, a drill's server still returns its records to a production cluster that is empty, or was restored in the drill's hour or later. And a production server that is pointed at a drill obeys it, as it must obey a real restore.
+
+**Cost.** If all trackers' disks go back to before a restore or a forced recovery, followers return nothing until the epoch is reached again.
+
+**Test.** `ReturnedRecordsTest.recordsOfARestoredClusterReturnToAnEarlierEpochOnlyAfterItsRestore`.

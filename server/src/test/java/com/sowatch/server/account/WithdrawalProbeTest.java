@@ -1,0 +1,122 @@
+package com.sowatch.server.account;
+
+import static org.awaitility.Awaitility.await;
+
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.TitleLocation;
+import com.sowatch.admin.TitleRecord;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Role;
+import com.sowatch.protocol.ServerAddress;
+import com.sowatch.protocol.Title;
+import com.sowatch.protocol.TrackerDirectory;
+import com.sowatch.protocol.auth.AccessKeys;
+import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.server.MockTracker;
+import com.sowatch.server.content.ContentDirectory;
+import com.sowatch.source.http.PieceServer;
+import com.sowatch.source.http.UploadAdmission;
+import com.sowatch.source.net.TcpListener;
+import com.sowatch.source.runtime.CloseStack;
+import com.sowatch.source.runtime.IoThreads;
+import com.sowatch.source.runtime.SourceInterceptor;
+import com.sowatch.source.tls.SourceIdentity;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Probes one real piece server, and one server that never answers. */
+class WithdrawalProbeTest {
+  private final CloseStack resources = new CloseStack();
+  private final AtomicLong clockMs = new AtomicLong();
+  private final Set<Integer> probedIds = ConcurrentHashMap.newKeySet();
+  private volatile TitleRecord.State state = TitleRecord.State.AVAILABLE;
+  private List<ServerAddress> servers;
+  private WithdrawalProbe probe;
+
+  @BeforeEach
+  void startServers(@TempDir Path directory) throws IOException {
+    KeyRing keyRing = KeyRing.generate();
+    AccessKeys keys = keyRing.deriveAccessKeys();
+    Instant expiry = Instant.now().plusSeconds(600);
+    var admission =
+        new UploadAdmission(
+            1, 100, keyRing.issueCredential(Role.SERVER, 1, expiry, null).sessionKey());
+    admission.setAccessKeys(keys);
+    admission.setWithdrawalCheck(titleId -> {
+      probedIds.add(titleId);
+      return state != TitleRecord.State.AVAILABLE;
+    });
+    admission.setDeletionCheck(_ -> state == TitleRecord.State.DELETED);
+    IoThreads threads = resources.push(new IoThreads(1, 1));
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    var listener =
+        resources.push(
+            new TcpListener(threads.getEventLoops(), new InetSocketAddress(loopback, 0)));
+    var store = new ContentDirectory(directory, Runnable::run);
+    SourceIdentity identity = SourceIdentity.derive(new byte[32]);
+    resources
+        .push(new PieceServer(100, store, admission, Runnable::run, SourceInterceptor.NONE))
+        .serveTcp(listener, identity.createServerContext());
+    int silentPort = resources.push(new ServerSocket(0, 100, loopback)).getLocalPort();
+    servers =
+        List.of(
+            new ServerAddress(
+                1, Endpoint.fromSocketAddress(listener.getAddress()), identity.getFingerprint()),
+            new ServerAddress(
+                2, Endpoint.fromAddress(loopback, silentPort), identity.getFingerprint()));
+    probe =
+        resources.push(
+            new WithdrawalProbe(titleId -> keys.issuePass(0, titleId, expiry), clockMs::get));
+  }
+
+  @AfterEach
+  void closeResources() {
+    resources.close();
+  }
+
+  @Test
+  void followsTheServerThatKnowsThroughAnUndoAndADeletion() {
+    for (String name : List.of("WITHDRAWN", "AVAILABLE", "DELETED")) {
+      state = TitleRecord.State.valueOf(name);
+      await()
+          .atMost(MockTracker.TIMEOUT)
+          .until(() -> {
+            clockMs.addAndGet(5_000);
+            return probe.findState(createLocation(0)) == state;
+          });
+    }
+  }
+
+  @Test
+  void silentServerDoesNotKeepOtherTitlesFromBeingProbed() {
+    try (var viewers = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int titleId = 0; titleId < 24; titleId++) {
+        TitleLocation location = createLocation(titleId);
+        var _ = viewers.submit(() -> probe.findState(location));
+      }
+    }
+
+    await().atMost(MockTracker.TIMEOUT).until(() -> probedIds.size() > 16);
+  }
+
+  private TitleLocation createLocation(int titleId) {
+    return new TitleLocation(
+        new CatalogueEntry("film", new Title(titleId, 5, 5, 1_000), "0".repeat(64)),
+        new TrackerDirectory(1, List.of(List.of(servers.getFirst().endpoint()))),
+        servers,
+        0);
+  }
+}
