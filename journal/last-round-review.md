@@ -1,0 +1,67 @@
+# Review of the last round's changes to checks and documents
+
+By a model that wrote none of the changes, from ec8b68cd to afe3f3ad. Later commits may have corrected what is listed.
+Verdicts come from reading, except that each expected failure was run once.
+
+## Changed checks
+
+No fault test's limits, timing, workload or seed were eased.
+
+| Check | Verdict |
+|---|---|
+| `PlaybackScorer` (K28) | Accepted. The rate is the lab's, not the product's; it is unchanged at a rate of 1, and stricter for fast clocks |
+| `SourceChecker` | Stricter: two accusers across leaders, and silence for each shard. A generator's lag understates silence by that lag |
+| `LeaseCounter`, `Uplink`, `RecoveryCheck`, `Gate`, `TrackerTimeline`, `benchmark-overload` | Stricter |
+| `ClientFaultTest`, the client's `RandomFaultTest` | Stricter: assertions were only added |
+| `PacketLimitEstimatorTest` | 30% is back. The replaced case asserted core-3; its successor allows 35 s for 5, a recorded cost |
+| `ShardRankingTest` | The replaced case asserted K19. Its successor is stricter, but C19 is narrower |
+| `DualStackTest` | Equivalent: one direct piece of four is the default's first piece |
+| Replication's `TestCluster` | As strict: 7.2 timeouts are the former 5 and the new delay |
+| `OpenApiTest` | One new field is exempt from being seen; no former one is |
+| Other fixtures and tests | Only adapted to new signatures and files |
+| The reproduction of restore-1 | As strict: `allow_stale` reads each tracker's copy, as the original did. It is not in the project; `TermOpeningTest` is |
+
+## Verdicts on weakened checks
+
+| Id | Verdict |
+|---|---|
+| W2, W4, W5, W6, W9 | True. W4's schedules were not run again under the stricter check |
+| W3 | True, except that when the limit falls, an excess in other cells is seen only at their next grant |
+| W8 | True, and open without an expected failure |
+| W1, W7 | No file. The demo keeps its easier timing (K30). Of W7, only the estimator's test was restored |
+
+## Documents
+
+| Text | Verdict |
+|---|---|
+| A withdrawal binds "within an hour" | False if an account service and the title's servers are all cut off from the trackers: it has no limit (K22) |
+| README, guarantee 6 | Holds only with the headers of `/v1/revision`, which it omits |
+| Renewals after a turn to HTTPS | Not new, but an exception to C13: a peer that loses UDP at the same address is renewed over TCP until a transfer fails. No known issue says so |
+| Accusers | Narrows C19: only a peer's last 64 former viewers count. No known issue says so |
+| Equal `election_timeout_ms` | A new assumption of R1. Nothing enforces it, and changing the value by a rolling restart breaks it |
+| Empty arrays in JSON patches | Narrows M5, and is misworded: an absent array or row counts as present and empty. No data is lost |
+| Certificate renewal | A proper fix of a wrong procedure. No project test covers it, and the reproduction replaces one pair of three |
+| `pieces.md` on a server's key | Outdated: it no longer follows from the credential |
+
+## Contradictions between documents
+
+| Ids | State |
+|---|---|
+| X4, X5, X15, X17, X18, X19, X22, X23, X24 | Settled |
+| X1, X2, X3, X6, X7, X8, X9, X10, X11 | The documents agree, and still promise less than the brief |
+| X12 | `guarantees.md` has 60 s without a condition |
+| X13 | `guarantees.md` omits the map version from the uses of wall clocks |
+| X14, X21 | The changelog still says "survives a restore" and "in place of dropping or refusing" |
+| X16 | `deployment.md` still says only "read the catalogue" |
+| X20 | Settled in `openapi.yaml`; the README now promises more |
+
+## Expected failures
+
+| Ids | Verdict |
+|---|---|
+| K7, K20, K21, K24, K25, K26, K30, K34, delivery-2 | Assert the promise, failed for the bug's reason, and look deterministic |
+| K12, K13, control-1 | The same, but a failed assertion in the setup would also count as the expected failure |
+| K3 | Failed for the bug's reason, but looks once with a margin of 3 s, so it may pass under load |
+| K31 | Fails with a rise of 50 points, not the bug's 4, so a fix might leave it failing |
+| history-1, restore-3, K5, W8, W9 | Open without one |
+| K8, K15, K18, K23, K27, K29, load-3 | Neither an expected failure nor a journal file yet. K7 and K26 lack the file |
