@@ -3,6 +3,7 @@ package com.sowatch.cli.tracker;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.ClusterStatus;
@@ -14,6 +15,7 @@ import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -74,6 +76,8 @@ class AdminWriteTest {
   @Test
   void delayedRequestOfAClientThatHasClosedDoesNotDeleteALaterTitle() throws IOException {
     single.client.registerTitle(ControlFailureTest.createRegistration("series"));
+    // The registration must precede the tracker's latest sample of its revision.
+    await().pollDelay(Duration.ofMillis(200)).until(() -> true);
     URI url = single.settings.urls().getFirst();
     String request =
         "DELETE /v1/titles/series HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n"

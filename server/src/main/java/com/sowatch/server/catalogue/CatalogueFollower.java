@@ -17,7 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -187,7 +187,12 @@ public final class CatalogueFollower implements AutoCloseable {
   /** Returns the record of the last title that had {@code name}, in any state. */
   public @Nullable TitleRecord findLatestRecord(String name) {
     synchronized (idsByName) {
-      return idsByName.containsKey(name) ? findRecord(Collections.max(idsByName.get(name))) : null;
+      // After two restores of one backup, the current title may not have the highest id.
+      return idsByName.get(name).stream()
+          .map(this::findRecord)
+          .filter(Objects::nonNull)
+          .max(Comparator.comparing(TitleRecord::isCurrent).thenComparingInt(TitleRecord::getId))
+          .orElse(null);
     }
   }
 

@@ -28,6 +28,9 @@ final class CatalogueEdit {
 
   private static final String DELETION_PREFIX = "titles/deletion/";
 
+  /** By name, the latest registration after a loss. Its id may be lower than a lost one. */
+  private static final String REGISTRATION_PREFIX = "titles/registration/";
+
   /** The epoch of the latest forced recovery, or 0. Valid in the epoch that wrote it. */
   private static final String RECOVERY_EPOCH_KEY = "titles/recovery-epoch";
 
@@ -94,9 +97,12 @@ final class CatalogueEdit {
 
   /** Protects an operator's decision against records that are returned later. */
   void recordDecision(String name, TitleRecord.State state) {
-    writeValue(
-        (state == TitleRecord.State.DELETED ? DELETION_PREFIX : WITHDRAWAL_PREFIX) + name,
-        Json.toText(new Decision(state, now.toEpochMilli())));
+    writeDecision(
+        (state == TitleRecord.State.DELETED ? DELETION_PREFIX : WITHDRAWAL_PREFIX) + name, state);
+  }
+
+  private void writeDecision(String key, TitleRecord.State state) {
+    writeValue(key, Json.toText(new Decision(state, now.toEpochMilli())));
   }
 
   /** Keeps registrations from taking any id up to {@code maxTitleId}. */
@@ -158,6 +164,9 @@ final class CatalogueEdit {
       markReplaced(existing, Objects.requireNonNull(retention));
     }
     putRecord(record);
+    if (epoch > 0) {
+      writeDecision(REGISTRATION_PREFIX + registration.name(), record.state());
+    }
     if (existing != null) {
       changeState(record, existing.state());
     }
@@ -183,7 +192,9 @@ final class CatalogueEdit {
     if (known == null || returned.isNewerThan(known)) {
       TitleRecord record = applyDecisions(returned, known == null);
       TitleRecord rival = record.isCurrent() ? findCurrentRecord(record.entry().name()) : null;
-      if (rival != null && rival.getId() > record.getId()) {
+      if (rival != null
+          && (rival.getId() > record.getId()
+              || (known == null && findLaterDecision(REGISTRATION_PREFIX, record) != null))) {
         markReplaced(record, DEFAULT_RETENTION);
       } else {
         if (rival != null && rival.getId() < record.getId()) {

@@ -73,6 +73,16 @@ class ControlBackupTest {
   }
 
   @Test
+  void returnedTitleWithAHigherIdDoesNotReplaceALaterOne() throws Exception {
+    restoreBackup(node.createBackup());
+    CatalogueEntry later = node.publishTitle("film", 1);
+
+    node.returnRecord(createRecord("film", later.title().id() + 1_000));
+
+    assertThat(node.catalogue.findTitle("film")).isEqualTo(later);
+  }
+
+  @Test
   void deletionFromBeforeARecoveryDoesNotStopItsLostSuccessor() throws Exception {
     node.publishTitle("film", 1);
     node.changeState("film", DELETED);
