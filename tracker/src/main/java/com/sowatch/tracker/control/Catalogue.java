@@ -95,7 +95,7 @@ public final class Catalogue {
             changeState(edit, replaced.getId(), state);
           }
           if (current != null) {
-            edit.changeState(current, state);
+            edit.renewState(current, state);
           }
           boolean hasTitle =
               current != null
@@ -192,14 +192,6 @@ public final class Catalogue {
         records.size(),
         rejectedIds.size());
     return rejectedIds;
-  }
-
-  /** Adopts a backup's records, except where this catalogue has a later one. */
-  void restoreRecords(List<TitleRecord> records) throws InterruptedException {
-    runEdit(edit -> {
-      records.forEach(edit::mergeRecord);
-      return true;
-    });
   }
 
   /** A title that was replaced in the lost history then leaves its name to its successor. */

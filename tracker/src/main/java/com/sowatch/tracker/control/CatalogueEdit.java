@@ -179,6 +179,11 @@ final class CatalogueEdit {
     }
   }
 
+  /** Writes a new version even for the same state, which a follower may know otherwise. */
+  void renewState(TitleRecord record, TitleRecord.State state) {
+    putRecord(createNextRecord(record, state));
+  }
+
   /** Adopts a record that a restore has lost. Returns false if its id names another title. */
   boolean mergeRecord(TitleRecord returned) {
     TitleRecord known = findRecord(returned.getId());

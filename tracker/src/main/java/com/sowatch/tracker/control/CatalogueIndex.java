@@ -169,7 +169,7 @@ final class CatalogueIndex {
       if (!record.isNewerThan(previous.record)) {
         return;
       }
-      if (record.isAvailable() && record.isCurrent() && previous.revision <= revision) {
+      if (record.isAvailable() && !previous.record.isAvailable() && previous.revision <= revision) {
         undoTimesNs.put(titleId, System.nanoTime());
       }
       changes.remove(previous);

@@ -101,6 +101,16 @@ class GuardedWriteTest {
   }
 
   @Test
+  void undoOfAnAvailableTitleWritesANewVersionWithoutAHold() throws Exception {
+    node.publishTitle("film", 1);
+
+    node.changeState("film", AVAILABLE);
+
+    assertThat(node.catalogue.findRecord(0).version()).isPositive();
+    assertThat(node.catalogue.hasRecentUndo(0, Duration.ofMinutes(1))).isFalse();
+  }
+
+  @Test
   void writesToOtherSubjectsDoNotConflict() throws Exception {
     WriteGuard guard = node.createGuard();
     node.publishTitle("series", 1);
