@@ -10,11 +10,11 @@ import com.sowatch.core.lease.ClaimBroker;
 import com.sowatch.core.lease.EndpointLedger;
 import com.sowatch.core.lease.LeaseLedger;
 import com.sowatch.core.member.ClockReading;
+import com.sowatch.core.member.ContactMonitor;
 import com.sowatch.core.member.HeartbeatScheduler;
 import com.sowatch.core.member.LargeRecordLimiter;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.member.MemberRegistry;
-import com.sowatch.core.member.PieceRanges;
 import com.sowatch.core.member.SessionGuard;
 import com.sowatch.core.ranking.Explanation;
 import com.sowatch.core.ranking.ListService;
@@ -40,7 +40,6 @@ import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Holding;
-import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Mapping;
 import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Purpose;
@@ -103,6 +102,7 @@ public final class Shard {
   private final ShardCountRecord shardCount;
   private final LargeRecordLimiter largeRecords = new LargeRecordLimiter();
   private final StateLimiter limiter;
+  private final ContactMonitor contactMonitor;
   private ShardCapacity capacity = ShardCapacity.UNLIMITED;
   private RoutingTable routing;
   private List<Batch.AddressedReply> replies = new ArrayList<>();
@@ -152,6 +152,8 @@ public final class Shard {
     Ranker ranker = new Ranker(locator, servers, swarms, pairRules);
     scheduler = new HeartbeatScheduler(ranker, random);
     caches = new CacheService(shardId, table, writer, members, locator, ranker, nowMs);
+    contactMonitor =
+        new ContactMonitor(Math.min(members.getMemberCount(), ledger.getLeaseCount()), nowMs);
     limiter = new StateLimiter(members, swarms, ledger, caches);
     inspector = new RankingInspector(locator, servers, swarms, ranker);
     serverInspector = new ServerInspector(locator, servers, ranker);
@@ -202,7 +204,7 @@ public final class Shard {
       caches.forgetPeer(known);
       members.convertToServer(known);
     }
-    if (!isValid(known, sender, exchange)) {
+    if (!ExchangeValidator.isValid(known, sender, exchange)) {
       return Reply.refuse(exchange, new Refusal(RefusalReason.INVALID, 5_000), null);
     }
     boolean hasDemand = exchange.demand() != null;
@@ -267,7 +269,10 @@ public final class Shard {
   public void tick(long nowMs) {
     detectPause(nowMs);
     limiter.updateLimits(capacity, false);
-    members.scheduleInheritedMembers(ledger::scheduleInheritedLeases);
+    members.scheduleInheritedMembers(member -> {
+      ledger.scheduleInheritedLeases(member);
+      contactMonitor.recordInheritedMember(member);
+    });
     ledger.releaseExpiredLeases(nowMs);
     caches.tick(nowMs);
     members.removeSilentMembers(nowMs);
@@ -341,6 +346,11 @@ public final class Shard {
     return members.findMember(peerId) != null;
   }
 
+  public ShardContact getContact(long nowMs) {
+    return new ShardContact(
+        contactMonitor.getSenderCount(nowMs), contactMonitor.getServerContact(nowMs));
+  }
+
   public ServerInspector getServerInspector() {
     return serverInspector;
   }
@@ -362,27 +372,6 @@ public final class Shard {
    */
   public List<ServerAddress> findServers(Endpoint address, int titleId, long nowMs) {
     return inspector.findServers(address, titleId, nowMs);
-  }
-
-  private static boolean isValid(@Nullable Member member, Sender sender, Exchange exchange) {
-    boolean isServer = sender.getRole() == Role.SERVER;
-    if (sender.getRole() == Role.OPERATOR
-        || (isServer && exchange.demand() != null)
-        || (exchange.isCopier() && exchange.purpose() != Purpose.HEARTBEAT)
-        || (member != null
-            && (member.record.hasRecord || member.session.sender != null)
-            && member.isServer != isServer)) {
-      return false;
-    }
-    Offer offer = exchange.offer();
-    if (offer == null) {
-      return true;
-    }
-    long[] ranges = member == null ? PieceRanges.NONE : member.record.ranges;
-    // No echo verifies an alternate endpoint, so a peer could direct viewers to any host.
-    return (isServer || offer.alternateEndpoint() == null)
-        && (offer.budget() < Limits.MAX_SLOT_COUNT || offer.budgetCells() == 0)
-        && MemberRegistry.isUpdateValid(ranges, isServer, offer.update());
   }
 
   /** Viewers move at a join or a refresh, which spreads a split or a merge over one refresh. */
@@ -419,9 +408,6 @@ public final class Shard {
         member.session.incarnation == exchange.incarnation()
             && member.session.lastSequence == exchange.sequence();
     long elapsedMs = nowMs - member.session.lastExchangeMs;
-    if (sender.getOrigin() != null || exchange.connectivity() != null) {
-      members.getEpoch().finishUpgrade();
-    }
     updateSession(member, sender, exchange, stamp);
     Mapping mapping =
         paths.updateMember(member, sender, exchange.connectivity(), isEchoFresh, nowMs);
@@ -500,6 +486,10 @@ public final class Shard {
   }
 
   private void updateSession(Member member, Sender sender, Exchange exchange, Stamp stamp) {
+    contactMonitor.recordExchange(member, sender, exchange, stamp.timeMs());
+    if (sender.getOrigin() != null || exchange.connectivity() != null) {
+      members.getEpoch().finishUpgrade();
+    }
     if (!SessionGuard.hasSameAddress(member, sender)) {
       swarms.removeFromIndexes(member);
       servers.removeServer(member);

@@ -180,6 +180,41 @@ class ShardLivenessTest {
   }
 
   @Test
+  void leaderKnowsWhetherServersReachIt() {
+    fixture.advanceTime(20_000);
+    assertThat(fixture.shard.getContact(fixture.nowMs).servers()).isEqualTo(ServerContact.UNKNOWN);
+    fixture.addServer(0, 1);
+    fixture.advanceTime(20_000);
+    assertThat(fixture.shard.getContact(fixture.nowMs).servers()).isEqualTo(ServerContact.ACTIVE);
+
+    fixture.sources.clear();
+    fixture.electLeader();
+    fixture.advanceTime(1_000);
+    assertThat(fixture.shard.getContact(fixture.nowMs).servers()).isEqualTo(ServerContact.UNKNOWN);
+    fixture.advanceTime(9_000);
+    assertThat(fixture.shard.getContact(fixture.nowMs).servers()).isEqualTo(ServerContact.SILENT);
+  }
+
+  @Test
+  void leaderExpectsHeartbeatsFromNeitherDormantNorDepartedPeers() {
+    for (int i = 0; i < 10; i++) {
+      fixture.addPeer(0, 1, 0, 50);
+      ScriptedClient dormant = fixture.addViewer(0);
+      dormant.slotCount = 0;
+      dormant.wakeShardId = 0;
+      dormant.reportHoldings(new Holding(ShardFixture.TITLE, RangeSet.of(0, 50)));
+    }
+    fixture.advanceTime(20_000);
+    assertThat(fixture.shard.getContact(fixture.nowMs).senderCount()).isEqualTo(10);
+
+    fixture.sources.subList(3, 10).clear();
+    fixture.advanceTime(4_000);
+    assertThat(fixture.shard.getContact(fixture.nowMs).senderCount()).isEqualTo(10);
+    fixture.advanceTime(30_000);
+    assertThat(fixture.shard.getContact(fixture.nowMs).senderCount()).isEqualTo(3);
+  }
+
+  @Test
   void viewerCannotBecomeAServer() {
     ScriptedClient peer = fixture.addPeer(0, 5, 0, 50);
     peer.moveTo(Role.SERVER, 0);

@@ -195,15 +195,7 @@ class ShardRankingTest {
   @Test
   void twoAccusersBanAPeerLongAfterTheirLeasesAndManyOthersHaveEnded() {
     long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
-    List<ScriptedClient> viewers =
-        Stream.generate(() -> fixture.addViewer(0))
-            .limit(LeaseHistory.MAX_VIEWER_COUNT + 1)
-            .toList();
-    for (ScriptedClient viewer : viewers) {
-      viewer.requestList(Purpose.JOIN, 5);
-      viewer.leases = List.of();
-      viewer.sendHeartbeat();
-    }
+    List<ScriptedClient> viewers = endLeases(LeaseHistory.MAX_VIEWER_COUNT + 1);
     fixture.advanceTime(600_000);
     fixture.electLeader();
     for (int index : List.of(0, 1, 1)) { // The first viewer has left the history.
@@ -216,6 +208,37 @@ class ShardRankingTest {
 
     fixture.advanceTime(60_000);
     assertThat(fixture.findSourceId(0, 5)).isZero();
+  }
+
+  @Test
+  void fourAccusersBanAPeerEvenIfTheirLeasesAreForgotten() {
+    long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
+    List<ScriptedClient> viewers = endLeases(2 * LeaseHistory.MAX_VIEWER_COUNT);
+    for (int i = 0; i < 3; i++) {
+      viewers.get(i).reportFailure(peerId, FailureKind.CORRUPT, 99);
+      viewers.get(i).reportFailure(peerId, FailureKind.CORRUPT, 99);
+    }
+    for (int i = 0; i < 8; i++) {
+      fixture.addViewer(0).reportFailure(peerId, FailureKind.CORRUPT, 99);
+    }
+    fixture.electLeader();
+    fixture.advanceTime(14_000);
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(peerId);
+
+    viewers.get(3).reportFailure(peerId, FailureKind.CORRUPT, 99);
+
+    assertThat(fixture.findSourceId(0, 5)).isZero();
+  }
+
+  private List<ScriptedClient> endLeases(int viewerCount) {
+    List<ScriptedClient> viewers =
+        Stream.generate(() -> fixture.addViewer(0)).limit(viewerCount).toList();
+    for (ScriptedClient viewer : viewers) {
+      viewer.requestList(Purpose.JOIN, 5);
+      viewer.leases = List.of();
+      viewer.sendHeartbeat();
+    }
+    return viewers;
   }
 
   @Test

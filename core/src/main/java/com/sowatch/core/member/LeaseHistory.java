@@ -5,10 +5,12 @@ import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Hashing;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The viewers whose leases on a peer ended last, and the first that reported corruption. It is
- * logged, so a report counts however late it comes and whoever leads by then.
+ * logged, so a report counts however late it comes and whoever leads by then. Earlier viewers are
+ * in a Bloom filter, which may also match a stranger, so more of their reports are necessary.
  *
  * <p>Earlier releases throw on an unknown kind of record, so this is a {@link
  * ShardTable.Kind#SHARED_ENDPOINT} record that is longer than an endpoint's, under a hash of the
@@ -17,6 +19,12 @@ import java.util.Arrays;
 public final class LeaseHistory {
   public static final int MAX_VIEWER_COUNT = 64;
 
+  /** So many accusers suffice even if only the filter has their leases. */
+  private static final int UNPROVEN_ACCUSER_COUNT = 4;
+
+  private static final int FILTER_BITS = 1_024;
+  private static final int FILTER_HASH_COUNT = 3;
+  private static final int FILTER_INT_COUNT = FILTER_BITS / Integer.SIZE;
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
   private static final int NO_ACCUSER = 0;
   private static final int[] NO_VIEWERS = {};
@@ -25,6 +33,9 @@ public final class LeaseHistory {
   private int[] viewerHashes = NO_VIEWERS;
 
   private int accuserHash = NO_ACCUSER;
+
+  /** Empty until a viewer is displaced; then the filter, and the hashes of accusers in it. */
+  private int[] overflow = NO_VIEWERS;
 
   /** Returns whether a {@link ShardTable.Kind#SHARED_ENDPOINT} record is a history. */
   public static boolean isHistoryRecord(ByteBuffer value) {
@@ -35,16 +46,38 @@ public final class LeaseHistory {
     return findIndex(hashViewer(viewerId)) >= 0;
   }
 
+  boolean mayContainDisplacedViewer(long viewerId) {
+    return overflow.length > 0
+        && streamFilterBits(hashViewer(viewerId))
+            .allMatch(bit -> (overflow[bit / Integer.SIZE] & 1 << bit) != 0);
+  }
+
   boolean hasAccuser() {
-    return accuserHash != NO_ACCUSER;
+    return accuserHash != NO_ACCUSER || overflow.length > FILTER_INT_COUNT;
   }
 
-  boolean isAccuser(long viewerId) {
-    return accuserHash == hashViewer(viewerId);
+  /** Returns whether this report of corruption and the earlier ones justify a ban. */
+  boolean isBanJustified(long viewerId, boolean isLeaseProven) {
+    int hash = hashViewer(viewerId);
+    return (isLeaseProven && accuserHash != NO_ACCUSER && accuserHash != hash)
+        || IntStream.concat(streamAccuserHashes(), IntStream.of(hash)).distinct().count()
+            >= UNPROVEN_ACCUSER_COUNT;
   }
 
-  void setAccuser(long viewerId) {
-    accuserHash = hashViewer(viewerId);
+  /** Records a report that justifies no ban, and returns whether that has changed the history. */
+  boolean addAccuser(long viewerId, boolean isLeaseProven) {
+    int hash = hashViewer(viewerId);
+    if (isLeaseProven) {
+      boolean isNew = accuserHash != hash;
+      accuserHash = hash;
+      return isNew;
+    }
+    if (streamAccuserHashes().anyMatch(other -> other == hash)) {
+      return false;
+    }
+    overflow = Arrays.copyOf(overflow, overflow.length + 1);
+    overflow[overflow.length - 1] = hash;
+    return true;
   }
 
   /** Makes the viewer the latest, and returns whether that has changed the history. */
@@ -55,6 +88,9 @@ public final class LeaseHistory {
       return false;
     }
     if (index < 0) {
+      if (viewerHashes.length == MAX_VIEWER_COUNT) {
+        addToFilter(viewerHashes[MAX_VIEWER_COUNT - 1]);
+      }
       viewerHashes =
           Arrays.copyOf(viewerHashes, Math.min(viewerHashes.length + 1, MAX_VIEWER_COUNT));
       index = viewerHashes.length - 1;
@@ -69,10 +105,13 @@ public final class LeaseHistory {
         writer.putRecord(
             ShardTable.Kind.SHARED_ENDPOINT,
             Hashing.mixBits(peerId),
-            HEADER_BYTES + viewerHashes.length * Integer.BYTES);
+            HEADER_BYTES + (viewerHashes.length + overflow.length) * Integer.BYTES);
     value.putLong(peerId).putInt(accuserHash);
     for (int hash : viewerHashes) {
       value.putInt(hash);
+    }
+    for (int word : overflow) {
+      value.putInt(word);
     }
   }
 
@@ -83,8 +122,26 @@ public final class LeaseHistory {
   /** Reads what follows the peer's id in the record. */
   void readRecord(ByteBuffer value) {
     accuserHash = value.getInt();
-    viewerHashes = new int[value.remaining() / Integer.BYTES];
-    value.asIntBuffer().get(viewerHashes);
+    int count = value.remaining() / Integer.BYTES;
+    viewerHashes = new int[Math.min(count, MAX_VIEWER_COUNT)];
+    overflow = count > MAX_VIEWER_COUNT ? new int[count - MAX_VIEWER_COUNT] : NO_VIEWERS;
+    value.asIntBuffer().get(viewerHashes).get(overflow);
+  }
+
+  private void addToFilter(int hash) {
+    overflow = overflow.length == 0 ? new int[FILTER_INT_COUNT] : overflow;
+    streamFilterBits(hash).forEach(bit -> overflow[bit / Integer.SIZE] |= 1 << bit);
+  }
+
+  private static IntStream streamFilterBits(int hash) {
+    return IntStream.range(0, FILTER_HASH_COUNT)
+        .map(i -> Math.floorMod(Hashing.mixBits((long) hash * FILTER_HASH_COUNT + i), FILTER_BITS));
+  }
+
+  private IntStream streamAccuserHashes() {
+    return IntStream.concat(
+            IntStream.of(accuserHash), Arrays.stream(overflow).skip(FILTER_INT_COUNT))
+        .filter(hash -> hash != NO_ACCUSER);
   }
 
   private int findIndex(int hash) {

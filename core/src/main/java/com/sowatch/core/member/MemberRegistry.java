@@ -271,13 +271,16 @@ public final class MemberRegistry {
     }
   }
 
-  /** Bans {@code peer} at the report of a second viewer. Successes in between do not excuse it. */
-  public void recordCorruption(Member peer, Member accuser) {
+  /**
+   * Bans {@code peer} once enough viewers have reported it. Successes in between do not excuse it.
+   */
+  public void recordCorruption(Member peer, Member accuser, boolean isLeaseProven) {
     LeaseHistory history = peer.record.getOrAddHistory();
-    if (!history.hasAccuser()) {
-      history.setAccuser(accuser.peerId);
-      history.writeRecord(peer.peerId, writer);
-    } else if (!history.isAccuser(accuser.peerId) && !peer.record.isBanned) {
+    if (!history.isBanJustified(accuser.peerId, isLeaseProven)) {
+      if (history.addAccuser(accuser.peerId, isLeaseProven)) {
+        history.writeRecord(peer.peerId, writer);
+      }
+    } else if (!peer.record.isBanned) {
       peer.record.isBanned = true;
       writePeerRecord(peer);
     }

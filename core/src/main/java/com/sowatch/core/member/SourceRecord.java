@@ -29,6 +29,11 @@ public final class SourceRecord {
     return history != null && history.containsViewer(viewerId);
   }
 
+  /** Returns whether the viewer may be among the earlier ones. */
+  public boolean mayHaveEndedLeaseOf(long viewerId) {
+    return history != null && history.mayContainDisplacedViewer(viewerId);
+  }
+
   /** Forgets a peer's state. */
   void clear() {
     hasRecord = false;

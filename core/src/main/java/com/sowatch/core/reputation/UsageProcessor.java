@@ -44,6 +44,11 @@ public final class UsageProcessor {
       Member source = members.findMember(failure.sourceId());
       if (source != null && source != viewer && wasAssigned(viewer, source, nowMs)) {
         recordFailure(viewer, source, failure.kind(), nowMs);
+      } else if (source != null
+          && failure.kind() == FailureKind.CORRUPT
+          && source.record.mayHaveEndedLeaseOf(viewer.peerId)) {
+        members.recordCorruption(source, viewer, false);
+        swarms.updateIndexes(source, nowMs);
       }
     }
     observer.onUsage(usage);
@@ -116,7 +121,7 @@ public final class UsageProcessor {
     if (source.index.site != null) {
       source.index.site.reputation.recordFailure(viewer.peerId, nowMs);
     } else if (kind == FailureKind.CORRUPT && !source.isServer) {
-      members.recordCorruption(source, viewer);
+      members.recordCorruption(source, viewer, true);
     } else if (kind == FailureKind.UNREACHABLE) {
       // One viewer proves nothing, but if the peer also misses a heartbeat, it has probably left.
       source.supply.listableUntilMs =
