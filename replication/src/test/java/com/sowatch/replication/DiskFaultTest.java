@@ -1,5 +1,7 @@
 package com.sowatch.replication;
 
+import java.nio.channels.FileChannel;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
@@ -92,6 +94,29 @@ class DiskFaultTest extends ClusterFixture {
     cluster.startNodes(1, 3);
     cluster.commitEntries(1);
     cluster.waitForConvergence(1, 2, 3);
+  }
+
+  /** Opening a named pipe blocks like a hung disk, and JRaft writes a vote under its lock. */
+  @Test
+  void statusDoesNotWaitForHungWrite() throws Exception {
+    cluster.startNodes(1, 2, 3);
+    cluster.commitEntries(1);
+    cluster.moveLeadership(1);
+    cluster.waitForConvergence(1, 2, 3);
+    Path voteFile = cluster.getGroupDirectory(2).resolve("vote");
+    Files.delete(voteFile);
+    assertThat(new ProcessBuilder("mkfifo", voteFile.toString()).start().waitFor()).isZero();
+    try {
+      cluster.moveLeadership(3);
+      Thread.sleep(TestCluster.ELECTION_TIMEOUT);
+
+      assertThat(assertTimeoutPreemptively(Duration.ofSeconds(5), () -> cluster.getStatus(2)).memberIds())
+          .containsExactly(1, 2, 3);
+    } finally {
+      try (var _ = FileChannel.open(voteFile, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+        cluster.stopNodes(2);
+      }
+    }
   }
 
   @Test

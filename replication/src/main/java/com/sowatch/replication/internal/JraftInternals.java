@@ -1,5 +1,6 @@
 package com.sowatch.replication.internal;
 
+import com.alipay.sofa.jraft.entity.PeerId;
 import static java.lang.invoke.MethodType.methodType;
 
 import com.alipay.sofa.jraft.FSMCaller;
@@ -36,6 +37,8 @@ public final class JraftInternals {
       findField(NodeImpl.class, "logManager", LogManager.class);
   private static final VarHandle LEADER_TIMESTAMP =
       findField(NodeImpl.class, "lastLeaderTimestamp", long.class);
+  private static final VarHandle CONFIGURATION =
+      findField(NodeImpl.class, "conf", ConfigurationEntry.class);
   private static final MethodHandle GET_CONFIGURATION =
       findMethod(NodeImpl.class, "getConf", methodType(ConfigurationEntry.class));
   private static final MethodHandle INCREASE_TERM =
@@ -72,6 +75,11 @@ public final class JraftInternals {
 
   public static ConfigurationEntry getConfiguration(NodeImpl node) {
     return Failable.get(() -> (ConfigurationEntry) GET_CONFIGURATION.invokeExact(node));
+  }
+
+  /** Returns the latest voters without the node's lock, which a hung write may hold. */
+  public static List<PeerId> readVoters(NodeImpl node) {
+    return ((ConfigurationEntry) CONFIGURATION.getVolatile(node)).getConf().getPeers();
   }
 
   /** Makes {@code node} a follower in {@code term}, unless its current term is higher. */

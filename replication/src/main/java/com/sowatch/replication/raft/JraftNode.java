@@ -110,6 +110,11 @@ final class JraftNode {
     return JraftInternals.getConfiguration(node);
   }
 
+  /** Never blocks. During a change, these are the new voters. */
+  Set<Integer> readVoterIds() {
+    return Peers.toNodeIds(JraftInternals.readVoters(node));
+  }
+
   /** Becomes a follower in {@code term}, unless the current term is higher. */
   void stepDown(long term, String reason) {
     JraftInternals.increaseTerm(node, term, new Status(RaftError.EPERM, "%s", reason));

@@ -182,7 +182,7 @@ public final class RaftReplica implements Replica {
         role,
         getTerm(),
         getLeaderId(),
-        List.copyOf(Peers.toNodeIds(getNode().getCurrentConf().getPeers())),
+        List.copyOf(node.readVoterIds()),
         node.getLastLogId().getIndex(),
         node.getAppliedIndex(),
         role == Role.RECOVERING ? recovery.getDetail() : "");

@@ -40,6 +40,7 @@ public final class ControlPlane implements AutoCloseable {
   private final Setting<Layout> layout;
   private final Setting<ShardPolicy> policy;
   private final LocalReplicas replicas;
+  private final DiskProbe diskProbe;
   private final NodeReporter reporter;
   private final Controller controller;
   private final NodeAnnouncer announcer;
@@ -59,7 +60,7 @@ public final class ControlPlane implements AutoCloseable {
     layout = new Setting<>(store, LAYOUT_KEY, Layout.class, null);
     policy = new Setting<>(store, POLICY_KEY, ShardPolicy.class, ShardPolicy.DEFAULT);
     replicas = new LocalReplicas(getNodeId(), host, dataPlane, store.getServer(), layout, rpc);
-    var diskProbe =
+    diskProbe =
         new DiskProbe(settings.copyFile().resolveSibling("disk-probe"), System::nanoTime);
     reporter = new NodeReporter(settings.self(), host, dataPlane, store, layout, rpc, diskProbe);
     controller = new Controller(settings, store, layout, reporter, rpc);
@@ -131,6 +132,11 @@ public final class ControlPlane implements AutoCloseable {
   public ClusterView collectView() throws InterruptedException {
     Layout current = layout.getValue();
     return new ClusterView(current, reporter.collectReports(current.getMemberIds(), List.of()));
+  }
+
+  /** Returns why this node's disk counts as failed, or an empty string. */
+  public String findDiskProblem() {
+    return diskProbe.findProblem();
   }
 
   public void reportMapVersion(long mapVersion) {

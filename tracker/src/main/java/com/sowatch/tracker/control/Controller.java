@@ -1,5 +1,6 @@
 package com.sowatch.tracker.control;
 
+import java.util.Optional;
 import com.sowatch.core.routing.ShardLoad;
 import com.sowatch.core.routing.SplitPlanner;
 import com.sowatch.core.routing.TitleSplit;
@@ -35,6 +36,8 @@ final class Controller implements AutoCloseable {
   /** A new successor must load its shard, so a change of load alone replaces one rarely. */
   private static final int SUCCESSOR_INTERVAL_MS = 15_000;
 
+  private static final int REACHABILITY_INTERVAL_MS = 10_000;
+
   private final ControlSettings settings;
   private final ControlStore store;
   private final ControlServer server;
@@ -42,6 +45,7 @@ final class Controller implements AutoCloseable {
   private final Setting<Layout> layout;
   private final NodeReporter reporter;
   private final NodeRpc rpc;
+  private final LeaderReachability reachability;
   private final ExecutorService commands = Executors.newVirtualThreadPerTaskExecutor();
   private final Set<String> transferringGroupIds = ConcurrentHashMap.newKeySet();
   private final Set<String> changingGroupIds = ConcurrentHashMap.newKeySet();
@@ -49,11 +53,12 @@ final class Controller implements AutoCloseable {
   private final Map<Integer, Long> lastSeenMs = new HashMap<>();
   private final TransferPacer transferPacer = new TransferPacer();
   private SplitPlanner splitPlanner = new SplitPlanner();
-  private StalledMoveDetector stalledMoves = new StalledMoveDetector();
+  private UnusableReplicaDetector unusableReplicas;
   private VoterPlanner voterPlanner;
   private List<Integer> leaderHints = List.of();
   private long nextPollMs = Long.MIN_VALUE;
   private long nextSuccessorPlanMs = Long.MIN_VALUE;
+  private long nextReachabilityCheckMs;
   private long nextSplitMs = Long.MIN_VALUE;
   private @Nullable ShardAddition observedAddition;
   private long nextAdditionStepMs;
@@ -71,6 +76,9 @@ final class Controller implements AutoCloseable {
     this.layout = layout;
     this.reporter = reporter;
     this.rpc = rpc;
+    reachability =
+        new LeaderReachability(rpc, ids -> reporter.collectReports(ids, List.of()).keySet());
+    unusableReplicas = new UnusableReplicaDetector(settings.replacementTimeout());
     voterPlanner = new VoterPlanner(settings.replacementTimeout());
   }
 
@@ -83,6 +91,7 @@ final class Controller implements AutoCloseable {
         layout.hasValue() ? layout.getValue().getMemberIds() : settings.seedIds();
     SortedMap<Integer, NodeReport> reports = reporter.collectReports(nodeIds, leaderHints);
     if (!server.isLeader()) {
+      nextReachabilityCheckMs = nowMs + REACHABILITY_INTERVAL_MS;
       beginTerm(reports);
     }
     if (!layout.hasValue()) {
@@ -102,10 +111,10 @@ final class Controller implements AutoCloseable {
       nextSplitMs = nowMs + 1_000;
       updateSplits(view, nowMs);
     }
-    stalledMoves.recordView(view, nowMs);
+    unusableReplicas.recordView(view, nowMs);
     String mapHead = store.getValue(ControlMapCluster.HEAD_KEY);
     Layout planned =
-        new ReplicaPlanner(view, findFailedIds(view, nowMs), stalledMoves)
+        new ReplicaPlanner(view, findFailedIds(view, nowMs), unusableReplicas::isUnusable)
             .planLayout(ControlMapCluster.parseHeadVersion(mapHead))
             .withSuccessors(chooseSuccessors(view, nowMs));
     if (!planned.equals(view.layout())) {
@@ -131,6 +140,7 @@ final class Controller implements AutoCloseable {
     view.layout().groups().stream()
         .filter(group -> ReplicaPlanner.isChangeDue(view, group))
         .forEach(group -> changeMembers(view, group));
+    checkReachability(view, nowMs);
   }
 
   @Override
@@ -143,7 +153,7 @@ final class Controller implements AutoCloseable {
     lastSeenMs.clear();
     observedAddition = null;
     splitPlanner = new SplitPlanner();
-    stalledMoves = new StalledMoveDetector();
+    unusableReplicas = new UnusableReplicaDetector(settings.replacementTimeout());
     voterPlanner = new VoterPlanner(settings.replacementTimeout());
     recovery.openLeadership(reports);
   }
@@ -220,6 +230,35 @@ final class Controller implements AutoCloseable {
           transferringGroupIds,
           () -> rpc.callNode(view.findLeaderId(group), LocalReplicas.TRANSFER_LEADERSHIP, command));
     }
+  }
+
+  /** Hands the control group to a replica that reaches members that this one cannot. */
+  private void checkReachability(ClusterView view, long nowMs) {
+    List<Integer> memberIds = view.layout().getMemberIds();
+    if (view.reports().keySet().containsAll(memberIds)) {
+      nextReachabilityCheckMs = nowMs + REACHABILITY_INTERVAL_MS;
+    }
+    if (nowMs < nextReachabilityCheckMs) {
+      return;
+    }
+    nextReachabilityCheckMs = nowMs + REACHABILITY_INTERVAL_MS;
+    int selfId = settings.self().id();
+    Placement group = view.layout().getGroup(Layout.CONTROL_GROUP_ID);
+    List<Integer> candidateIds =
+        view.findEligibleLeaderIds(group).stream().filter(id -> id != selfId).toList();
+    // Not among the transfers, which would hold up those of the shards.
+    startCommand(
+        group,
+        changingGroupIds,
+        () -> {
+          Optional<Integer> targetId = reachability.findBetterLeader(selfId, candidateIds, memberIds);
+          if (targetId.isEmpty()) {
+            return false;
+          }
+          LOG.info("node {} reaches more members, so it takes the control group", targetId.get());
+          var command = LocalReplicas.GroupCommand.create(view, selfId, group, List.of(targetId.get()));
+          return rpc.callNode(selfId, LocalReplicas.TRANSFER_LEADERSHIP, command);
+        });
   }
 
   private void changeVoters(ClusterView view, Placement group, List<Integer> voterIds) {

@@ -1,5 +1,6 @@
 package com.sowatch.tracker.control;
 
+import java.util.function.BiPredicate;
 import com.sowatch.replication.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,7 +16,7 @@ final class ReplicaPlanner {
 
   private final ClusterView view;
   private final Set<Integer> failedIds;
-  private final StalledMoveDetector stalledMoves;
+  private final BiPredicate<Placement, Integer> isUnusable;
   private Layout layout;
 
   /**
@@ -23,11 +24,11 @@ final class ReplicaPlanner {
    * to be replaced.
    */
   ReplicaPlanner(ClusterView view, Set<Integer> failedIds) {
-    this(view, failedIds, new StalledMoveDetector());
+    this(view, failedIds, (_, _) -> false);
   }
 
-  ReplicaPlanner(ClusterView view, Set<Integer> failedIds, StalledMoveDetector stalledMoves) {
-    this.stalledMoves = stalledMoves;
+  ReplicaPlanner(ClusterView view, Set<Integer> failedIds, BiPredicate<Placement, Integer> isUnusable) {
+    this.isUnusable = isUnusable;
     this.view = view;
     this.failedIds = failedIds;
     layout = view.layout();
@@ -105,7 +106,7 @@ final class ReplicaPlanner {
   }
 
   private boolean canJoin(Placement group, int nodeId) {
-    return view.isAvailable(nodeId) && !stalledMoves.hasStalled(group, nodeId);
+    return view.isAvailable(nodeId) && !isUnusable.test(group, nodeId);
   }
 
   private void repairGroup(Placement group) {
@@ -113,10 +114,10 @@ final class ReplicaPlanner {
     // The unreachable replica goes first, since only the others make a quorum. The leader is last.
     keptIds.stream()
         .filter(
-            id -> failedIds.contains(id) || layout.getNode(id).state() != TrackerNode.State.ACTIVE)
+            id -> failedIds.contains(id) || isUnusable.test(group, id) || layout.getNode(id).state() != TrackerNode.State.ACTIVE)
         .min(
             Comparator.<Integer, Boolean>comparing(
-                    id -> view.reports().containsKey(id) && !view.hasDiskFailure(id))
+                    id -> view.reports().containsKey(id) && !view.hasDiskFailure(id) && !isUnusable.test(group, id))
                 .thenComparing(id -> id == view.findLeaderId(group)))
         .filter(_ -> keptIds.size() >= Placement.REPLICA_COUNT)
         .ifPresent(keptIds::remove);

@@ -75,6 +75,11 @@ public record ControlMapCluster(ControlPlane plane) implements MapCluster {
 
   @Override
   public WriteGuard createGuard(HttpCall call) throws IOException {
+    // Every change begins here. On a hung disk it would block, and the client try no other tracker.
+    String diskProblem = plane.findDiskProblem();
+    if (!diskProblem.isEmpty()) {
+      throw new HttpError(503, "tracker " + plane.getNodeId() + ": " + diskProblem);
+    }
     return callControlGroup(() -> WriteGuard.fromCall(call, plane.getStore()));
   }
 

@@ -32,6 +32,7 @@ abstract class ModelCluster {
   final Map<String, List<Integer>> voterIds = new HashMap<>();
   final Set<Integer> failedDiskIds = new HashSet<>();
   final Set<Integer> staleCopyIds = new HashSet<>();
+  final Set<Integer> quarantinedIds = new HashSet<>();
   final Set<Integer> staleMapIds = new HashSet<>();
   final Map<Integer, NodeLoad> loads = new HashMap<>();
   final Map<Integer, IsolationDetector.ClientContact> clientContacts = new HashMap<>();
@@ -136,7 +137,7 @@ abstract class ModelCluster {
             : voterIds.getOrDefault(group.groupId(), group.replicaIds());
     return new ReplicaStatus(
         group.groupId(),
-        role,
+        quarantinedIds.contains(nodeId) ? ReplicaStatus.Role.QUARANTINED : role,
         terms.getOrDefault(group.groupId(), 1L),
         leaderId,
         memberIds,

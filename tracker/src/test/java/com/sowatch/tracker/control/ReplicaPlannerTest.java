@@ -1,5 +1,6 @@
 package com.sowatch.tracker.control;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -65,21 +66,36 @@ class ReplicaPlannerTest extends ModelCluster {
   void stalledRebuildMovesToAnotherTarget() {
     foundCluster(5, 1);
     deadIds.add(2);
-    var detector = new StalledMoveDetector();
-    for (int nowMs = 0; nowMs <= StalledMoveDetector.MOVE_TIMEOUT_MS; nowMs += 500) {
+    var detector = new UnusableReplicaDetector(Duration.ofSeconds(20));
+    for (int nowMs = 0; nowMs <= UnusableReplicaDetector.MOVE_TIMEOUT_MS; nowMs += 500) {
       runPlanner(detector, nowMs);
       assertThat(layout.groups().getFirst().replicaIds()).contains(3);
     }
     Placement group = layout.groups().getFirst();
 
-    runPlanner(detector, StalledMoveDetector.MOVE_TIMEOUT_MS + 500);
+    runPlanner(detector, UnusableReplicaDetector.MOVE_TIMEOUT_MS + 500);
     layout = layout.withGroup(layout.groups().getFirst().finishChange());
-    runPlanner(detector, StalledMoveDetector.MOVE_TIMEOUT_MS + 1_000);
+    runPlanner(detector, UnusableReplicaDetector.MOVE_TIMEOUT_MS + 1_000);
 
     assertThat(layout.groups().getFirst().replicaIds()).containsExactly(0, 1, 4);
     runPlanner(
-        detector, 1_000 + StalledMoveDetector.MOVE_TIMEOUT_MS + StalledMoveDetector.RETRY_DELAY_MS);
-    assertThat(detector.hasStalled(group, 3)).isFalse();
+        detector, 1_000 + UnusableReplicaDetector.MOVE_TIMEOUT_MS + UnusableReplicaDetector.RETRY_DELAY_MS);
+    assertThat(detector.isUnusable(group, 3)).isFalse();
+  }
+
+  @Test
+  void replicaThatKeepsFailingIsRebuilt() {
+    foundCluster(4, 1);
+    var detector = new UnusableReplicaDetector(Duration.ofSeconds(20));
+    for (int nowMs = 0; nowMs <= 25_000; nowMs += 5_000) {
+      assertThat(layout.groups()).noneMatch(Placement::isChanging);
+      quarantinedIds.clear();
+      runPlanner(detector, nowMs);
+      quarantinedIds.add(2);
+      runPlanner(detector, nowMs + 500);
+    }
+
+    assertThat(layout.groups()).allMatch(group -> group.replicaIds().equals(List.of(0, 1, 3)));
   }
 
   @Test
@@ -105,10 +121,10 @@ class ReplicaPlannerTest extends ModelCluster {
     assertThat(Operations.needsRecovery(createView(), group, deadIds)).isTrue();
   }
 
-  private void runPlanner(StalledMoveDetector detector, long nowMs) {
+  private void runPlanner(UnusableReplicaDetector detector, long nowMs) {
     ClusterView view = createView();
     detector.recordView(view, nowMs);
-    layout = new ReplicaPlanner(view, deadIds, detector).planLayout();
+    layout = new ReplicaPlanner(view, deadIds, detector::isUnusable).planLayout();
   }
 
   /** The model would replace a leaving leader at once. */
