@@ -1,5 +1,6 @@
 package com.sowatch.tracker.map;
 
+import java.io.InputStream;
 import com.sowatch.alto.MapSources;
 import com.sowatch.http.HttpError;
 import com.sowatch.replication.storage.DurableFiles;
@@ -90,6 +91,26 @@ final class MapPublisher {
       replica.awaitRequiredVersion(active.getVersion() + 1);
     }
     return replica.awaitHead(head);
+  }
+
+  /**
+   * Like {@link #readLatestSurvivingVersion}, but with no operator to confirm the loss: it throws
+   * unless every peer answers that it has nothing newer.
+   */
+  MapVersion readRecoverableVersion() throws IOException, InterruptedException {
+    long headVersion = VersionInfo.parseVersion(cluster.readLatestValue(HEAD_KEY));
+    // Meanwhile a peer that has only staged the head activates it.
+    MapVersion version = replica.awaitVersion(headVersion, Duration.ofSeconds(2));
+    if (version.getVersion() < headVersion) {
+      for (URI peer : cluster.getPeerUrls()) {
+        try (InputStream update = peerClient.fetchUpdate(peer, version.getVersion())) {
+          if (update != null) {
+            throw new IOException("waiting for map version " + headVersion + " from " + peer);
+          }
+        }
+      }
+    }
+    return version;
   }
 
   /** Returns the version that the request {@code requestId} has already published, if any. */

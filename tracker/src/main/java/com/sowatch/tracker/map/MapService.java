@@ -151,12 +151,12 @@ public final class MapService implements AutoCloseable {
         || cluster.readLatestValue(key) == null) {
       return;
     }
-    long version = publisher.readLatestVersion().getVersion();
+    long version = publisher.readRecoverableVersion().getVersion();
     publisher.publishSnapshot(
         Math.max(System.currentTimeMillis(), version + 1),
         ThreadLocalRandom.current().nextLong(),
         "recovery of version " + version,
-        () -> publisher.readLatestVersion().sources(),
+        () -> publisher.readRecoverableVersion().sources(),
         (table, _) -> table.putValue(key, null));
   }
 
