@@ -1,5 +1,10 @@
 package com.sowatch.cli.tracker;
 
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Execution;
+import com.sowatch.admin.AdminSettings;
+import com.sowatch.admin.AdminClient;
+import java.util.List;
 import static com.sowatch.cli.tracker.ControlFailureTest.createRegistration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -23,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Faults during foundings and recoveries, on real processes. */
 @Timeout(300)
+@Execution(ExecutionMode.CONCURRENT)
 class MembershipFaultTest {
   @TempDir Path directory;
   private LocalCluster cluster;
@@ -96,6 +102,52 @@ class MembershipFaultTest {
         .until(() -> maps.getActiveVersion().version() > lostVersion);
   }
 
+  /** The survivor's saved disk stands for a leader that was cut off while the others went on. */
+  @Test
+  void recoveryKeepsAcknowledgedWriteThatOnlyCopyHas() throws Exception {
+    addFourthTracker();
+    LocalTracker survivor =
+        cluster.getTracker(cluster.waitUntilReady().groups().getLast().leaderId());
+    List<LocalTracker> voters = cluster.getTrackers().subList(0, 3);
+    List<LocalTracker> lost = voters.stream().filter(each -> !each.equals(survivor)).toList();
+    try (AdminClient client = createClient(survivor)) {
+      lost.forEach(LocalTracker::kill);
+      assertThatIOException()
+          .isThrownBy(() ->
+              client.sendUnguardedJson(
+                  "PUT", "/v1/policy/server-price", Map.of("server_price", 7), Map.class));
+    }
+    survivor.kill();
+    survivor.saveDisk();
+    survivor.emptyDisk();
+    for (LocalTracker voter : voters) {
+      voter.start();
+    }
+    cluster.waitUntilReady();
+    var runner = CommandRunner.forCluster(cluster);
+    runner.runCommand("policy", "block-peer", "5000000001", "--force");
+    try (AdminClient client = createClient(cluster.getTracker(4))) {
+      assertThat(client.getJson("/v1/policy", Map.class).toString()).contains("5000000001");
+    }
+    voters.forEach(LocalTracker::kill);
+    survivor.restoreDisk();
+    survivor.start();
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .untilAsserted(() ->
+            runner.runCommand(
+                "node", "recover", lost.getFirst().getConfig().nodeId(), lost.getLast().getConfig().nodeId(), "--accept-data-loss"));
+
+    // A write makes every tracker parse the policy again.
+    runner.runCommand("policy", "copy-budget", 5);
+    for (LocalTracker tracker : List.of(survivor, cluster.getTracker(4))) {
+      try (AdminClient client = createClient(tracker)) {
+        assertThat(client.getJson("/v1/policy", Map.class).toString())
+            .contains("5000000001", "server_price=2.0");
+      }
+    }
+  }
+
   @Test
   void trackerRestartsWhileSeedDoesNotResolve() throws Exception {
     LocalTracker tracker = cluster.getTracker(1);
@@ -109,6 +161,11 @@ class MembershipFaultTest {
     tracker.start();
 
     assertThat(cluster.waitUntilReady().nodes()).allMatch(node -> node.health().equals("ready"));
+  }
+
+  private AdminClient createClient(LocalTracker tracker) throws IOException {
+    String credential = Files.readString(cluster.getCredentialFile());
+    return new AdminClient(new AdminSettings(List.of(tracker.getAdminUrl()), null), () -> credential);
   }
 
   private void addFourthTracker() throws Exception {
