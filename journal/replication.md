@@ -19,12 +19,12 @@ So JRaft runs elections, replication and changes of members, and no JRaft type a
 | The election timer's period equals the timeout | Noticing a dead leader takes up to two timeouts plus the random delay | `ElectionTimer` calls JRaft's handler when the leader has failed |
 
 ## Private members
-This page used to say that four private members were reached. The [catch-up fixes](catch-up-races.md) had made it ten, looked up by name at each use, some only in a rare race. There are now fourteen, all in `JraftInternals`,
+This page used to say that four private members were reached. The [catch-up fixes](catch-up-races.md) had made it ten, looked up by name at each use, some only in a rare race. There are now fifteen, all in `JraftInternals`,
 which resolves each by name and type when the first host starts.
 
 | Class | Members |
 |---|---|
-| `NodeImpl` | `fsmCaller`, `logManager`, `getConf`, `increaseTermTo`, `lastLeaderTimestamp`, `handleElectionTimeout`, `replicatorGroup` |
+| `NodeImpl` | `fsmCaller`, `logManager`, `getConf`, `increaseTermTo`, `lastLeaderTimestamp`, `handleElectionTimeout`, `replicatorGroup`, `conf` |
 | `ThreadId` | `lock` |
 | `Replicator` | `state`, `inflights`, `blockTimer`, `setState`, `sendProbeRequest` |
 | `LocalSnapshotCopier` | `future` |

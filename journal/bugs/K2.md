@@ -17,7 +17,7 @@ a forgotten one was cast before the survey, by a member that the survey asks.
 
 **Rejected.** Refusing one more term after a restart proves nothing, because X can campaign twice. Asking every tracker would end restarts beside a dead one.
 
-**Cost.** Up to 1.1 s at each start; time since the process started counts. Safety now assumes the same `election_timeout_ms` everywhere, and clock rates within 10%. A candidate of an earlier release has no window.
+**Cost.** Up to 1.1 s at each start; time since the process started counts. While a replica moves, safety now assumes the same `election_timeout_ms` everywhere, and clock rates within 10%. Nothing enforces that: the candidate in question is the one that the survey cannot ask. A candidate of an earlier release has no window.
 `TestCluster.assertNoLeaderIsElected` watches for 2.2 timeouts longer, so that it stays as strict.
 
 **Tests.** `model/check`. `VoteWindowTest` and `RecoveryTest.restartedReplicaWaitsUntilItsForgottenVotesHaveExpired` each fail without their half.

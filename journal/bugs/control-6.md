@@ -9,6 +9,9 @@ Status: fixed
 **Fix.** After a failed fetch, `ControlStore` asks the other members, whose copies have the leader's writes. A tracker that the control leader has polled for 10 s, without confirming its copy, is not ready
 and loses its leaderships (`StaleCopyDetector`), since its shards would flag every reply as [stale](catalogue-12.md).
 
+**A cut in both directions.** A model testing membership cut the control leader from a tracker outside the control group. The controller saw that tracker's shards as leaderless, so `node remove` of another never ended.
+After 10 s without a member, the leader now hands over to a replica that reaches strictly more members (`LeaderReachabilityTest`). Relaying every request through a third tracker would also cover cuts that leave no such replica; it was not built.
+
 **Rejected.** Judging by the copy's age alone would make every tracker unready while the control group is down, when all must keep serving, and move all leaders at its return.
 
 **Tests.** `StaleCopyDetectorTest.trackerWithStaleCopyLeadsNothing` fails if the planner ignores the report. In the reproduction, 0 of 3 trackers locate the title (1 run).

@@ -13,6 +13,9 @@ as a restore does, and clears the key in the same commit. The lost content stays
 **Failed attempt.** Renumbering at every new epoch broke two things. The first release's restore, `node recover` without ids and then `push --as-version N`, would get 409.
 And a cluster without maps got an empty one, which a later copy of `control-table.gz` alone could not supply (`ControlFailureTest`). Such a cluster is now renumbered after its first push.
 
+**A gap in the first fix.** If the survivor knew the head but lacked its file, the renumbering waited forever, and no tracker became ready. A model testing membership found that.
+It now takes the latest surviving version, but only once every member has answered that it has nothing newer: an unreachable one may hold the acknowledged map. `RenumberingTest` timed out before.
+
 **Cost.** One full copy of the maps to each tracker. It relies on a wall clock that is not behind that of an earlier restore or recovery.
 
 **Test.** `MembershipFaultTest.recoveryNeedsEveryCopyThatIsNotLostAndRaisesMapVersion` timed out before the fix.

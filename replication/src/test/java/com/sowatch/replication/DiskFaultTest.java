@@ -1,7 +1,5 @@
 package com.sowatch.replication;
 
-import java.nio.channels.FileChannel;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
@@ -12,9 +10,11 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -110,7 +110,9 @@ class DiskFaultTest extends ClusterFixture {
       cluster.moveLeadership(3);
       Thread.sleep(TestCluster.ELECTION_TIMEOUT);
 
-      assertThat(assertTimeoutPreemptively(Duration.ofSeconds(5), () -> cluster.getStatus(2)).memberIds())
+      assertThat(
+              assertTimeoutPreemptively(Duration.ofSeconds(5), () -> cluster.getStatus(2))
+                  .memberIds())
           .containsExactly(1, 2, 3);
     } finally {
       try (var _ = FileChannel.open(voteFile, StandardOpenOption.READ, StandardOpenOption.WRITE)) {

@@ -168,8 +168,11 @@ class RecoveryTest extends ClusterFixture {
 
     cluster.startNodes(2);
 
-    Thread.sleep(TestCluster.ELECTION_TIMEOUT.multipliedBy(20));
-    assertThat(cluster.findLeaders()).doesNotContain(cluster.getNode(2));
+    long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
+    while (System.nanoTime() - deadlineNanos < 0) {
+      assertThat(cluster.findLeaders()).doesNotContain(cluster.getNode(2));
+      Thread.sleep(TestCluster.ELECTION_TIMEOUT.dividedBy(10));
+    }
   }
 
   private void recoverFromNode2() throws IOException {

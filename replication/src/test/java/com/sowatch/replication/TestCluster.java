@@ -231,7 +231,8 @@ final class TestCluster implements AutoCloseable {
           .atMost(WAIT_TIMEOUT)
           .until(isMet::getAsBoolean);
     } catch (ConditionTimeoutException e) {
-      throw new AssertionError(
+      // Not an AssertionError, which would pass for the failure that a test expects.
+      throw new IllegalStateException(
           "timed out waiting until %s: %s"
               .formatted(condition, nodes.keySet().stream().map(this::getStatus).toList()),
           e);

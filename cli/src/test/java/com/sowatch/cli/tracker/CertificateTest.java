@@ -1,18 +1,18 @@
 package com.sowatch.cli.tracker;
 
-import static org.assertj.core.api.Assertions.assertThatIOException;
 import static java.nio.file.StandardOpenOption.APPEND;
-import com.sowatch.configuration.ConfigLoader;
-import com.sowatch.tracker.TrackerConfig;
-import com.sowatch.tracker.Tracker;
-import com.sowatch.admin.AdminSettings;
-import com.sowatch.admin.AdminClient;
-import java.nio.file.Files;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.AdminSettings;
 import com.sowatch.admin.ClusterStatus;
+import com.sowatch.configuration.ConfigLoader;
+import com.sowatch.tracker.Tracker;
+import com.sowatch.tracker.TrackerConfig;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -26,7 +26,8 @@ class CertificateTest {
     try (var old = new SingleTracker(directory, true);
         var renewed = new SingleTracker(renewedDirectory, true)) {
       renewed.stopTracker();
-      Path trustFile = Files.copy(directory.resolve("tls.pem"), renewedDirectory.resolve("trust.pem"));
+      Path trustFile =
+          Files.copy(directory.resolve("tls.pem"), renewedDirectory.resolve("trust.pem"));
       Files.write(trustFile, Files.readAllBytes(renewedDirectory.resolve("tls.pem")), APPEND);
       Path configFile = renewedDirectory.resolve("tracker.yaml");
       assertThatIOException().isThrownBy(() -> callAsTracker(configFile, old));
@@ -37,14 +38,18 @@ class CertificateTest {
       renewed.tracker = Tracker.start(loadConfig(configFile));
       renewed.waitUntilReady();
     }
-    assertThat(Path.of("../docs/runbook.md")).content().contains("without `admin.trust_file`, set that key");
+    assertThat(Path.of("../docs/runbook.md"))
+        .content()
+        .contains("set `admin.trust_file` to a copy");
   }
 
-  private static ClusterStatus callAsTracker(Path configFile, SingleTracker target) throws IOException {
+  private static ClusterStatus callAsTracker(Path configFile, SingleTracker target)
+      throws IOException {
     Path trustFile = loadConfig(configFile).admin().createClientSettings().trustFile();
     try (var client =
         new AdminClient(
-            new AdminSettings(target.settings.urls(), trustFile), readCredential(target.directory)::strip)) {
+            new AdminSettings(target.settings.urls(), trustFile),
+            readCredential(target.directory)::strip)) {
       return client.getStatus();
     }
   }

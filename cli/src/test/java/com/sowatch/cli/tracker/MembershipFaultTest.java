@@ -1,15 +1,12 @@
 package com.sowatch.cli.tracker;
 
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.Execution;
-import com.sowatch.admin.AdminSettings;
-import com.sowatch.admin.AdminClient;
-import java.util.List;
 import static com.sowatch.cli.tracker.ControlFailureTest.createRegistration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
+import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.AdminSettings;
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.LocalTracker;
@@ -19,12 +16,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Faults during foundings and recoveries, on real processes. */
 @Timeout(300)
@@ -136,7 +136,11 @@ class MembershipFaultTest {
         .atMost(Duration.ofSeconds(60))
         .untilAsserted(() ->
             runner.runCommand(
-                "node", "recover", lost.getFirst().getConfig().nodeId(), lost.getLast().getConfig().nodeId(), "--accept-data-loss"));
+                "node",
+                "recover",
+                lost.getFirst().getConfig().nodeId(),
+                lost.getLast().getConfig().nodeId(),
+                "--accept-data-loss"));
 
     // A write makes every tracker parse the policy again.
     runner.runCommand("policy", "copy-budget", 5);
@@ -165,7 +169,8 @@ class MembershipFaultTest {
 
   private AdminClient createClient(LocalTracker tracker) throws IOException {
     String credential = Files.readString(cluster.getCredentialFile());
-    return new AdminClient(new AdminSettings(List.of(tracker.getAdminUrl()), null), () -> credential);
+    return new AdminClient(
+        new AdminSettings(List.of(tracker.getAdminUrl()), null), () -> credential);
   }
 
   private void addFourthTracker() throws Exception {

@@ -1,6 +1,5 @@
 package com.sowatch.replication.internal;
 
-import com.alipay.sofa.jraft.entity.PeerId;
 import static java.lang.invoke.MethodType.methodType;
 
 import com.alipay.sofa.jraft.FSMCaller;
@@ -9,6 +8,7 @@ import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.Replicator;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;

@@ -1,6 +1,5 @@
 package com.sowatch.tracker.control;
 
-import java.util.Optional;
 import com.sowatch.core.routing.ShardLoad;
 import com.sowatch.core.routing.SplitPlanner;
 import com.sowatch.core.routing.TitleSplit;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.Callable;
@@ -251,12 +251,14 @@ final class Controller implements AutoCloseable {
         group,
         changingGroupIds,
         () -> {
-          Optional<Integer> targetId = reachability.findBetterLeader(selfId, candidateIds, memberIds);
+          Optional<Integer> targetId =
+              reachability.findBetterLeader(selfId, candidateIds, memberIds);
           if (targetId.isEmpty()) {
             return false;
           }
           LOG.info("node {} reaches more members, so it takes the control group", targetId.get());
-          var command = LocalReplicas.GroupCommand.create(view, selfId, group, List.of(targetId.get()));
+          var command =
+              LocalReplicas.GroupCommand.create(view, selfId, group, List.of(targetId.get()));
           return rpc.callNode(selfId, LocalReplicas.TRANSFER_LEADERSHIP, command);
         });
   }

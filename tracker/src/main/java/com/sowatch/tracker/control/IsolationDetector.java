@@ -11,7 +11,10 @@ public final class IsolationDetector {
   static final Duration MIN_RETENTION = Duration.ofMinutes(2);
 
   private static final Duration MAX_RETENTION = Duration.ofHours(1);
-  private static final int MIN_MEMBER_COUNT = 100;
+  private static final int MIN_MEMBER_COUNT = 10;
+
+  /** Members times silent samples. Fewer members must be silent for longer to rule out chance. */
+  private static final int MIN_MEMBER_SECONDS = 300;
 
   /** A member sends about every 4 s. Servers alone, or forwarded exchanges, stay below this. */
   private static final double MIN_RATE_PER_MEMBER = 0.02;
@@ -33,11 +36,12 @@ public final class IsolationDetector {
     boolean isMeasurable = memberCount >= MIN_MEMBER_COUNT;
     boolean isActive = exchangesPerSecond >= MIN_RATE_PER_MEMBER * memberCount;
     activeCount = isMeasurable && isActive ? Math.min(activeCount + 1, MIN_SAMPLE_COUNT) : 0;
-    silentCount = isMeasurable && !isActive ? Math.min(silentCount + 1, MIN_SAMPLE_COUNT) : 0;
+    silentCount = isMeasurable && !isActive ? Math.min(silentCount + 1, MIN_MEMBER_SECONDS) : 0;
     if (activeCount > 0) {
       retentionMs = 0;
       isolatedUntilMs = Long.MIN_VALUE;
-    } else if (silentCount == MIN_SAMPLE_COUNT) {
+    } else if (silentCount >= MIN_SAMPLE_COUNT
+        && (long) silentCount * memberCount >= MIN_MEMBER_SECONDS) {
       if (nowMs >= isolatedUntilMs) {
         retentionMs =
             Math.clamp(2 * retentionMs, MIN_RETENTION.toMillis(), MAX_RETENTION.toMillis());

@@ -1,12 +1,12 @@
 package com.sowatch.tracker.control;
 
-import java.util.function.BiPredicate;
 import com.sowatch.replication.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /** Chooses the next replica moves: repairs first, then toward distinct zones and equal counts. */
@@ -27,7 +27,8 @@ final class ReplicaPlanner {
     this(view, failedIds, (_, _) -> false);
   }
 
-  ReplicaPlanner(ClusterView view, Set<Integer> failedIds, BiPredicate<Placement, Integer> isUnusable) {
+  ReplicaPlanner(
+      ClusterView view, Set<Integer> failedIds, BiPredicate<Placement, Integer> isUnusable) {
     this.isUnusable = isUnusable;
     this.view = view;
     this.failedIds = failedIds;
@@ -113,11 +114,15 @@ final class ReplicaPlanner {
     List<Integer> keptIds = new ArrayList<>(group.replicaIds());
     // The unreachable replica goes first, since only the others make a quorum. The leader is last.
     keptIds.stream()
-        .filter(
-            id -> failedIds.contains(id) || isUnusable.test(group, id) || layout.getNode(id).state() != TrackerNode.State.ACTIVE)
+        .filter(id ->
+            failedIds.contains(id)
+                || isUnusable.test(group, id)
+                || layout.getNode(id).state() != TrackerNode.State.ACTIVE)
         .min(
-            Comparator.<Integer, Boolean>comparing(
-                    id -> view.reports().containsKey(id) && !view.hasDiskFailure(id) && !isUnusable.test(group, id))
+            Comparator.<Integer, Boolean>comparing(id ->
+                    view.reports().containsKey(id)
+                        && !view.hasDiskFailure(id)
+                        && !isUnusable.test(group, id))
                 .thenComparing(id -> id == view.findLeaderId(group)))
         .filter(_ -> keptIds.size() >= Placement.REPLICA_COUNT)
         .ifPresent(keptIds::remove);

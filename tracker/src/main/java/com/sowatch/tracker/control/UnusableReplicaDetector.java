@@ -1,14 +1,15 @@
 package com.sowatch.tracker.control;
 
-import java.time.Duration;
 import com.sowatch.replication.ReplicaStatus;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
  * Finds replicas that do not work although their tracker reports: the target of a move that does
- * not end, which would block other moves, and a replica that keeps failing, as on a nearly full disk.
+ * not end, which would block other moves, and a replica that keeps failing, as on a nearly full
+ * disk.
  */
 final class UnusableReplicaDetector {
   /** Longer than one attempt at a change of members. */

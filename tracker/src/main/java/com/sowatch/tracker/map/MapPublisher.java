@@ -1,10 +1,10 @@
 package com.sowatch.tracker.map;
 
-import java.io.InputStream;
 import com.sowatch.alto.MapSources;
 import com.sowatch.http.HttpError;
 import com.sowatch.replication.storage.DurableFiles;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URI;
 import java.nio.channels.ClosedByInterruptException;

@@ -2,6 +2,7 @@ package com.sowatch.tracker.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.testing.ExpectedFailure;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -11,9 +12,9 @@ import org.junit.jupiter.api.Test;
 
 /** Trackers that clients cannot reach, while the trackers reach each other. */
 class IsolationTest extends ModelCluster {
-  private static final int SHARD_MEMBER_COUNT = 10_000;
-
   private final Map<Integer, IsolationDetector> detectors = new HashMap<>();
+  private int shardMemberCount = 10_000;
+  private double isolatedRate = 10;
   private int nowSeconds;
 
   @BeforeEach
@@ -50,6 +51,24 @@ class IsolationTest extends ModelCluster {
     assertThat(runCluster(60, 0, 1, 2)).isZero();
   }
 
+  @Test
+  void isolatedLeaderOfSmallShardsHandsOverLater() {
+    shardMemberCount = 40;
+    isolatedRate = 0;
+
+    assertThat(runCluster(3, 1)).isZero();
+    assertThat(runCluster(1, 1)).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedFailure("history-1")
+  void isolatedLeaderOfFewMembersHandsOver() {
+    shardMemberCount = 4;
+    isolatedRate = 0;
+
+    assertThat(runCluster(60, 1)).isEqualTo(2);
+  }
+
   /** Returns the number of transfers. */
   private int runCluster(int durationSeconds, Integer... isolatedIds) {
     int moveCount = 0;
@@ -57,8 +76,8 @@ class IsolationTest extends ModelCluster {
       long nowMs = 1_000L * nowSeconds++;
       List<Integer> shardLeaderIds = createView().findShardLeaderIds();
       for (int nodeId : layout.getMemberIds()) {
-        int memberCount = SHARD_MEMBER_COUNT * Collections.frequency(shardLeaderIds, nodeId);
-        double rate = List.of(isolatedIds).contains(nodeId) ? 10 : memberCount / 4.0;
+        int memberCount = shardMemberCount * Collections.frequency(shardLeaderIds, nodeId);
+        double rate = List.of(isolatedIds).contains(nodeId) ? isolatedRate : memberCount / 4.0;
         IsolationDetector detector =
             detectors.computeIfAbsent(nodeId, _ -> new IsolationDetector());
         clientContacts.put(nodeId, detector.addSample(rate, memberCount, nowMs));

@@ -1,8 +1,8 @@
 package com.sowatch.tracker.control;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -79,7 +79,8 @@ class ReplicaPlannerTest extends ModelCluster {
 
     assertThat(layout.groups().getFirst().replicaIds()).containsExactly(0, 1, 4);
     runPlanner(
-        detector, 1_000 + UnusableReplicaDetector.MOVE_TIMEOUT_MS + UnusableReplicaDetector.RETRY_DELAY_MS);
+        detector,
+        1_000 + UnusableReplicaDetector.MOVE_TIMEOUT_MS + UnusableReplicaDetector.RETRY_DELAY_MS);
     assertThat(detector.isUnusable(group, 3)).isFalse();
   }
 
