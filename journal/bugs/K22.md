@@ -1,12 +1,14 @@
 # K22: an account service without trackers issues passes for a withdrawn title
 
-Status: fixed
+Status: open
 
 From the journal of [title grants](../title-grants.md), which called it unavoidable: the service cannot tell a partition from a total outage, in which viewers must still play. Viewers that reached only the service kept playing from their caches.
 
-**Fix.** The servers can tell. When its catalogue is over 10 s old, `WithdrawalProbe` asks three servers of a requested title, at most every 5 s, for a piece that cannot exist. That takes no slot, and gets 410 from a server that knows of a withdrawal. The service then answers 410 until the same server says otherwise, or a current tracker answers. Failing closed after a timeout would have ended all playback in an outage.
+**Fixed where a server knows.** The servers can tell. When its catalogue is over 10 s old, `WithdrawalProbe` asks three servers of a requested title, at most every 5 s, for a piece that cannot exist. That takes no slot, and gets 410 from a server that knows of a withdrawal. The service then answers 410 until the same server says otherwise, or a current tracker answers. Failing closed after a timeout would have ended all playback in an outage.
 
-**Limits.** If no server that the service reaches has heard of the withdrawal either, it issues passes. That is indistinguishable from an outage without a withdrawal. The first version had two faults of its own: [delivery-7](delivery-7.md).
+**Open where none does.** If no server that the service reaches has heard of the withdrawal, it issues passes without a time limit. Everything that it sees is then the same as in an outage without a withdrawal, in which it has promised to issue them, so no fix can keep both promises. Stop such a service. Test: `TitleLifecycleTest.accountServiceThatReachesNobodyWhoKnowsRefusesAWithdrawnTitle`.
+
+The first version of the probe had two faults of its own: [delivery-7](delivery-7.md).
 
 **Cost.** During an outage a descriptor can wait 500 ms for a probe. The load was not measured.
 

@@ -8,6 +8,6 @@ Found by a model testing the fixes of titles and servers. Both were faults in th
 
 **Fix.** Probes share connections, because all titles prefer the same servers for 10 s. Up to 256 run at once, only one of them asks a server that has been silent, and the first 410 answers the request. A server's 410 says if the title is deleted, and a request by name then gets 503, since the name may have a successor.
 
-**Limit.** A request whose probe gets no answer within 500 ms uses the previous result.
+**Limit.** A request whose probe gets no answer within 500 ms uses the previous result. In 1 of 20 starts the tester saw a restarted service grant a withdrawn title, probably because its first probe took longer. Until one probe has completed, requests now wait for the whole 3 s.
 
 **Test.** `WithdrawalProbeTest`.

@@ -18,6 +18,8 @@ import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.server.ContentServer;
 import com.sowatch.server.account.AccountService;
 import com.sowatch.server.catalogue.DirectClient;
+import com.sowatch.server.publishing.PublishRequest;
+import com.sowatch.server.publishing.Publisher;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.testing.ExpectedFailure;
 import com.sowatch.tracker.Tracker;
@@ -35,6 +37,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -245,6 +249,26 @@ class ServerOperationTest {
             .push(new DirectClient(TIMEOUT))
             .sendRequest(address, request, HttpResponse.BodyHandlers.discarding());
     assertThat(response.get().statusCode()).isEqualTo(410);
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void retentionOfAReplacedTitleCountsFromItsSuccessorsFirstServer() throws Exception {
+    publishFilm();
+    Path file = Files.writeString(directory.resolve("film"), "second encode");
+    Duration retention = Duration.ofSeconds(10);
+    var request = new PublishRequest(file, "film", OptionalInt.empty(), OptionalDouble.empty());
+    // No server has this directory, as if the publisher had died after the registration.
+    new Publisher(single.client, directory.resolve("other"), retention)
+        .publishTitles(List.of(request), _ -> {});
+    Thread.sleep(retention);
+
+    long startNs = System.nanoTime();
+    single.runner.runCommand("publish", file, "--content-directory", directory.resolve("content"));
+    await().atMost(TIMEOUT).until(() -> Files.notExists(directory.resolve("content/0.title")));
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNs))
+        .isGreaterThan(retention.minusSeconds(1));
   }
 
   private void installForeignCredential() throws IOException {

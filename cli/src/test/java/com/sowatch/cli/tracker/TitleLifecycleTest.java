@@ -28,6 +28,7 @@ import com.sowatch.server.account.AccountConfig;
 import com.sowatch.server.account.AccountService;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.tls.PinnedTls;
+import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -459,10 +460,7 @@ class TitleLifecycleTest {
     ContentServer server = startServer(1, "[]");
     publishTitle("film", 1);
     publishTitle("other", 2);
-    Path file = writeConfig("account", "account_keys_file: account.keys");
-    Endpoint address = resources.push(PortBlock.reserve()).getAddress(0);
-    Files.writeString(file, Files.readString(file).replace("127.0.0.1:0", address.toString()));
-    var config = ConfigLoader.loadConfig(file, AccountConfig.ROLE, AccountConfig.class);
+    AccountConfig config = createRestartableConfig();
     TitleDescriptor film;
     try (AccountService service = AccountService.start(config)) {
       account = new HttpAccountClient(service.getUri());
@@ -489,6 +487,34 @@ class TitleLifecycleTest {
 
     assertThatThrownBy(() -> ConfigLoader.loadConfig(file, AccountConfig.ROLE, AccountConfig.class))
         .hasMessageContaining("sowatch keys account");
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  @ExpectedFailure("K22")
+  void accountServiceThatReachesNobodyWhoKnowsRefusesAWithdrawnTitle() throws Exception {
+    ContentServer server = startServer(1, "[]");
+    publishTitle("film", 1);
+    AccountConfig config = createRestartableConfig();
+    try (AccountService service = AccountService.start(config)) {
+      new HttpAccountClient(service.getUri()).fetchDescriptor("film", credential);
+    }
+    server.close();
+    single.runner.runCommand("policy", "withdraw-title", "film");
+    single.stopTracker();
+
+    account = new HttpAccountClient(resources.push(AccountService.start(config)).getUri());
+
+    assertThatThrownBy(() -> account.fetchDescriptor("film", credential))
+        .isInstanceOf(IOException.class);
+  }
+
+  /** Only a service with a fixed port stores its state. */
+  private AccountConfig createRestartableConfig() throws IOException {
+    Path file = writeConfig("account", "account_keys_file: account.keys");
+    Endpoint address = resources.push(PortBlock.reserve()).getAddress(0);
+    Files.writeString(file, Files.readString(file).replace("127.0.0.1:0", address.toString()));
+    return ConfigLoader.loadConfig(file, AccountConfig.ROLE, AccountConfig.class);
   }
 
   private static ConditionFactory awaitCondition() {

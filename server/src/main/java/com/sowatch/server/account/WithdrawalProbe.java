@@ -67,6 +67,7 @@ final class WithdrawalProbe implements AutoCloseable {
   private final Set<ServerAddress> silentServers = ConcurrentHashMap.newKeySet();
 
   private final Set<ServerAddress> retriedServers = ConcurrentHashMap.newKeySet();
+  private volatile boolean hasCompletedProbe;
 
   WithdrawalProbe(IntFunction<String> passIssuer, LongSupplier clockMs) {
     this.passIssuer = passIssuer;
@@ -86,7 +87,9 @@ final class WithdrawalProbe implements AutoCloseable {
     if (probe == null) {
       return TitleRecord.State.AVAILABLE;
     }
-    var _ = probe.completion.await(probe.startMs + MAX_WAIT_MS - nowMs, TimeUnit.MILLISECONDS);
+    // A process that has just started is slow, and its stored locations may be of any age.
+    long waitMs = hasCompletedProbe ? MAX_WAIT_MS : TIMEOUT.toMillis();
+    var _ = probe.completion.await(probe.startMs + waitMs - nowMs, TimeUnit.MILLISECONDS);
     Refusal refusal = probe.refusal.get();
     return refusal == null ? TitleRecord.State.AVAILABLE : refusal.state();
   }
@@ -113,6 +116,7 @@ final class WithdrawalProbe implements AutoCloseable {
                     .toArray(CompletableFuture<?>[]::new))
             .join();
       } finally {
+        hasCompletedProbe = true;
         probe.completion.countDown();
         permits.release();
       }

@@ -1,7 +1,9 @@
 package com.sowatch.server.account;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
@@ -26,6 +28,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
@@ -43,6 +46,7 @@ class WithdrawalProbeTest {
   private final AtomicLong clockMs = new AtomicLong();
   private final Set<Integer> probedIds = ConcurrentHashMap.newKeySet();
   private volatile TitleRecord.State state = TitleRecord.State.AVAILABLE;
+  private volatile Duration answerDelay = Duration.ZERO;
   private List<ServerAddress> servers;
   private WithdrawalProbe probe;
 
@@ -57,6 +61,7 @@ class WithdrawalProbeTest {
     admission.setAccessKeys(keys);
     admission.setWithdrawalCheck(titleId -> {
       probedIds.add(titleId);
+      Uninterruptibles.sleepUninterruptibly(answerDelay);
       return state != TitleRecord.State.AVAILABLE;
     });
     admission.setDeletionCheck(_ -> state == TitleRecord.State.DELETED);
@@ -110,6 +115,14 @@ class WithdrawalProbeTest {
     }
 
     await().atMost(MockTracker.TIMEOUT).until(() -> probedIds.size() > 16);
+  }
+
+  @Test
+  void firstRequestWaitsForASlowAnswer() throws InterruptedException {
+    state = TitleRecord.State.WITHDRAWN;
+    answerDelay = Duration.ofMillis(550);
+
+    assertThat(probe.findState(createLocation(0))).isEqualTo(state);
   }
 
   private TitleLocation createLocation(int titleId) {

@@ -3,7 +3,6 @@ package com.sowatch.tracker.admin;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
-import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
@@ -16,6 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
  * so both the switch and the deletion wait until a server reports it. Thread-safe.
  */
 public final class ReplacedTitles {
-  /** By id, the successors that a server has reported. Their name never goes back. */
+  /** By id, the epoch second in which a successor was first located. Its name never goes back. */
   private static final String SERVED_PREFIX = "titles/served/";
 
   /** Asks the shards for the live servers that report a title. */
@@ -95,7 +95,12 @@ public final class ReplacedTitles {
     for (List<TitleRecord> batch :
         Lists.partition(List.copyOf(locatedRecords), SignedTitleRecord.MAX_BATCH_SIZE)) {
       store.runTransaction(draft -> {
-        batch.forEach(record -> draft.putValue(SERVED_PREFIX + record.getId(), "true"));
+        for (TitleRecord record : batch) {
+          String key = SERVED_PREFIX + record.getId();
+          if (draft.getValue(key) == null) {
+            draft.putValue(key, Long.toString(Instant.now().getEpochSecond()));
+          }
+        }
         return true;
       });
       batch.forEach(locatedRecords::remove);
@@ -117,8 +122,11 @@ public final class ReplacedTitles {
       if (!expired.isEmpty()
           && deletable.size() < SignedTitleRecord.MAX_BATCH_SIZE
           && checkedNames.asMap().putIfAbsent(name, true) == null) {
-        int reportedId = findLatestReportedId(name, replaced);
-        expired.stream().filter(record -> record.getId() < reportedId).forEach(deletable::add);
+        List<TitleRecord> records = catalogue.listRecords(name);
+        int reportedId = findLatestReportedId(records);
+        expired.stream()
+            .filter(record -> record.getId() < reportedId && hasOutlastedRetention(record, records))
+            .forEach(deletable::add);
       }
     }
     if (!deletable.isEmpty()) {
@@ -126,17 +134,26 @@ public final class ReplacedTitles {
     }
   }
 
-  /** Returns the name's last title that a server reports now, or -1. */
-  private int findLatestReportedId(String name, List<TitleRecord> replaced)
-      throws InterruptedException {
-    List<TitleRecord> candidates = new ArrayList<>(replaced);
-    CatalogueEntry current = catalogue.findTitle(name);
-    if (current != null) {
-      candidates.add(TitleRecord.fromEntry(current));
-    }
+  /**
+   * New viewers got {@code replaced} until a successor was served, so its retention counts from
+   * then. A version is the time of the record's last change, in milliseconds.
+   */
+  private boolean hasOutlastedRetention(TitleRecord replaced, List<TitleRecord> records) {
+    long retentionSeconds = replaced.deletionEpochSecond() - replaced.version() / 1_000;
+    return records.stream()
+        .filter(record -> record.getId() > replaced.getId())
+        .map(record -> store.getValue(SERVED_PREFIX + record.getId()))
+        .filter(Objects::nonNull)
+        .anyMatch(
+            text -> Long.parseLong(text) + retentionSeconds <= Instant.now().getEpochSecond());
+  }
+
+  /** Returns the last of a name's titles that a server reports now, or -1. */
+  private int findLatestReportedId(List<TitleRecord> records) throws InterruptedException {
     Endpoint address = Endpoint.fromAddress(InetAddress.getLoopbackAddress(), 0);
-    for (TitleRecord candidate : candidates.reversed()) {
-      if (!locator.locateRecord(candidate, address).servers().isEmpty()) {
+    for (TitleRecord candidate : records.reversed()) {
+      if (candidate.state() != TitleRecord.State.DELETED
+          && !locateId(candidate, address).servers().isEmpty()) {
         return candidate.getId();
       }
     }
