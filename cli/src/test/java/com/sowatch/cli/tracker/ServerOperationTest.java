@@ -3,6 +3,7 @@ package com.sowatch.cli.tracker;
 import static com.sowatch.cli.CommandRunner.runLocal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.AdminClient;
@@ -10,6 +11,7 @@ import com.sowatch.cli.Main;
 import com.sowatch.client.HttpAccountClient;
 import com.sowatch.configuration.ConfigLoader;
 import com.sowatch.launcher.PortBlock;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.auth.KeyRing;
@@ -101,15 +103,7 @@ class ServerOperationTest {
   @Execution(ExecutionMode.CONCURRENT)
   void serverRegistersWithTrackersOnOtherDatagramAddresses() throws Exception {
     single.stopTracker();
-    Path file = directory.resolve("tracker.yaml");
-    Files.writeString(
-        file,
-        Files.readString(file)
-            .replace("data_directory: data", "data_directory: empty")
-            .replaceFirst("datagram_address: .*", "datagram_address: " + ports.getAddress(1)));
-    single.tracker =
-        Tracker.start(ConfigLoader.loadConfig(file, TrackerConfig.ROLE, TrackerConfig.class));
-    single.waitUntilReady();
+    startEmptyTracker(ports.getAddress(1));
     publishFilm();
 
     InetAddress viewer = InetAddress.getLoopbackAddress();
@@ -269,6 +263,51 @@ class ServerOperationTest {
 
     assertThat(Duration.ofNanos(System.nanoTime() - startNs))
         .isGreaterThan(retention.minusSeconds(1));
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  @ExpectedFailure("delivery-6")
+  void publishingRevivesATitleWhoseDeletionWasLostWithItsKey() throws Exception {
+    publishFilm();
+    Path backup = directory.resolve("backup.zip");
+    single.runner.runCommand("backup", backup);
+    single.runner.runCommand("title", "delete", "film");
+    await().atMost(TIMEOUT).until(() -> Files.notExists(directory.resolve("content/0.title")));
+    server.close();
+    single.stopTracker();
+    Path keyFile = single.getKeyFile();
+    runLocal("keys", "add", "--key-file", keyFile);
+    runLocal("keys", "activate", "2", "--key-file", keyFile);
+    runLocal("keys", "remove", "1", "--key-file", keyFile);
+    runLocal(
+        "token",
+        "operator",
+        "--key-file",
+        keyFile,
+        "--output",
+        directory.resolve("operator.credential"));
+    startEmptyTracker(ports.getAddress(1));
+    single.runner.runCommand("restore", backup, "--yes");
+    resources.push(roles.startServer("health_address: " + ports.getAddress(0)));
+    awaitReadiness("\"ready\"");
+
+    publishFilm();
+
+    AccountService service = resources.push(roles.startAccountService(""));
+    assertThatCode(() -> fetchDescriptor(service)).doesNotThrowAnyException();
+  }
+
+  private void startEmptyTracker(Endpoint datagramAddress) throws IOException {
+    Path file = directory.resolve("tracker.yaml");
+    Files.writeString(
+        file,
+        Files.readString(file)
+            .replace("data_directory: data", "data_directory: empty")
+            .replaceFirst("datagram_address: .*", "datagram_address: " + datagramAddress));
+    single.tracker =
+        Tracker.start(ConfigLoader.loadConfig(file, TrackerConfig.ROLE, TrackerConfig.class));
+    single.waitUntilReady();
   }
 
   private void installForeignCredential() throws IOException {

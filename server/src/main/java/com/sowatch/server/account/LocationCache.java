@@ -262,10 +262,14 @@ final class LocationCache implements AutoCloseable {
 
   /** For a name, returns its latest title that a server has reported and that is not deleted. */
   private @Nullable CachedTitle findCachedTitle(TitleSelector title) {
+    TitleRecord latest = title.titleId() == null ? catalogue.findLatestRecord(title.name()) : null;
+    // After two restores of one backup, a replaced title can have a higher id than the current one.
+    int maxKnownId = latest == null ? Integer.MAX_VALUE : latest.getId();
     for (CachedTitle cached : selectCachedTitles(title).descendingMap().values()) {
       TitleRecord record = catalogue.findRecord(cached.entry().title().id());
       if (record == null
           || (record.entry().equals(cached.entry())
+              && record.getId() <= maxKnownId
               && record.state() != TitleRecord.State.DELETED)) {
         return cached;
       }

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
+import com.sowatch.protocol.Title;
 import com.sowatch.server.MockTracker;
 import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.source.runtime.CloseStack;
@@ -63,6 +65,21 @@ class LocationOutageTest {
     tracker.isDown = true;
 
     assertThat(locateTitle("film", 0).entry().title().id()).isZero();
+  }
+
+  @Test
+  void replacedTitleWithAHigherIdDoesNotTakeTheName() throws Exception {
+    tracker.records.put(
+        1,
+        new TitleRecord(
+            new CatalogueEntry("film", new Title(1, 5, 5, 1_000), "1".repeat(64)),
+            TitleRecord.State.AVAILABLE,
+            1,
+            1));
+    catalogue.requestPoll(MockTracker.TIMEOUT);
+    locateTitle("film", 1);
+
+    assertThat(locateTitle("film", null).entry().title().id()).isZero();
   }
 
   @Test

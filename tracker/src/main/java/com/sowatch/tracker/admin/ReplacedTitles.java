@@ -13,6 +13,7 @@ import java.net.InetAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -122,11 +123,19 @@ public final class ReplacedTitles {
       if (!expired.isEmpty()
           && deletable.size() < SignedTitleRecord.MAX_BATCH_SIZE
           && checkedNames.asMap().putIfAbsent(name, true) == null) {
-        List<TitleRecord> records = catalogue.listRecords(name);
-        int reportedId = findLatestReportedId(records);
-        expired.stream()
-            .filter(record -> record.getId() < reportedId && hasOutlastedRetention(record, records))
-            .forEach(deletable::add);
+        // After two restores of one backup, the current title may not have the highest id.
+        List<TitleRecord> records =
+            catalogue.listRecords(name).stream()
+                .sorted(Comparator.comparing(TitleRecord::isCurrent))
+                .toList();
+        int reportedIndex = findLatestReportedIndex(records);
+        for (int index = 0; index < reportedIndex; index++) {
+          TitleRecord record = records.get(index);
+          if (expired.contains(record)
+              && hasOutlastedRetention(record, records.subList(index + 1, records.size()))) {
+            deletable.add(record);
+          }
+        }
       }
     }
     if (!deletable.isEmpty()) {
@@ -138,23 +147,22 @@ public final class ReplacedTitles {
    * New viewers got {@code replaced} until a successor was served, so its retention counts from
    * then. A version is the time of the record's last change, in milliseconds.
    */
-  private boolean hasOutlastedRetention(TitleRecord replaced, List<TitleRecord> records) {
+  private boolean hasOutlastedRetention(TitleRecord replaced, List<TitleRecord> successors) {
     long retentionSeconds = replaced.deletionEpochSecond() - replaced.version() / 1_000;
-    return records.stream()
-        .filter(record -> record.getId() > replaced.getId())
+    return successors.stream()
         .map(record -> store.getValue(SERVED_PREFIX + record.getId()))
         .filter(Objects::nonNull)
         .anyMatch(
             text -> Long.parseLong(text) + retentionSeconds <= Instant.now().getEpochSecond());
   }
 
-  /** Returns the last of a name's titles that a server reports now, or -1. */
-  private int findLatestReportedId(List<TitleRecord> records) throws InterruptedException {
+  /** Returns the index of the last of a name's titles that a server reports now, or -1. */
+  private int findLatestReportedIndex(List<TitleRecord> records) throws InterruptedException {
     Endpoint address = Endpoint.fromAddress(InetAddress.getLoopbackAddress(), 0);
     for (TitleRecord candidate : records.reversed()) {
       if (candidate.state() != TitleRecord.State.DELETED
           && !locateId(candidate, address).servers().isEmpty()) {
-        return candidate.getId();
+        return records.indexOf(candidate);
       }
     }
     return -1;
