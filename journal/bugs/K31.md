@@ -10,4 +10,4 @@ From the journal's own runs.
 
 **Not done.** Leaving windows with few viewers out of the gate would make the check weaker, and would not have met it.
 
-**Expected failure.** `MassReturnTest`. Its world is small, so chance alone may keep it failing.
+**No test shows it.** A world of 500 viewers was tried as an expected failure, and removed: it missed the gate by 50 points, by chance alone. A size at which chance is below 2 points takes too long for the tests.
