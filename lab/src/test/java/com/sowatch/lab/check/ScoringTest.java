@@ -26,6 +26,7 @@ import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.Usage;
+import com.sowatch.testing.ExpectedFailure;
 import java.lang.reflect.InvocationHandler;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -190,6 +191,15 @@ class ScoringTest {
     viewer.onStop(stopMs);
 
     assertThat(run.finish().getViolationCount(Promise.LIVE_SOURCE)).isEqualTo(expectedCount);
+  }
+
+  @Test
+  @ExpectedFailure("W8")
+  void partOfAPieceInNinetySecondsViolatesLiveSource() {
+    deliverPartOfFirstPiece(90_000);
+    viewer.onStop(90_000);
+
+    assertThat(run.finish().getViolationCount(Promise.LIVE_SOURCE)).isPositive();
   }
 
   @Test
