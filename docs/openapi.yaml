@@ -113,7 +113,7 @@ paths:
         The write then takes effect at most once. It gets 409 if, since that revision, a restore, a forced recovery
         or another write has changed its subject: a title's name, a lever, a map source, a node or a split.
         `Retry-After: 0` on that response means that the write had no effect.
-        A write without the headers gets 503 if its subject may have changed while it waited in a paused tracker,
+        A write without the headers gets 503 if its subject may have changed while it waited for over 3 s in a tracker,
         or if its client has closed and the subject changed in the last 5 minutes. A delay in a proxy goes unnoticed.
       x-access: account
       responses:

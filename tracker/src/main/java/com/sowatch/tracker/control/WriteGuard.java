@@ -2,6 +2,7 @@ package com.sowatch.tracker.control;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
@@ -23,7 +24,7 @@ public final class WriteGuard {
   private static final int RETAINED_ID_COUNT = 8;
 
   /** For this long, a request without a base revision is concurrent with other writes. */
-  private static final Duration ARRIVAL_WINDOW = Duration.ofSeconds(2);
+  private static final Duration ARRIVAL_WINDOW = Duration.ofSeconds(3);
 
   private static final Duration CLOSE_DETECTION_DELAY = Duration.ofMillis(20);
 
@@ -58,7 +59,7 @@ public final class WriteGuard {
     WriteGuard guard = fromBriefCall(call, store);
     if (!guard.hasClientBase) {
       // The copy may lack a write that the same client has just made through another tracker.
-      var _ = store.getBarrier().awaitConfirmation(ARRIVAL_WINDOW.dividedBy(2));
+      var _ = store.getBarrier().awaitConfirmation(ARRIVAL_WINDOW.dividedBy(3));
       guard.advanceBase(store.getCopy().getRevision());
     }
     return guard;
@@ -111,10 +112,14 @@ public final class WriteGuard {
             AdminClient.createRequestId(),
             arrival.revision(),
             false,
-            () ->
-                !call.isInputClosed()
-                    && System.nanoTime() - windowEndNs < 0
-                    && !monitor.hasPausedSince(arrival.earliestNs(), System.nanoTime()));
+            () -> {
+              if (System.nanoTime() - windowEndNs < 0
+                  && monitor.hasPausedSince(arrival.earliestNs(), System.nanoTime())) {
+                // The listener may not have read yet that the client closed during the pause.
+                Uninterruptibles.sleepUninterruptibly(CLOSE_DETECTION_DELAY);
+              }
+              return !call.isInputClosed() && System.nanoTime() - windowEndNs < 0;
+            });
     guard.advanceBase(store.getCopy().getRevision());
     return guard;
   }
