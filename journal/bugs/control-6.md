@@ -10,7 +10,8 @@ Status: fixed
 and loses its leaderships (`StaleCopyDetector`), since its shards would flag every reply as [stale](catalogue-12.md).
 
 **A cut in both directions.** A model testing membership cut the control leader from a tracker outside the control group. The controller saw that tracker's shards as leaderless, so `node remove` of another never ended.
-After 10 s without a member, the leader now hands over to a replica that reaches strictly more members (`LeaderReachabilityTest`). Relaying every request through a third tracker would also cover cuts that leave no such replica; it was not built.
+After 10 s without a member, the leader now hands over to a replica that reaches strictly more members (`LeaderReachabilityTest`). That alone left the reproduction failing: the former leader became the move's target, and was abandoned only after 90 s. A target without any contact now gets 20 s.
+Relaying every request through a third tracker would also cover cuts that leave no such replica; it was not built.
 
 **Rejected.** Judging by the copy's age alone would make every tracker unready while the control group is down, when all must keep serving, and move all leaders at its return.
 

@@ -15,6 +15,9 @@ final class UnusableReplicaDetector {
   /** Longer than one attempt at a change of members. */
   static final int MOVE_TIMEOUT_MS = 90_000;
 
+  /** For a target that has not even learned the group's term. */
+  static final int CONTACT_TIMEOUT_MS = 20_000;
+
   /** Long enough to try two other targets. */
   static final int RETRY_DELAY_MS = 2 * MOVE_TIMEOUT_MS;
 
@@ -72,11 +75,16 @@ final class UnusableReplicaDetector {
       }
       if (ReplicaPlanner.awaitsHandover(view, group)) {
         startMsByGroup.remove(group);
-      } else if (nowMs - startMsByGroup.computeIfAbsent(group, _ -> nowMs) >= MOVE_TIMEOUT_MS) {
-        group.replicaIds().stream()
-            .filter(id -> !leader.memberIds().contains(id))
-            .forEach(
-                id -> retryMsByTarget.put(new Target(group.groupId(), id), nowMs + RETRY_DELAY_MS));
+        continue;
+      }
+      long durationMs = nowMs - startMsByGroup.computeIfAbsent(group, _ -> nowMs);
+      for (int nodeId : group.replicaIds()) {
+        ReplicaStatus replica = view.findReplica(nodeId, group);
+        boolean hasContact = replica != null && replica.term() > 0;
+        if (!leader.memberIds().contains(nodeId)
+            && durationMs >= (hasContact ? MOVE_TIMEOUT_MS : CONTACT_TIMEOUT_MS)) {
+          retryMsByTarget.put(new Target(group.groupId(), nodeId), nowMs + RETRY_DELAY_MS);
+        }
       }
     }
   }

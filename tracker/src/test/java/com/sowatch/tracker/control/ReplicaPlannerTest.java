@@ -85,6 +85,22 @@ class ReplicaPlannerTest extends ModelCluster {
   }
 
   @Test
+  void targetWithoutContactIsAbandonedSooner() {
+    foundCluster(5, 1);
+    deadIds.add(2);
+    Placement group = layout.groups().getFirst();
+    terms.put(group.groupId(), 0L);
+    var detector = new UnusableReplicaDetector(Duration.ofSeconds(20));
+    runPlanner(detector, 0);
+    runPlanner(detector, 0);
+
+    runPlanner(detector, UnusableReplicaDetector.CONTACT_TIMEOUT_MS - 1);
+    assertThat(layout.groups().getFirst().replicaIds()).contains(3);
+    runPlanner(detector, UnusableReplicaDetector.CONTACT_TIMEOUT_MS);
+    assertThat(layout.groups().getFirst().replicaIds()).doesNotContain(3);
+  }
+
+  @Test
   void replicaThatKeepsFailingIsRebuilt() {
     foundCluster(4, 1);
     var detector = new UnusableReplicaDetector(Duration.ofSeconds(20));
