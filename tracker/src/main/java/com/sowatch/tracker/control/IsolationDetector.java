@@ -1,6 +1,8 @@
 package com.sowatch.tracker.control;
 
+import com.sowatch.core.ServerContact;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * Notices that clients do not reach a tracker, although the other trackers may. A tracker that
@@ -11,10 +13,7 @@ public final class IsolationDetector {
   static final Duration MIN_RETENTION = Duration.ofMinutes(2);
 
   private static final Duration MAX_RETENTION = Duration.ofHours(1);
-  private static final int MIN_MEMBER_COUNT = 10;
-
-  /** Members times silent samples. Fewer members must be silent for longer to rule out chance. */
-  private static final int MIN_MEMBER_SECONDS = 300;
+  private static final int MIN_MEMBER_COUNT = 100;
 
   /** A member sends about every 4 s. Servers alone, or forwarded exchanges, stay below this. */
   private static final double MIN_RATE_PER_MEMBER = 0.02;
@@ -31,17 +30,31 @@ public final class IsolationDetector {
   private long retentionMs;
   private long isolatedUntilMs = Long.MIN_VALUE;
 
-  /** Call once a second, with the sums over the shards that the tracker leads. */
+  /** The same without knowledge of servers. */
   public ClientContact addSample(double exchangesPerSecond, int memberCount, long nowMs) {
+    return addSample(exchangesPerSecond, memberCount, List.of(), nowMs);
+  }
+
+  /**
+   * Call once a second, with the sums over the shards that the tracker leads, and each one's
+   * contact.
+   */
+  public ClientContact addSample(
+      double exchangesPerSecond, int memberCount, List<ServerContact> serverContacts, long nowMs) {
     boolean isMeasurable = memberCount >= MIN_MEMBER_COUNT;
     boolean isActive = exchangesPerSecond >= MIN_RATE_PER_MEMBER * memberCount;
+    if (!isMeasurable) {
+      // So few viewers may all have left, but a server that other trackers hear has not.
+      boolean isServerActive = serverContacts.contains(ServerContact.ACTIVE);
+      isMeasurable = isServerActive || (!isActive && serverContacts.contains(ServerContact.SILENT));
+      isActive = isServerActive;
+    }
     activeCount = isMeasurable && isActive ? Math.min(activeCount + 1, MIN_SAMPLE_COUNT) : 0;
-    silentCount = isMeasurable && !isActive ? Math.min(silentCount + 1, MIN_MEMBER_SECONDS) : 0;
+    silentCount = isMeasurable && !isActive ? Math.min(silentCount + 1, MIN_SAMPLE_COUNT) : 0;
     if (activeCount > 0) {
       retentionMs = 0;
       isolatedUntilMs = Long.MIN_VALUE;
-    } else if (silentCount >= MIN_SAMPLE_COUNT
-        && (long) silentCount * memberCount >= MIN_MEMBER_SECONDS) {
+    } else if (silentCount == MIN_SAMPLE_COUNT) {
       if (nowMs >= isolatedUntilMs) {
         retentionMs =
             Math.clamp(2 * retentionMs, MIN_RETENTION.toMillis(), MAX_RETENTION.toMillis());

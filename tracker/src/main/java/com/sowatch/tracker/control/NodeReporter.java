@@ -1,5 +1,7 @@
 package com.sowatch.tracker.control;
 
+import com.sowatch.core.Shard;
+import com.sowatch.core.ShardContact;
 import com.sowatch.core.runtime.ThreadLoad;
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicaStatus;
@@ -97,11 +99,20 @@ final class NodeReporter {
                             new NodeReport.LedShard(shard.takeLoad(nowMs), shard.getStatistics()))
                     .handle((sample, _) -> Optional.ofNullable(sample)))
             .toList();
+    List<CompletableFuture<ShardContact>> contactSamples =
+        dataPlane.getLedShardIds().stream()
+            .map(shardId ->
+                dataPlane
+                    .callShard(shardId, Shard::getContact)
+                    .exceptionally(_ -> ShardContact.UNKNOWN))
+            .toList();
     ledShards = samples.stream().flatMap(sample -> sample.join().stream()).toList();
+    List<ShardContact> contacts = contactSamples.stream().map(CompletableFuture::join).toList();
     clientContact =
         isolationDetector.addSample(
             threads.stream().mapToDouble(NodeLoad::sumRates).sum(),
-            ledShards.stream().mapToInt(shard -> shard.statistics().memberCount()).sum(),
+            contacts.stream().mapToInt(ShardContact::senderCount).sum(),
+            contacts.stream().map(ShardContact::servers).toList(),
             sampleMs);
   }
 

@@ -2,25 +2,43 @@ package com.sowatch.tracker.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.testing.ExpectedFailure;
+import com.sowatch.core.ServerContact;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Trackers that clients cannot reach, while the trackers reach each other. */
 class IsolationTest extends ModelCluster {
+  private static final int SHARD_MEMBER_COUNT = 10_000;
+
   private final Map<Integer, IsolationDetector> detectors = new HashMap<>();
-  private int shardMemberCount = 10_000;
-  private double isolatedRate = 10;
   private int nowSeconds;
 
   @BeforeEach
   void startCluster() {
     foundCluster(3, 6);
     runCluster(60);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, SILENT, ISOLATED",
+    "0, UNKNOWN, UNKNOWN",
+    "20, SILENT, UNKNOWN",
+    "0, ACTIVE, ACTIVE"
+  })
+  void smallTrackerIsJudgedByItsServers(
+      double rate, ServerContact servers, IsolationDetector.ClientContact expected) {
+    var detector = new IsolationDetector();
+    detector.addSample(rate, 80, List.of(servers), 0);
+    detector.addSample(rate, 80, List.of(servers), 1_000);
+
+    assertThat(detector.addSample(rate, 80, List.of(servers), 2_000)).isEqualTo(expected);
   }
 
   @Test
@@ -51,24 +69,6 @@ class IsolationTest extends ModelCluster {
     assertThat(runCluster(60, 0, 1, 2)).isZero();
   }
 
-  @Test
-  void isolatedLeaderOfSmallShardsHandsOverLater() {
-    shardMemberCount = 40;
-    isolatedRate = 0;
-
-    assertThat(runCluster(3, 1)).isZero();
-    assertThat(runCluster(1, 1)).isEqualTo(2);
-  }
-
-  @Test
-  @ExpectedFailure("history-1")
-  void isolatedLeaderOfFewMembersHandsOver() {
-    shardMemberCount = 4;
-    isolatedRate = 0;
-
-    assertThat(runCluster(60, 1)).isEqualTo(2);
-  }
-
   /** Returns the number of transfers. */
   private int runCluster(int durationSeconds, Integer... isolatedIds) {
     int moveCount = 0;
@@ -76,8 +76,8 @@ class IsolationTest extends ModelCluster {
       long nowMs = 1_000L * nowSeconds++;
       List<Integer> shardLeaderIds = createView().findShardLeaderIds();
       for (int nodeId : layout.getMemberIds()) {
-        int memberCount = shardMemberCount * Collections.frequency(shardLeaderIds, nodeId);
-        double rate = List.of(isolatedIds).contains(nodeId) ? isolatedRate : memberCount / 4.0;
+        int memberCount = SHARD_MEMBER_COUNT * Collections.frequency(shardLeaderIds, nodeId);
+        double rate = List.of(isolatedIds).contains(nodeId) ? 10 : memberCount / 4.0;
         IsolationDetector detector =
             detectors.computeIfAbsent(nodeId, _ -> new IsolationDetector());
         clientContacts.put(nodeId, detector.addSample(rate, memberCount, nowMs));
