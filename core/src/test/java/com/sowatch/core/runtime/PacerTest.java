@@ -1,5 +1,6 @@
 package com.sowatch.core.runtime;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -54,7 +55,12 @@ class PacerTest {
     runSeconds(30, 0);
 
     for (int second = 0; second < 30; second += 2) {
-      assertThat(runSeconds(2, 0)).isBetween(1_880, 2_000);
+      int firstCount = runSeconds(1, 0);
+      int secondCount = runSeconds(1, 0);
+      // Returns are rounded to cycles, so a second can have one cycle's exchanges too many.
+      assertThat(List.of(firstCount, secondCount))
+          .allMatch(count -> count >= 900 && count <= 1_000 + 1_000 / CYCLES_PER_SECOND);
+      assertThat(firstCount + secondCount).isBetween(1_880, 2_000);
     }
     assertThat((double) admission.paceMs()).isCloseTo(load * INTERVAL_MS / 0.975, within(300.0));
   }

@@ -1,0 +1,12 @@
+# K26: at the onset of an overload, some needs get no reply within 3 s
+
+Status: open
+
+Found by a model reviewing the overload checks. At three times the capacity, 4 to 11% of the needs get no reply in 3 s, and count as postponed by a time to return from an earlier acknowledgement.
+
+No fix was tried, because none seems possible for a packet limit. When it falls to a third of the demand, two thirds of the next round of exchanges are dropped before the tracker sees them, and it has no way to
+reach their senders sooner: telling every viewer once takes 13 s. A reply within 3 s for 99% would need the viewers to be paced before the overload. Under a CPU limit a refusal costs about 70% of an answer, so the same holds.
+
+The documented guarantee is an answer or a time to return, which holds. Every such viewer keeps its list, and can ask a server directly.
+
+**Test.** `OverloadTest.membersAtThreeTimesCapacityAreAnsweredFromTheStart`, an expected failure.
