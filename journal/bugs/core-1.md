@@ -12,6 +12,7 @@ from each of 200,000 ids, and heaps of 256 MiB ran out again: the bounds added u
 
 **Fix.** `StateLimiter` also bounds the sum, with measured sizes, at 70% of the share. Exchanges without a demand need no pass, and stop at 50%. So dormant peers, true or false, are refused before any viewer,
 and cannot use up the ranges. A refused dormant peer waits 60 s. Servers are always admitted.
+Released leases used to wait for their expiry uncounted, up to 5,000 for each viewer; they are now purged once they far outnumber the live ones.
 
 | Heap in use for each of 45,000, with the table; one run, which varies with the hash tables' sizes | Bytes | Counted |
 |---|---|---|

@@ -101,7 +101,7 @@ public final class Shard {
   private final CacheService caches;
   private final ShardCountRecord shardCount;
   private final LargeRecordLimiter largeRecords = new LargeRecordLimiter();
-  private final StateLimiter limiter;
+  final StateLimiter limiter;
   private final ContactMonitor contactMonitor;
   private ShardCapacity capacity = ShardCapacity.UNLIMITED;
   private RoutingTable routing;

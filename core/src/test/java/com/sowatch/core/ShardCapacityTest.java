@@ -2,6 +2,7 @@ package com.sowatch.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.core.lease.LeaseLedger;
 import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.HoldingsUpdate;
@@ -121,6 +122,26 @@ class ShardCapacityTest {
       assertThat(reply.list().assignments()).hasSize(2);
       assertThat(reply.acknowledgement().holdingsSequence()).isOne();
     }
+  }
+
+  @Test
+  void rapidlyReleasedLeasesAreNotKeptUntilTheyExpire() {
+    fixture.addServer(0, 100);
+    for (int i = 0; i < 2_000; i++) {
+      ScriptedClient viewer = fixture.addViewer(0);
+      viewer.send(viewer.buildExchange(Purpose.JOIN, viewer.buildDemand(5, 1, 8)));
+      viewer.leases = List.of();
+      viewer.sendHeartbeat();
+    }
+    fixture.findSourceId(0, 5);
+    LeaseLedger ledger = fixture.shard.limiter.ledger();
+    assertThat(ledger.getScheduledCount()).isEqualTo(16_001);
+
+    fixture.advanceTime(100);
+
+    assertThat(ledger.getScheduledCount()).isOne();
+    fixture.advanceTime(33_000);
+    assertThat(ledger.getLeaseCount()).isZero();
   }
 
   @Test

@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 public final class LeaseLedger {
   public static final int CHARGED_MS = Timing.LEASE_MS + Timing.DRIFT_MARGIN_MS;
   private static final int MAX_EXPIRIES_PER_TICK = 2_000;
+
+  /** With twice the live leases, far more than ordinary turnover leaves in {@link #expiries}. */
+  private static final int MIN_PURGED_LEASE_COUNT = 10_000;
+
   private static final int RECORD_BYTES = 32;
 
   /** The window and the epoch's number follow. A reader that ignores them charges more. */
@@ -41,6 +45,7 @@ public final class LeaseLedger {
   private final long idPrefix;
   private long idCounter;
   private int leaseCount;
+  private int scheduledCount;
   private long maxLeaseCount = Long.MAX_VALUE;
 
   public LeaseLedger(
@@ -123,6 +128,11 @@ public final class LeaseLedger {
 
   public int getLeaseCount() {
     return leaseCount;
+  }
+
+  /** Returns the leases that wait for their expiry, released ones included. */
+  public int getScheduledCount() {
+    return scheduledCount;
   }
 
   public void setMaxLeaseCount(long count) {
@@ -281,15 +291,22 @@ public final class LeaseLedger {
   }
 
   public void releaseExpiredLeases(long nowMs) {
+    if (scheduledCount - leaseCount > MIN_PURGED_LEASE_COUNT + 2L * leaseCount) {
+      expiries.removeItems(lease -> {
+        scheduledCount -= lease.isReleased ? 1 : 0;
+        return lease.isReleased;
+      });
+    }
     expiries.visitDueItems(
         nowMs,
         MAX_EXPIRIES_PER_TICK,
         lease -> {
+          scheduledCount--;
           if (lease.isReleased) {
             return;
           }
           if (nowMs < lease.expiryMs) {
-            expiries.schedule(lease, lease.expiryMs);
+            scheduleLease(lease);
           } else {
             endLease(lease, nowMs);
           }
@@ -298,6 +315,7 @@ public final class LeaseLedger {
 
   private void scheduleLease(Lease lease) {
     lease.isScheduled = true;
+    scheduledCount++;
     expiries.schedule(lease, lease.expiryMs);
   }
 

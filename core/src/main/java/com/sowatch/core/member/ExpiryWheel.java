@@ -3,12 +3,14 @@ package com.sowatch.core.member;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * A coarse timing wheel whose items are never cancelled or moved. An item is visited at or after
- * the time that it was scheduled for; if its deadline has moved on since, the visitor schedules it
- * again. Extending a deadline, which every exchange does, is therefore one field write.
+ * A coarse timing wheel whose items are not cancelled or moved one by one. An item is visited at or
+ * after the time that it was scheduled for; if its deadline has moved on since, the visitor
+ * schedules it again. Extending a deadline, which every exchange does, is therefore one field
+ * write.
  */
 public final class ExpiryWheel<T> {
   private static final int BUCKET_MS = 256;
@@ -27,6 +29,11 @@ public final class ExpiryWheel<T> {
     long bucket =
         Math.clamp(Math.floorDiv(timeMs, BUCKET_MS), cursor + 1, cursor + BUCKET_COUNT - 1);
     buckets.get(Math.floorMod(bucket, BUCKET_COUNT)).add(item);
+  }
+
+  /** Takes time in proportion to all items. */
+  public void removeItems(Predicate<T> filter) {
+    buckets.forEach(bucket -> bucket.removeIf(filter));
   }
 
   /** Visits up to {@code maxVisitCount} due items, so that a mass expiry delays no exchange. */
