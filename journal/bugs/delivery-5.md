@@ -14,4 +14,4 @@ The tester proposed signing a random lineage id, with a list of ancestors. Recor
 
 **Cost.** If all trackers' disks go back to before a restore or a forced recovery, followers return nothing until the epoch is reached again.
 
-**Test.** `ReturnedRecordsTest.recordsOfARestoredClusterReturnToAnEarlierEpochOnlyAfterItsRestore`. On real processes, production's server kept its file.
+**Test.** `ReturnedRecordsTest.recordsOfARestoredClusterReturnToAnEarlierEpochOnlyAfterItsRestore` fails without the hold. On real processes, production's server kept its file.

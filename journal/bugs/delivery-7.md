@@ -10,4 +10,4 @@ Found by a model testing the fixes of titles and servers. Both were faults in th
 
 **Limit.** A request whose probe gets no answer within 500 ms uses the previous result. In 1 of 20 starts the tester saw a restarted service grant a withdrawn title, probably because its first probe took longer. Until one probe has completed, requests now wait for the whole 3 s.
 
-**Test.** `WithdrawalProbeTest`. On real processes, 15 of 15 requests for withdrawn titles got 410.
+**Test.** `WithdrawalProbeTest` fails with 16 permits, and without the longer first wait. On real processes, 15 of 15 requests for withdrawn titles got 410.

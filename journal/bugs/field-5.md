@@ -12,4 +12,4 @@ Two leads in the same reader were real. An empty WebVTT segment was refused; it 
 
 **Cost.** A title with such a key file gets another digest, so publishing it again needs `--replace`.
 
-**Test.** In `TitleSourceTest`, `validPlaylistsWithCommentsDatesAndVariablesAreAccepted`, `subtitleSegmentMayBeEmpty` and `keyFileIsNeverInAPiece` fail without the fix. On real processes, 0 of 4 packages were refused.
+**Test.** In `TitleSourceTest`, `validPlaylistsWithCommentsDatesAndVariablesAreAccepted`, `subtitleSegmentMayBeEmpty` and `keyFileIsNeverInAPiece` fail without the fix. On real processes, 0 of 4 packages were refused. Of 34 re-saved variants of two playlists and an MPD, 29 gave the same result, 3 empty files were refused, and 2 failed in the check's own driver.

@@ -8,4 +8,4 @@ Seen by a model testing credentials and keys. A descriptor request with the id 9
 
 **Fix.** The account service answers 404 itself for a name or an id that no title can have.
 
-**Test.** `ServerOperationTest.impossibleNameOrIdIsUnknownAndNoOutage`.
+**Test.** `ServerOperationTest.impossibleNameOrIdIsUnknownAndNoOutage` fails without the fix.

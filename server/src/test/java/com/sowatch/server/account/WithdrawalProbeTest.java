@@ -15,6 +15,7 @@ import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.auth.AccessKeys;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.server.MockTracker;
+import com.sowatch.server.catalogue.DirectClient;
 import com.sowatch.server.content.ContentDirectory;
 import com.sowatch.source.http.PieceServer;
 import com.sowatch.source.http.UploadAdmission;
@@ -23,10 +24,10 @@ import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.IoThreads;
 import com.sowatch.source.runtime.SourceInterceptor;
 import com.sowatch.source.tls.SourceIdentity;
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -51,7 +52,7 @@ class WithdrawalProbeTest {
   private WithdrawalProbe probe;
 
   @BeforeEach
-  void startServers(@TempDir Path directory) throws IOException {
+  void startServers(@TempDir Path directory) throws Exception {
     KeyRing keyRing = KeyRing.generate();
     AccessKeys keys = keyRing.deriveAccessKeys();
     Instant expiry = Instant.now().plusSeconds(600);
@@ -82,6 +83,11 @@ class WithdrawalProbeTest {
                 1, Endpoint.fromSocketAddress(listener.getAddress()), identity.getFingerprint()),
             new ServerAddress(
                 2, Endpoint.fromAddress(loopback, silentPort), identity.getFingerprint()));
+    // A JVM's first TLS handshake could exceed a probe's timeout on a busy machine.
+    try (var client = new DirectClient(MockTracker.TIMEOUT)) {
+      var request = DirectClient.createRequest(servers.getFirst(), "/", "").build();
+      client.sendRequest(servers.getFirst(), request, BodyHandlers.discarding()).get();
+    }
     probe =
         resources.push(
             new WithdrawalProbe(titleId -> keys.issuePass(0, titleId, expiry), clockMs::get));
