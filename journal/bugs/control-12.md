@@ -11,7 +11,7 @@ Status: fixed
 **Two more triggers,** from a model testing membership.
 - After an election, a vote's write hung under JRaft's lock, and the tracker's report waited for that lock. The failure was never reported, and the tracker kept its shards. A replica's status now takes no such lock;
   `DiskFaultTest.statusDoesNotWaitForHungWrite` failed before.
-- `map push` blocked on the hung tracker for over 120 s. Map changes now get 503 there, so the command tries the next. This has no test in the project.
+- `map push` blocked on the hung tracker for over 120 s. Map changes now get 503 there, so the command tries the next. `DiskFailureTest` checks that for a failed probe.
 
 **Cost.** Until the fencing, up to 27 s after the hang, a restart of another tracker is still [K12](K12.md); `status` warns from 12 s on.
 

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Faults during foundings and recoveries, on real processes. */
 @Timeout(300)
-@Execution(ExecutionMode.CONCURRENT)
 class MembershipFaultTest {
   @TempDir Path directory;
   private LocalCluster cluster;
@@ -47,6 +46,7 @@ class MembershipFaultTest {
   }
 
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void secondFoundingIsReportedAndRefusesWrites() throws Exception {
     cluster.getAdminClient().registerTitle(createRegistration("first"));
     addFourthTracker();
@@ -62,6 +62,7 @@ class MembershipFaultTest {
   }
 
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   @ExpectedFailure("control-1")
   void emptiedFoundersAcknowledgeNoWriteWhileMemberWithDataIsDown() throws Exception {
     addFourthTracker();
@@ -76,6 +77,7 @@ class MembershipFaultTest {
   }
 
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void recoveryNeedsEveryCopyThatIsNotLostAndRaisesMapVersion() throws Exception {
     addFourthTracker();
     var maps = new MapClient(cluster.getAdminClient());
@@ -104,6 +106,7 @@ class MembershipFaultTest {
 
   /** The survivor's saved disk stands for a leader that was cut off while the others went on. */
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void recoveryKeepsAcknowledgedWriteThatOnlyCopyHas() throws Exception {
     addFourthTracker();
     LocalTracker survivor =
@@ -153,6 +156,7 @@ class MembershipFaultTest {
   }
 
   @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void trackerRestartsWhileSeedDoesNotResolve() throws Exception {
     LocalTracker tracker = cluster.getTracker(1);
     Path file = tracker.getLogFile().resolveSibling("tracker.yaml");
