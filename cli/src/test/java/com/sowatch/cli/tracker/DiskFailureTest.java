@@ -23,7 +23,8 @@ class DiskFailureTest {
       await()
           .atMost(Duration.ofSeconds(60))
           .ignoreExceptions()
-          .until(() -> single.client.getStatus().nodes().getFirst().health().contains("cannot write"));
+          .until(
+              () -> single.client.getStatus().nodes().getFirst().health().contains("cannot write"));
       assertThatIOException()
           .isThrownBy(() -> MapWriteTest.pushMaps(new MapClient(single.client), 50, false))
           .withMessageContaining("cannot write to data_directory");
