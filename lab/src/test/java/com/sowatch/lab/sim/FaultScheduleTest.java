@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.ScenarioLoader;
+import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,6 +33,20 @@ class FaultScheduleTest {
       assertThat(run.checkedListingCount()).isGreaterThan(100);
     }
     assertThat(runs.stream().mapToLong(FaultRun::auditCount).sum()).isGreaterThan(1_000);
+  }
+
+  @ExpectedFailure("K15")
+  @Test
+  void overloadEndsWithTheFaultsOfSchedulesWithACrowd() throws IOException {
+    Scenario base = ScenarioLoader.loadScenario(Path.of("../scenarios/fault-loaded.yaml"));
+
+    assertThat(
+            LongStream.of(102_985, 103_986, 104_203)
+                .parallel()
+                .mapToObj(seed -> FaultRun.runSchedule(base, seed))
+                .flatMap(run -> run.failures().stream())
+                .toList())
+        .isEmpty();
   }
 
   /** Seeds 7 and 11 once ended paced, to a limit that was measured during random loss. */

@@ -61,6 +61,15 @@ class OverloadTest {
     assertThat(countLateReplies(run, 0)).isLessThan(run.getTotal(Metric.ANSWER_NEEDS) / 100);
   }
 
+  @ExpectedFailure("load-3")
+  @Test
+  void membersAtElevenTimesTheCpuAreAnsweredOrDelayedExplicitly() throws IOException {
+    Measurements run = runScenario("cpu_limit: 0.09", "");
+
+    assertThat(run.getTotal(Metric.UNANSWERED_NEEDS))
+        .isLessThan(run.getTotal(Metric.ANSWER_NEEDS) / 100);
+  }
+
   @Test
   void membersAboveFixedLimitAreAllAnsweredFromTheStart() throws IOException {
     // The limit is a multiple of the mean of three trackers, of which one has all the load.
