@@ -3,6 +3,7 @@ package com.sowatch.client.logic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Title;
+import com.sowatch.testing.ExpectedFailure;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -141,5 +142,26 @@ class SlowPathTest extends ClusterFixture {
     assertThat(viewer.agent.getDownlinkLimitBytesPerMs(cluster.nowMs)).isLessThan(200);
 
     assertThat(viewer.agent.getDownlinkLimitBytesPerMs(cluster.nowMs + 60_000)).isInfinite();
+  }
+
+  @Test
+  void noPieceIsLateAtARoundTripOf100Ms() {
+    assertThat(countLatePiecesWithSlowStart(100)).isZero();
+  }
+
+  @Test
+  @ExpectedFailure("K29")
+  void noPieceIsLateAtARoundTripOf400Ms() {
+    assertThat(countLatePiecesWithSlowStart(400)).isZero();
+  }
+
+  private int countLatePiecesWithSlowStart(int roundTripMs) {
+    server.uploadBytesPerMs = 5_000;
+    viewer.agent.setStartDirect(true);
+    viewer.firstByteDelayMs = 3 * roundTripMs;
+    viewer.slowStartRoundTripMs = roundTripMs;
+    viewer.play(TITLE, 0);
+    viewer.fetchPieces(10);
+    return viewer.latePieceCount;
   }
 }

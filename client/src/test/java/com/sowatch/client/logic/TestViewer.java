@@ -14,17 +14,21 @@ import com.sowatch.source.UploadGate;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A viewer whose transfers advance at their source's rate, or their share of its downlink. */
 final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCache {
   private static final int STEP_MS = 50;
+  private static final int INITIAL_WINDOW_BYTES = 14_600;
 
   private final Set<Download> runningDownloads = new HashSet<>();
   private final Set<Download> openDownloads = new HashSet<>();
+  private final Map<TestNode, Integer> windowBytesBySource = new HashMap<>();
   private boolean isDescriptorRequested;
   private @Nullable Title readTitle;
 
@@ -66,6 +70,17 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
       cluster.scheduleEvent(cluster.nowMs + STEP_MS, this::receiveBytes);
     }
 
+    /** Each delivered byte widens the window by one, as in slow start. */
+    private int limitByWindow(int byteCount) {
+      if (slowStartRoundTripMs == 0) {
+        return byteCount;
+      }
+      int windowBytes = windowBytesBySource.getOrDefault(source, INITIAL_WINDOW_BYTES);
+      int limitedCount = Math.min(byteCount, windowBytes / slowStartRoundTripMs * STEP_MS);
+      windowBytesBySource.put(source, windowBytes + limitedCount);
+      return limitedCount;
+    }
+
     void receiveBytes() {
       runningDownloads.remove(this);
       openDownloads.remove(this);
@@ -90,7 +105,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
       if (!source.isCrashed && cluster.nowMs >= transfer.startedMs + firstByteDelayMs) {
         int bytesPerMs =
             Math.min(source.uploadBytesPerMs, downlinkBytesPerMs / (runningDownloads.size() + 1));
-        receivedBytes = Math.min(transfer.getLength(), receivedBytes + STEP_MS * bytesPerMs);
+        receivedBytes = Math.min(transfer.getLength(), receivedBytes + limitByWindow(STEP_MS * bytesPerMs));
         isCorrupt |= source.isCorrupt;
       }
       if (receivedBytes < transfer.getLength()) {
@@ -115,6 +130,10 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
   final List<Long> dialedSourceIds = new ArrayList<>();
   ViewerAgent agent;
   int firstByteDelayMs;
+
+  /** Above 0, the first bytes from each source arrive in slow start. */
+  int slowStartRoundTripMs;
+
   int downlinkBytesPerMs = Integer.MAX_VALUE;
   boolean isOffline;
   boolean isStorageFailing;
