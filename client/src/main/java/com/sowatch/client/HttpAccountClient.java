@@ -49,7 +49,7 @@ public final class HttpAccountClient implements AccountClient {
     this(
         serviceUri,
         httpClient,
-        new MultiAddressClient(httpClient, NEXT_ADDRESS_DELAY, MAX_RESPONSE_BYTES),
+        new MultiAddressClient(httpClient, NEXT_ADDRESS_DELAY, true, MAX_RESPONSE_BYTES),
         null);
   }
 

@@ -35,13 +35,14 @@ public final class ManifestFetcher {
   private static final int STALL_MS = 2_000;
   private static final int RATE_WINDOW_MS = 500;
   private static final int MAX_COMPARISON_SPACING_MS = 4_000;
+  private static final int REPEAT_SPACING_MS = 8_000;
 
   private final EventLoop eventLoop;
   private final Consumer<Download> downloader;
   private final TitleDescriptor descriptor;
   private final Queue<ServerAddress> unaskedServers;
 
-  /** Asked again only if the download that was ahead of theirs stalls or fails. */
+  /** Asked again after the others, since the download that was ahead may slow down or fail. */
   private final Queue<ServerAddress> cancelledServers = new ArrayDeque<>();
 
   private final List<Attempt> attempts = new ArrayList<>();
@@ -88,7 +89,7 @@ public final class ManifestFetcher {
     measureProgress(nowMs);
     boolean isReceiving = isReceiving(nowMs);
     Queue<ServerAddress> candidates =
-        unaskedServers.isEmpty() && !isReceiving ? cancelledServers : unaskedServers;
+        unaskedServers.isEmpty() ? cancelledServers : unaskedServers;
     if (candidates.isEmpty()) {
       if (attempts.isEmpty() || nowMs >= Math.max(lastRequestMs, lastProgressMs) + TIMEOUT_MS) {
         fail();
@@ -117,8 +118,9 @@ public final class ManifestFetcher {
   }
 
   private long computeNextRequestMs(boolean isReceiving) {
+    int receivingSpacingMs = unaskedServers.isEmpty() ? REPEAT_SPACING_MS : comparisonSpacingMs;
     return lastRequestMs
-        + (isReceiving ? comparisonSpacingMs : RequestPace.computeSpacingMs(requestCount));
+        + (isReceiving ? receivingSpacingMs : RequestPace.computeSpacingMs(requestCount));
   }
 
   private void measureProgress(long nowMs) {

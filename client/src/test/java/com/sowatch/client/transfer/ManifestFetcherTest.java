@@ -79,6 +79,18 @@ class ManifestFetcherTest {
     assertThat(result).isCompleted();
   }
 
+  @Test
+  void cancelledServerOvertakesALeadingOneThatSlowsDown() {
+    startFetch(3);
+    runUntil(5_000);
+    assertThat(listRunningDownloads()).hasSize(1);
+
+    bytesPerStepByServer = server -> server == 0 ? 80 : Integer.MAX_VALUE;
+    runUntil(30_000);
+
+    assertThat(result).isCompleted();
+  }
+
   @ParameterizedTest
   @CsvSource({"0", "1"})
   void silentOrTricklingServersTimeOut(int bytesPerStep) {

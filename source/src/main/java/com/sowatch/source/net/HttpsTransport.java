@@ -86,10 +86,10 @@ final class HttpsTransport implements AutoCloseable {
             .header("Authorization", "Bearer " + credential.toText())
             .header("Content-Type", "application/json");
     if (httpClient == null) {
-      // A tracker is silent under overload too, so only the next exchange tries the next address.
+      // A tracker is silent or refuses under overload too, so only the next exchange moves on.
       httpClient =
           new MultiAddressClient(
-              httpClientFactory.get(), TIMEOUT.multipliedBy(2), ExchangeJson.MAX_BYTES);
+              httpClientFactory.get(), TIMEOUT.multipliedBy(2), false, ExchangeJson.MAX_BYTES);
     }
     CompletableFuture<HttpResponse<byte[]>> pending =
         httpClient.sendAsync(request, "POST", ExchangeJson.encodeExchange(exchange));

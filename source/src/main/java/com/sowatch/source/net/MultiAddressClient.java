@@ -12,6 +12,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -38,6 +39,7 @@ public final class MultiAddressClient {
 
   private final HttpClient httpClient;
   private final Duration attemptDelay;
+  private final boolean retriesServerErrors;
   private final int maxResponseBytes;
   private final Resolver resolver;
   private final Map<String, InetAddress> preferredAddressByAuthority = new ConcurrentHashMap<>();
@@ -48,15 +50,18 @@ public final class MultiAddressClient {
    * the other addresses.
    *
    * @param attemptDelay the time without a response after which the next address is also asked
+   * @param retriesServerErrors whether a status from 500 also leads to the next address. It is then
+   *     returned only if no other address answers better within twice {@code attemptDelay}.
    */
-  public MultiAddressClient(HttpClient httpClient, Duration attemptDelay, int maxResponseBytes) {
-    this(httpClient, attemptDelay, maxResponseBytes, InetAddress::getAllByName);
+  public MultiAddressClient(HttpClient httpClient, Duration attemptDelay, boolean retriesServerErrors, int maxResponseBytes) {
+    this(httpClient, attemptDelay, retriesServerErrors, maxResponseBytes, InetAddress::getAllByName);
   }
 
   MultiAddressClient(
-      HttpClient httpClient, Duration attemptDelay, int maxResponseBytes, Resolver resolver) {
+      HttpClient httpClient, Duration attemptDelay, boolean retriesServerErrors, int maxResponseBytes, Resolver resolver) {
     this.httpClient = httpClient;
     this.attemptDelay = attemptDelay;
+    this.retriesServerErrors = retriesServerErrors;
     this.maxResponseBytes = maxResponseBytes;
     this.resolver = resolver;
   }
@@ -111,6 +116,7 @@ public final class MultiAddressClient {
     private int startedCount;
     private int failedCount;
     private @Nullable Throwable reportedError;
+    private @Nullable HttpResponse<byte[]> errorResponse;
 
     Call(HttpRequest request, byte[] body, CompletableFuture<HttpResponse<byte[]>> result) {
       this.request = request;
@@ -150,15 +156,26 @@ public final class MultiAddressClient {
               },
               EXECUTOR);
       if (startedCount < attemptLimit) {
-        CompletableFuture.delayedExecutor(attemptDelay.toMillis(), TimeUnit.MILLISECONDS, EXECUTOR)
-            .execute(() -> startAttempt(attemptIndex + 1));
+        runAfter(attemptDelay, () -> startAttempt(attemptIndex + 1));
       }
     }
 
     private void onResponse(int index, HttpResponse<byte[]> response) {
-      boolean isUnavailable = response.statusCode() == 502 || response.statusCode() == 503;
-      preferAddress(isUnavailable ? index + 1 : index);
-      result.complete(response);
+      int status = response.statusCode();
+      boolean isRetried = retriesServerErrors && status >= 500;
+      preferAddress(isRetried || status == 502 || status == 503 ? index + 1 : index);
+      if (isRetried) {
+        onServerError(response);
+      } else {
+        result.complete(response);
+      }
+    }
+
+    private synchronized void onServerError(HttpResponse<byte[]> response) {
+      errorResponse = response;
+      // A silent address must not turn a prompt refusal into the caller's timeout.
+      runAfter(attemptDelay.multipliedBy(2), () -> result.complete(response));
+      continueAfterFailure();
     }
 
     private synchronized void onFailure(Throwable error) {
@@ -166,11 +183,22 @@ public final class MultiAddressClient {
       if (reportedError == null || isConnectFailure(reportedError)) {
         reportedError = error;
       }
-      if (++failedCount == attemptLimit) {
-        result.completeExceptionally(reportedError);
-      } else {
+      continueAfterFailure();
+    }
+
+    private void continueAfterFailure() {
+      if (++failedCount < attemptLimit) {
         startAttempt(startedCount);
+      } else if (errorResponse != null) {
+        result.complete(errorResponse);
+      } else {
+        result.completeExceptionally(Objects.requireNonNull(reportedError));
       }
+    }
+
+    private static void runAfter(Duration delay, Runnable task) {
+      CompletableFuture.delayedExecutor(delay.toMillis(), TimeUnit.MILLISECONDS, EXECUTOR)
+          .execute(task);
     }
 
     private void preferUntriedAddress() {

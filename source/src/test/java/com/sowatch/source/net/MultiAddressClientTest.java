@@ -11,6 +11,7 @@ import com.sun.net.httpserver.HttpsServer;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -30,6 +31,9 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The name {@code localhost} has two addresses here, and the service is at the second. */
 class MultiAddressClientTest {
@@ -39,7 +43,9 @@ class MultiAddressClientTest {
   private final CloseStack resources = new CloseStack();
   private final InetAddress firstAddress = InetAddress.getLoopbackAddress();
   private MultiAddressClient client;
+  private HttpsServer service;
   private int port;
+  private boolean retriesServerErrors = true;
 
   @AfterEach
   void closeResources() {
@@ -94,6 +100,39 @@ class MultiAddressClientTest {
     assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(200);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 200", "false, 503"})
+  void serverErrorAtTheFirstAddressIsRetriedIfAllowed(boolean isRetried, int expectedStatus)
+      throws Exception {
+    retriesServerErrors = isRetried;
+    startService("localhost", LONG_DELAY);
+    startUnavailableService();
+
+    assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(expectedStatus);
+    assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serverErrorIsReturnedIfNoOtherAddressAnswers(boolean isSilent) throws Exception {
+    startService("localhost", isSilent ? Duration.ofMillis(100) : LONG_DELAY);
+    startUnavailableService();
+    service.stop(0);
+    if (isSilent) {
+      resources.push(new ServerSocket(port, 0, service.getAddress().getAddress()));
+    }
+
+    assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(503);
+  }
+
+  private void startUnavailableService() throws IOException {
+    HttpsServer server = HttpsServer.create(new InetSocketAddress(firstAddress, port), 0);
+    server.setHttpsConfigurator(service.getHttpsConfigurator());
+    server.createContext("/", exchange -> exchange.sendResponseHeaders(503, -1));
+    server.start();
+    resources.<AutoCloseable>push(() -> server.stop(0));
+  }
+
   private CompletableFuture<HttpResponse<byte[]>> sendRequest(String body) {
     URI uri = URI.create("https://localhost:" + port + "/path?a=%2F");
     return client.sendAsync(
@@ -133,6 +172,7 @@ class MultiAddressClientTest {
         });
     server.start();
     resources.<AutoCloseable>push(() -> server.stop(0));
+    service = server;
     port = server.getAddress().getPort();
     HttpClient httpClient =
         HttpClient.newBuilder()
@@ -142,6 +182,7 @@ class MultiAddressClientTest {
         new MultiAddressClient(
             httpClient,
             attemptDelay,
+            retriesServerErrors,
             MAX_RESPONSE_BYTES,
             host -> new InetAddress[] {firstAddress, secondAddress});
   }
