@@ -191,9 +191,9 @@ final class DeadlineMonitor {
     return receivedBytes >= expectedBytes / 3 && receivedBytes <= 2 * expectedBytes;
   }
 
-  /** Overrules a verdict of {@link FailureKind#SLOW}. */
-  void keepTransfer(PieceJob job, long nowMs) {
-    slowSourceCount--;
+  /** Overrules {@code verdict}. */
+  void keepTransfer(PieceJob job, FailureKind verdict, long nowMs) {
+    slowSourceCount -= verdict == FailureKind.SLOW ? 1 : 0;
     job.checkMs = nowMs + MIN_CHECK_SPACING_MS;
   }
 

@@ -235,6 +235,7 @@ public final class PieceFetcher {
     }
     endTransfer(job, transfer, nowMs);
     queue.completeJob(job, nowMs);
+    directServers.recordAcceptedPiece();
     attribution.onPieceVerified(job, transfer, sample, nowMs);
     boolean isLate = usage.countAcceptedPiece(job, nowMs);
     environment.onPieceAccepted(transfer, isLate);
@@ -317,9 +318,10 @@ public final class PieceFetcher {
   private void checkRate(JobQueue current, PieceJob job, Transfer transfer, long nowMs) {
     int receivedBytes = environment.getProgressBytes(transfer);
     FailureKind failure = monitor.checkTransfer(job, transfer, receivedBytes, nowMs);
-    if (failure == FailureKind.SLOW
-        && attribution.isSharingDownlink(current.jobs, job, transfer, nowMs)) {
-      monitor.keepTransfer(job, nowMs);
+    boolean isShared =
+        failure == FailureKind.SLOW && attribution.isSharingDownlink(current.jobs, job, transfer, nowMs);
+    if (failure != null && (isShared || directServers.deferVerdict(job, transfer, receivedBytes, nowMs))) {
+      monitor.keepTransfer(job, failure, nowMs);
     } else if (failure != null) {
       discardSource(job, transfer, failure, nowMs);
       if (receivedBytes > 0 && downlink.isSlow() && !transfer.isDirect()) {
@@ -562,7 +564,7 @@ public final class PieceFetcher {
     job.waitingSinceMs = nowMs;
     if (transfer.isDirect()) {
       stopSearch(job);
-      job.search = new ServerSearch(job, transfer, failure, directServers, environment);
+      job.search = new ServerSearch(job, transfer, failure, directServers, environment, nowMs);
     } else {
       attribution.discardSource(job, transfer, failure, nowMs);
     }

@@ -64,7 +64,14 @@ final class SearchSchedule {
   /** It doubles, so that any working path gets the time for its handshake and its first byte. */
   private int connectedTimeoutMs = 2 * TIMEOUT_MS;
 
-  SearchSchedule(long firstRequestMs) {
+  /** Until then, requests overlap only {@link #TIMEOUT_MS} apart. */
+  private final long congestionEndMs;
+
+  /** The one request that may take twice the time to connect, in case the path is that long. */
+  private @Nullable Transfer extendedRequest;
+
+  SearchSchedule(long firstRequestMs, long congestionEndMs) {
+    this.congestionEndMs = congestionEndMs;
     lastRequestMs = firstRequestMs;
     lastBackoffRequestMs = firstRequestMs;
     lastTrailingRequestMs = firstRequestMs;
@@ -98,11 +105,14 @@ final class SearchSchedule {
         Math.max(1, Math.min(RequestPace.MIN_SPACING_MS, PASS_MS / Math.max(1, servers.size())));
     // The direct attempt counts as the first request.
     int overlapSpacingMs =
-        Math.min(CHECK_SPACING_MS, RequestPace.MAX_SPACING_MS / (requestCount + 1));
+        nowMs < congestionEndMs
+            ? TIMEOUT_MS
+            : Math.min(CHECK_SPACING_MS, RequestPace.MAX_SPACING_MS / (requestCount + 1));
     nextPollMs =
         lastRequestMs
             + Math.max(minSpacingMs, openCount > 0 || hasOtherTransfer ? overlapSpacingMs : 0);
     if (nowMs < nextPollMs) {
+      nextPollMs = Math.min(nextPollMs, nowMs + CHECK_SPACING_MS);
       return null;
     }
     nextPollMs = nowMs + CHECK_SPACING_MS;
@@ -130,7 +140,11 @@ final class SearchSchedule {
       connectedTimeoutMs = Math.min(2 * connectedTimeoutMs, MAX_CONNECTED_TIMEOUT_MS);
       return true;
     }
-    return !isConnected;
+    if (!isConnected && extendedRequest == null) {
+      extendedRequest = request;
+    }
+    return !isConnected
+        && (request != extendedRequest || nowMs - request.startedMs >= 2 * TIMEOUT_MS);
   }
 
   /** Records a request that was refused, timed out or was cancelled. */
@@ -145,6 +159,7 @@ final class SearchSchedule {
 
   private Candidate closeRequest(Transfer request, long requestedMs) {
     Candidate candidate = getCandidate(request.getSource().getEndpoint());
+    extendedRequest = request == extendedRequest ? null : extendedRequest;
     openCount -= candidate.isOpen ? 1 : 0;
     candidate.isOpen = false;
     candidate.requestedMs = requestedMs;

@@ -27,12 +27,13 @@ final class ServerSearch {
       Transfer direct,
       @Nullable FailureKind failure,
       DirectServers servers,
-      TransferEnvironment environment) {
+      TransferEnvironment environment,
+      long nowMs) {
     this.job = job;
     this.servers = servers;
     this.environment = environment;
     title = direct.getTitle();
-    schedule = servers.beginSearch(direct.startedMs);
+    schedule = servers.beginSearch(direct.startedMs, nowMs);
     recordFailure(direct, failure);
   }
 

@@ -164,4 +164,24 @@ class SlowPathTest extends ClusterFixture {
     viewer.fetchPieces(10);
     return viewer.latePieceCount;
   }
+
+  @Test
+  void piecesArriveIfAConnectionTakesLongerThanTheUsualTimeout() {
+    viewer.connectDelayMs = 3_500;
+    viewer.firstByteDelayMs = 3 * 3_500;
+
+    readPieces(TITLE, 2);
+
+    assertThat(viewer.acceptedTransfers).extracting(Transfer::getPiece).contains(0, 1);
+  }
+
+  /** The responses to a search fill a slow link's queue, so that its winner then pauses. */
+  @Test
+  void searchDoesNotKeepReplacingWinnersThatPause() {
+    IntStream.range(1, 12).forEach(_ -> cluster.addServer(4));
+    viewer.restart();
+    viewer.pauseAfterFirstByteMs = 9_000;
+
+    assertThat(readPieces(TITLE, 1)).isLessThan(45_000);
+  }
 }

@@ -102,7 +102,10 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
         poll();
         return;
       }
-      if (!source.isCrashed && cluster.nowMs >= transfer.startedMs + firstByteDelayMs) {
+      long elapsedMs = cluster.nowMs - transfer.startedMs - firstByteDelayMs;
+      if (!source.isCrashed && elapsedMs >= 0 && elapsedMs < pauseAfterFirstByteMs) {
+        receivedBytes = 1;
+      } else if (!source.isCrashed && elapsedMs >= 0) {
         int bytesPerMs =
             Math.min(source.uploadBytesPerMs, downlinkBytesPerMs / (runningDownloads.size() + 1));
         receivedBytes = Math.min(transfer.getLength(), receivedBytes + limitByWindow(STEP_MS * bytesPerMs));
@@ -129,7 +132,9 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
   final Set<Long> unreachableSourceIds = new HashSet<>();
   final List<Long> dialedSourceIds = new ArrayList<>();
   ViewerAgent agent;
+  int connectDelayMs;
   int firstByteDelayMs;
+  int pauseAfterFirstByteMs;
 
   /** Above 0, the first bytes from each source arrive in slow start. */
   int slowStartRoundTripMs;
@@ -269,7 +274,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
 
   @Override
   public boolean isConnected(Transfer transfer) {
-    return !getDownload(transfer).source.isCrashed;
+    return !getDownload(transfer).source.isCrashed && cluster.nowMs >= transfer.startedMs + connectDelayMs;
   }
 
   @Override
