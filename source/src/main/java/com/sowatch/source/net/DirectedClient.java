@@ -2,6 +2,7 @@ package com.sowatch.source.net;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpHeaders;
@@ -19,6 +20,7 @@ import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.io.ManagedHttpClientConnection;
 import org.apache.hc.client5.http.protocol.HttpClientContext;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
 import org.apache.hc.client5.http.ssl.HostnameVerificationPolicy;
@@ -26,8 +28,12 @@ import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.HttpHost;
+import org.apache.hc.core5.http.config.Http1Config;
+import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
+import org.apache.hc.core5.http.impl.io.SocketHolder;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.reactor.ssl.SSLBufferMode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a request to a chosen address of its host. The {@code Host} header, SNI and the check of
@@ -58,6 +64,7 @@ final class DirectedClient {
                         SSLBufferMode.STATIC,
                         HostnameVerificationPolicy.BUILTIN,
                         null))
+                .setConnectionFactory(UnloggedConnection::createBound)
                 .setMaxConnPerRoute(MAX_CONNECTION_COUNT)
                 .setMaxConnTotal(MAX_CONNECTION_COUNT)
                 .build());
@@ -128,6 +135,34 @@ final class DirectedClient {
                     header -> header.getName().toLowerCase(Locale.ROOT),
                     Collectors.mapping(Header::getValue, Collectors.toList()))),
         (name, value) -> true);
+  }
+
+  /** The library's own connection writes requests, with their credentials, to its debug log. */
+  private static final class UnloggedConnection extends DefaultBHttpClientConnection
+      implements ManagedHttpClientConnection {
+    private UnloggedConnection() {
+      super(Http1Config.DEFAULT);
+    }
+
+    static UnloggedConnection createBound(@Nullable Socket socket) throws IOException {
+      var connection = new UnloggedConnection();
+      if (socket != null) {
+        connection.bind(socket);
+      }
+      return connection;
+    }
+
+    @Override
+    public @Nullable Socket getSocket() {
+      SocketHolder holder = getSocketHolder();
+      return holder == null ? null : holder.getSocket();
+    }
+
+    @Override
+    public void passivate() {}
+
+    @Override
+    public void activate() {}
   }
 
   @SuppressWarnings("ArrayRecordComponent")
