@@ -32,7 +32,9 @@ public final class ManifestFetcher {
   /** Fewer bytes are not progress, so that a trickling server still times out. */
   private static final int MIN_PROGRESS_BYTES = 8_192;
 
-  private static final int STALL_MS = 2_000;
+  /** A slow link pauses for seconds after a loss, and more requests would only cause the next. */
+  private static final int STALL_MS = 6_000;
+
   private static final int RATE_WINDOW_MS = 500;
   private static final int MAX_COMPARISON_SPACING_MS = 4_000;
   private static final int REPEAT_SPACING_MS = 8_000;

@@ -74,7 +74,7 @@ class ManifestFetcherTest {
     if (isDisconnected) {
       running.get(0).end(FailureKind.UNREACHABLE);
     }
-    runUntil(16_000);
+    runUntil(20_000);
 
     assertThat(result).isCompleted();
   }
@@ -166,5 +166,17 @@ class ManifestFetcherTest {
       channel.runPendingTasks();
     }
     channel.runPendingTasks();
+  }
+
+  @Test
+  void pauseForARetransmissionDoesNotAskEveryServer() {
+    downlinkBytesPerMs = 8;
+    startFetch(8);
+    runUntil(30_000);
+
+    bytesPerStepByServer = server -> 0;
+    runUntil(34_000);
+
+    assertThat(listRunningDownloads()).hasSizeLessThanOrEqualTo(3);
   }
 }
