@@ -17,3 +17,4 @@ Found by a model testing the SDK and `watch`. A 6 Mbit/s title got 3.15 Mbit/s a
 **Failed attempt.** Ignoring the sample of each connection's first transfer gave 3.3, 6.3 and 10.8 Mbit/s: the resumed rest of a cancelled transfer was as misleading.
 
 **Test.** `SlowPathTest.readerThatTheRoundTripLimitsGetsMoreSlots` and `slowStartOfASecondTransferDoesNotHideItsGain`, `DownloaderTest.parallelDownloadsKeepTheirConnections` and `DeadlineMonitorTest.keepsPacedSlowStartOnALongPath` failed without their fixes. With the first two fixes of the table, the reproduction got 10, 20 and 22 Mbit/s.
+With all three it got 8, 10 and 11, on a busier machine.

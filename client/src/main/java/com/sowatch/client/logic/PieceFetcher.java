@@ -319,8 +319,10 @@ public final class PieceFetcher {
     int receivedBytes = environment.getProgressBytes(transfer);
     FailureKind failure = monitor.checkTransfer(job, transfer, receivedBytes, nowMs);
     boolean isShared =
-        failure == FailureKind.SLOW && attribution.isSharingDownlink(current.jobs, job, transfer, nowMs);
-    if (failure != null && (isShared || directServers.deferVerdict(job, transfer, receivedBytes, nowMs))) {
+        failure == FailureKind.SLOW
+            && attribution.isSharingDownlink(current.jobs, job, transfer, nowMs);
+    if (failure != null
+        && (isShared || directServers.deferVerdict(job, transfer, receivedBytes, nowMs))) {
       monitor.keepTransfer(job, failure, nowMs);
     } else if (failure != null) {
       discardSource(job, transfer, failure, nowMs);

@@ -90,8 +90,7 @@ public final class ManifestFetcher {
     long nowMs = TimeUnit.NANOSECONDS.toMillis(eventLoop.ticker().nanoTime());
     measureProgress(nowMs);
     boolean isReceiving = isReceiving(nowMs);
-    Queue<ServerAddress> candidates =
-        unaskedServers.isEmpty() ? cancelledServers : unaskedServers;
+    Queue<ServerAddress> candidates = unaskedServers.isEmpty() ? cancelledServers : unaskedServers;
     if (candidates.isEmpty()) {
       if (attempts.isEmpty() || nowMs >= Math.max(lastRequestMs, lastProgressMs) + TIMEOUT_MS) {
         fail();

@@ -108,7 +108,8 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
       } else if (!source.isCrashed && elapsedMs >= 0) {
         int bytesPerMs =
             Math.min(source.uploadBytesPerMs, downlinkBytesPerMs / (runningDownloads.size() + 1));
-        receivedBytes = Math.min(transfer.getLength(), receivedBytes + limitByWindow(STEP_MS * bytesPerMs));
+        receivedBytes =
+            Math.min(transfer.getLength(), receivedBytes + limitByWindow(STEP_MS * bytesPerMs));
         isCorrupt |= source.isCorrupt;
       }
       if (receivedBytes < transfer.getLength()) {
@@ -274,7 +275,8 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
 
   @Override
   public boolean isConnected(Transfer transfer) {
-    return !getDownload(transfer).source.isCrashed && cluster.nowMs >= transfer.startedMs + connectDelayMs;
+    return !getDownload(transfer).source.isCrashed
+        && cluster.nowMs >= transfer.startedMs + connectDelayMs;
   }
 
   @Override

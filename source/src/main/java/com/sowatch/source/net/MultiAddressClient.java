@@ -53,12 +53,21 @@ public final class MultiAddressClient {
    * @param retriesServerErrors whether a status from 500 also leads to the next address. It is then
    *     returned only if no other address answers better within twice {@code attemptDelay}.
    */
-  public MultiAddressClient(HttpClient httpClient, Duration attemptDelay, boolean retriesServerErrors, int maxResponseBytes) {
-    this(httpClient, attemptDelay, retriesServerErrors, maxResponseBytes, InetAddress::getAllByName);
+  public MultiAddressClient(
+      HttpClient httpClient,
+      Duration attemptDelay,
+      boolean retriesServerErrors,
+      int maxResponseBytes) {
+    this(
+        httpClient, attemptDelay, retriesServerErrors, maxResponseBytes, InetAddress::getAllByName);
   }
 
   MultiAddressClient(
-      HttpClient httpClient, Duration attemptDelay, boolean retriesServerErrors, int maxResponseBytes, Resolver resolver) {
+      HttpClient httpClient,
+      Duration attemptDelay,
+      boolean retriesServerErrors,
+      int maxResponseBytes,
+      Resolver resolver) {
     this.httpClient = httpClient;
     this.attemptDelay = attemptDelay;
     this.retriesServerErrors = retriesServerErrors;
