@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.ClusterStatus;
 import com.sowatch.http.HttpError;
+import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -89,6 +90,20 @@ class AdminWriteTest {
       assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII)).contains(" 503 ");
     }
     assertThat(single.client.getTitle("series").name()).isEqualTo("series");
+  }
+
+  @Test
+  @ExpectedFailure("plain-write-delay")
+  void plainRequestThatAProxyDelayedDoesNotReverseALaterOne() throws IOException {
+    String path = "/v1/policy/server-price";
+    // The test is the proxy: it holds this request until the later one is acknowledged.
+    BodyPublisher delayed = BodyPublishers.ofString("{\"server_price\": 5}");
+    single.runner.runCommand("policy", "server-price", 4);
+
+    single.client.sendRequest(path, request -> request.PUT(delayed)).body().close();
+
+    assertThat(single.client.getJson("/v1/policy", JsonNode.class).path("server_price").asInt())
+        .isEqualTo(4);
   }
 
   @Test

@@ -30,10 +30,12 @@ import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -71,7 +73,7 @@ public final class Publisher {
   private final AdminClient admin;
   private final Path contentDirectory;
   private final @Nullable Duration replacedRetention;
-  private final Map<String, CatalogueEntry> entriesByName = new HashMap<>();
+  private final Map<String, CatalogueEntry> entriesByName = new ConcurrentHashMap<>();
   private final Set<String> withdrawnNames = new HashSet<>();
   private final Semaphore diskPermits = new Semaphore(THREAD_COUNT, true);
   private final AtomicBoolean hasWarned = new AtomicBoolean();
@@ -228,7 +230,7 @@ public final class Publisher {
       if (batch.size() == SignedTitleRecord.MAX_BATCH_SIZE
           || index + 1 == requests.size()
           || System.nanoTime() - batchStartNs >= MAX_BATCH_NS) {
-        commitBatch(batch).forEach(listener);
+        commitBatch(batch, runId).forEach(listener);
         batch.clear();
         batchStartNs = System.nanoTime();
       }
@@ -279,10 +281,12 @@ public final class Publisher {
     }
   }
 
-  private List<Result> commitBatch(List<Prepared> batch) throws IOException {
+  private List<Result> commitBatch(List<Prepared> batch, String runId) throws IOException {
     Map<String, CatalogueEntry> registered = registerTitles(batch);
     List<Result> results = new ArrayList<>();
-    for (Prepared title : batch) {
+    for (int index = 0; index < batch.size(); index++) {
+      batch.set(index, stageIfRenumbered(batch.get(index), registered, runId));
+      Prepared title = batch.get(index);
       String name = title.request.name();
       CatalogueEntry entry =
           Objects.requireNonNull(registered.getOrDefault(name, entriesByName.get(name)));
@@ -302,9 +306,22 @@ public final class Publisher {
     return results;
   }
 
+  /** A complete title that was deleted or replaced since the lookup has a new id, and no file. */
+  private Prepared stageIfRenumbered(
+      Prepared title, Map<String, CatalogueEntry> registered, String runId) throws IOException {
+    CatalogueEntry entry = registered.get(title.request.name());
+    if (title.staged != null || entry == null || entry.equals(entriesByName.get(entry.name()))) {
+      return title;
+    }
+    entriesByName.put(entry.name(), entry);
+    var task = new FutureTask<>(() -> prepareTitle(title.request, runId));
+    task.run();
+    return awaitTitle(task);
+  }
+
   /**
-   * Titles that are registered already need no operator's credential. With one, a copied title is
-   * registered again, so that a deletion that was abandoned earlier cannot take effect afterwards.
+   * Titles that are registered already need no operator's credential. With one, they are registered
+   * again, so that a deletion that was abandoned earlier cannot take effect afterwards.
    */
   private Map<String, CatalogueEntry> registerTitles(List<Prepared> batch) throws IOException {
     List<TitleRegistration> registrations = new ArrayList<>();
@@ -317,9 +334,7 @@ public final class Publisher {
         }
         isRequired = true;
       }
-      if (title.staged != null) {
-        registrations.add(title.registration);
-      }
+      registrations.add(title.registration);
     }
     Map<String, CatalogueEntry> entries = new HashMap<>();
     if (!registrations.isEmpty()) {

@@ -18,8 +18,12 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,6 +37,7 @@ class PublisherTest {
   private AdminClient client;
   private volatile List<TitleRecord> records = List.of();
   private volatile boolean isCopyStale;
+  private volatile int firstId;
   private volatile int registrationStatus = 200;
 
   @BeforeEach
@@ -57,6 +62,7 @@ class PublisherTest {
   @Test
   void staleEntryDoesNotCountAsARegistration() throws IOException {
     isCopyStale = true;
+    firstId = 1;
     for (int status : List.of(503, 403)) {
       registrationStatus = status;
       assertThatThrownBy(this::publishTitle).hasMessageContaining("the registration is refused");
@@ -75,6 +81,36 @@ class PublisherTest {
     assertThat(publishTitle()).isEqualTo(records.getFirst().entry());
   }
 
+  @Test
+  void completeLibraryIsRegisteredAgainAndCopiedForANewId() throws IOException {
+    Files.write(directory.resolve("series"), new byte[2_000]);
+    records =
+        publishLibrary().stream().map(result -> TitleRecord.fromEntry(result.entry())).toList();
+    assertThat(publishLibrary()).noneMatch(Publisher.Result::isCopied);
+    assertThat(registrationCount).hasValue(5);
+
+    firstId = 10;
+
+    assertThat(publishLibrary()).allMatch(Publisher.Result::isCopied);
+    assertThat(directory.resolve("content/11.title")).exists();
+  }
+
+  private List<Publisher.Result> publishLibrary() throws IOException {
+    List<Publisher.Result> results = new ArrayList<>();
+    new Publisher(client, directory.resolve("content"), null)
+        .publishTitles(
+            Stream.of("film", "series")
+                .map(name ->
+                    new PublishRequest(
+                        directory.resolve(name),
+                        name,
+                        OptionalInt.of(16_384),
+                        OptionalDouble.of(1e6)))
+                .toList(),
+            results::add);
+    return results;
+  }
+
   private CatalogueEntry publishTitle() throws IOException {
     return Publisher.publishFile(
         client, directory.resolve("film"), directory.resolve("content"), "film", 16_384, 1e6);
@@ -87,13 +123,15 @@ class PublisherTest {
     call.sendJson(records);
   }
 
-  /** The title that a stale copy lists has been deleted. */
   private void registerTitle(HttpCall call) throws IOException {
     RegistrationBatch batch = call.readJson(RegistrationBatch.class);
     if (registrationStatus != 200) {
       throw new HttpError(registrationStatus, "the registration is refused");
     }
-    registrationCount.incrementAndGet();
-    call.sendJson(List.of(batch.titles().getFirst().createEntry(isCopyStale ? 1 : 0)));
+    registrationCount.addAndGet(batch.titles().size());
+    call.sendJson(
+        batch.titles().stream()
+            .map(title -> title.createEntry(title.name().equals("film") ? firstId : firstId + 1))
+            .toList());
   }
 }

@@ -18,7 +18,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -179,7 +178,7 @@ public final class Catalogue {
     List<Integer> rejectedIds =
         runEdit(edit -> {
           List<Integer> ids = new ArrayList<>();
-          for (SignedTitleRecord signed : sortKnownFirst(records)) {
+          for (SignedTitleRecord signed : records) {
             if (!signer.isAuthentic(formatSignedText(signed.record()), signed.signature())
                 || !edit.mergeRecord(signed.record())) {
               ids.add(signed.record().getId());
@@ -192,16 +191,6 @@ public final class Catalogue {
         records.size(),
         rejectedIds.size());
     return rejectedIds;
-  }
-
-  /** A title that was replaced in the lost history then leaves its name to its successor. */
-  private List<SignedTitleRecord> sortKnownFirst(List<SignedTitleRecord> records) {
-    var recordsByIsKnown =
-        records.stream()
-            .collect(
-                Collectors.partitioningBy(
-                    signed -> index.findRecord(signed.record().getId()) != null));
-    return Stream.of(true, false).map(recordsByIsKnown::get).flatMap(List::stream).toList();
   }
 
   /** Returns the ids that viewers may play, from the local copy. */

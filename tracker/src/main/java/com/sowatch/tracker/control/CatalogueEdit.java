@@ -31,6 +31,9 @@ final class CatalogueEdit {
   /** By name, the latest registration after a loss. Its id may be lower than a lost one. */
   private static final String REGISTRATION_PREFIX = "titles/registration/";
 
+  /** By name, a returned id that yielded to such a registration. */
+  private static final String DISPLACED_PREFIX = "titles/displaced/";
+
   /** The epoch of the latest forced recovery, or 0. Valid in the epoch that wrote it. */
   private static final String RECOVERY_EPOCH_KEY = "titles/recovery-epoch";
 
@@ -165,6 +168,7 @@ final class CatalogueEdit {
     }
     putRecord(record);
     if (epoch > 0) {
+      clearValue(DISPLACED_PREFIX + registration.name());
       writeDecision(REGISTRATION_PREFIX + registration.name(), record.state());
     }
     if (existing != null) {
@@ -196,19 +200,51 @@ final class CatalogueEdit {
     }
     if (known == null || returned.isNewerThan(known)) {
       TitleRecord record = applyDecisions(returned, known == null);
-      TitleRecord rival = record.isCurrent() ? findCurrentRecord(record.entry().name()) : null;
-      if (rival != null
-          && (rival.getId() > record.getId()
-              || (known == null && findLaterDecision(REGISTRATION_PREFIX, record) != null))) {
-        markReplaced(record, DEFAULT_RETENTION);
+      if (record.isCurrent()) {
+        mergeCurrentRecord(record, known == null);
       } else {
-        if (rival != null && rival.getId() < record.getId()) {
-          markReplaced(rival, DEFAULT_RETENTION);
-        }
         putRecord(record);
+        if (known != null && known.isCurrent()) {
+          promoteDisplacedRecord(record.entry().name());
+        }
       }
     }
     return true;
+  }
+
+  private void mergeCurrentRecord(TitleRecord record, boolean isUnknown) {
+    String name = record.entry().name();
+    TitleRecord rival = findCurrentRecord(name);
+    if (rival == null || rival.getId() == record.getId()) {
+      putRecord(record);
+    } else if (rival.getId() > record.getId()) {
+      markReplaced(record, DEFAULT_RETENTION);
+    } else if (isUnknown && findLaterDecision(REGISTRATION_PREFIX, record) != null) {
+      markReplaced(record, DEFAULT_RETENTION);
+      long displacedId = Math.max(readNumber(DISPLACED_PREFIX + name), record.getId());
+      writeValue(DISPLACED_PREFIX + name, Long.toString(displacedId));
+    } else {
+      markReplaced(rival, DEFAULT_RETENTION);
+      putRecord(record);
+    }
+  }
+
+  /** The name's title ended in the lost history, so its registration was no later decision. */
+  private void promoteDisplacedRecord(String name) {
+    String idText = readValue(DISPLACED_PREFIX + name);
+    TitleRecord displaced = idText == null ? null : findRecord(Integer.parseInt(idText));
+    if (displaced != null && displaced.state() != TitleRecord.State.DELETED) {
+      putRecord(
+          new TitleRecord(displaced.entry(), displaced.state(), 0, findNextVersion(displaced)));
+    }
+    clearValue(DISPLACED_PREFIX + name);
+    clearValue(REGISTRATION_PREFIX + name);
+  }
+
+  private void clearValue(String key) {
+    if (readValue(key) != null) {
+      writeValue(key, null);
+    }
   }
 
   /** A deletion only withdraws an unknown id, since its order is not certain enough to destroy. */

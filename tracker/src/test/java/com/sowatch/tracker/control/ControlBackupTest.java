@@ -13,6 +13,7 @@ import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -80,6 +81,36 @@ class ControlBackupTest {
     node.returnRecord(createRecord("film", later.title().id() + 1_000));
 
     assertThat(node.catalogue.findTitle("film")).isEqualTo(later);
+  }
+
+  @Test
+  void successorThatARollbackLostRegainsItsName() throws Exception {
+    restoreBackup(node.createBackup());
+    CatalogueEntry first = node.publishTitle("film", 1);
+    TitleRecord successor = createRecord("film", first.title().id() + 1);
+
+    node.returnRecord(successor);
+    node.returnRecord(new TitleRecord(first, AVAILABLE, Long.MAX_VALUE, 1));
+
+    assertThat(node.catalogue.findTitle("film")).isEqualTo(successor.entry());
+  }
+
+  @Test
+  @ExpectedFailure("K8")
+  void restoreWithASlowClockRaisesTheRoutingVersion() throws Exception {
+    var backup = new ControlTable();
+    long lostVersion = startRouting(backup, Instant.now());
+    loseGroup();
+
+    assertThat(startRouting(backup, Instant.now().minusSeconds(3_600))).isGreaterThan(lostVersion);
+  }
+
+  private long startRouting(ControlTable backup, Instant time) throws InterruptedException {
+    node.store.runTransaction(draft -> {
+      RoutingVersion.writeRestoredVersion(draft, node.store.getCopy(), backup, time.toEpochMilli());
+      return true;
+    });
+    return readRoutingVersion();
   }
 
   @Test
