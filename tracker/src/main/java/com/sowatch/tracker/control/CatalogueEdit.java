@@ -157,20 +157,30 @@ final class CatalogueEdit {
   /** See {@link Catalogue#registerTitles}. */
   CatalogueEntry registerTitle(TitleRegistration registration, @Nullable Duration retention) {
     TitleRecord existing = findCurrentRecord(registration.name());
-    if (existing != null
-        && (retention == null
-            || existing.entry().equals(registration.createEntry(existing.getId())))) {
+    if (existing != null && retention == null) {
+      return existing.entry();
+    }
+    boolean isRestored =
+        epoch > 0
+            && existing != null
+            && findLaterDecision(REGISTRATION_PREFIX, TitleRecord.fromEntry(existing.entry()))
+                == null;
+    if (epoch > 0) {
+      clearValue(DISPLACED_PREFIX + registration.name());
+      writeDecision(REGISTRATION_PREFIX + registration.name(), TitleRecord.State.AVAILABLE);
+    }
+    if (existing != null && existing.entry().equals(registration.createEntry(existing.getId()))) {
       return existing.entry();
     }
     TitleRecord record = TitleRecord.fromEntry(registration.createEntry(allocateId()));
     if (existing != null) {
-      markReplaced(existing, Objects.requireNonNull(retention));
+      // A withdrawal that the backup lacks must remain the newer record, so that it is returned.
+      markReplaced(
+          existing,
+          Objects.requireNonNull(retention),
+          isRestored ? existing.version() + 1 : findNextVersion(existing));
     }
     putRecord(record);
-    if (epoch > 0) {
-      clearValue(DISPLACED_PREFIX + registration.name());
-      writeDecision(REGISTRATION_PREFIX + registration.name(), record.state());
-    }
     if (existing != null) {
       changeState(record, existing.state());
     }
@@ -201,7 +211,13 @@ final class CatalogueEdit {
     if (known == null || returned.isNewerThan(known)) {
       TitleRecord record = applyDecisions(returned, known == null);
       if (record.isCurrent()) {
-        mergeCurrentRecord(record, known == null);
+        mergeCurrentRecord(returned, record, known == null);
+      } else if (known != null
+          && known.isCurrent()
+          && record.state() != TitleRecord.State.DELETED
+          && findLaterDecision(REGISTRATION_PREFIX, returned) != null) {
+        // It was published again after its replacement was lost.
+        putRecord(new TitleRecord(record.entry(), record.state(), 0, findNextVersion(record)));
       } else {
         putRecord(record);
         if (known != null && known.isCurrent()) {
@@ -212,19 +228,29 @@ final class CatalogueEdit {
     return true;
   }
 
-  private void mergeCurrentRecord(TitleRecord record, boolean isUnknown) {
+  /** {@code record} is {@code returned} after {@link #applyDecisions}. */
+  private void mergeCurrentRecord(TitleRecord returned, TitleRecord record, boolean isUnknown) {
     String name = record.entry().name();
     TitleRecord rival = findCurrentRecord(name);
     if (rival == null || rival.getId() == record.getId()) {
       putRecord(record);
-    } else if (rival.getId() > record.getId()) {
+      return;
+    }
+    boolean isRivalLater = findLaterDecision(REGISTRATION_PREFIX, returned) != null;
+    if (isRivalLater
+        && !returned.isAvailable()
+        && findLaterDecision(WITHDRAWAL_PREFIX, returned) == null
+        && findLaterDecision(DELETION_PREFIX, returned) == null) {
+      changeState(rival, record.state()); // A replacement inherits a withdrawal.
+    }
+    if (rival.getId() > record.getId()) {
       markReplaced(record, DEFAULT_RETENTION);
-    } else if (isUnknown && findLaterDecision(REGISTRATION_PREFIX, record) != null) {
+    } else if (isUnknown && isRivalLater) {
       markReplaced(record, DEFAULT_RETENTION);
       long displacedId = Math.max(readNumber(DISPLACED_PREFIX + name), record.getId());
       writeValue(DISPLACED_PREFIX + name, Long.toString(displacedId));
     } else {
-      markReplaced(rival, DEFAULT_RETENTION);
+      markReplaced(Objects.requireNonNull(findRecord(rival.getId())), DEFAULT_RETENTION);
       putRecord(record);
     }
   }
@@ -281,10 +307,12 @@ final class CatalogueEdit {
   }
 
   private void markReplaced(TitleRecord record, Duration retention) {
+    markReplaced(record, retention, findNextVersion(record));
+  }
+
+  private void markReplaced(TitleRecord record, Duration retention, long version) {
     long deletionEpochSecond = now.plus(retention).getEpochSecond();
-    putRecord(
-        new TitleRecord(
-            record.entry(), record.state(), deletionEpochSecond, findNextVersion(record)));
+    putRecord(new TitleRecord(record.entry(), record.state(), deletionEpochSecond, version));
   }
 
   private long findNextVersion(TitleRecord record) {

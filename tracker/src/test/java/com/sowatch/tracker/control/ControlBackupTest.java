@@ -76,11 +76,14 @@ class ControlBackupTest {
   @Test
   void returnedTitleWithAHigherIdDoesNotReplaceALaterOne() throws Exception {
     restoreBackup(node.createBackup());
-    CatalogueEntry later = node.publishTitle("film", 1);
+    node.publishTitle("film", 1);
+    node.changeState("film", DELETED);
+    CatalogueEntry later = node.publishTitle("film", 2);
 
     node.returnRecord(createRecord("film", later.title().id() + 1_000));
 
     assertThat(node.catalogue.findTitle("film")).isEqualTo(later);
+    assertThat(node.readStates("film")).containsExactly(DELETED, AVAILABLE, WITHDRAWN);
   }
 
   @Test
@@ -90,7 +93,8 @@ class ControlBackupTest {
     TitleRecord successor = createRecord("film", first.title().id() + 1);
 
     node.returnRecord(successor);
-    node.returnRecord(new TitleRecord(first, AVAILABLE, Long.MAX_VALUE, 1));
+    node.returnRecord(
+        new TitleRecord(first, AVAILABLE, Long.MAX_VALUE, System.currentTimeMillis() + 1));
 
     assertThat(node.catalogue.findTitle("film")).isEqualTo(successor.entry());
   }
@@ -111,6 +115,41 @@ class ControlBackupTest {
       return true;
     });
     return readRoutingVersion();
+  }
+
+  @Test
+  void replacementAfterARestoreInheritsAReturnedWithdrawal() throws Exception {
+    CatalogueEntry first = node.publishTitle("film", 1);
+    restoreBackup(node.createBackup());
+    node.publishTitle("film", 2);
+
+    node.returnRecord(new TitleRecord(first, WITHDRAWN, 0, 1_000));
+
+    assertThat(node.readStates("film")).containsExactly(WITHDRAWN, WITHDRAWN);
+  }
+
+  @Test
+  void returnedReplacementDoesNotDisplaceATitleThatWasPublishedAgain() throws Exception {
+    CatalogueEntry first = node.publishTitle("film", 1);
+    restoreBackup(node.createBackup());
+    node.publishTitle("film", 1);
+
+    node.returnRecord(createRecord("film", 1));
+    node.returnRecord(new TitleRecord(first, AVAILABLE, Long.MAX_VALUE, 1_000));
+
+    assertThat(node.catalogue.findTitle("film")).isEqualTo(first);
+  }
+
+  @Test
+  @ExpectedFailure("history-6")
+  void returnedDeletionDoesNotDeleteATitleThatWasPublishedAgain() throws Exception {
+    CatalogueEntry first = node.publishTitle("film", 1);
+    restoreBackup(node.createBackup());
+    node.publishTitle("film", 1);
+
+    node.returnRecord(new TitleRecord(first, DELETED, 0, 1_000));
+
+    assertThat(node.catalogue.findTitle("film")).isNotNull();
   }
 
   @Test
