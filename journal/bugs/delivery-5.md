@@ -10,8 +10,10 @@ Found by a model testing the fixes of titles and servers. It ran [catalogue-15](
 
 The tester proposed signing a random lineage id, with a list of ancestors. Records that followers have stored have none, and an empty cluster has no ancestors until its restore.
 
-**Limits.** With one `cluster_id`, a drill's server still returns its records to a production cluster that is empty, or was restored in the drill's hour or later. And a production server that is pointed at a drill obeys it, as it must obey a real restore.
+That first version held too much, and too often: [history-2](history-2.md) and [history-3](history-3.md) narrowed it to deletions and replacements, and to epochs that differ by more than a day.
 
-**Cost.** If all trackers' disks go back to before a restore or a forced recovery, followers return nothing until the epoch is reached again.
+**Limits.** [history-8](history-8.md) remains. And a production server that is pointed at a drill obeys it, as it must obey a real restore.
+
+**Cost.** If all trackers' disks go back to before a restore, followers return no deletion or replacement until the next restore.
 
 **Test.** `ReturnedRecordsTest.recordsOfARestoredClusterReturnToAnEarlierEpochOnlyAfterItsRestore` fails without the hold. On real processes, production's server kept its file.

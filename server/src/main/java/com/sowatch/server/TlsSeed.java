@@ -5,6 +5,7 @@ import com.sowatch.protocol.auth.SecretFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import org.slf4j.Logger;
@@ -28,13 +29,14 @@ final class TlsSeed {
         return SecretFiles.readSecret(directory.resolve(name), TlsSeed::parseSeed);
       }
     }
-    // Not random, so that the key also outlasts an upgrade, and a container's lost directory.
-    byte[] seed = credential.sessionKey().deriveTlsSeed();
-    if (directories.stream().noneMatch(directory -> tryWriteSeed(directory.resolve(name), seed))) {
-      LOGGER.warn(
-          "None of {} is writable, so the TLS key changes with the credential", directories);
+    // Random, so that no credential or cluster key yields it after its removal.
+    byte[] seed = new byte[SEED_BYTES];
+    new SecureRandom().nextBytes(seed);
+    if (directories.stream().anyMatch(directory -> tryWriteSeed(directory.resolve(name), seed))) {
+      return seed;
     }
-    return seed;
+    LOGGER.warn("None of {} is writable, so the TLS key changes with the credential", directories);
+    return credential.sessionKey().deriveTlsSeed();
   }
 
   private static boolean tryWriteSeed(Path file, byte[] seed) {

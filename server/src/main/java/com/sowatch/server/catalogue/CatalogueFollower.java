@@ -1,5 +1,7 @@
 package com.sowatch.server.catalogue;
 
+import static com.sowatch.server.catalogue.RecordConflicts.isConflict;
+
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
@@ -34,6 +36,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +74,9 @@ public final class CatalogueFollower implements AutoCloseable {
 
   /** Long enough for a restore, and too short for a drill's records to meet a later one. */
   private static final Duration HOLD_DURATION = Duration.ofDays(1);
+
+  /** A restore's epoch counts hours, but repeated restores and forced recoveries each add one. */
+  private static final int MAX_EPOCH_LEAD = 24;
 
   private final AdminClient admin;
   private final LongSupplier clockMs;
@@ -233,7 +239,7 @@ public final class CatalogueFollower implements AutoCloseable {
       admin.preferNextTracker();
       return false;
     }
-    if (changes.revision() >>> EPOCH_SHIFT < revision >>> EPOCH_SHIFT
+    if (changes.revision() >>> EPOCH_SHIFT < getMinOwnEpoch()
         && changes.checksum() != 0
         && isOwnCluster(changes.clusterId())) {
       changes = fetchCurrentCatalogue();
@@ -313,21 +319,24 @@ public final class CatalogueFollower implements AutoCloseable {
   /**
    * A catalogue with titles and an earlier epoch is either the original of the restored cluster
    * that these records are from, such as a drill's, or a new cluster to which other followers have
-   * begun to return theirs. Only the second is about to be restored, which raises its epoch.
+   * begun to return theirs. Only the second is about to be restored, which raises its epoch. Until
+   * then, no record that leads to the deletion of a file is returned.
    */
   private void holdRecords(CatalogueChanges all) {
-    var hold =
-        new Hold(revision >>> EPOCH_SHIFT, Instant.now().plus(HOLD_DURATION).getEpochSecond());
+    var hold = new Hold(getMinOwnEpoch(), Instant.now().plus(HOLD_DURATION).getEpochSecond());
     Map<Integer, SignedTitleRecord> remote = indexRecords(all);
-    for (SignedTitleRecord signed : List.copyOf(records.values())) {
-      SignedTitleRecord other = remote.get(signed.record().getId());
-      if (other == null || !other.record().equals(signed.record())) {
-        inactiveRecords.addLast(new InactiveRecord(clusterId, signed, false, hold));
-        replaceRecord(signed.record().getId(), other);
-      }
+    for (SignedTitleRecord signed : RecordConflicts.listDestructive(records.values(), remote)) {
+      var inactive = new InactiveRecord(clusterId, signed, false, hold);
+      inactiveRecords.addLast(inactive);
+      enforceWithdrawal(inactive);
+      replaceRecord(signed.record().getId(), remote.get(signed.record().getId()));
     }
     LOGGER.warn(
-        "The catalogue's epoch has decreased, so records return to it only after a restore");
+        "The catalogue's epoch has decreased, so deletions and replacements await its restore");
+  }
+
+  private long getMinOwnEpoch() {
+    return (revision >>> EPOCH_SHIFT) - MAX_EPOCH_LEAD;
   }
 
   private CatalogueChanges fetchCurrentCatalogue() throws IOException {
@@ -443,7 +452,7 @@ public final class CatalogueFollower implements AutoCloseable {
    */
   private void enforceWithdrawal(InactiveRecord inactive) {
     TitleRecord record = inactive.signed().record();
-    if (Objects.equals(inactive.hasRemovedKey(), true)
+    if ((Objects.equals(inactive.hasRemovedKey(), true) || inactive.hold() != null)
         && isOwnCluster(inactive.clusterId())
         && !record.isAvailable()) {
       unverifiedWithdrawals.merge(
@@ -504,7 +513,15 @@ public final class CatalogueFollower implements AutoCloseable {
       isChanged = true;
     }
     changes.records().forEach(this::mergeRecord);
-    isChanged |= inactiveRecords.removeIf(this::isSuperseded);
+    if (inactiveRecords.removeIf(this::isSuperseded)) {
+      isChanged = true;
+      unverifiedWithdrawals
+          .keySet()
+          .retainAll(
+              inactiveRecords.stream()
+                  .map(inactive -> inactive.signed().record().getId())
+                  .collect(Collectors.toSet()));
+    }
     revision = changes.revision();
     if (revision >>> EPOCH_SHIFT != epoch) {
       epoch = revision >>> EPOCH_SHIFT;
@@ -533,12 +550,6 @@ public final class CatalogueFollower implements AutoCloseable {
         && (!record.isNewerThan(known.record())
             || (Objects.equals(inactive.hasRemovedKey(), true)
                 && known.record().version() > record.version()));
-  }
-
-  private static boolean isConflict(
-      SignedTitleRecord signed, Map<Integer, SignedTitleRecord> others) {
-    SignedTitleRecord other = others.get(signed.record().getId());
-    return other != null && !other.record().entry().equals(signed.record().entry());
   }
 
   private void mergeRecord(SignedTitleRecord signed) {

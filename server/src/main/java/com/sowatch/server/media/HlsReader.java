@@ -2,6 +2,7 @@ package com.sowatch.server.media;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sowatch.protocol.Json;
 import com.sowatch.server.media.TitleBuilder.Rendition;
 import io.lindstrom.m3u8.model.AlternativeRendition;
 import io.lindstrom.m3u8.model.ByteRange;
@@ -30,6 +31,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
+import tools.jackson.databind.JsonNode;
 
 /** Reads HLS playlists (RFC 8216) into a {@link TitleBuilder}. */
 final class HlsReader {
@@ -98,7 +100,7 @@ final class HlsReader {
       } else {
         throw new IOException("expected a media playlist, not a master playlist");
       }
-      addAttributeFiles(path, trimmedText, isEntry);
+      addAttributeFiles(path, trimmedText);
     } catch (IOException | RuntimeException e) {
       // The parser reports bad input with several unchecked exceptions.
       throw new IOException(
@@ -174,19 +176,38 @@ final class HlsReader {
   }
 
   /** Adds keys, session data, partial segments, and I-frame and thumbnail playlists. */
-  private void addAttributeFiles(String path, String text, boolean isEntry) throws IOException {
+  private void addAttributeFiles(String path, String text) throws IOException {
     Rendition extras = builder.addRendition();
     for (String line : text.lines().toList()) {
       for (String uri : listAttributeUris(line)) {
         String namedPath = PackageDirectory.resolveReference(path, uri);
         if (KEY_PATTERN.matcher(line).lookingAt()) {
           extras.addKeyFile(namedPath);
-        } else if (isEntry && isPlaylist(namedPath)) {
-          readPlaylist(namedPath, false);
         } else if (!builder.containsPath(namedPath)) {
-          extras.addAuxiliaryFile(namedPath);
+          addNamedFile(extras, namedPath);
+          if (line.contains("X-ASSET-LIST") && !isPlaylist(namedPath)) {
+            addAssets(extras, namedPath);
+          }
         }
       }
+    }
+  }
+
+  /** An interstitial's playlist may be a master playlist, with variables of its own. */
+  private void addNamedFile(Rendition extras, String path) throws IOException {
+    if (isPlaylist(path)) {
+      Map<String, String> savedVariables = entryVariables;
+      readPlaylist(path, isMasterPlaylist(path));
+      entryVariables = savedVariables;
+    } else {
+      extras.addAuxiliaryFile(path);
+    }
+  }
+
+  private void addAssets(Rendition extras, String listPath) throws IOException {
+    for (JsonNode asset : Json.MAPPER.readTree(readText(listPath)).path("ASSETS")) {
+      addNamedFile(
+          extras, PackageDirectory.resolveReference(listPath, asset.path("URI").asString()));
     }
   }
 

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.server.MockTracker;
 import com.sowatch.source.runtime.CloseStack;
+import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -56,7 +58,7 @@ class ReturnedRecordsTest {
 
   @Test
   void recordsOfARestoredClusterReturnToAnEarlierEpochOnlyAfterItsRestore() {
-    tracker.epoch = 5;
+    tracker.epoch = 500_000;
     tracker.changeTitle(0, TitleRecord.State.DELETED, 0);
     TitleRecord successor = tracker.addTitle(1, "film");
     pollOnce();
@@ -69,15 +71,60 @@ class ReturnedRecordsTest {
     pollOnce();
     assertThat(tracker.records.values()).containsExactly(film);
 
-    tracker.epoch = 5;
+    tracker.epoch = 500_000;
     pollOnce();
     assertThat(tracker.records.get(0).state()).isEqualTo(TitleRecord.State.DELETED);
     assertThat(tracker.records.get(1)).isEqualTo(successor);
   }
 
   @Test
+  void restoreWithASlightlyLowerEpochGetsEveryRecord() {
+    tracker.epoch = 500_001;
+    tracker.changeTitle(0, TitleRecord.State.DELETED, 0);
+    pollOnce();
+
+    tracker.epoch = 500_000;
+    tracker.records.put(0, film);
+    pollOnce();
+
+    assertThat(tracker.records.get(0).state()).isEqualTo(TitleRecord.State.DELETED);
+  }
+
+  @Test
+  void withdrawalsAndNewNamesReturnToAnEarlierEpochAndADeletionStillBinds() {
+    tracker.epoch = 500_000;
+    TitleRecord deleted = tracker.addTitle(1, "deleted");
+    TitleRecord late = tracker.addTitle(2, "late");
+    tracker.changeTitle(0, TitleRecord.State.WITHDRAWN, 0);
+    tracker.changeTitle(1, TitleRecord.State.DELETED, 0);
+    pollOnce();
+
+    tracker.epoch = 0;
+    tracker.records.clear();
+    tracker.records.putAll(Map.of(0, film, 1, deleted));
+
+    assertThat(pollOnce().isUnavailable(1)).isTrue();
+    assertThat(tracker.records.get(0).isAvailable()).isFalse();
+    assertThat(tracker.records.values()).contains(deleted, late);
+  }
+
+  @Test
+  @ExpectedFailure("history-8")
+  void drillsDeletionDoesNotReachAProductionClusterThatWasRestoredLater() {
+    tracker.epoch = 500_000;
+    tracker.changeTitle(0, TitleRecord.State.DELETED, 0);
+    pollOnce();
+
+    tracker.epoch = 500_100;
+    tracker.records.put(0, film);
+    pollOnce();
+
+    assertThat(tracker.records.values()).containsExactly(film);
+  }
+
+  @Test
   void recordsOfARestoredClusterReturnToAnEmptyOneAtOnce() {
-    tracker.epoch = 5;
+    tracker.epoch = 500_000;
     pollOnce();
 
     tracker.epoch = 0;

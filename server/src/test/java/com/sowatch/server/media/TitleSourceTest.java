@@ -272,6 +272,24 @@ class TitleSourceTest {
     assertThatThrownBy(this::publishDirectory).hasMessageContaining("outside the published");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "#EXT-X-RENDITION-REPORT:URI=\"other/media.m3u8\"",
+        "#EXT-X-DATERANGE:ID=\"a\",X-ASSET-URI=\"other/master.m3u8\"",
+        "#EXT-X-DATERANGE:ID=\"a\",X-ASSET-LIST=\"other/list.json\""
+      })
+  void playlistThatAMediaPlaylistNamesIsPublishedWithItsSegments(String tag) throws IOException {
+    writeText("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nmedia.m3u8\n");
+    writeText("other/master.m3u8", Files.readString(root.resolve("master.m3u8")));
+    writeText("other/list.json", "{\"ASSETS\": [{\"URI\": \"master.m3u8\"}]}");
+    writePlaylist("media.m3u8", tag + "\n#EXTINF:2,\n1.ts");
+    writePlaylist("other/media.m3u8", "#EXTINF:2,\n1.ts");
+    writeFiles(10, "1.ts", "other/1.ts");
+
+    assertThat(listPathsInPieces(publishDirectory())).containsExactly("1.ts", "other/1.ts");
+  }
+
   @Test
   void keyFileIsNeverInAPiece() throws IOException {
     writePlaylist("a.m3u8", "#EXT-X-KEY:METHOD=AES-128,URI=\"key\"\n#EXTINF:2,\n1.ts");

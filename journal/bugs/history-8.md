@@ -1,0 +1,11 @@
+# history-8: a drill's deletion destroys a file of a production cluster that was itself restored
+
+Status: open
+
+Found by a model testing histories of restores. It is what [delivery-5](delivery-5.md) leaves. A drill has production's keys and `cluster_id`, a title is deleted there, and its server later joins production. If production is empty then, or was restored later than a day before the drill, it accepts the deletion, and its servers delete the file.
+
+**Cause.** The follower sees exactly what it sees when its own cluster has been restored from an older backup, and then it must return the deletion. Both clusters descend from one backup, so a lineage id would not tell them apart either. Only the operator knows.
+
+**What to do.** Give a drill its own `cluster_id` ([catalogue-15](catalogue-15.md)), or delete its servers' `.catalogue-ID.gz` before they join production.
+
+**Test.** `ReturnedRecordsTest.drillsDeletionDoesNotReachAProductionClusterThatWasRestoredLater`. Its steps are also those of a real restore, so a fix must add a step that marks the drill.

@@ -1,0 +1,40 @@
+package com.sowatch.server.catalogue;
+
+import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleRecord;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Compares records with another catalogue's, which are given by id. */
+final class RecordConflicts {
+  private RecordConflicts() {}
+
+  /** Returns whether the record's id names another title in {@code others}. */
+  static boolean isConflict(SignedTitleRecord signed, Map<Integer, SignedTitleRecord> others) {
+    SignedTitleRecord other = others.get(signed.record().getId());
+    return other != null && !other.record().entry().equals(signed.record().entry());
+  }
+
+  /** Returns the records that would delete or replace a title of {@code others}. */
+  static List<SignedTitleRecord> listDestructive(
+      Collection<SignedTitleRecord> records, Map<Integer, SignedTitleRecord> others) {
+    Set<String> usedNames =
+        others.values().stream()
+            .map(SignedTitleRecord::record)
+            .filter(TitleRecord::isCurrent)
+            .map(record -> record.entry().name())
+            .collect(Collectors.toSet());
+    return records.stream()
+        .filter(signed -> {
+          TitleRecord record = signed.record();
+          SignedTitleRecord other = others.get(record.getId());
+          return other == null
+              ? usedNames.contains(record.entry().name())
+              : !record.isCurrent() && !other.record().equals(record);
+        })
+        .toList();
+  }
+}

@@ -1,0 +1,25 @@
+package com.sowatch.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.protocol.Role;
+import com.sowatch.protocol.auth.Credential;
+import com.sowatch.protocol.auth.KeyRing;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TlsSeedTest {
+  @Test
+  void credentialDoesNotYieldAStoredSeed(@TempDir Path own, @TempDir Path other)
+      throws IOException {
+    Credential credential = KeyRing.generate().issueCredential(Role.SERVER, 1, Instant.now(), null);
+
+    assertThat(TlsSeed.loadOrCreate(List.of(own), credential))
+        .isEqualTo(TlsSeed.loadOrCreate(List.of(own), credential))
+        .isNotEqualTo(TlsSeed.loadOrCreate(List.of(other), credential));
+  }
+}
