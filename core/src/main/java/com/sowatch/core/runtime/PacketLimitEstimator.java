@@ -37,6 +37,9 @@ final class PacketLimitEstimator {
   /** Every viewer returns from the pace of a disproved limit within this time. */
   private static final int RECOVERY_TIMEOUT_MS = 30_000;
 
+  /** A limit that passes this many times a rate cannot have caused the loss at that rate. */
+  private static final double RECOVERY_FACTOR = 1.5;
+
   private static final int MEAN_LOSS_WINDOW_MS = 20_000;
 
   private final LossDetector detector = new LossDetector();
@@ -58,8 +61,8 @@ final class PacketLimitEstimator {
   private MovingRate lossyExchanges = new MovingRate(MEAN_LOSS_WINDOW_MS);
   private MovingRate lossyRetries = new MovingRate(MEAN_LOSS_WINDOW_MS);
 
-  /** The latest disproved limit, until the rate has returned to it; else 0. */
-  private double disprovedLimit;
+  /** The rate that would confirm the latest disproof, until it has; else 0. */
+  private double recoveredRate;
 
   private long recoveredMs;
   private long recoveryDeadlineMs;
@@ -108,7 +111,7 @@ final class PacketLimitEstimator {
     }
     period = new TrafficSample();
     periodStartMs = nowMs;
-    if (disprovedLimit > 0) {
+    if (recoveredRate > 0) {
       checkRecovery(received.getPerSecond(), elapsedMs, nowMs);
     }
     if (detector.isLossCertain()) {
@@ -140,27 +143,28 @@ final class PacketLimitEstimator {
       if (detector.isLossAbove(measuredLoss + TOLERANCE)) {
         measuredMs = 0;
       } else {
-        disproveLimit(nowMs);
+        disproveLimit(rate, nowMs);
       }
     }
   }
 
-  private void disproveLimit(long nowMs) {
+  private void disproveLimit(double rate, long nowMs) {
     double meanLoss = lossyRetries.getCount() / Math.max(1, lossyExchanges.getCount());
     // If the lower rate has lowered the loss, only the rest has another cause.
     detector.acceptLoss(Math.min(meanLoss, detector.getLoss() + TOLERANCE));
-    disprovedLimit = measuredLimit;
+    // A limit that was measured in a burst of retransmissions is never reached again.
+    recoveredRate = Math.min((1 - TOLERANCE / 2) * measuredLimit, RECOVERY_FACTOR * rate);
     recoveredMs = 0;
     recoveryDeadlineMs = nowMs + RECOVERY_TIMEOUT_MS;
     forgetLimit();
   }
 
   private void checkRecovery(double rate, long elapsedMs, long nowMs) {
-    recoveredMs += rate > (1 - TOLERANCE / 2) * disprovedLimit ? elapsedMs : 0;
+    recoveredMs += rate > recoveredRate ? elapsedMs : 0;
     if (recoveredMs >= SETTLING_MS) {
-      disprovedLimit = 0;
+      recoveredRate = 0;
     } else if (nowMs >= recoveryDeadlineMs) {
-      disprovedLimit = 0;
+      recoveredRate = 0;
       detector.capAcceptedLoss();
     }
   }

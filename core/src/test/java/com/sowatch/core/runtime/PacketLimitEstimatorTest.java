@@ -151,6 +151,16 @@ class PacketLimitEstimatorTest {
   }
 
   @Test
+  void lossStaysIgnoredIfTheLimitWasMeasuredInABurst() {
+    runFor(4, 2_000, 0.35);
+    runFor(5, 600, 0.35);
+
+    runFor(60, 1_000, 0.35);
+
+    assertThat(estimator.getLimit()).isInfinite();
+  }
+
+  @Test
   void shortDipAndTheBurstAfterItKeepTheLimit() {
     runFor(20, 1_000, 0.3);
 
