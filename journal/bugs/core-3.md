@@ -20,6 +20,11 @@ A tracker cannot tell random loss from a packet limit until it has lowered the r
 | Only the cap removed, in an attempt that was reverted | 9% |
 | The first two fixes | 5.5%, 6.5% |
 | The first three | 0.6% |
+| All four, on a machine with a load average above 130 | **22%**, which was not traced; 1.7% |
+| And a recovery to 1.5 times the paced rate suffices | 2.3% |
+
+The last change came from the trace of the 1.7%: a limit had been measured in a burst of retransmissions, so the rate never recovered to it, the cap applied, and the test began again. That probably caused the 22%.
+Before that change, 30,000 viewers behind a real packet limit recovered from a cut and from a kill with send rates of 1.32 and 1.07 times normal.
 
 **Cost.** The test itself stays: it refused 31 to 55% of the joins in the first 30 s, and recurs when the accepted loss has decayed, by calculation after about 8 minutes. Beside an accepted loss of 35%, a real limit is noticed only from 46%.
 
