@@ -17,7 +17,7 @@ request body or a reader counts as waiting; one that computes does not. The loop
 | A higher limit on the JDK's server | Only moves the lockout |
 | Asynchronous handlers | Every route and the streaming map code would be rewritten, for no gain at these rates |
 | Interrupt every handler on a disconnect | An interrupt closes file channels, so it would abort a map push midway. The gateway opts in |
-| A limit for each client address | Not built: behind a proxy or a carrier's NAT, one address is many viewers |
+| A limit for each client address | Not built: behind a proxy or a carrier's NAT, one address is many viewers. Eviction goes [by address](bugs/K23.md) instead |
 
 ## Joins
 

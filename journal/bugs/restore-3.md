@@ -1,14 +1,13 @@
-# restore-3: a `publish` that waits during `node recover` reuses a title id
+# restore-3: a publish that waited during `node recover` reused a title id
 
 Status: fixed
 
-**Found** by a model testing backup and restore. `film` was published while one tracker was cut off, and the other two were then lost. A `publish` that was waiting for the control group got the id of `film`,
-whose record the server then discarded.
+Found by a model testing backup and restore. The publish got the id of a title that the recovery had lost. Servers discarded their record of that title, and with an unsealed file its only copy was overwritten.
 
-**Cause.** The forced group accepted writes before the recovery had started the new epoch, which is what makes new ids skip a block.
+**Cause.** The forced leader accepted writes before the new epoch started, and the waiting registration was first in line.
 
-**Fix.** A forced leader starts the epoch in its opening transaction, before it accepts any write ([restore-1](restore-1.md)). That transaction writes the key that every admin write reads, so one from before it cannot commit.
-`RegistrationHold` delays registrations until servers have returned the lost records. With the first of these alone, the reproduction still failed in its one run.
+**Fix.** The forced leader starts the epoch before it opens (`TermOpening`). Every catalogue transaction reads the epoch's key, so one that was drafted earlier cannot commit. Registrations then wait 7 s for the followers' records, and skip a block of ids.
 
-**Tests.** `TermOpeningTest.onlyForcedLeaderStartsEpochWithoutBetterCopy` fails if the opening starts no epoch; `GuardedWriteTest.registrationFromBeforeARecoveryTakesNoId` covers the waiting write.
-The reproduction passes in 2 of 2 runs, and in 1 with an unsealed file.
+**Cost.** Those 7 s, after a restore too.
+
+**Tests.** `TermOpeningTest`; `GuardedWriteTest.registrationFromBeforeARecoveryTakesNoId` fails with the guard disabled. Both variants of the reproduction held in 3 of 3 runs. In the two logs that were read, the waiting publish succeeded, with ids 113,554 and 85,959.
