@@ -101,51 +101,207 @@ One file for each design decision: the problem, every option with its numbers, a
 - [The baseline commit](baseline.md)
 - [What release 0.1 measured](release-results.md)
 - [The duration of `.ci/run` on two cores](test-duration.md)
+- [Checking admin writes under faults](admin-write-check.md)
+- [A review of the last round's changes to checks and documents](last-round-review.md)
 
 ## Bugs
 
-- [K10: late accusers do not ban](bugs/K10.md)
-- [K11: a stall made the viewer count later pieces as late](bugs/K11.md)
-- [K19: viewers without a lease ban a peer](bugs/K19.md)
+### Open
+
+- [control-1: emptied founders found a second cluster](bugs/control-1.md)
+- [delivery-2: a server that cannot poll the catalogue serves a withdrawn title](bugs/delivery-2.md)
+- [delivery-6: after a rotation and a restore, `--undo` and `publish` cannot revive a title](bugs/delivery-6.md)
+- [history-6: returned records undo a `publish` of the backup's own content](bugs/history-6.md)
+- [history-8: a drill's deletion destroys a file of a production cluster that was itself restored](bugs/history-8.md)
+- [K3: a forced recovery replaces a newer copy, and a sole survivor's old disk leads](bugs/K3.md)
+- [K5: unexplained violations in runs with a lagging generator](bugs/K5.md)
+- [K7: rolled-back or empty trackers can reuse a title id](bugs/K7.md)
+- [K8: a restore can give lower routing and map versions than clients hold](bugs/K8.md)
+- [K12: a restart beside a dead voter stops the group](bugs/K12.md)
+- [K13: a death after a fencing stops the group](bugs/K13.md)
+- [K15: an overload outlasts the faults of some loaded schedules](bugs/K15.md)
+- [K18: overload control was not tried against real CPU saturation](bugs/K18.md)
+- [K20: a stranger behind the same NAT chooses where a viewer sends handshakes](bugs/K20.md)
+- [K21: the account service has more power than it needs](bugs/K21.md)
+- [K22: an account service without trackers issues passes for a withdrawn title](bugs/K22.md)
 - [K24: a viewer can starve after more than 64 servers have answered 429](bugs/K24.md)
-- [K33: short terms never free a slot](bugs/K33.md)
-- [K9: a running viewer kept its cache and map version under a new peer id](bugs/K9.md)
-- [clients-1: the SDK drops the path of the account service's URL](bugs/clients-1.md)
-- [core-1: holdings reports put trackers in a restart loop](bugs/core-1.md)
-- [core-10: lists named a peer behind NAT over TCP](bugs/core-10.md)
-- [core-11: NO_SOURCE beside a free window](bugs/core-11.md)
-- [core-12: traversal off listed a peer behind NAT](bugs/core-12.md)
-- [core-2: NO_SOURCE beside an idle server](bugs/core-2.md)
-- [core-3: random loss causes false overload](bugs/core-3.md)
-- [core-4: false retries cause false overload](bugs/core-4.md)
-- [core-5: a new leader forgets an accuser](bugs/core-5.md)
-- [core-6: a copier made the leader throw](bugs/core-6.md)
+- [K25: servers and titles are lost to viewers during a tracker outage](bugs/K25.md)
+- [K26: at the onset of an overload, some needs get no reply within 3 s](bugs/K26.md)
+- [K27: a large failover expires live sources, and a zone's loss overloads a survivor](bugs/K27.md)
+- [K29: pieces are late at round trips of 200 ms and more](bugs/K29.md)
+- [K30: close followers take their pieces from servers](bugs/K30.md)
+- [K31: `mass-return` misses the gate, and a full-size simulation filled its heap](bugs/K31.md)
+- [K34: readiness, replication keys and join rates are weaker than they appear](bugs/K34.md)
+- [load-3: real CPU saturation takes goodput to 0 (K18)](bugs/load-3.md)
+- [plain-write-delay: a write without headers that a proxy delays can run after a later one](bugs/plain-write-delay.md)
+- [W1: the demo's timing was made easier](bugs/W1.md)
+- [W2: needs without a reply counted as explicit overload](bugs/W2.md)
+- [W8: the checks of bans and starvation were weaker than the promises](bugs/W8.md)
+- [W9: tests of real processes fail now and then under contention](bugs/W9.md)
+
+### Fixed
+
+- [alto-stream-credential: an ALTO update stream outlasted its credential](bugs/alto-stream-credential.md)
+- [catalogue-1: a resumed tracker ran abandoned writes, which deleted a later title](bugs/catalogue-1.md)
+- [catalogue-2: `publish` exited with 0 and registered nothing](bugs/catalogue-2.md)
+- [catalogue-3: `publish --each` skips a title whose key or playlist kept its length](bugs/catalogue-3.md)
+- [catalogue-4: the account service keeps a name's previous title](bugs/catalogue-4.md)
+- [catalogue-5: an interrupted `publish --replace` deletes the name's only playable title](bugs/catalogue-5.md)
+- [catalogue-6: an empty tracker made every title "not in the catalogue"](bugs/catalogue-6.md)
+- [catalogue-7: parallel copies fill a server's disk with partial files](bugs/catalogue-7.md)
+- [catalogue-8: a server reports any `ID.title` as the catalogue's title](bugs/catalogue-8.md)
+- [catalogue-9: `publish` overwrites another cluster's title file that was copied without its time](bugs/catalogue-9.md)
+- [catalogue-10: `publish --each` publishes a part of a library that has unreadable files](bugs/catalogue-10.md)
+- [catalogue-12: a withdrawn title keeps playing while its shard is cut off from the control group](bugs/catalogue-12.md)
+- [catalogue-13: a flipped bit in a manifest is neither detected, repaired nor deleted](bugs/catalogue-13.md)
+- [catalogue-14: while a server restarts, a name goes back to the title that it replaced](bugs/catalogue-14.md)
+- [catalogue-15: a server carries a deletion to another cluster that has the same keys](bugs/catalogue-15.md)
+- [catalogue-16: after a brief unmount, a server treats intact titles as damaged](bugs/catalogue-16.md)
+- [catalogue-17: during a tracker outage, viewers of a replaced title cannot renew their pass](bugs/catalogue-17.md)
+- [clients-1: the SDK dropped the path of the account service's URL](bugs/clients-1.md)
+- [control-2: one DELETE request deleted two titles](bugs/control-2.md)
+- [control-3: one flipped bit in `control-table.gz` dropped a write](bugs/control-3.md)
+- [control-4: a tracker on a new address is never found](bugs/control-4.md)
+- [control-5: removing all three trackers of a group deadlocks](bugs/control-5.md)
+- [control-6: a tracker that cannot connect to the control leader serves a frozen copy](bugs/control-6.md)
+- [control-7: a cut-off or empty tracker answered from its stale copy](bugs/control-7.md)
+- [control-8: added shards wait for a dead founder](bugs/control-8.md)
+- [control-9: rebuilds wait for a tracker with a full disk](bugs/control-9.md)
+- [control-12: a tracker whose disk hangs stays a ready voter](bugs/control-12.md)
+- [core-1: holdings reports put every tracker in an OutOfMemoryError restart loop](bugs/core-1.md)
+- [core-2: NO_SOURCE beside a server with idle slots](bugs/core-2.md)
+- [core-3: random loss made idle trackers refuse joins and pace viewers](bugs/core-3.md)
+- [core-4: twelve viewers' false retries caused false overload](bugs/core-4.md)
+- [core-5: a new leader forgot an acknowledged report of corruption](bugs/core-5.md)
+- [core-6: a copier's heartbeat made the leader throw](bugs/core-6.md)
 - [core-7: oversized records overloaded trackers](bugs/core-7.md)
 - [core-8: an urgent request got a dead server](bugs/core-8.md)
 - [core-9: status showed live servers as down](bugs/core-9.md)
-- [downlink-near-slot-rate: pieces are late on a downlink just below the slot rate](bugs/downlink-near-slot-rate.md)
-- [guards-2: a copier made the leader throw](bugs/guards-2.md)
-- [guards-6: one viewer kept a peer unlisted](bugs/guards-6.md)
-- [history-1: a tracker that clients cannot reach keeps small shards](bugs/history-1.md)
+- [core-10: renewed lists named a peer behind NAT over TCP](bugs/core-10.md)
+- [core-11: NO_SOURCE although a free window fits](bugs/core-11.md)
+- [core-12: traversal off listed a peer behind NAT](bugs/core-12.md)
+- [delivery-1: `publish` omits whole renditions of an HLS title](bugs/delivery-1.md)
+- [delivery-3: a removed key still yields a server's TLS key](bugs/delivery-3.md)
+- [delivery-5: a drill's deletion reaches production when both have the default `cluster_id`](bugs/delivery-5.md)
+- [delivery-7: the account service's withdrawal probe fails open, and calls a live name withdrawn](bugs/delivery-7.md)
+- [delivery-8: a returned older title replaced a newer one](bugs/delivery-8.md)
+- [downlink-near-slot-rate: pieces were late on a downlink just below the slot rate](bugs/downlink-near-slot-rate.md)
+- [field-1: an `Error` during the start leaves a tracker half started](bugs/field-1.md)
+- [field-2: an IPv6-only viewer could not start](bugs/field-2.md)
+- [field-3: losing the first of two account services stopped all playback](bugs/field-3.md)
+- [field-4: no secured role started with a `noexec` temporary directory](bugs/field-4.md)
+- [field-5: `publish` refuses valid HLS playlists](bugs/field-5.md)
+- [field-6: references in DASH descriptors are neither published nor refused](bugs/field-6.md)
+- [field-7: a dead tracker's host name blocks the others' restart](bugs/field-7.md)
+- [field-8: a server copies from another ISP beside an idle server in its own PID](bugs/field-8.md)
+- [guards-2: a copier that turned to HTTPS made the leader throw](bugs/guards-2.md)
+- [guards-3: the runbook's certificate renewal stops every tracker](bugs/guards-3.md)
+- [guards-4: a renewed credential changes a server's TLS key at its next restart](bugs/guards-4.md)
+- [guards-5: a source accepts its previous ticket key without a time limit](bugs/guards-5.md)
+- [guards-6: one viewer kept a healthy peer out of everyone's lists](bugs/guards-6.md)
+- [guards-9: one viewer's retransmission loop got a healthy tracker declared unreachable](bugs/guards-9.md)
+- [history-1: a small tracker that clients cannot reach kept its shards, and dormant peers made a healthy one lose them](bugs/history-1.md)
+- [history-2: after a repeated restore, the next restore loses later titles and undoes withdrawals](bugs/history-2.md)
+- [history-3: followers drop their withdrawals when an outdated one reaches empty trackers first](bugs/history-3.md)
+- [history-4: after a rollback, replaced names lost their current title](bugs/history-4.md)
+- [history-5: writes-5 remained with `publish --each`](bugs/history-5.md)
+- [history-7: `publish --replace` after a restore erased a withdrawal that was returned later](bugs/history-7.md)
+- [impossible-titles: an impossible title name or id looks like a tracker outage](bugs/impossible-titles.md)
+- [K1: a removal and an emptied disk lose an acknowledged map](bugs/K1.md)
+- [K2: a forgotten vote can give one term two leaders](bugs/K2.md)
+- [K9: a running viewer kept its cache and map version under a new peer id](bugs/K9.md)
+- [K10: late accusers did not ban a corrupt peer](bugs/K10.md)
+- [K11: a stall made the viewer count later pieces as late](bugs/K11.md)
+- [K14: a tracker of release 0.1 throws on newer kinds of shard record](bugs/K14.md)
+- [K16: a QUIC transfer could wait without end](bugs/K16.md)
+- [K17: a stalled log read quarantines a leader, and a damaged `identity` stops a start](bugs/K17.md)
+- [K19: viewers without a lease banned any peer](bugs/K19.md)
+- [K23: one client address could take a listener's connections or a server's slots](bugs/K23.md)
+- [K28: with drifting clocks, late pieces rose steadily](bugs/K28.md)
+- [K32: a copy loses its file lock, and republishing hides a withdrawal](bugs/K32.md)
+- [K33: terms shorter than a lease never freed a dead viewer's slot](bugs/K33.md)
 - [lease-renewals: valid renewals were refused](bugs/lease-renewals.md)
+- [load-1: a lagging generator made the checker report silence that did not happen](bugs/load-1.md)
+- [load-2: a run with random faults passed although it never recovered](bugs/load-2.md)
 - [maps-1: adding one PID crashed a tracker with open update streams](bugs/maps-1.md)
+- [maps-2: a paused control leader rolled followed maps back](bugs/maps-2.md)
+- [maps-3: a restore silently ended following](bugs/maps-3.md)
+- [maps-4: a repeated request_id took effect twice](bugs/maps-4.md)
+- [maps-5: a small JSON patch to a large PID blocked every push](bugs/maps-5.md)
+- [maps-6: a followed feed starved the operator's pushes](bugs/maps-6.md)
+- [maps-7: one large cost made repairs name the failing server again](bugs/maps-7.md)
+- [maps-8: valid costs overflowed the score](bugs/maps-8.md)
+- [maps-9: one tracker's full disk failed every push](bugs/maps-9.md)
 - [maps-10: a nested prefix in a feed inverted an ISP's costs](bugs/maps-10.md)
+- [maps-11: `push --as-version` skipped two checks](bugs/maps-11.md)
 - [maps-12: `map import` dropped all rows after an unbalanced quote](bugs/maps-12.md)
 - [maps-13: `map import` read one table with two decimal separators](bugs/maps-13.md)
 - [maps-14: `--max-groups` counted nested prefixes twice](bugs/maps-14.md)
 - [maps-15: failing JSON patches were published, and a valid one was refused](bugs/maps-15.md)
+- [maps-16: a resumed tracker published an abandoned push again](bugs/maps-16.md)
+- [maps-17: a resumed tracker reversed an acknowledged `--undo`](bugs/maps-17.md)
+- [maps-18: concurrent exports of an earlier version crashed a tracker](bugs/maps-18.md)
+- [maps-19: a corrupt map file on a running tracker was not fetched again](bugs/maps-19.md)
 - [maps-20: a patch within the PID limit was refused](bugs/maps-20.md)
-- [maps-5: a small JSON patch to a large PID blocked every push](bugs/maps-5.md)
-- [maps-7: one large cost made repairs name the failing server again](bugs/maps-7.md)
-- [maps-8: valid costs overflowed the score](bugs/maps-8.md)
+- [maps-21: following stopped while the control leader could not store the map](bugs/maps-21.md)
+- [maps-22: a new PID collapsed a pinned split](bugs/maps-22.md)
+- [members-1: a rebuild stays on a nearly full tracker](bugs/members-1.md)
+- [members-2: a seed tracker on a new address stays out](bugs/members-2.md)
+- [members-3: one failed link blocks `node remove`](bugs/members-3.md)
+- [members-4: `map push` blocks on a tracker whose disk hangs](bugs/members-4.md)
+- [members-5: a tracker with a hung disk keeps its shards](bugs/members-5.md)
+- [members-6: no tracker is ready after a recovery that lost the latest map](bugs/members-6.md)
+- [operator-1: failing JSON patches erased prefixes or a row of costs](bugs/operator-1.md)
+- [operator-2: `map import` still dropped rows after a quote, and read `1,250` as 1](bugs/operator-2.md)
+- [operator-3: a restore soon after a key rotation loses titles and undoes withdrawals](bugs/operator-3.md)
+- [operator-4: a cost patch after renaming 10,000 PIDs crashed two trackers](bugs/operator-4.md)
+- [operator-5: concurrent map patches were refused](bugs/operator-5.md)
+- [playback-1: after a change of title, a read returned the previous title's bytes](bugs/playback-1.md)
+- [playback-2: one seek disabled server comparisons](bugs/playback-2.md)
+- [playback-3: with a read timeout below 4 s, no stall counted as late](bugs/playback-3.md)
+- [playback-4: a slow downlink fetched its first piece twice](bugs/playback-4.md)
+- [recovery-map-version: a forced recovery lowers the map version](bugs/recovery-map-version.md)
+- [recovery-skips-group: `node recover` skips a group, and late commands apply](bugs/recovery-skips-group.md)
+- [replication-removed-key: a connection between trackers outlasts its removed key](bugs/replication-removed-key.md)
+- [replicator-lock-leak: a leader that cannot read its log never restarts](bugs/replicator-lock-leak.md)
+- [restore-1: a forced recovery loses an acknowledged write, or fails permanently](bugs/restore-1.md)
+- [restore-2: a publish on empty trackers took a used id and blocked every restore](bugs/restore-2.md)
+- [restore-3: a publish that waited during `node recover` reused a title id](bugs/restore-3.md)
+- [restore-4: the rolling upgrade lost withdrawals and policy settings](bugs/restore-4.md)
+- [restore-5: returned records undid a later withdrawal or deletion](bugs/restore-5.md)
+- [restore-6: after a restore on other addresses, running servers never register again](bugs/restore-6.md)
 - [restore-7: viewers stayed with a shard that a restore had removed](bugs/restore-7.md)
-- [swarm-10: at 128 kbit/s, no piece arrived](bugs/swarm-10.md)
-- [swarm-11: the search had other rates than documented](bugs/swarm-11.md)
+- [restore-9: `restore` refused a table that was copied during an append](bugs/restore-9.md)
+- [restore-leads: a restore skipped its confirmation, and forgot pinned splits](bugs/restore-leads.md)
+- [sdk-1: a manifest download that slowed down was never replaced](bugs/sdk-1.md)
+- [sdk-2: no viewer started while the first account service answered 503](bugs/sdk-2.md)
+- [sdk-3: a search's requests starved each other on a throttled downlink](bugs/sdk-3.md)
+- [sdk-4: with a round trip above 2.8 s, no piece arrived](bugs/sdk-4.md)
+- [sdk-5: manifest downloads starved each other on a lossy slow link](bugs/sdk-5.md)
+- [shard-growth-limit: `shard grow 4096` is accepted and cannot be undone](bugs/shard-growth-limit.md)
+- [silent-upstream-stream: an update stream that delivered nothing was never replaced by polling](bugs/silent-upstream-stream.md)
+- [slow-copies: a copy or a manifest on a slow path never completes](bugs/slow-copies.md)
+- [stale-pacing: the gateway paced cached segments by an old estimate](bugs/stale-pacing.md)
+- [state-read-error: a read error at a viewer's start deleted its credential](bugs/state-read-error.md)
+- [swarm-1: a renewed and restarted server is useless during a later tracker outage](bugs/swarm-1.md)
 - [swarm-2: a viewer whose uploads resumed on a fallback shard fell silent](bugs/swarm-2.md)
 - [swarm-6: a slow first piece excused a slow peer](bugs/swarm-6.md)
 - [swarm-7: three slow servers hid a fast one](bugs/swarm-7.md)
 - [swarm-9: copies made the playing title late](bugs/swarm-9.md)
+- [swarm-10: at 128 kbit/s, no piece arrived](bugs/swarm-10.md)
+- [swarm-11: the search had other rates than documented](bugs/swarm-11.md)
+- [tls-key-mismatch: a listener started with the key of another certificate](bugs/tls-key-mismatch.md)
+- [undo-hold-clock: the hold after an undo compared two trackers' clocks](bugs/undo-hold-clock.md)
+- [uplink-longer-route: a longer route stopped uploads for up to two hours](bugs/uplink-longer-route.md)
 - [viewer-1: at a round trip of 1 s, no byte arrived](bugs/viewer-1.md)
+- [viewer-2: the gateway froze a response when the downlink slowed](bugs/viewer-2.md)
+- [viewer-3: a large manifest never arrived on a slow link from many servers](bugs/viewer-3.md)
+- [viewer-4: playback resumed up to 40 s after the account service](bugs/viewer-4.md)
+- [viewer-5: without trackers, small pieces arrived at a third of their bitrate](bugs/viewer-5.md)
+- [viewer-6: a viewer kept every manifest until its heap was full](bugs/viewer-6.md)
+- [viewer-7: a starved reader got no second slot on a long path](bugs/viewer-7.md)
+- [viewer-8: an interrupt during the start deleted the intact cache](bugs/viewer-8.md)
+- [viewer-9: a title with larger pieces shrank the cache](bugs/viewer-9.md)
 - [viewer-10: a seek during a search excluded servers](bugs/viewer-10.md)
 - [viewer-11: an idle viewer kept a removed key](bugs/viewer-11.md)
 - [viewer-12: without trackers, short reads never got their piece](bugs/viewer-12.md)
@@ -153,10 +309,22 @@ One file for each design decision: the problem, every option with its numbers, a
 - [viewer-14: each resumed transfer kept a whole piece of memory](bugs/viewer-14.md)
 - [viewer-15: closing a channel did not end a read that waited for a pass](bugs/viewer-15.md)
 - [viewer-16: the gateway refused its own IPv6 URL](bugs/viewer-16.md)
-- [viewer-2: the gateway froze a response when the downlink slowed](bugs/viewer-2.md)
-- [viewer-4: playback resumed up to 40 s after the account service](bugs/viewer-4.md)
-- [viewer-5: without trackers, small pieces arrived at a third of their bitrate](bugs/viewer-5.md)
-- [viewer-6: a viewer kept every manifest until its heap was full](bugs/viewer-6.md)
-- [viewer-7: a starved reader got no second slot on a long path](bugs/viewer-7.md)
-- [viewer-8: an interrupt during the start deleted the intact cache](bugs/viewer-8.md)
-- [viewer-9: a title with larger pieces shrank the cache](bugs/viewer-9.md)
+- [W3: the `slots` checker was lenient](bugs/W3.md)
+- [W4: recovery was not judged near the limit](bugs/W4.md)
+- [W5: the client's fault tests had been weakened](bugs/W5.md)
+- [W6: tests turned off the default of a first piece from a server](bugs/W6.md)
+- [W7: four overload checks were weakened](bugs/W7.md)
+- [writes-1: a refused write got 200 when it was repeated](bugs/writes-1.md)
+- [writes-2: a tracker with an old map denied a committed PID](bugs/writes-2.md)
+- [writes-3: during an upgrade, a late write reversed one that an old tracker had acknowledged](bugs/writes-3.md)
+- [writes-4: a plain DELETE that the network delayed deleted a later title](bugs/writes-4.md)
+- [writes-5: an abandoned deletion destroyed a title after `publish` had exited with 0](bugs/writes-5.md)
+- [writes-6: an abandoned first push of a feed was published after a revert](bugs/writes-6.md)
+- [writes-7: a split applied to a name's replaced id](bugs/writes-7.md)
+- [writes-8: writes without headers got 503 on a healthy cluster](bugs/writes-8.md)
+- [writes-9: during an upgrade, one deletion deleted two titles](bugs/writes-9.md)
+
+### Cannot happen
+
+- [K4: damage in the last batch of a log passes for a torn write](bugs/K4.md)
+- [K6: two peer ids on one endpoint in different shards can each lease its full slots](bugs/K6.md)
