@@ -298,6 +298,24 @@ class ServerOperationTest {
     assertThatCode(() -> fetchDescriptor(service)).doesNotThrowAnyException();
   }
 
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void titleThatIsReplacedAfterARestoreIsDeleted() throws Exception {
+    publishFilm();
+    Path backup = directory.resolve("backup.zip");
+    single.runner.runCommand("backup", backup);
+    single.runner.runCommand("restore", backup, "--yes");
+
+    single.runner.runCommand(
+        "publish",
+        Files.writeString(directory.resolve("film"), "second encode"),
+        "--replace",
+        "--keep-hours=0",
+        "--content-directory=" + directory.resolve("content"));
+
+    await().atMost(TIMEOUT).until(() -> Files.notExists(directory.resolve("content/0.title")));
+  }
+
   private void startEmptyTracker(Endpoint datagramAddress) throws IOException {
     Path file = directory.resolve("tracker.yaml");
     Files.writeString(

@@ -145,10 +145,10 @@ public final class ReplacedTitles {
 
   /**
    * New viewers got {@code replaced} until a successor was served, so its retention counts from
-   * then. A version is the time of the record's last change, in milliseconds.
+   * then.
    */
   private boolean hasOutlastedRetention(TitleRecord replaced, List<TitleRecord> successors) {
-    long retentionSeconds = replaced.deletionEpochSecond() - replaced.version() / 1_000;
+    long retentionSeconds = catalogue.findRetentionSeconds(replaced.getId());
     return successors.stream()
         .map(record -> store.getValue(SERVED_PREFIX + record.getId()))
         .filter(Objects::nonNull)

@@ -150,6 +150,12 @@ public final class Catalogue {
     });
   }
 
+  /** Returns 0 for a title that an earlier release, or a cluster before a restore, has replaced. */
+  public long findRetentionSeconds(int titleId) {
+    String text = store.getValue(CatalogueEdit.RETENTION_PREFIX + titleId);
+    return text == null ? 0 : Long.parseLong(text);
+  }
+
   /** Returns all titles that are replaced and not deleted yet, by id, from the local copy. */
   public List<TitleRecord> listAllReplacedRecords() {
     return index.listReplacedRecords();

@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class CatalogueEdit {
   static final String NAME_PREFIX = "titles/name/";
   private static final String SUBJECT_PREFIX = "titles/";
+
+  /** By id, the retention of a replaced title in seconds. */
+  static final String RETENTION_PREFIX = "titles/retention/";
+
   private static final String NEXT_ID_KEY = "titles/count";
 
   /** The control table's epoch in which the latest id was assigned; -1 if it was returned. */
@@ -313,6 +317,7 @@ final class CatalogueEdit {
   private void markReplaced(TitleRecord record, Duration retention, long version) {
     long deletionEpochSecond = now.plus(retention).getEpochSecond();
     putRecord(new TitleRecord(record.entry(), record.state(), deletionEpochSecond, version));
+    writeValue(RETENTION_PREFIX + record.getId(), Long.toString(retention.toSeconds()));
   }
 
   private long findNextVersion(TitleRecord record) {
