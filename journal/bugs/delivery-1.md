@@ -10,4 +10,4 @@ Found by a model testing the fixes of titles and servers. With an `#EXT-X-RENDIT
 
 **Cost.** Such a title gets another digest, and needs `--replace`. A reported rendition that is missing or live is now an error.
 
-**Test.** `TitleSourceTest.playlistThatAMediaPlaylistNamesIsPublishedWithItsSegments`. The reproduction on real processes now passes.
+**Test.** `TitleSourceTest.playlistThatAMediaPlaylistNamesIsPublishedWithItsSegments` fails without the fix. The reproduction on real processes now passes.

@@ -10,4 +10,4 @@ Found by a model testing the fixes of titles and servers. It was caused by the f
 
 **Cost.** A server's TLS key changes once, at the upgrade, and at every start if its state directory is writable but does not persist.
 
-**Test.** `TlsSeedTest`. The reproduction on real processes now passes.
+**Test.** `TlsSeedTest` fails without the fix. The reproduction on real processes now passes.

@@ -10,4 +10,4 @@ Found by a model testing histories of restores. It was caused by the fix of [del
 
 **Cost.** A drill is not told from a production cluster that was restored in the day before it ([history-8](history-8.md)).
 
-**Test.** `ReturnedRecordsTest.restoreWithASlightlyLowerEpochGetsEveryRecord`. The reproduction on real processes now passes.
+**Test.** `ReturnedRecordsTest.restoreWithASlightlyLowerEpochGetsEveryRecord` fails without the fix. The reproduction on real processes now passes.

@@ -10,4 +10,4 @@ Found by a model testing histories of restores. It was caused by the fix of [del
 
 **Cost.** With one `cluster_id`, a drill's withdrawals and new names reach production; both can be undone. If no restore follows within a day, the held deletions and replacements must be repeated.
 
-**Test.** `ReturnedRecordsTest.withdrawalsAndNewNamesReturnToAnEarlierEpochAndADeletionStillBinds`. The reproduction on real processes now passes.
+**Test.** `ReturnedRecordsTest.withdrawalsAndNewNamesReturnToAnEarlierEpochAndADeletionStillBinds` fails without the fix. The reproduction on real processes now passes.

@@ -8,4 +8,4 @@ Found by a model testing histories of restores, within minutes of its cause. Two
 
 **Fix.** A replacement stores its retention as `titles/retention/ID`. Without that key, as after an upgrade or a restore, only the record's own deletion time and a served successor count.
 
-**Test.** `ServerOperationTest.titleThatIsReplacedAfterARestoreIsDeleted`.
+**Test.** `ServerOperationTest.titleThatIsReplacedAfterARestoreIsDeleted` fails without the fix. The reproduction on real processes now passes.
