@@ -14,3 +14,5 @@ datagram of version 2, or one with `connectivity`. After ec8b68cd that is the fi
 of old clients are not logged meanwhile, as in release 0.1.
 
 **Test.** `ShardRetentionTest.upgradedLeaderLogsNoNewKindOfRecordUntilAClientIsUpgraded`.
+
+It fails without the fix. Nothing was run against a tracker of 33d20ae.

@@ -15,3 +15,5 @@ consecutive terms would have been simpler, but every failed election would resta
 
 **Tests.** `ShardAnswerTest.slotOfADeadViewerIsFreedInShortTerms` was an expected failure. `ShardRetentionTest` checks with terms of 2, 10 and 30 s that a lease is charged for 30 s after
 its last renewal and gone after 120 s, and imitates the earlier release's leader.
+
+**Measured.** Real leaders of this build and of ec8b68cd alternated for eight terms while a viewer renewed a peer's only slot. No second viewer got the slot, and no tracker logged an error.

@@ -16,3 +16,5 @@ An HTTPS exchange that is refused before the catalogue is consulted is flagged t
 asks the account service every 30 to 40 s, as in an outage of all trackers. A viewer with an older SDK ignores the flag, and plays until it renews its pass.
 
 **Tests.** `DataPlaneTest.repliesAreFlaggedWhileThePolicyIsUnconfirmed`, `ViewerAccessTest.replyWithAStaleCatalogueDoesNotPostponeTheWithdrawalCheck`; `CodecTest` generates the flag.
+
+Both tests fail with the fix removed. In two runs of the reproduction, the viewers delivered 0 of 20 pieces from 64 to 128 s.
