@@ -111,6 +111,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [control-1: emptied founders found a second cluster](bugs/control-1.md)
 - [delivery-2: a server that cannot poll the catalogue serves a withdrawn title](bugs/delivery-2.md)
 - [delivery-6: after a rotation and a restore, `--undo` and `publish` cannot revive a title](bugs/delivery-6.md)
+- [final-1: two publications after a restore erase a returned withdrawal](bugs/final-1.md)
+- [final-2: a returned withdrawal misses an intermediate title](bugs/final-2.md)
 - [history-6: returned records undo a `publish` of the backup's own content](bugs/history-6.md)
 - [history-8: a drill's deletion destroys a file of a production cluster that was itself restored](bugs/history-8.md)
 - [K3: a forced recovery replaces a newer copy, and a sole survivor's old disk leads](bugs/K3.md)
@@ -206,6 +208,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [history-4: after a rollback, replaced names lost their current title](bugs/history-4.md)
 - [history-5: writes-5 remained with `publish --each`](bugs/history-5.md)
 - [history-7: `publish --replace` after a restore erased a withdrawal that was returned later](bugs/history-7.md)
+- [history-9: after a restore, a replaced title is never deleted](bugs/history-9.md)
 - [impossible-titles: an impossible title name or id looks like a tracker outage](bugs/impossible-titles.md)
 - [K1: a removal and an emptied disk lose an acknowledged map](bugs/K1.md)
 - [K2: a forgotten vote can give one term two leaders](bugs/K2.md)

@@ -129,6 +129,32 @@ class ControlBackupTest {
   }
 
   @Test
+  @ExpectedFailure("final-1")
+  void unchangedPublicationDoesNotLetAReplacementEraseAWithdrawal() throws Exception {
+    CatalogueEntry first = node.publishTitle("film", 1);
+    restoreBackup(node.createBackup());
+    node.publishTitle("film", 1);
+    node.publishTitle("film", 2);
+
+    node.returnRecord(new TitleRecord(first, WITHDRAWN, 0, 1_000));
+
+    assertThat(node.readStates("film")).containsExactly(WITHDRAWN, WITHDRAWN);
+  }
+
+  @Test
+  @ExpectedFailure("final-2")
+  void returnedWithdrawalReachesEveryReplacement() throws Exception {
+    CatalogueEntry first = node.publishTitle("film", 1);
+    restoreBackup(node.createBackup());
+    node.publishTitle("film", 2);
+    node.publishTitle("film", 3);
+
+    node.returnRecord(new TitleRecord(first, WITHDRAWN, 0, 1_000));
+
+    assertThat(node.readStates("film")).containsExactly(WITHDRAWN, WITHDRAWN, WITHDRAWN);
+  }
+
+  @Test
   void returnedReplacementDoesNotDisplaceATitleThatWasPublishedAgain() throws Exception {
     CatalogueEntry first = node.publishTitle("film", 1);
     restoreBackup(node.createBackup());
