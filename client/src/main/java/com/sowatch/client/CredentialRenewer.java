@@ -33,6 +33,7 @@ final class CredentialRenewer extends RenewalTask {
   private final long storedPeerId;
   private final boolean isRestart;
   private final ReentrantLock renewalLock = new ReentrantLock();
+  private final Object applyLock = new Object();
   private volatile TimedCredential current;
   private volatile @Nullable Listener listener;
   private long earliestRenewalMs;
@@ -94,14 +95,11 @@ final class CredentialRenewer extends RenewalTask {
     scheduleRenewal(0);
   }
 
-  /** Also waits for a renewal in progress, which writes to the state directory. */
+  /** Waits for a write to the state directory, but not for the account service. */
   @Override
   public void close() {
-    super.close();
-    try {
-      awaitThread();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+    synchronized (applyLock) {
+      super.close();
     }
   }
 
@@ -136,7 +134,11 @@ final class CredentialRenewer extends RenewalTask {
     try {
       if (previous.equals(current)) {
         current = fetchCredential(previous.credential());
-        applyCredential(previous.credential().token().peerId());
+        synchronized (applyLock) {
+          if (!isClosed()) {
+            applyCredential(previous.credential().token().peerId());
+          }
+        }
       }
     } finally {
       renewalLock.unlock();
@@ -154,7 +156,7 @@ final class CredentialRenewer extends RenewalTask {
       currentListener.onRenewed(getCredential(), peerId != previousPeerId);
     }
     // A new id may be another cluster's. Without it, the next start resets the stored state.
-    if (peerId == storedPeerId && !isClosed()) {
+    if (peerId == storedPeerId) {
       state.writeCredential(getCredential());
     }
   }

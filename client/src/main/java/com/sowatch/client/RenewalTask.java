@@ -71,17 +71,6 @@ abstract class RenewalTask implements AutoCloseable {
     return isClosed;
   }
 
-  /** Call after {@link #close}. */
-  final void awaitThread() throws InterruptedException {
-    Thread started;
-    synchronized (this) {
-      started = thread;
-    }
-    if (started != null) {
-      started.join();
-    }
-  }
-
   /** Ends a backoff {@code spacingMs} after the start of the failed attempt, at the latest. */
   final synchronized void limitBackoff(int spacingMs) {
     retryMs = Math.min(retryMs, attemptMs + spacingMs);

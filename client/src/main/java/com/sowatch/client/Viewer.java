@@ -13,9 +13,15 @@ import com.sowatch.source.runtime.IoThreads;
 import com.sowatch.source.runtime.MonotonicClock;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +45,8 @@ public final class Viewer implements AutoCloseable {
   private final UploadAdmission admission;
   private final PeerNetwork network;
   private volatile @Nullable OpenTitle openTitle;
-  private boolean isClosed;
+  private volatile @Nullable Future<TitleGrant> grantFetch;
+  private volatile boolean isClosed;
 
   private Viewer(ViewerBuilder options, CloseStack resources) throws IOException {
     this.options = options;
@@ -97,7 +104,7 @@ public final class Viewer implements AutoCloseable {
     if (isClosed) {
       throw new IllegalStateException("the viewer is closed");
     }
-    var grant = new TitleGrant(options.selectAccount(), credentials, name);
+    TitleGrant grant = fetchGrant(name);
     TitleDescriptor descriptor = grant.getDescriptor();
     closeTitle();
     var title =
@@ -143,12 +150,44 @@ public final class Viewer implements AutoCloseable {
   /** Leaves the swarms and unlocks the state directory. Do not call it from a listener. */
   @Override
   public void close() {
-    // A running openTitle holds the monitor for as long as its manifest takes.
+    // A running openTitle holds the monitor for as long as its descriptor and manifest take.
+    isClosed = true;
+    Future<TitleGrant> fetch = grantFetch;
+    if (fetch != null) {
+      fetch.cancel(true);
+    }
     session.getManifests().abortFetches();
     synchronized (this) {
-      isClosed = true;
       closeTitle();
       resources.close();
+    }
+  }
+
+  /** Uses another thread, because an application's account client may ignore interrupts. */
+  private TitleGrant fetchGrant(String name) throws IOException {
+    var fetch = new FutureTask<>(() -> new TitleGrant(options.selectAccount(), credentials, name));
+    grantFetch = fetch;
+    if (isClosed) {
+      throw new ClosedChannelException();
+    }
+    DaemonThreads.start("sowatch-grant", fetch);
+    try {
+      return fetch.get();
+    } catch (CancellationException e) {
+      throw new ClosedChannelException();
+    } catch (InterruptedException e) {
+      fetch.cancel(true);
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while fetching the descriptor");
+    } catch (ExecutionException e) {
+      // Applications catch the account client's exceptions by their types.
+      if (e.getCause() instanceof RuntimeException cause) {
+        throw cause;
+      }
+      if (e.getCause() instanceof Error cause) {
+        throw cause;
+      }
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
     }
   }
 

@@ -1,0 +1,87 @@
+package com.sowatch.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sowatch.client.storage.StateDirectory;
+import com.sowatch.protocol.auth.Credential;
+import com.sowatch.protocol.content.CredentialGrant;
+import com.sowatch.protocol.content.TitleDescriptor;
+import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The account client blocks and ignores interrupts, as one on {@link java.net.Socket} does. */
+@Timeout(60)
+class ViewerCloseTest extends ViewerFixture {
+  private final CompletableFuture<Thread> blockedThread = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> response = new CompletableFuture<>();
+  private volatile boolean isAccountSilent;
+
+  @AfterEach
+  void sendResponse() {
+    response.complete(true);
+  }
+
+  @Test
+  void closeEndsAnOpenTitleThatWaitsForItsDescriptor() throws Exception {
+    Viewer viewer = startViewer();
+    isAccountSilent = true;
+    var opening = new FutureTask<>(() -> viewer.openTitle("title"));
+    DaemonThreads.start("opener", opening);
+    blockedThread.get();
+
+    closeWithTimeout(viewer);
+
+    assertThatThrownBy(opening::get).hasCauseInstanceOf(ClosedChannelException.class);
+  }
+
+  @Test
+  void renewalNeitherDelaysCloseNorWritesAfterIt() throws Exception {
+    Viewer viewer = startViewer();
+    isAccountSilent = true;
+    suspendedMs.addAndGet(validitySeconds * 1_000 / 2);
+    Thread renewer = blockedThread.get();
+
+    closeWithTimeout(viewer);
+    sendResponse();
+    renewer.join();
+
+    assertThat(credentials).hasSize(2);
+    try (StateDirectory state = StateDirectory.open(stateDirectory)) {
+      assertThat(state.readCredential().toText()).isEqualTo(credentials.getFirst().toText());
+    }
+  }
+
+  @Override
+  public CredentialGrant fetchCredential(Credential previous) throws IOException {
+    awaitResponse();
+    return super.fetchCredential(previous);
+  }
+
+  @Override
+  public TitleDescriptor fetchDescriptor(String titleName, Credential credential)
+      throws IOException {
+    awaitResponse();
+    return super.fetchDescriptor(titleName, credential);
+  }
+
+  private void awaitResponse() {
+    if (isAccountSilent) {
+      blockedThread.complete(Thread.currentThread());
+      response.join();
+      Thread.interrupted();
+    }
+  }
+
+  private static void closeWithTimeout(Viewer viewer) throws Exception {
+    var closing = new FutureTask<>(viewer::close, true);
+    DaemonThreads.start("closer", closing);
+    closing.get(15, TimeUnit.SECONDS);
+  }
+}
