@@ -45,7 +45,7 @@ The figure says less than "99% are answered":
 | `alternate_port` | Only trackers state one |
 | `local_endpoint` | RFC 1918 or RFC 6598 only, checked in exchanges and in lists; never loopback, link-local or public |
 
-**Open:** any peer with the viewer's public address chooses the `local_endpoint`. Behind a carrier-grade NAT that is a stranger, who can have QUIC handshake packets sent for 0.5 s to any private address and port in the viewer's home.
+**Open until [K20](bugs/K20.md):** any peer with the viewer's public address chooses the `local_endpoint`. Behind a carrier-grade NAT that is a stranger, who can have QUIC handshake packets sent for 0.5 s to any private address and port in the viewer's home.
 It chooses no content and sees no reply, and a failed path avoids that pair. Limiting the target to the viewer's own subnet would still include the home's devices.
 
 Tickets and passes are written only after a handshake with the pinned key, over TCP and QUIC. Without a fingerprint nothing is dialled. A pass goes only to servers and trackers.

@@ -72,6 +72,7 @@ final class ViewerSession
   private final Downloader downloader;
   private final ManifestProvider manifests;
   private final PeerSockets sockets;
+  private final LocalDiscovery discovery;
   private final CompletableFuture<Optional<QuicSocket>> quic;
   private final PeerPaths paths;
   private final PieceServer server;
@@ -121,6 +122,7 @@ final class ViewerSession
     }
     cache.loadRetentionValues().forEach(inventory::putRetentionValue);
     sockets = network.sockets();
+    discovery = new LocalDiscovery(sockets, credentials::getPeerId);
     eventLoop = sockets.eventLoop();
     driver = new AgentDriver(eventLoop, this::pollAgent);
     cacheWriter =
@@ -316,6 +318,7 @@ final class ViewerSession
       }
       downloader.closeIdleConnections();
       paths.closePaths();
+      discovery.setLocalEndpoint(null);
       server.close();
     });
     transport.close();
@@ -368,6 +371,16 @@ final class ViewerSession
   @Override
   public void sendPunch(Endpoint target, long leaseId, boolean isHopLimited) {
     sockets.sendPunch(target, leaseId, isHopLimited);
+  }
+
+  @Override
+  public void sendLocalQuery(long sourceId, long nonce) {
+    discovery.sendQuery(sourceId, nonce);
+  }
+
+  @Override
+  public void answerLocalQueries(@Nullable Endpoint localEndpoint) {
+    discovery.setLocalEndpoint(options.slotCount > 0 ? localEndpoint : null);
   }
 
   @Override

@@ -80,6 +80,7 @@ final class ConnectivityReporter implements TrackerTransport {
     }
     readLocalEndpoint();
     isTranslated = localEndpoint != null && !localEndpoint.equals(mapping.endpoint());
+    environment.answerLocalQueries(isTranslated ? localEndpoint : null);
     return classifier.onMapping(mapping.endpoint(), paceMs, nowMs);
   }
 

@@ -19,6 +19,12 @@ public interface PathEnvironment {
    */
   default void sendPunch(Endpoint target, long leaseId, boolean isHopLimited) {}
 
+  /** Asks {@code sourceId}, by multicast on the viewer's link, for a punch with {@code nonce}. */
+  default void sendLocalQuery(long sourceId, long nonce) {}
+
+  /** Answers such queries on the link of {@code localEndpoint}, or on none if it is null. */
+  default void answerLocalQueries(@Nullable Endpoint localEndpoint) {}
+
   /**
    * Connects to a peer, and keeps the connection alive until {@link #closePath}.
    *

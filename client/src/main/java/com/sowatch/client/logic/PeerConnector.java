@@ -4,21 +4,29 @@ import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.PathKind;
+import java.security.SecureRandom;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Opens the path to one peer, and holds it. Across NAT it dials only after the source's punch has
- * arrived, which shows that both routers are open and, for a reversal, the source's port.
+ * arrived, which shows that both routers are open and, for a reversal, the source's port. A local
+ * endpoint is only the source's claim, so it is dialed after the source has answered from there.
  */
 public final class PeerConnector {
   private enum State {
+    QUERYING_LOCALLY,
     DIALING_LOCALLY,
     AWAITING_PUNCH,
     DIALING,
     OPEN,
     FAILED
   }
+
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** Wi-Fi does not retransmit a multicast datagram. */
+  private static final int QUERY_SPACING_MS = 125;
 
   private static final int LOCAL_TIMEOUT_MS = 500;
   private static final int WITHHELD_TIMEOUT_MS = 3_000;
@@ -39,6 +47,10 @@ public final class PeerConnector {
 
   private long timeoutMs = Long.MAX_VALUE;
   private long reminderMs = Long.MAX_VALUE;
+  private long nextQueryMs = Long.MAX_VALUE;
+
+  /** Unlike the lease id, it is unknown to a source outside the link, which may forge an origin. */
+  private long queryNonce;
 
   /** The leases that use this connector; maintained by {@link PathTable}. */
   int referenceCount;
@@ -104,12 +116,20 @@ public final class PeerConnector {
     if (assignment.localEndpoint() == null) {
       connectPublicly(nowMs);
     } else {
-      dial(assignment.localEndpoint(), State.DIALING_LOCALLY, nowMs + LOCAL_TIMEOUT_MS);
+      setState(State.QUERYING_LOCALLY, nowMs + LOCAL_TIMEOUT_MS);
+      queryNonce = RANDOM.nextLong();
+      sendLocalQuery(nowMs);
     }
   }
 
   /** Anyone can send a punch, so it can change only the port that is dialled, and only once. */
   void onPunch(long leaseId, Endpoint origin, long nowMs) {
+    if (state == State.QUERYING_LOCALLY
+        && leaseId == queryNonce
+        && origin.equals(assignment.localEndpoint())) {
+      dial(origin, State.DIALING_LOCALLY, nowMs + LOCAL_TIMEOUT_MS);
+      return;
+    }
     if (!isOpening()
         || punchOrigin != null
         || assignment.pathKind() != PathKind.RENDEZVOUS
@@ -153,6 +173,9 @@ public final class PeerConnector {
     if (nowMs >= timeoutMs) {
       advanceState(nowMs);
     }
+    if (nowMs >= nextQueryMs) {
+      sendLocalQuery(nowMs);
+    }
     if (nowMs < reminderMs) {
       return false;
     }
@@ -161,7 +184,7 @@ public final class PeerConnector {
   }
 
   long getNextPollMs() {
-    return Math.min(timeoutMs, reminderMs);
+    return Math.min(timeoutMs, Math.min(reminderMs, nextQueryMs));
   }
 
   void closePath() {
@@ -171,8 +194,13 @@ public final class PeerConnector {
     }
   }
 
+  private void sendLocalQuery(long nowMs) {
+    environment.sendLocalQuery(assignment.sourceId(), queryNonce);
+    nextQueryMs = nowMs + QUERY_SPACING_MS;
+  }
+
   private void advanceState(long nowMs) {
-    if (state == State.DIALING_LOCALLY) {
+    if (state == State.QUERYING_LOCALLY || state == State.DIALING_LOCALLY) {
       connectPublicly(nowMs);
     } else if (state == State.AWAITING_PUNCH && !isNoticeWithheld) {
       // The hop-limited punch does not pass a second NAT, but a handshake does.
@@ -215,6 +243,7 @@ public final class PeerConnector {
     wasOpen |= newState == State.OPEN;
     isNoticeWithheld &= !wasOpen;
     timeoutMs = newTimeoutMs;
+    nextQueryMs = Long.MAX_VALUE;
     reminderMs = Long.MAX_VALUE;
   }
 }

@@ -7,7 +7,6 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.PathKind;
 import com.sowatch.protocol.Ticket;
-import com.sowatch.testing.ExpectedFailure;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -81,22 +80,40 @@ class PathTableTest {
   }
 
   @Test
-  void neighbourBehindACarriersNatIsReachedPubliclyAfterTheLocalDial() {
+  void neighbourBehindACarriersNatIsReachedPubliclyAfterTheLocalQueries() {
     retainConnector(PathKind.RENDEZVOUS, LOCAL);
     table.onPunch(LEASE_ID, SOURCE, 100);
-    assertThat(listDialedEndpoints()).containsExactly(LOCAL);
+    assertThat(listDialedEndpoints()).isEmpty();
 
+    table.poll(500);
+
+    assertThat(listDialedEndpoints()).containsExactly(SOURCE);
+  }
+
+  @Test
+  void localEndpointThatAnswersARepeatedQueryIsDialedFirst() {
+    retainConnector(PathKind.RENDEZVOUS, LOCAL);
+    table.onPunch(LEASE_ID, SOURCE, 100);
     table.poll(table.poll(100));
+
+    table.onPunch(environment.queryNonces.get(1), LOCAL, 200);
+    assertThat(listDialedEndpoints()).containsExactly(LOCAL);
+    table.poll(table.poll(200));
 
     assertThat(listDialedEndpoints()).containsExactly(LOCAL, SOURCE);
   }
 
   @Test
-  @ExpectedFailure("K20")
   void localEndpointThatNoPeerHasProvedGetsNoHandshake() {
     retainConnector(PathKind.RENDEZVOUS, LOCAL);
 
-    assertThat(listDialedEndpoints()).doesNotContain(LOCAL);
+    table.onPunch(LEASE_ID, LOCAL, 10);
+    environment.queryNonces.forEach(nonce -> table.onPunch(nonce, LOCAL.withPort(5), 20));
+    for (long nowMs = 20; nowMs < Long.MAX_VALUE; ) {
+      nowMs = table.poll(nowMs);
+    }
+
+    assertThat(listDialedEndpoints()).containsExactly(SOURCE);
   }
 
   @Test

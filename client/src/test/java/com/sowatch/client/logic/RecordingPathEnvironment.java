@@ -13,6 +13,7 @@ final class RecordingPathEnvironment implements PathEnvironment {
 
   final List<SentProbe> probes = new ArrayList<>();
   final List<SentPunch> punches = new ArrayList<>();
+  final List<Long> queryNonces = new ArrayList<>();
   final List<Path> dialedPaths = new ArrayList<>();
   final List<Path> closedPaths = new ArrayList<>();
 
@@ -24,6 +25,11 @@ final class RecordingPathEnvironment implements PathEnvironment {
   @Override
   public void sendPunch(Endpoint target, long leaseId, boolean isHopLimited) {
     punches.add(new SentPunch(target, leaseId, isHopLimited));
+  }
+
+  @Override
+  public void sendLocalQuery(long sourceId, long nonce) {
+    queryNonces.add(nonce);
   }
 
   @Override
