@@ -258,6 +258,18 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/CatalogueChanges'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/catalogue/intact-titles:
+    post:
+      summary: Confirm that a server has hashed these titles. For 15 s, the titles that they replaced may then expire.
+      x-access: server
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/CatalogueEntry'}}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: boolean}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/viewer-verifications:
     post:
       summary: Whether a viewer's credential is authentic, whatever its expiry.

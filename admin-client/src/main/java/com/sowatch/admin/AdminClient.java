@@ -127,6 +127,11 @@ public final class AdminClient implements AutoCloseable {
     return List.of(sendUnguardedJson("POST", "/v1/catalogue/records", records, Integer[].class));
   }
 
+  /** Tells a tracker that the caller has hashed these titles, so their predecessors may expire. */
+  public void confirmIntactTitles(List<CatalogueEntry> entries) throws IOException {
+    sendUnguardedJson("POST", "/v1/catalogue/intact-titles", entries, Boolean.class);
+  }
+
   /** Returns whether {@code credential} is an authentic viewer's, whatever its expiry. */
   public boolean verifyViewerCredential(String credential) throws IOException {
     return sendUnguardedJson(

@@ -58,6 +58,7 @@ public final class ContentServer implements AutoCloseable {
   private static final int DISK_THREAD_COUNT = 16;
 
   private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration CONFIRMATION_INTERVAL = Duration.ofSeconds(2);
 
   /** A title may have been withdrawn while the server was down. */
   private static final Duration FIRST_POLL_TIMEOUT = Duration.ofSeconds(3);
@@ -147,6 +148,10 @@ public final class ContentServer implements AutoCloseable {
         this::findProblem);
     health.start();
     startSynchronizer(admin, serverId);
+    startTask(
+        "confirm the successors of replaced titles",
+        CONFIRMATION_INTERVAL,
+        new SuccessorVerifier(content, catalogue, admin)::confirmSuccessors);
     resources.<AutoCloseable>push(Thread.startVirtualThread(() -> joinTrackers(admin))::interrupt);
     resources.<AutoCloseable>push(Thread.startVirtualThread(this::scanUntilInterrupted)::interrupt);
     LOGGER.info("Serving {} on {}", config.contentDirectory(), getAddress());
@@ -302,6 +307,19 @@ public final class ContentServer implements AutoCloseable {
     if (problem != null && throttle.tryAcquire()) {
       LOGGER.error("Not ready: {}", problem);
     }
+  }
+
+  /** Repeats {@code step} on a platform thread until the server closes. */
+  private void startTask(String description, Duration interval, Step step) {
+    Runnable loop =
+        () -> {
+          while (!Thread.currentThread().isInterrupted()) {
+            runStep(description, step);
+            LockSupport.parkNanos(interval.toNanos());
+          }
+        };
+    resources.<AutoCloseable>push(
+        Thread.ofPlatform().name(description).daemon().start(loop)::interrupt);
   }
 
   /** Only an {@link Error} ends the calling loop, and the process with it. */

@@ -1,12 +1,15 @@
 package com.sowatch.server;
 
+import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.server.content.ContentDirectory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Selects the titles that a server reports: intact files whose digest the catalogue confirms. */
@@ -25,17 +28,14 @@ final class TitleReport {
 
   BitSet selectTitleIds() {
     BitSet intactIds = content.getIntactTitleIds();
-    Map<String, Integer> expiredIds = findExpiredIds();
+    Set<CatalogueEntry> successors = findSuccessors(catalogue);
     var titleIds = new BitSet();
     for (int titleId : intactIds.stream().toArray()) {
       TitleRecord record = catalogue.findRecord(titleId);
       ContentDirectory.FileVersion file = content.findVersion(titleId);
       if (record != null && file != null && record.entry().manifestDigest().equals(file.digest())) {
         // A replaced title is deleted only while a successor is reported, even a withdrawn one.
-        titleIds.set(
-            titleId,
-            record.isAvailable()
-                || expiredIds.getOrDefault(record.entry().name(), titleId) < titleId);
+        titleIds.set(titleId, record.isAvailable() || successors.contains(record.entry()));
       } else if (!previousIntactIds.get(titleId)) {
         catalogue.requestPoll(Duration.ZERO);
       }
@@ -50,14 +50,24 @@ final class TitleReport {
     return titleCount;
   }
 
-  /** Returns, by name, the first replaced title whose retention has ended. */
-  private Map<String, Integer> findExpiredIds() {
+  /** Returns the titles that follow a replaced title of their name whose retention has ended. */
+  static Set<CatalogueEntry> findSuccessors(CatalogueFollower catalogue) {
     long nowSecond = Instant.now().getEpochSecond();
-    return catalogue.listRecords().stream()
-        .filter(record ->
-            record.state() == TitleRecord.State.WITHDRAWN
-                && !record.isCurrent()
-                && record.deletionEpochSecond() <= nowSecond)
-        .collect(Collectors.toMap(record -> record.entry().name(), TitleRecord::getId, Math::min));
+    List<TitleRecord> records =
+        catalogue.listRecords().stream()
+            .filter(record -> record.state() != TitleRecord.State.DELETED)
+            .toList();
+    Map<String, Integer> expiredIds =
+        records.stream()
+            .filter(record -> !record.isCurrent() && record.deletionEpochSecond() <= nowSecond)
+            .collect(
+                Collectors.toMap(record -> record.entry().name(), TitleRecord::getId, Math::min));
+    return records.stream()
+        .filter(record -> {
+          Integer expiredId = expiredIds.get(record.entry().name());
+          return expiredId != null && (record.isCurrent() || expiredId < record.getId());
+        })
+        .map(TitleRecord::entry)
+        .collect(Collectors.toSet());
   }
 }

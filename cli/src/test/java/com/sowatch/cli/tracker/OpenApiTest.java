@@ -274,6 +274,8 @@ class OpenApiTest {
         "{'titles':[" + registration + "],'replaced_retention_seconds':60}");
     JsonNode changes = Json.MAPPER.readTree(callRoute("GET /v1/catalogue/changes?after=0", ""));
     callRoute("POST /v1/catalogue/records", changes.get("records").toString());
+    callRoute(
+        "POST /v1/catalogue/intact-titles", new String(callRoute("GET /v1/titles", ""), UTF_8));
     callRoute("POST /v1/viewer-verifications", "{'credential':'" + issueViewerCredential() + "'}");
     callRoute("PUT /v1/titles/film/split", "{'partition_count':2,'hour_count':1}");
     callRoutes(

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.TitleRecord;
 import com.sowatch.cli.Main;
 import com.sowatch.client.HttpAccountClient;
 import com.sowatch.configuration.ConfigLoader;
@@ -34,6 +35,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -243,6 +245,30 @@ class ServerOperationTest {
             .push(new DirectClient(TIMEOUT))
             .sendRequest(address, request, HttpResponse.BodyHandlers.discarding());
     assertThat(response.get().statusCode()).isEqualTo(410);
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void replacedTitleOutlastsASuccessorThatDecayedUnderItsSeal() throws Exception {
+    publishFilm();
+    server.close();
+    Path file = Files.writeString(directory.resolve("film"), "second encode");
+    Path content = directory.resolve("content");
+    single.runner.runCommand(
+        "publish", file, "--replace", "--keep-hours=0", "--content-directory", content);
+    Path successor = content.resolve("1.title");
+    FileTime seal = Files.getLastModifiedTime(successor);
+    byte[] bytes = Files.readAllBytes(successor);
+    bytes[bytes.length - 1] ^= 1;
+    Files.setLastModifiedTime(Files.write(successor, bytes), seal);
+    resources.push(roles.startServer("health_address: " + ports.getAddress(0)));
+    awaitReadiness("\"ready\"");
+    Thread.sleep(Duration.ofSeconds(10)); // Longer than two checks for expired titles.
+
+    assertThat(single.client.listTitleRecords()).allMatch(TitleRecord::isAvailable);
+
+    single.runner.runCommand("publish", file, "--content-directory", content);
+    await().atMost(TIMEOUT).until(() -> Files.notExists(content.resolve("0.title")));
   }
 
   @Test

@@ -207,6 +207,32 @@ public final class ContentDirectory implements PieceStore {
     }
   }
 
+  /**
+   * Hashes a reported title in the calling thread, even if sealed. Returns whether it is intact.
+   */
+  public boolean verifyTitle(int titleId) {
+    Entry entry = entries.get(titleId);
+    if (entry == null || entry.file() == null || entry.state() != State.INTACT) {
+      return false;
+    }
+    try {
+      for (int piece = 0; piece < entry.file().layout().getPieceCount(); piece++) {
+        entry.file().locatePiece(piece).readVerifiedBytes();
+      }
+      if (!TitleFile.readHeader(entry.file().path())
+          .readDigest()
+          .equals(entry.version().digest())) {
+        throw new TitleFile.FormatException("the manifest has changed");
+      }
+      return !isMismatched(titleId, entry);
+    } catch (ClosedByInterruptException e) {
+      return false;
+    } catch (IOException e) {
+      markDamaged(titleId, entry, e);
+      return false;
+    }
+  }
+
   private boolean isMismatched(int titleId, Entry entry) {
     String expected = expectedDigests.apply(titleId);
     String actual = entry.version().digest();

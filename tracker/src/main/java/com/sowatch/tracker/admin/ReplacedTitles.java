@@ -3,6 +3,7 @@ package com.sowatch.tracker.admin;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
+import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
@@ -23,7 +24,8 @@ import java.util.stream.Collectors;
 
 /**
  * Moves a name from a replaced title to its successor. A publisher may die after registering that,
- * so both the switch and the deletion wait until a server reports it. Thread-safe.
+ * so both the switch and the deletion wait until a server reports it. The deletion also waits until
+ * a server has hashed it. Thread-safe.
  */
 public final class ReplacedTitles {
   /** By id, the epoch second in which a successor was first located. Its name never goes back. */
@@ -45,10 +47,21 @@ public final class ReplacedTitles {
   private final Cache<String, Boolean> checkedNames =
       CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(3)).build();
 
+  /** The titles that a server has just confirmed to this tracker as intact. */
+  private final Cache<CatalogueEntry, Boolean> intactTitles =
+      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(15)).build();
+
   ReplacedTitles(ControlStore store, Catalogue catalogue, Locator locator) {
     this.store = store;
     this.catalogue = catalogue;
     this.locator = locator;
+  }
+
+  void recordIntactTitle(CatalogueEntry entry) {
+    if (catalogue.listRecords(entry.name()).stream().anyMatch(each -> each.entry().equals(entry))
+        && intactTitles.asMap().put(entry, true) == null) {
+      checkedNames.invalidate(entry.name());
+    }
   }
 
   TitleLocation locateId(TitleRecord record, Endpoint address) throws InterruptedException {
@@ -77,10 +90,11 @@ public final class ReplacedTitles {
     return location;
   }
 
-  /** Stores which successors were served. The control leader also deletes the expired titles. */
+  /** Stores which successors were served, and deletes the expired titles. */
   public void updateCatalogue() throws InterruptedException {
     saveServedSuccessors();
-    if (store.isLeader()) {
+    intactTitles.cleanUp();
+    if (intactTitles.size() > 0) {
       deleteExpiredTitles();
     }
   }
@@ -156,11 +170,12 @@ public final class ReplacedTitles {
             text -> Long.parseLong(text) + retentionSeconds <= Instant.now().getEpochSecond());
   }
 
-  /** Returns the index of the last of a name's titles that a server reports now, or -1. */
+  /** Returns the index of the last of a name's titles that is intact and reported now, or -1. */
   private int findLatestReportedIndex(List<TitleRecord> records) throws InterruptedException {
     Endpoint address = Endpoint.fromAddress(InetAddress.getLoopbackAddress(), 0);
     for (TitleRecord candidate : records.reversed()) {
       if (candidate.state() != TitleRecord.State.DELETED
+          && intactTitles.getIfPresent(candidate.entry()) != null
           && !locateId(candidate, address).servers().isEmpty()) {
         return records.indexOf(candidate);
       }

@@ -2,6 +2,7 @@ package com.sowatch.tracker.admin;
 
 import static com.sowatch.tracker.admin.Routes.addJsonRoute;
 
+import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.FleetStatus;
 import com.sowatch.admin.SplitRequest;
 import com.sowatch.admin.TitleLocation;
@@ -128,8 +129,20 @@ public final class TitleRoutes {
 
     addJsonRoute(http, "GET", "/v1/titles/{name}/location", Access.ACCOUNT, this::locateTitle);
     addJsonRoute(http, "GET", "/v1/titles/{name}/explanation", Access.OPERATOR, this::explainTitle);
+    addJsonRoute(
+        http, "POST", "/v1/catalogue/intact-titles", Access.SERVER, this::recordIntactTitles);
     Routes.addWriteRoute(
         http, "PUT", "/v1/titles/{name}/split", control.getStore(), this::splitTitle);
+  }
+
+  private boolean recordIntactTitles(HttpCall call) throws IOException {
+    for (CatalogueEntry entry : call.readJson(CatalogueEntry[].class)) {
+      if (entry == null || entry.name() == null) {
+        throw new HttpError(400, "the request body has a null; expected catalogue entries");
+      }
+      replacedTitles.recordIntactTitle(entry);
+    }
+    return true;
   }
 
   /** Until a server has a name's new title, viewers get the one that it replaced. */
