@@ -71,6 +71,7 @@ final class ViewerDriver {
         context.recording().addViewer(plan.peerId(), plan.profile().slotCount(), network));
     RouterKind routerKind = context.topology().geography.getRouters().getKind(plan.peerId());
     probe.recordEvent((recorder, _) -> recorder.setRouterKind(routerKind));
+    probe.recordEvent((recorder, _) -> recorder.recordDownlinkRate(plan.profile().downlinkMbit()));
     for (Session.Run run : plan.cache().runs()) {
       probe.recordEvent(
           (recorder, _) -> recorder.addCachedPieces(run.titleId(), run.start(), run.end()));

@@ -66,15 +66,15 @@ final class PlaybackScorer {
       corruptPeerId = null;
     }
 
-    /** Counts the time from the latest attempt to {@code nowMs} as a delivery of bytes. */
-    void recordDelivery(long nowMs) {
+    /** Counts the time since the latest attempt as a delivery, up to {@code maxDurationMs}. */
+    void recordDelivery(long maxDurationMs, long nowMs) {
+      long startMs = Math.max(latestAttemptMs, nowMs - maxDurationMs);
       // An accepted piece is fetched again only after its eviction, so the viewer was not waiting.
-      if (acceptedMs == NEVER
-          && latestAttemptMs - lastDeliveryMs >= StarvationChecker.STARVATION_MS) {
+      if (acceptedMs == NEVER && startMs - lastDeliveryMs >= StarvationChecker.STARVATION_MS) {
         laterGaps = new ArrayList<>(laterGaps);
-        laterGaps.add(new DeliveryGap(lastDeliveryMs, latestAttemptMs));
+        laterGaps.add(new DeliveryGap(lastDeliveryMs, startMs));
       }
-      firstDeliveryMs = Math.min(firstDeliveryMs, latestAttemptMs);
+      firstDeliveryMs = Math.min(firstDeliveryMs, startMs);
       lastDeliveryMs = nowMs;
     }
   }
@@ -176,7 +176,8 @@ final class PlaybackScorer {
       if (fetch.piece >= nextPiece && (isLate || (isEndOfRun && fetch.acceptedMs != NEVER))) {
         if (fetch.runningCount > 0) {
           // Its bytes are unknown until it ends.
-          fetch.recordDelivery(nowMs);
+          fetch.recordDelivery(
+              viewer.getMaxDeliveryMs(title, title.getPieceLength(fetch.piece)), nowMs);
         }
         scorePiece(fetch, fetchTurnMs, Math.min(fetch.acceptedMs, nowMs));
       }

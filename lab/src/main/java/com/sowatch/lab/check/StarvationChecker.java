@@ -65,7 +65,7 @@ final class StarvationChecker {
               measurements.recordViolation(
                   Promise.LIVE_SOURCE,
                   starvation.startMs(),
-                  ("viewer %d got no byte of piece %d of title %d until %d ms, while server %d"
+                  ("viewer %d got no delivery of piece %d of title %d until %d ms, while server %d"
                           + " held the title and had a free slot")
                       .formatted(
                           starvation.viewerId(),

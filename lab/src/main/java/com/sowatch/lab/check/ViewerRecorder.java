@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Records a viewer: its playback, its transfers, its cache and its lists. */
 public final class ViewerRecorder extends ClientRecorder {
+  /** A transfer below this share of both the bitrate and the downlink counts as partly idle. */
+  private static final double MIN_DELIVERY_RATE_SHARE = 0.05;
+
   final boolean isGated;
 
   private final ListRecorder lists = new ListRecorder(this);
@@ -26,6 +29,7 @@ public final class ViewerRecorder extends ClientRecorder {
   private @Nullable PlaybackScorer playback;
   private long connectedSinceMs;
   private double clockRate = 1;
+  private double minDownlinkBytesPerMs = Double.POSITIVE_INFINITY;
 
   /** The latest transfer of a copy, if it delivered the published piece. */
   private @Nullable Transfer soundCopy;
@@ -40,6 +44,18 @@ public final class ViewerRecorder extends ClientRecorder {
   /** Sets how fast the viewer's clock, by which it plays, runs. Call before it plays. */
   public void setClockRate(double newClockRate) {
     clockRate = newClockRate;
+  }
+
+  /** Call with each rate of the viewer's downlink, so that a slow one is no starvation. */
+  public void recordDownlinkRate(double downlinkMbit) {
+    minDownlinkBytesPerMs = Math.min(minDownlinkBytesPerMs, downlinkMbit * 125);
+  }
+
+  /** Returns the longest time for which a transfer of {@code byteCount} counts as delivering. */
+  long getMaxDeliveryMs(Title title, long byteCount) {
+    double bytesPerMs =
+        Math.min(minDownlinkBytesPerMs, (double) title.getPieceLength(0) / title.pieceDurationMs());
+    return (long) Math.ceil(byteCount / (bytesPerMs * MIN_DELIVERY_RATE_SHARE));
   }
 
   /** Sets the router that the viewer is really behind. Call before its first exchange. */
@@ -129,7 +145,7 @@ public final class ViewerRecorder extends ClientRecorder {
       fetch.completedTransfers = appendTransfer(fetch.completedTransfers, transfer);
     }
     if (receivedBytes > 0) {
-      fetch.recordDelivery(nowMs);
+      fetch.recordDelivery(getMaxDeliveryMs(transfer.getTitle(), receivedBytes), nowMs);
       fetch.isDirect |= transfer.isDirect();
       if (isCorrupt) {
         measurements.add(Metric.CORRUPT_TRANSFERS, nowMs, 1);

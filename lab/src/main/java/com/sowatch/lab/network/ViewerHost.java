@@ -82,6 +82,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
             peerId, profile.slotCount(), !leavesIfShed, this::transmitExchange, nowMs);
     recorder.setRouterKind(routerKind);
     recorder.setClockRate(getClockRate());
+    recorder.recordDownlinkRate(profile.downlinkMbit());
     inventory = new PieceInventory(profile.cachePieceCount());
     for (Session.Run run : plan.cache().runs()) {
       inventory.addPieces(run.titleId(), run.start(), run.end());
@@ -204,6 +205,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
     group.restartPresence(this);
     uplink.reconfigure(profile.slotCount(), nowMs);
     downlink.setCapacity(profile.downlinkMbit(), nowMs);
+    recorder.recordDownlinkRate(profile.downlinkMbit());
     inventory.setCapacity(profile.cachePieceCount());
     reportSlotRate();
     if (haveSlotsChanged) {

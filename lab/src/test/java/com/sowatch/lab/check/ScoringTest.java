@@ -26,7 +26,6 @@ import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.Usage;
-import com.sowatch.testing.ExpectedFailure;
 import java.lang.reflect.InvocationHandler;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -194,7 +193,15 @@ class ScoringTest {
   }
 
   @Test
-  @ExpectedFailure("W8")
+  void byteAtTheRateOfASlowDownlinkIsNoStarvation() {
+    viewer.recordDownlinkRate(1e-6);
+    deliverPartOfFirstPiece(90_000);
+    viewer.onStop(90_000);
+
+    assertThat(run.finish().getViolationCount(Promise.LIVE_SOURCE)).isZero();
+  }
+
+  @Test
   void partOfAPieceInNinetySecondsViolatesLiveSource() {
     deliverPartOfFirstPiece(90_000);
     viewer.onStop(90_000);
