@@ -13,4 +13,5 @@ waits 10 election timeouts before its survey, in which later members call it. It
 `RecoveryTest.oldDiskOfSoleSurvivorFollowsLaterMembers` failed before. A sole survivor's restart takes 5 s longer.
 
 **Open.** If the restored replica is also cut off for those 5 s, it still leads. It then sees exactly what a sole survivor sees at a plain restart. Requiring `node recover` after each such restart would close this,
-but would turn an ordinary restart into an outage. `RecoveryTest.oldDiskOfSoleSurvivorDoesNotLeadWhileCutOff` is the expected failure.
+but would turn an ordinary restart into an outage. Asking the other trackers does not help either: those in its old layout may all have been lost.
+A merge as in [control-1](control-1.md) is impossible, since both sides continue from the same title id. `RecoveryTest.oldDiskOfSoleSurvivorDoesNotLeadWhileCutOff` is the expected failure.

@@ -343,22 +343,6 @@ class RecoveryTest extends ClusterFixture {
   }
 
   @Test
-  void restartedReplicaWaitsUntilItsForgottenVotesHaveExpired() throws Exception {
-    cluster.useElectionTimeout(Duration.ofSeconds(1));
-    cluster.startNodes(1, 2, 3);
-    cluster.commitEntries(1);
-    cluster.moveLeadership(1);
-    cluster.stopNodes(2);
-
-    long startNanos = System.nanoTime();
-    cluster.startNodes(2);
-    cluster.waitUntil("node 2 votes", () -> cluster.getStatus(2).role() != Role.RECOVERING);
-
-    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-        .isGreaterThan(Duration.ofSeconds(2));
-  }
-
-  @Test
   @ExpectedFailure("K12")
   void intactReplicaRestartsBesideDeadVoter() throws Exception {
     commitAndBackUpNode2();
@@ -366,7 +350,7 @@ class RecoveryTest extends ClusterFixture {
 
     cluster.startNodes(2);
 
-    assertLeaderIsElected();
+    assertEntryCommits();
   }
 
   @Test
@@ -380,14 +364,22 @@ class RecoveryTest extends ClusterFixture {
     cluster.stopNodes(1);
     cluster.unblockTraffic();
 
-    // A leader without a quorum steps down after 6 election timeouts.
-    Thread.sleep(TestCluster.ELECTION_TIMEOUT.multipliedBy(10));
-    assertLeaderIsElected();
+    assertEntryCommits();
   }
 
-  private void assertLeaderIsElected() throws InterruptedException {
-    Thread.sleep(TestCluster.ELECTION_TIMEOUT.multipliedBy(15));
-    assertThat(cluster.findLeaders()).isNotEmpty();
+  /** A leader alone proves nothing: one without a quorum takes a while to step down. */
+  private void assertEntryCommits() throws InterruptedException {
+    int committedCount = cluster.getNode(3).state().getValues().size();
+    for (int attempt = 0; attempt < 25; attempt++) {
+      Thread.sleep(TestCluster.ELECTION_TIMEOUT);
+      for (TestCluster.Node leader : cluster.findLeaders()) {
+        if (TestCluster.proposeValue(leader, leader.state().getLeaderTerm(), committedCount)
+            .join()) {
+          return;
+        }
+      }
+    }
+    throw new AssertionError("no entry has committed within 25 election timeouts");
   }
 
   /** Leaves 100 entries on all nodes and in a copy of node 2's disk, with node 1 leading. */

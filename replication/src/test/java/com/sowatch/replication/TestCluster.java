@@ -213,7 +213,7 @@ final class TestCluster implements AutoCloseable {
     waitUntil("node " + nodeId + " leads", () -> findLeaders().equals(List.of(getNode(nodeId))));
   }
 
-  /** Watches for 5 election timeouts beyond the 2.2 that precede a started replica's survey. */
+  /** Watches for 7.2 election timeouts. */
   void assertNoLeaderIsElected() throws InterruptedException {
     for (int check = 0; check < 72; check++) {
       assertThat(findLeaders()).isEmpty();
@@ -262,7 +262,10 @@ final class TestCluster implements AutoCloseable {
       return false;
     }
     int appliedCount = leader.state().getValues().size();
-    assertThat(appliedCount).as("values on the leader").isGreaterThanOrEqualTo(committedCount);
+    if (appliedCount < committedCount) {
+      throw new IllegalStateException(
+          "the leader has %d values; expected at least %d".formatted(appliedCount, committedCount));
+    }
     committedCount = appliedCount;
     lastCommitTerm = term;
     IntStream.range(appliedCount, Math.min(targetCount, appliedCount + MAX_ENTRIES_IN_FLIGHT))
