@@ -7,6 +7,8 @@
 #define MAX_TERM 2
 #define RESTARTED_ID 2
 #define ADDED_ID 3
+#define NONE_ID 4
+#define UNKNOWN_ID 5
 
 #define HAS_VOTE(id, voterId) ((votes[id] >> voterId) & 1)
 #define HAS_OLD_QUORUM(id) (HAS_VOTE(id, 0) + HAS_VOTE(id, 1) + HAS_VOTE(id, 2) >= 2)
@@ -14,46 +16,49 @@
 #define IS_RUNNING(id) (id != RESTARTED_ID || !isRecovering)
 
 byte terms[NODE_COUNT];
-bool hasVoted[NODE_COUNT];
+byte votedIds[NODE_COUNT] = UNKNOWN_ID;
 bool hasJointEntry[NODE_COUNT];
 byte votes[NODE_COUNT];           /* A candidate's bit set of voters; otherwise 0. */
-bool isWindowOpen[NODE_COUNT];    /* The candidate still counts votes: VoteWindow. */
-bool predatesRestart[NODE_COUNT]; /* Its window opened before the restart. */
+byte confirmations[NODE_COUNT];   /* Those who have repeated their vote since its latest one. */
 byte leaderCounts[MAX_TERM + 1];
 bool isRecovering;
 
-#ifdef NO_VOTE_WINDOW
-#define COUNTS_VOTES(id) true
+#ifdef NO_CONFIRMATION
+#define IS_CONFIRMED(id) true
 #else
-#define COUNTS_VOTES(id) isWindowOpen[id]
+#define OTHER_VOTES(id) (votes[id] & ~(1 << id))
+#define IS_CONFIRMED(id) ((OTHER_VOTES(id) & (OTHER_VOTES(id) - 1)) == 0 || confirmations[id] == OTHER_VOTES(id))
 #endif
 
-#ifdef NO_SURVEY_DELAY
-#define MAY_SURVEY true
-#else
-#define MAY_SURVEY (!predatesRestart[0] && !predatesRestart[1] && !predatesRestart[3])
-#endif
-
-inline closeWindow(id) {
-  isWindowOpen[id] = false;
-  predatesRestart[id] = false
+inline endCandidacy(id) {
+  votes[id] = 0;
+  confirmations[id] = 0
 }
 
 inline adoptTerm(id, term) {
   if
-  :: term > terms[id] -> terms[id] = term; hasVoted[id] = false; votes[id] = 0; closeWindow(id)
+  :: term > terms[id] -> terms[id] = term; votedIds[id] = NONE_ID; endCandidacy(id)
   :: else
   fi
 }
 
-/* The request can arrive after any delay. */
+/* The request can arrive after any delay, and its response can be lost. */
 inline requestVote(id, voterId) {
-  votes[id] != 0 && IS_RUNNING(voterId) && (voterId != ADDED_ID || hasJointEntry[id]) ->
+  votes[id] != 0 && voterId != id && IS_RUNNING(voterId) && (voterId != ADDED_ID || hasJointEntry[id]) ->
   adoptTerm(voterId, terms[id]);
   if
-  :: terms[voterId] == terms[id] && !hasVoted[voterId] && hasJointEntry[id] >= hasJointEntry[voterId] ->
-     hasVoted[voterId] = true;
-     votes[id] = votes[id] | (COUNTS_VOTES(id) << voterId)
+  :: terms[voterId] == terms[id] && votedIds[voterId] == NONE_ID && hasJointEntry[id] >= hasJointEntry[voterId] ->
+     votedIds[voterId] = id
+  :: else
+  fi
+}
+
+inline receiveVote(id, voterId) {
+  requestVote(id, voterId);
+  if
+  :: terms[voterId] == terms[id] && votedIds[voterId] == id ->
+     confirmations[id] = (HAS_VOTE(id, voterId) -> confirmations[id] | (1 << voterId) : 0);
+     votes[id] = votes[id] | (1 << voterId)
   :: else
   fi
 }
@@ -64,18 +69,20 @@ end:
   :: d_step {
        IS_RUNNING(id) && terms[id] < MAX_TERM ->
        adoptTerm(id, terms[id] + 1);
-       hasVoted[id] = true;
-       votes[id] = 1 << id;
-       isWindowOpen[id] = true
+       votedIds[id] = id;
+       votes[id] = 1 << id
      }
   :: d_step { requestVote(id, 0) }
   :: d_step { requestVote(id, 1) }
   :: d_step { requestVote(id, 2) }
   :: d_step { requestVote(id, 3) }
-  :: d_step { isWindowOpen[id] -> closeWindow(id) }
+  :: d_step { receiveVote(id, 0) }
+  :: d_step { receiveVote(id, 1) }
+  :: d_step { receiveVote(id, 2) }
+  :: d_step { receiveVote(id, 3) }
   :: d_step {
-       HAS_OLD_QUORUM(id) && (!hasJointEntry[id] || HAS_NEW_QUORUM(id)) ->
-       votes[id] = 0;
+       HAS_OLD_QUORUM(id) && (!hasJointEntry[id] || HAS_NEW_QUORUM(id)) && IS_CONFIRMED(id) ->
+       endCandidacy(id);
        leaderCounts[terms[id]]++;
        assert(leaderCounts[terms[id]] == 1)
      }
@@ -96,15 +103,10 @@ init {
   d_step {
     isRecovering = true;
     terms[RESTARTED_ID] = 0;
-    votes[RESTARTED_ID] = 0;
     hasJointEntry[RESTARTED_ID] = false;
-    closeWindow(RESTARTED_ID);
-    for (id : 0 .. NODE_COUNT - 1) {
-      predatesRestart[id] = isWindowOpen[id]
-    }
+    endCandidacy(RESTARTED_ID)
   }
   /* The survey reaches the added node only if another member's log names it. */
-  MAY_SURVEY;
   d_step { adoptTerm(RESTARTED_ID, terms[0]) }
   d_step { adoptTerm(RESTARTED_ID, terms[1]) }
   d_step {
@@ -112,7 +114,7 @@ init {
     :: hasJointEntry[0] || hasJointEntry[1] -> adoptTerm(RESTARTED_ID, terms[ADDED_ID])
     :: else
     fi;
-    hasVoted[RESTARTED_ID] = true;
+    votedIds[RESTARTED_ID] = UNKNOWN_ID;
     isRecovering = false
   }
 }

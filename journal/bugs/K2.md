@@ -9,15 +9,17 @@ Status: fixed
 2. V restarts from an old disk. A and B answer its survey with term t, and neither log names X.
 3. V votes in t+1 again, and so elects a leader. B grants X's delayed request, and X leads t+1 too.
 
-`fencing.pml` could not find this: it has three nodes and atomic elections. `votes.pml` has four and separate votes, and finds two leaders in a term if either half of the fix is removed.
-With both, it holds over 255,078 states. It does not model log contents.
+`fencing.pml` could not find this: it has three nodes and atomic elections. `votes.pml` has four and separate votes, and finds two leaders in a term if the fix is removed.
+With it, the model holds over 246,864 states. It does not model log contents.
 
-**Fix.** A candidate counts a term's votes only for 2 election timeouts after its first request (`VoteWindow`). A started replica waits 2.2 before its survey. So every vote that can form a quorum with
-a forgotten one was cast before the survey, by a member that the survey asks.
+**Fix.** Before a candidate counts a second node's vote, it asks all its voters again, and each must repeat its vote (`VoteConfirmation`). A voter that forgets afterwards starts its survey after all those votes
+were cast, and so finds the term. In the counterexample, V does not repeat its vote. No clock is involved, and voters of earlier releases answer a repeated request too.
 
 **Rejected.** Refusing one more term after a restart proves nothing, because X can campaign twice. Asking every tracker would end restarts beside a dead one.
 
-**Cost.** Up to 1.1 s at each start; time since the process started counts. While a replica moves, safety now assumes the same `election_timeout_ms` everywhere, and clock rates within 10%. Nothing enforces that: the candidate in question is the one that the survey cannot ask. A candidate of an earlier release has no window.
-`TestCluster.assertNoLeaderIsElected` watches for 2.2 timeouts longer, so that it stays as strict.
+**The first fix, replaced.** A candidate counted votes for 2 election timeouts, and a started replica waited 2.2 before its survey. A model reviewing it noted that this assumes the same `election_timeout_ms` everywhere,
+which a rolling change breaks. Enforcing that would forbid such a change, and a constant window would end elections on slow links or disks.
 
-**Tests.** `model/check`. `VoteWindowTest` and `RecoveryTest.restartedReplicaWaitsUntilItsForgottenVotesHaveExpired` each fail without their half.
+**Cost.** One more round trip in an election that needs two other votes, which happens only during a change of members. A candidate of an earlier release confirms nothing.
+
+**Tests.** `model/check`. Both cases of `VoteConfirmationTest` fail without the confirmation. They replace the tests of the window and of the delay.

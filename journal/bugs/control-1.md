@@ -11,17 +11,31 @@ They founded a new cluster, and acknowledged a title under an id in use. After t
 A cluster that is called by another founding reports that in `HEALTH`, and refuses writes. The first cluster loses nothing. I followed the runbook's repair once on five processes:
 they were ready 11 s after the restart, with all of the first cluster's titles and its map.
 
-**Open: writes before the first contact.** They are acknowledged, and discarded by the repair. Up to that contact, the founders have the same files, configuration and messages as at a first start,
-in which they must accept writes. So no rule on them alone can refuse in one case only.
+**Why a second founding is not prevented.** Up to the first contact, the founders have the same files, configuration and messages as at a first start, in which they must accept writes.
 
 | Option | Why not |
 |---|---|
-| An explicit founding command | It would close the bug, but every documented installation and restore would stop working until changed. It is the remaining candidate |
-| Merge the two catalogues | Both begin at title id 0, and an id is in file names and signed records |
-| Let the newer cluster discard itself | The caller may be a leftover from before a restore, and the newer cluster the real one |
+| An explicit founding command | It would close the bug, but every documented installation and restore would stop working until changed |
+| A delay before founding | A longer partition defeats it |
 | A marker outside `data_directory` | It is lost with the machine |
 
-**Cost.** A leftover tracker from before a restore stops the restored cluster's writes until 10 s after it is stopped.
+**Fixed: titles that the second cluster acknowledged, and the repair by hand.** The first cluster's control leader seals the second's table, commits its titles under their ids, and only then tells its trackers to
+set their data aside and rejoin (`FoundingMerger`). A first attempt had rejected this for two reasons:
+
+- Both catalogues begin at title id 0, and an id is in file names and signed records. Now founders that all share one zone start at a random id below 2^19. Only those can all be emptied by the loss of one zone.
+  Other clusters still start at 0, on which the lab relies.
+- The caller may be a leftover from before a restore. Now it needs a quorum and a proper superset of the members, and a restored cluster never yields.
+
+**A wrong guess.** I expected the first cluster to have a leader. If its trackers have restarted too, they wait for an answer from every voter, which the founding ids prevent. A refusal by another founding now counts
+as the answer of an empty disk.
+
+**Open.** The clusters stay apart, and the repair by hand discards the second's writes, in these cases:
+
+- It accepted a map, a policy lever, a split or a change of members. Those have no order relative to the first cluster's writes. A merge of the subjects that only one side wrote was not built.
+- Both wrote to one title name, or used one id. With n titles in both together, random ids collide with a probability of about n / 524,288. With founders in several zones or none, both start at 0.
+- The first cluster has no control quorum.
+
+**Cost.** A cluster founded in one zone leaves up to half of its 1,048,576 title ids unused. A leftover tracker from before a restore stops the restored cluster's writes until 10 s after it is stopped.
 
 **Tests.** `TransportTest.establishedConnectionEndsOnceFoundingIdsDiffer` and `MembershipFaultTest.secondFoundingIsReportedAndRefusesWrites` fail if ids are not compared.
-`MembershipFaultTest` has the expected failure. The reproduction still fails, because of that one write.
+`MembershipFaultTest.secondFoundingRejoinsFirstWithItsTitles` fails without the merge. `SecondFoundingTest` has the refusals and the expected failure.

@@ -11,7 +11,7 @@ and loses its leaderships (`StaleCopyDetector`), since its shards would flag eve
 
 **A cut in both directions.** A model testing membership cut the control leader from a tracker outside the control group. The controller saw that tracker's shards as leaderless, so `node remove` of another never ended.
 After 10 s without a member, the leader now hands over to a replica that reaches strictly more members (`LeaderReachabilityTest`). That alone left the reproduction failing: the former leader became the move's target, and was abandoned only after 90 s. A target without any contact now gets 20 s.
-Relaying every request through a third tracker would also cover cuts that leave no such replica; it was not built.
+[members-3](members-3.md) covers cuts that leave no such replica.
 
 **Rejected.** Judging by the copy's age alone would make every tracker unready while the control group is down, when all must keep serving, and move all leaders at its return.
 

@@ -5,15 +5,14 @@ import com.sowatch.replication.raft.JraftRuntime;
 import com.sowatch.replication.raft.RaftReplica;
 import com.sowatch.replication.raft.RaftRequestRouter;
 import com.sowatch.replication.storage.DataDirectory;
+import com.sowatch.replication.transport.Lane;
 import com.sowatch.replication.transport.Transport;
 import com.sowatch.replication.transport.TransportMessenger;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,8 +41,6 @@ public final class ReplicationHost implements AutoCloseable {
   private final ExecutorService messengerThreads =
       Executors.newFixedThreadPool(
           MESSENGER_THREAD_COUNT, new DefaultThreadFactory("replication-messenger", true));
-  private final long startNanos = System.nanoTime();
-  private final Map<String, Long> stopNanosByGroupId = new HashMap<>();
   private boolean isClosed;
 
   private ReplicationHost(HostSettings settings, DataDirectory dataDirectory, Transport transport) {
@@ -51,7 +48,7 @@ public final class ReplicationHost implements AutoCloseable {
         Executors.newCachedThreadPool(new DefaultThreadFactory("replication-worker", true));
     this.dataDirectory = dataDirectory;
     this.context = new HostContext(settings, transport, workers, snapshotWriter);
-    this.messenger = new TransportMessenger(transport, messengerThreads);
+    this.messenger = new TransportMessenger(transport, Lane.MESSENGER, messengerThreads);
     RaftRequestRouter.registerHandlers(context, replicas);
   }
 
@@ -85,6 +82,11 @@ public final class ReplicationHost implements AutoCloseable {
     return messenger;
   }
 
+  /** Returns a messenger whose requests also reach nodes with another founding id. */
+  public Messenger createCrossFoundingMessenger() {
+    return new TransportMessenger(context.transport(), Lane.CROSS_FOUNDING, messengerThreads);
+  }
+
   /**
    * Starts this node's replica of a group, with the same call at first start and at every restart.
    * Blocks while the local snapshot is restored, but does not wait for other nodes. In a group of
@@ -113,8 +115,7 @@ public final class ReplicationHost implements AutoCloseable {
               dataDirectory.openReplica(groupId, segmentBytes),
               initialMemberIds,
               stateMachine);
-      long idleNanos = System.nanoTime() - stopNanosByGroupId.getOrDefault(groupId, startNanos);
-      replica.start(!dataDirectory.hasDiscardedData(groupId), Duration.ofNanos(idleNanos));
+      replica.start(!dataDirectory.hasDiscardedData(groupId));
       replicas.put(groupId, replica);
       return replica;
     } catch (IOException e) {
@@ -137,7 +138,6 @@ public final class ReplicationHost implements AutoCloseable {
     RaftReplica replica = replicas.remove(groupId);
     if (replica != null) {
       replica.stop();
-      stopNanosByGroupId.put(groupId, System.nanoTime());
     }
   }
 

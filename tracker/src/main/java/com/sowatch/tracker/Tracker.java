@@ -33,6 +33,7 @@ import com.sowatch.tracker.map.ControlMapCluster;
 import com.sowatch.tracker.map.MapService;
 import com.sowatch.tracker.shard.DataPlane;
 import com.sowatch.tracker.shard.ExchangeHandler;
+import java.io.IOError;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -42,6 +43,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +59,7 @@ public final class Tracker implements AutoCloseable {
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
   private volatile @Nullable ControlPlane control;
   private Map<String, Access> adminRoutes = Map.of();
+  private boolean isClosed;
 
   private Tracker(TrackerConfig config) throws IOException {
     this.config = config;
@@ -66,11 +69,12 @@ public final class Tracker implements AutoCloseable {
 
   /** Binds every listener and starts the replicas, without waiting for other trackers. */
   public static Tracker start(TrackerConfig config) throws IOException {
+    DiscardedData.finishDiscard(config.dataDirectory());
     var _ = readShardCount(config);
     CompilerThreads.lowerPriority();
     var tracker = new Tracker(config);
     try {
-      tracker.startParts();
+      tracker.startParts(null);
     } catch (IOException | RuntimeException e) {
       tracker.closeParts();
       throw e;
@@ -101,7 +105,8 @@ public final class Tracker implements AutoCloseable {
 
   /** Hands over leadership, then stops. The data stays. */
   @Override
-  public void close() {
+  public synchronized void close() {
+    isClosed = true;
     try {
       requireNonNull(control).handOverLeadership();
     } catch (InterruptedException _) {
@@ -111,7 +116,23 @@ public final class Tracker implements AutoCloseable {
     LOG.info("tracker {} has stopped", config.nodeId());
   }
 
-  private void startParts() throws IOException {
+  /** Restarts without data, as a member of the founding that has merged this tracker's. */
+  private synchronized void joinFounding(String foundingId) {
+    if (isClosed) {
+      return;
+    }
+    LOG.warn("the cluster was founded twice; restarting without data to join the other founding");
+    closeParts();
+    try {
+      DiscardedData.discardData(config.dataDirectory());
+      startParts(foundingId);
+    } catch (IOException | RuntimeException e) {
+      throw new IOError(e); // An Error ends the process.
+    }
+  }
+
+  /** With {@code foundingId}, the tracker joins only that founding. */
+  private void startParts(@Nullable String foundingId) throws IOException {
     seeds.resolveSeeds();
     addPart(new RepeatingTask("seed-resolver", Duration.ofSeconds(5), seeds::resolveSeeds)).start();
     var traffic = new TrafficRecorder();
@@ -125,7 +146,12 @@ public final class Tracker implements AutoCloseable {
     var identity =
         ClusterIdentity.deriveFromSecrets(keys.getKeyRing().deriveSecrets(IDENTITY_PURPOSE));
     ReplicationHost host = addPart(ReplicationHost.start(createHostSettings(identity)));
-    ControlPlane plane = addPart(new ControlPlane(config.createControlSettings(), host, dataPlane));
+    if (foundingId != null) {
+      host.setFoundingId(foundingId);
+    }
+    var merge = new CompletableFuture<String>();
+    ControlPlane plane =
+        addPart(new ControlPlane(config.createControlSettings(), host, dataPlane, merge::complete));
     boolean isRestart = plane.getLayout().hasValue();
     control = plane;
     // Connections may predate the layout, and so never compare their address with it.
@@ -137,7 +163,7 @@ public final class Tracker implements AutoCloseable {
     var certificateCheck =
         new CertificateCheck(
             adminClient, adminSettings.urls().getFirst(), plane::reportCertificateProblem);
-    plane.start();
+    plane.start(foundingId == null);
 
     startExchangeListener(dataPlane.createExchangeHandler(host.getMessenger()));
 
@@ -174,6 +200,19 @@ public final class Tracker implements AutoCloseable {
             new RepeatingTask(
                 "split-realignment", Duration.ofMillis(200), realigner::realignSplits))
         .start();
+    startKeyReload(plane, dataPlane, identity);
+    LOG.info(
+        "tracker {} of cluster {} listens on {} (datagrams), {} (replication) and {} (admin)",
+        config.nodeId(),
+        config.clusterId(),
+        config.datagramAddress(),
+        config.replicationAddress(),
+        admin.address());
+    var _ =
+        merge.thenAccept(id -> Thread.ofPlatform().name("rejoin").start(() -> joinFounding(id)));
+  }
+
+  private void startKeyReload(ControlPlane plane, DataPlane dataPlane, ClusterIdentity identity) {
     RepeatingTask.Step reloadKeys =
         () -> {
           if (keys.reloadKeys()) {
@@ -183,13 +222,6 @@ public final class Tracker implements AutoCloseable {
           }
         };
     addPart(new RepeatingTask("key-reload", Duration.ofSeconds(1), reloadKeys)).start();
-    LOG.info(
-        "tracker {} of cluster {} listens on {} (datagrams), {} (replication) and {} (admin)",
-        config.nodeId(),
-        config.clusterId(),
-        config.datagramAddress(),
-        config.replicationAddress(),
-        admin.address());
   }
 
   private void startTitleRoutes(TitleRoutes titleRoutes, HttpService http) {

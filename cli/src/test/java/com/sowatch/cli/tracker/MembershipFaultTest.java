@@ -7,10 +7,10 @@ import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
+import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.LocalTracker;
-import com.sowatch.testing.ExpectedFailure;
 import com.sowatch.tracker.map.MapClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,7 +20,9 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -29,15 +31,22 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** Faults during foundings and recoveries, on real processes. */
 @Timeout(300)
 class MembershipFaultTest {
+  /** Puts the three founders in one zone, and each later tracker in its own. */
+  private static final String ZONES_TAG = "zones";
+
   @TempDir Path directory;
   private LocalCluster cluster;
 
   @BeforeEach
-  void startCluster() throws Exception {
+  void startCluster(TestInfo test) throws Exception {
+    boolean hasZones = test.getTags().contains(ZONES_TAG);
     cluster =
         LocalCluster.start(
             new LocalCluster.Settings(directory, 3, 1),
-            _ -> Map.of("replacement_timeout_seconds", 3));
+            nodeId ->
+                hasZones
+                    ? Map.of("zone", "zone-" + Math.max(3, nodeId))
+                    : Map.of("replacement_timeout_seconds", 3));
   }
 
   @AfterEach
@@ -63,17 +72,25 @@ class MembershipFaultTest {
 
   @Test
   @Execution(ExecutionMode.CONCURRENT)
-  @ExpectedFailure("control-1")
-  void emptiedFoundersAcknowledgeNoWriteWhileMemberWithDataIsDown() throws Exception {
-    addFourthTracker();
+  @Tag(ZONES_TAG)
+  void secondFoundingRejoinsFirstWithItsTitles() throws Exception {
+    CatalogueEntry first = cluster.getAdminClient().registerTitle(createRegistration("first"));
+    cluster.addTracker();
+    cluster.addTracker();
+    waitForTrackers(5);
     restartFoundersEmpty();
-    cluster.waitUntilReady();
+    waitForTrackers(3);
+    CatalogueEntry second = cluster.getAdminClient().registerTitle(createRegistration("second"));
 
-    assertThatIOException()
-        .isThrownBy(() ->
-            cluster
-                .getAdminClient()
-                .sendJson("PUT", "/v1/policy/server-price", Map.of("server_price", 7), Map.class));
+    cluster.getTracker(4).start();
+    cluster.getTracker(5).start();
+
+    waitForTrackers(5);
+    for (LocalTracker tracker : cluster.getTrackers()) {
+      try (AdminClient client = createClient(tracker)) {
+        assertThat(client.listTitles()).containsExactly(first, second);
+      }
+    }
   }
 
   @Test
@@ -179,7 +196,15 @@ class MembershipFaultTest {
 
   private void addFourthTracker() throws Exception {
     cluster.addTracker();
-    cluster.waitForStatus(s -> s.nodes().size() == 4 && s.areTrackersReady() && s.isBalanced());
+    waitForTrackers(4);
+  }
+
+  private void waitForTrackers(int count) throws Exception {
+    cluster.waitForStatus(s ->
+        s.nodes().size() == count
+            && s.areTrackersReady()
+            && s.isBalanced()
+            && s.nodes().stream().allMatch(node -> node.health().equals("ready")));
   }
 
   private void restartFoundersEmpty() throws Exception {

@@ -96,9 +96,8 @@ public final class RaftReplica implements Replica {
    * Restores the snapshot.
    *
    * @param mayCreateGroup false if the group is known to exist
-   * @param idleDuration for how long this node is known not to have run the group
    */
-  public void start(boolean mayCreateGroup, Duration idleDuration) {
+  public void start(boolean mayCreateGroup) {
     boolean isFounder = mayCreateGroup && initialMemberIds.contains(host.settings().nodeId());
     var rpcClient = new ReplicaRpcClient(host, gate, preVotes, snapshots);
     if (!node.start(isFounder ? initialMemberIds : Set.of(), applier, rpcClient)) {
@@ -106,7 +105,7 @@ public final class RaftReplica implements Replica {
       throw new ReplicationException(
           "cannot start group " + groupId + ": " + quarantine.getReason());
     }
-    host.workers().execute(() -> runTimers(idleDuration));
+    host.workers().execute(this::runTimers);
   }
 
   /** Waits for the apply thread to end, and closes the files. */
@@ -293,10 +292,10 @@ public final class RaftReplica implements Replica {
     GroupOperations.checkStatus(getNode().resetPeers(Peers.toConfiguration(memberIds)));
   }
 
-  private void runTimers(Duration idleDuration) {
+  private void runTimers() {
     BooleanSupplier isRunning = () -> !isStopped && quarantine.getReason() == null;
     try {
-      delaySurvey(idleDuration);
+      delaySurvey();
       recovery.runUntilRecovered(isRunning);
       if (isSoleSurvivor()) {
         node.expireLeader(getTerm());
@@ -308,14 +307,12 @@ public final class RaftReplica implements Replica {
     }
   }
 
-  private void delaySurvey(Duration idleDuration) throws InterruptedException {
+  private void delaySurvey() throws InterruptedException {
     Duration timeout = host.settings().electionTimeout();
     if (isSoleSurvivor()) {
       // The disk may be an old copy. Members that were added since then need time to call.
       node.suspendElections();
       Thread.sleep(timeout.multipliedBy(SOLE_SURVIVOR_TIMEOUT_COUNT));
-    } else if (initialMemberIds.size() != 1) {
-      Thread.sleep(VoteWindow.computeSurveyDelay(timeout).minus(idleDuration));
     }
   }
 

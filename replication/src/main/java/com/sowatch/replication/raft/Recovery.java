@@ -1,7 +1,9 @@
 package com.sowatch.replication.raft;
 
+import com.alipay.sofa.jraft.entity.LogId;
 import com.sowatch.replication.raft.RecoveryRule.Bounds;
 import com.sowatch.replication.raft.RecoveryRule.Waiting;
+import com.sowatch.replication.transport.FoundingGuard;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -60,6 +62,14 @@ final class Recovery {
     if (!survey.states().containsKey(selfId)) {
       return;
     }
+    // A member of another founding has lost this one's data, like one with an empty disk.
+    survey
+        .failures()
+        .forEach((nodeId, failure) -> {
+          if (failure.endsWith(FoundingGuard.REFUSAL_REASON)) {
+            survey.states().put(nodeId, new MemberState(0, new LogId(0, 0), false, Set.of()));
+          }
+        });
     switch (RecoveryRule.evaluateStates(selfId, survey.states())) {
       case Bounds bounds -> {
         knownMemberIds = survey.states().keySet();

@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
@@ -18,8 +19,8 @@ import com.sowatch.replication.transport.Lane;
 import com.sowatch.replication.transport.Transport;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one replica's JRaft requests through the host's transport. */
@@ -31,7 +32,7 @@ final class ReplicaRpcClient implements RpcClient {
   private final RecoveryGate gate;
   private final PreVoteFilter preVotes;
   private final Snapshots snapshots;
-  private final VoteWindow voteWindow;
+  private final VoteConfirmation votes = new VoteConfirmation();
 
   /** JRaft sets this while the node starts, before it sends any request. */
   private volatile @Nullable ReplicatorGroup replicators;
@@ -44,7 +45,6 @@ final class ReplicaRpcClient implements RpcClient {
     this.gate = gate;
     this.preVotes = preVotes;
     this.snapshots = snapshots;
-    voteWindow = new VoteWindow(host.settings().electionTimeout(), System::nanoTime);
   }
 
   @Override
@@ -133,20 +133,43 @@ final class ReplicaRpcClient implements RpcClient {
   }
 
   private void sendVote(Call call, RequestVoteRequest request) {
-    BooleanSupplier isTimely = voteWindow.recordRequest(request.getTerm());
     InvokeCallback callback =
         (response, failure) -> {
-          if (isTimely.getAsBoolean()) {
+          if (!isGranted(response)) {
             call.callback().complete(response, failure);
-          } else {
-            call.callback().complete(null, new ReplicationException("the vote arrived too late"));
+            return;
           }
+          var _ =
+              votes
+                  .confirmVote(request.getTerm(), call.nodeId(), id -> repeatVote(call, id))
+                  .thenAcceptAsync(
+                      isConfirmed -> {
+                        if (isConfirmed) {
+                          call.callback().complete(response, null);
+                        } else {
+                          call.callback()
+                              .complete(null, new ReplicationException("a vote was not repeated"));
+                        }
+                      },
+                      host.workers());
         };
     sendCall(
         new Call(call.nodeId(), request, callback, call.timeout()),
         RaftMethod.REQUEST_VOTE,
         Lane.CONTROL,
         host.workers());
+  }
+
+  private CompletableFuture<Boolean> repeatVote(Call call, int nodeId) {
+    RaftMethod<?> method = RaftMethod.REQUEST_VOTE;
+    return host.transport()
+        .sendRequest(
+            nodeId, Lane.CONTROL, method.name(), call.request().toByteArray(), call.timeout())
+        .thenApply(bytes -> isGranted(method.parseResponse(bytes)));
+  }
+
+  private static boolean isGranted(@Nullable Object response) {
+    return response instanceof RequestVoteResponse vote && vote.getGranted();
   }
 
   private void sendPreVote(Call call, RequestVoteRequest request) {

@@ -23,7 +23,7 @@ public final class DurableFiles {
 
   private DurableFiles() {}
 
-  static void createDirectories(Path directory) throws IOException {
+  public static void createDirectories(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       createDirectories(getParent(directory));
       Files.createDirectories(directory);
@@ -46,7 +46,7 @@ public final class DurableFiles {
         Files.newOutputStream(file, CREATE, TRUNCATE_EXISTING, WRITE, DSYNC), SYNCED_BLOCK_BYTES);
   }
 
-  static void move(Path source, Path target) throws IOException {
+  public static void move(Path source, Path target) throws IOException {
     Files.move(source, target, ATOMIC_MOVE);
     syncParent(target);
   }

@@ -94,7 +94,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         guard.recordConflict(Math.toIntExact(frame.id()));
         handleFrame(context.channel(), frame); // The response tells the client the cause.
       }
-      closeChannel(context.channel(), "it belongs to a cluster that was founded separately");
+      closeChannel(context.channel(), FoundingGuard.REFUSAL_REASON);
     }
   }
 

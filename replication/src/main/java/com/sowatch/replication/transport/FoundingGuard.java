@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class FoundingGuard {
+  /** Ends the message of a request that failed because its target has another founding id. */
+  public static final String REFUSAL_REASON = "it belongs to a cluster that was founded separately";
+
   /** Longer than the intervals between a running node's attempts to connect. */
   private static final Duration CONFLICT_RETENTION = Duration.ofSeconds(10);
 

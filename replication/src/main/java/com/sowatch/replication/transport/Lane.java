@@ -9,5 +9,7 @@ public enum Lane {
   /** Snapshot transfers. */
   SNAPSHOT,
   /** Requests of the {@link com.sowatch.replication.Messenger}. */
-  MESSENGER
+  MESSENGER,
+  /** Like {@link #MESSENGER}, but exempt from the {@link FoundingGuard}. */
+  CROSS_FOUNDING
 }

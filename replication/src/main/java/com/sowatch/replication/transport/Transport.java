@@ -119,8 +119,7 @@ public final class Transport implements AutoCloseable {
       throw new ReplicationException("name exceeds " + Frame.MAX_TEXT_CHARS + " characters");
     }
     links
-        .computeIfAbsent(
-            new LinkKey(nodeId, lane), _ -> new Link(settings, guard, nodeId, lane, loops.next()))
+        .computeIfAbsent(new LinkKey(nodeId, lane), this::createLink)
         .sendRequest(name, checkMessageSize(request), timeout, callback);
   }
 
@@ -185,6 +184,11 @@ public final class Transport implements AutoCloseable {
               .formatted(message.length, Messenger.MAX_MESSAGE_BYTES));
     }
     return message;
+  }
+
+  private Link createLink(LinkKey key) {
+    FoundingGuard linkGuard = key.lane == Lane.CROSS_FOUNDING ? new FoundingGuard() : guard;
+    return new Link(settings, linkGuard, key.nodeId, key.lane, loops.next());
   }
 
   private CompletableFuture<byte[]> invokeLocalHandler(

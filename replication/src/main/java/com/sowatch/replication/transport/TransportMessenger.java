@@ -16,10 +16,12 @@ public final class TransportMessenger implements Messenger {
   private static final int REQUEST_OVERHEAD_BYTES = 64 << 10;
 
   private final Transport transport;
+  private final Lane lane;
   private final Executor executor;
   private final Semaphore availableBytes = new Semaphore(MAX_PENDING_BYTES);
 
-  public TransportMessenger(Transport transport, Executor executor) {
+  public TransportMessenger(Transport transport, Lane lane, Executor executor) {
+    this.lane = lane;
     this.transport = transport;
     this.executor = executor;
   }
@@ -43,7 +45,7 @@ public final class TransportMessenger implements Messenger {
   public CompletableFuture<byte[]> sendRequest(
       int nodeId, String name, byte[] request, Duration timeout) {
     return transport
-        .sendRequest(nodeId, Lane.MESSENGER, NAME_PREFIX + name, request, timeout)
+        .sendRequest(nodeId, lane, NAME_PREFIX + name, request, timeout)
         .whenCompleteAsync((_, _) -> {}, executor);
   }
 }

@@ -158,6 +158,14 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
         .toList();
   }
 
+  /** Returns the eligible leaders that follow a leader without a report. */
+  List<Integer> findRelayIds(Placement group) {
+    return findEligibleLeaderIds(group).stream()
+        .filter(
+            id -> !reports.containsKey(Objects.requireNonNull(findReplica(id, group)).leaderId()))
+        .toList();
+  }
+
   /** Returns the eligible leaders whose serving thread can take the group's load. */
   List<Integer> findTargetIds(Placement group) {
     return findEligibleLeaderIds(group).stream()

@@ -159,7 +159,7 @@ public final class ControlBackup {
                 .formatted(known.getId(), known.entry().name())));
   }
 
-  private static @Nullable Layout parseLayout(ControlTable table) {
+  static @Nullable Layout parseLayout(ControlTable table) {
     String layout = table.getEntry(ControlPlane.LAYOUT_KEY).value();
     return layout == null ? null : Json.MAPPER.readValue(layout, Layout.class);
   }

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,11 +46,20 @@ public final class ControlPlane implements AutoCloseable {
   private final Controller controller;
   private final NodeAnnouncer announcer;
   private final List<RepeatingTask> tasks;
+  private boolean mayFoundCluster;
   private long appliedRevision = -1;
   private volatile @Nullable RoutingTable routing;
 
-  /** Loads the stored copy of the control table. Nothing runs until {@link #start}. */
-  public ControlPlane(ControlSettings settings, ReplicationHost host, DataPlane dataPlane)
+  /**
+   * Loads the stored copy of the control table. Nothing runs until {@link #start}.
+   *
+   * @param mergeListener gets the id of a founding that has merged this node's; it must not block
+   */
+  public ControlPlane(
+      ControlSettings settings,
+      ReplicationHost host,
+      DataPlane dataPlane,
+      Consumer<String> mergeListener)
       throws IOException {
     this.settings = settings;
     this.dataPlane = dataPlane;
@@ -64,19 +74,28 @@ public final class ControlPlane implements AutoCloseable {
     reporter = new NodeReporter(settings.self(), host, dataPlane, store, layout, rpc, diskProbe);
     controller = new Controller(settings, store, layout, reporter, rpc);
     announcer = new NodeAnnouncer(settings.self(), layout, rpc);
+    var merger =
+        new FoundingMerger(store, layout, new NodeRpc(host.createCrossFoundingMessenger()));
+    merger.registerHandlers(rpc, mergeListener);
     var reconciler = new RepeatingTask("reconciler", STEP_INTERVAL, this::applyState);
     store.addListener(reconciler::wakeUp);
     tasks =
         List.of(
             reconciler,
             new RepeatingTask("controller", STEP_INTERVAL, controller::runStep),
+            new RepeatingTask(
+                "founding-merger",
+                Duration.ofSeconds(2),
+                () -> merger.mergeFoundings(controller.getUnreachableIds())),
             new RepeatingTask("registration", Duration.ofMillis(500), this::registerNode),
             new RepeatingTask("announcer", Duration.ofMillis(500), announcer::announceNode),
             new RepeatingTask("disk-probe", DiskProbe.INTERVAL, diskProbe::writeFile),
             new RepeatingTask("load-sampler", Duration.ofSeconds(1), reporter::sampleShards));
   }
 
-  public void start() {
+  /** Without {@code mayFoundCluster}, a founder that has no data waits for a member. */
+  public void start(boolean mayFoundCluster) {
+    this.mayFoundCluster = mayFoundCluster;
     foundControlGroup();
     store.start();
     tasks.forEach(RepeatingTask::start);
@@ -204,7 +223,7 @@ public final class ControlPlane implements AutoCloseable {
 
   private void foundControlGroup() {
     List<Integer> founderIds = Layout.chooseControlFounders(settings.seedIds());
-    if (!layout.hasValue() && founderIds.contains(getNodeId())) {
+    if (mayFoundCluster && !layout.hasValue() && founderIds.contains(getNodeId())) {
       replicas.foundControlGroup(founderIds);
     }
   }

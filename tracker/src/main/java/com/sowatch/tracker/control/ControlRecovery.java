@@ -64,7 +64,7 @@ final class ControlRecovery {
     NodeReport source = findMostRecent(reports);
     boolean continuesCopy = false;
     if (source.controlRevision() > copy.getRevision()) {
-      copy = fetchCopy(source.node().id());
+      copy = fetchCopy(rpc, source.node().id());
       String layoutText = copy.getEntry(ControlPlane.LAYOUT_KEY).value();
       if (recoveryId == null && table.getRevision() == 0 && layoutText != null) {
         Layout layout = Json.MAPPER.readValue(layoutText, Layout.class);
@@ -88,14 +88,14 @@ final class ControlRecovery {
 
   private synchronized boolean prepareRecovery(Preparation preparation)
       throws IOException, InterruptedException {
-    ControlTable copy = fetchCopy(preparation.sourceId);
+    ControlTable copy = fetchCopy(rpc, preparation.sourceId);
     var id = new ControlTable.Entry(ID_KEY, preparation.recoveryId, copy.getRevision());
     copy.applyPage(new ControlTable.Page(List.of(id), id.revision(), id.revision()), false);
     DurableFiles.writeAtomically(file, TableFormat.encodeTable(copy.readAll()));
     return true;
   }
 
-  private ControlTable fetchCopy(int sourceId) throws InterruptedException {
+  static ControlTable fetchCopy(NodeRpc rpc, int sourceId) throws InterruptedException {
     var copy = new ControlTable();
     long epoch = -1;
     ControlTable.Page page;

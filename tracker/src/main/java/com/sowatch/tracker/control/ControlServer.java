@@ -7,6 +7,7 @@ import com.sowatch.replication.ReplicationException;
 import com.sowatch.replication.ReplicationHost;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,9 @@ final class ControlServer {
   static final NodeRpc.Method<Transaction, Boolean> COMMIT =
       new NodeRpc.Method<>(
           "control.commit", Transaction.class, Boolean.class, Duration.ofSeconds(3));
+
+  /** The id of the founding that merges this one. */
+  static final String SEAL_KEY = "control/seal";
 
   private static final Logger LOG = LoggerFactory.getLogger(ControlServer.class);
   private static final int PAGE_CHAR_COUNT = 256 << 10;
@@ -58,24 +62,34 @@ final class ControlServer {
     publishFoundingId();
   }
 
-  /** The replica's id counts first, because its log must never meet that of another founding. */
   void publishFoundingId() {
     ReplicationHost host = guardedHost;
-    Voter current = voter;
-    String id =
-        current == null
-            ? null
-            : current.machine.getTable().getEntry(TermOpening.FOUNDING_ID_KEY).value();
-    if (id == null) {
-      id = copy.getEntry(TermOpening.FOUNDING_ID_KEY).value();
-    }
+    String id = findFoundingId();
     if (host != null && id != null) {
       host.setFoundingId(id);
     }
   }
 
+  /** The replica's id counts first, because its log must never meet that of another founding. */
+  @Nullable String findFoundingId() {
+    Voter current = voter;
+    String id =
+        current == null
+            ? null
+            : current.machine.getTable().getEntry(TermOpening.FOUNDING_ID_KEY).value();
+    return id != null ? id : copy.getEntry(TermOpening.FOUNDING_ID_KEY).value();
+  }
+
+  /** Commits the table's last transaction, so that the founding {@code targetId} can merge it. */
+  boolean sealTable(String targetId) throws InterruptedException {
+    return commitUnlessSealed(new Transaction(Map.of(), Map.of(SEAL_KEY, targetId)));
+  }
+
   /** Describes a second founding that has called this node, or returns an empty string. */
   String findFoundingConflict() {
+    if (copy.getEntry(SEAL_KEY).value() != null) {
+      return "the cluster was founded twice, and this node waits to join the other founding";
+    }
     ReplicationHost host = guardedHost;
     Integer nodeId = host == null ? null : host.findConflictingNodeId();
     return nodeId == null
@@ -162,16 +176,21 @@ final class ControlServer {
   }
 
   private boolean handleCommit(Transaction transaction) throws InterruptedException {
-    Voter current = voter;
-    if (current == null || !current.isOpen()) {
-      throw new ReplicationException("not the leader of the control group");
-    }
     String conflict = findFoundingConflict();
     if (!conflict.isEmpty()) {
       throw new ReplicationException(conflict);
     }
+    return commitUnlessSealed(transaction);
+  }
+
+  private boolean commitUnlessSealed(Transaction transaction) throws InterruptedException {
+    Voter current = voter;
+    if (current == null || !current.isOpen()) {
+      throw new ReplicationException("not the leader of the control group");
+    }
     return NodeRpc.awaitResult(
-        current.machine.proposeTransaction(current.replica, current.openTerm, transaction));
+        current.machine.proposeTransaction(
+            current.replica, current.openTerm, transaction.withExpectedRevision(SEAL_KEY, 0)));
   }
 
   private void signalChange() {

@@ -56,6 +56,7 @@ final class Controller implements AutoCloseable {
   private UnusableReplicaDetector unusableReplicas;
   private VoterPlanner voterPlanner;
   private List<Integer> leaderHints = List.of();
+  private volatile List<Integer> unreachableIds = List.of();
   private long nextPollMs = Long.MIN_VALUE;
   private long nextSuccessorPlanMs = Long.MIN_VALUE;
   private long nextReachabilityCheckMs;
@@ -97,11 +98,13 @@ final class Controller implements AutoCloseable {
     if (!layout.hasValue()) {
       if (reports.keySet().containsAll(settings.seedIds())) {
         List<TrackerNode> founders = reports.values().stream().map(NodeReport::node).toList();
+        FoundingMerger.reserveRandomIds(store, founders);
         layout.createValue(Layout.foundCluster(founders, settings.shardCount()));
       }
       return;
     }
     var view = new ClusterView(layout.getValue(), reports);
+    unreachableIds = nodeIds.stream().filter(id -> !reports.containsKey(id)).toList();
     leaderHints = view.findShardLeaderIds();
     nextPollMs = nowMs + POLL_INTERVAL_MS;
     advanceAddition(view, nowMs);
@@ -141,6 +144,11 @@ final class Controller implements AutoCloseable {
         .filter(group -> ReplicaPlanner.isChangeDue(view, group))
         .forEach(group -> changeMembers(view, group));
     checkReachability(view, nowMs);
+  }
+
+  /** Returns the members that did not answer the latest poll. */
+  List<Integer> getUnreachableIds() {
+    return unreachableIds;
   }
 
   @Override
@@ -232,7 +240,10 @@ final class Controller implements AutoCloseable {
     }
   }
 
-  /** Hands the control group to a replica that reaches members that this one cannot. */
+  /**
+   * Hands the control group to a replica that reaches members that this one cannot. If there is
+   * none, those members lose their leaderships, since only a leader can move a replica.
+   */
   private void checkReachability(ClusterView view, long nowMs) {
     List<Integer> memberIds = view.layout().getMemberIds();
     if (view.reports().keySet().containsAll(memberIds)) {
@@ -254,12 +265,25 @@ final class Controller implements AutoCloseable {
           Optional<Integer> targetId =
               reachability.findBetterLeader(selfId, candidateIds, memberIds);
           if (targetId.isEmpty()) {
+            view.layout().getShards().forEach(shard -> relayTransfer(view, shard));
             return false;
           }
           LOG.info("node {} reaches more members, so it takes the control group", targetId.get());
           var command =
               LocalReplicas.GroupCommand.create(view, selfId, group, List.of(targetId.get()));
           return rpc.callNode(selfId, LocalReplicas.TRANSFER_LEADERSHIP, command);
+        });
+  }
+
+  private void relayTransfer(ClusterView view, Placement group) {
+    view.findRelayIds(group).stream()
+        .findFirst()
+        .ifPresent(nodeId -> {
+          var command = LocalReplicas.GroupCommand.create(view, nodeId, group, List.of(nodeId));
+          startCommand(
+              group,
+              changingGroupIds,
+              () -> rpc.callNode(nodeId, LocalReplicas.RELAY_TRANSFER, command));
         });
   }
 

@@ -30,6 +30,11 @@ final class LocalReplicas {
 
   static final NodeRpc.Method<GroupCommand, Boolean> TRANSFER_LEADERSHIP =
       defineCommand("group.transfer", Duration.ofSeconds(10));
+
+  /** A follower passes the transfer to its leader, which the sender cannot reach. */
+  static final NodeRpc.Method<GroupCommand, Boolean> RELAY_TRANSFER =
+      defineCommand("group.relay-transfer", Duration.ofSeconds(10));
+
   static final NodeRpc.Method<GroupCommand, Boolean> CHANGE_MEMBERS =
       defineCommand("group.change", CHANGE_TIMEOUT.plusSeconds(5));
   static final NodeRpc.Method<GroupCommand, Boolean> FORCE_RECOVERY =
@@ -84,6 +89,11 @@ final class LocalReplicas {
         rpc, TRANSFER_LEADERSHIP, (group, ids) -> group.transferLeadership(ids.first()));
     registerCommand(rpc, CHANGE_MEMBERS, (group, ids) -> group.changeMembers(ids, CHANGE_TIMEOUT));
     registerCommand(rpc, FORCE_RECOVERY, Replica::forceRecovery);
+    rpc.registerHandler(
+        RELAY_TRANSFER,
+        command ->
+            rpc.callNode(
+                requireReplica(command.groupId).getLeaderId(), TRANSFER_LEADERSHIP, command));
   }
 
   /** Starts the control group's replica on a founder that has no layout yet, unless it runs. */
@@ -164,6 +174,14 @@ final class LocalReplicas {
     }
   }
 
+  private Replica requireReplica(String groupId) {
+    Replica replica = replicas.get(groupId);
+    if (replica == null) {
+      throw new ReplicationException("node " + nodeId + " does not run " + groupId);
+    }
+    return replica;
+  }
+
   private void registerCommand(
       NodeRpc rpc,
       NodeRpc.Method<GroupCommand, Boolean> method,
@@ -171,10 +189,7 @@ final class LocalReplicas {
     rpc.registerHandler(
         method,
         command -> {
-          Replica replica = replicas.get(command.groupId);
-          if (replica == null) {
-            throw new ReplicationException("node " + nodeId + " does not run " + command.groupId);
-          }
+          Replica replica = requireReplica(command.groupId);
           if (!command.isCurrent(layoutSetting.getValue(), replica.getStatus().term())) {
             throw new ReplicationException(
                 "node " + nodeId + " has another term or placement of " + command.groupId);

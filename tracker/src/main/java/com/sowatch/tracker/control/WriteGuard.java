@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * current when the request was first sent. Not thread-safe.
  */
 public final class WriteGuard {
-  private static final String KEY_PREFIX = "guards/";
+  static final String KEY_PREFIX = "guards/";
   private static final int RETAINED_ID_COUNT = 8;
 
   /** For this long, a request without a base revision is concurrent with other writes. */

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-class LeaderReachabilityTest {
+class LeaderReachabilityTest extends ModelCluster {
   private final Map<Integer, Messenger.Handler> handlers = new HashMap<>();
 
   @Test
@@ -20,6 +20,18 @@ class LeaderReachabilityTest {
     assertThat(findBetterLeader(Set.of(1, 2, 3, 5), Set.of(1, 2, 3, 4, 5))).contains(3);
     assertThat(findBetterLeader(Set.of(1, 2, 3, 5), Set.of(1, 2, 3, 5))).isEmpty();
     assertThat(findBetterLeader(Set.of(1, 2, 3), Set.of(1, 3, 4, 5))).isEmpty();
+  }
+
+  @Test
+  void followersRelayTransferOnlyToLeaderWithoutReport() {
+    foundCluster(3, 1);
+    ClusterView view = createView();
+    Placement shard = layout.getShards().getFirst();
+    assertThat(view.findRelayIds(shard)).isEmpty();
+
+    view.reports().remove(view.findLeaderId(shard));
+
+    assertThat(view.findRelayIds(shard)).containsExactly(1, 2);
   }
 
   private Optional<Integer> findBetterLeader(Set<Integer> leaderReach, Set<Integer> node3Reach)

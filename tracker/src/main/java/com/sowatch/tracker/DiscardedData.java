@@ -1,0 +1,35 @@
+package com.sowatch.tracker;
+
+import com.sowatch.replication.storage.DurableFiles;
+import com.sowatch.tracker.control.ControlBackup;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+
+/** Moves a tracker's data into {@code discarded-UUID}: all of it, even across a crash. */
+final class DiscardedData {
+  private static final String PENDING_NAME = "discarded.tmp";
+
+  private DiscardedData() {}
+
+  static void discardData(Path dataDirectory) throws IOException {
+    DurableFiles.createDirectories(dataDirectory.resolve(PENDING_NAME));
+    finishDiscard(dataDirectory);
+  }
+
+  /** Completes an interrupted {@link #discardData}, if there is one. */
+  static void finishDiscard(Path dataDirectory) throws IOException {
+    Path pendingDirectory = dataDirectory.resolve(PENDING_NAME);
+    if (!Files.isDirectory(pendingDirectory)) {
+      return;
+    }
+    for (String name : List.of("replication", ControlBackup.FILE_NAME, "maps")) {
+      if (Files.exists(dataDirectory.resolve(name))) {
+        DurableFiles.move(dataDirectory.resolve(name), pendingDirectory.resolve(name));
+      }
+    }
+    DurableFiles.move(pendingDirectory, dataDirectory.resolve("discarded-" + UUID.randomUUID()));
+  }
+}

@@ -1,0 +1,100 @@
+package com.sowatch.tracker.control;
+
+import com.google.common.collect.Lists;
+import com.sowatch.admin.TitleRecord;
+import com.sowatch.core.ShardPolicy;
+import com.sowatch.replication.ReplicationException;
+import com.sowatch.tracker.map.ControlMapCluster;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The control table of another founding. Its writes have no order relative to this cluster's, so it
+ * merges only if each of them is to a title name that this cluster lacks or agrees on.
+ */
+final class SecondFounding {
+  private static final String TITLE_GUARD_PREFIX = WriteGuard.KEY_PREFIX + "titles/";
+  private static final int NAMES_PER_TRANSACTION = 200;
+
+  private final ControlTable table;
+  private final CatalogueIndex index;
+
+  SecondFounding(ControlTable table) {
+    this.table = table;
+    index = new CatalogueIndex(table);
+  }
+
+  /** Throws {@link ReplicationException} if a merge would lose a write of either cluster. */
+  void checkMerge(ControlStore target, Layout targetLayout) {
+    checkSettings(targetLayout);
+    listNames().forEach(name -> listMissingRecords(name, target.getCatalogueIndex()));
+  }
+
+  /** Commits the titles under their ids, or throws as {@link #checkMerge} does. */
+  void mergeTitles(ControlStore target, Layout targetLayout) throws InterruptedException {
+    checkMerge(target, targetLayout);
+    for (List<String> names : Lists.partition(listNames(), NAMES_PER_TRANSACTION)) {
+      new Catalogue(target)
+          .runEdit(edit -> {
+            for (String name : names) {
+              edit.findCurrentRecord(name); // A concurrent registration then fails the transaction.
+              for (TitleRecord record : listMissingRecords(name, target.getCatalogueIndex())) {
+                checkCondition(edit.mergeRecord(record), "both use title id " + record.getId());
+              }
+            }
+            return true;
+          });
+    }
+  }
+
+  private void checkSettings(Layout targetLayout) {
+    Layout layout = ControlBackup.parseLayout(table);
+    List<Integer> memberIds = layout == null ? List.of() : layout.getMemberIds();
+    List<Integer> targetIds = targetLayout.getMemberIds();
+    // A proper subset, so that two foundings cannot each end the other.
+    checkCondition(
+        targetIds.containsAll(memberIds) && targetIds.size() > memberIds.size(),
+        "its members are " + memberIds);
+    checkCondition(ControlTable.getEpoch(table.getRevision()) == 0, "it was restored or recovered");
+    ShardPolicy policy = PolicyMirror.parsePolicy(table.getEntry(ControlPlane.POLICY_KEY).value());
+    checkCondition(
+        table.getEntry(ControlMapCluster.HEAD_KEY).value() == null
+            && policy.withWithdrawnTitleIds(Set.of()).equals(ShardPolicy.DEFAULT),
+        "it has maps or a policy");
+    for (String key : table.getValues(WriteGuard.KEY_PREFIX).keySet()) {
+      checkCondition(
+          key.startsWith(TITLE_GUARD_PREFIX),
+          "it has a write to " + key.substring(WriteGuard.KEY_PREFIX.length()));
+    }
+  }
+
+  private List<String> listNames() {
+    return index.listRecords().stream().map(record -> record.entry().name()).distinct().toList();
+  }
+
+  private List<TitleRecord> listMissingRecords(String name, CatalogueIndex target) {
+    List<TitleRecord> records = index.listRecords(name);
+    List<TitleRecord> targetRecords = target.listRecords(name);
+    if (targetRecords.isEmpty()) {
+      records.forEach(record ->
+          checkCondition(
+              target.findRecord(record.getId()) == null, "both use title id " + record.getId()));
+      return records;
+    }
+    // Without a request for the name, servers have returned the records, which may be outdated.
+    checkCondition(
+        table.getEntry(TITLE_GUARD_PREFIX + name).value() == null
+            ? Lists.transform(targetRecords, TitleRecord::entry)
+                .containsAll(Lists.transform(records, TitleRecord::entry))
+            : targetRecords.equals(records),
+        "they disagree on title \"" + name + "\"");
+    return List.of();
+  }
+
+  private static void checkCondition(boolean isMet, String cause) {
+    if (!isMet) {
+      throw new ReplicationException(
+          "the cluster was founded twice, and cannot merge the other founding: " + cause);
+    }
+  }
+}
