@@ -9,8 +9,9 @@ import java.util.Objects;
  *
  * @param deletionEpochSecond when a title that another has replaced under its name is deleted; 0 if
  *     it has not been replaced
- * @param version 0 at registration, then the Unix time in ms of the latest change, so that changes
- *     before and after a restore are ordered too
+ * @param version 0 for a name's first title, else the Unix time in ms of the registration or of the
+ *     latest change of state, so that those before and after a restore are ordered too. A
+ *     replacement only increments it
  */
 public record TitleRecord(
     CatalogueEntry entry, State state, long deletionEpochSecond, long version) {

@@ -293,7 +293,6 @@ class ServerOperationTest {
 
   @Test
   @Execution(ExecutionMode.CONCURRENT)
-  @ExpectedFailure("delivery-6")
   void publishingRevivesATitleWhoseDeletionWasLostWithItsKey() throws Exception {
     publishFilm();
     Path backup = directory.resolve("backup.zip");

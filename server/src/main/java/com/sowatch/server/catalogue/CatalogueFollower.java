@@ -35,6 +35,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +90,8 @@ public final class CatalogueFollower implements AutoCloseable {
   private volatile CountDownLatch nextPoll = new CountDownLatch(1);
   private volatile long currentUntilMs = Long.MIN_VALUE;
   private volatile long answerMs;
+  private final AtomicLong startedPollCount = new AtomicLong();
+  private volatile long confirmedPollNumber;
   private volatile boolean isCredentialRejected;
   private volatile int activeKeyId;
   private volatile boolean isResigningSpread = true;
@@ -155,6 +159,13 @@ public final class CatalogueFollower implements AutoCloseable {
       pollRequests.release();
     }
     awaitPoll(poll, timeout);
+  }
+
+  /** Returns a test of whether a current tracker has confirmed the records since this call. */
+  BooleanSupplier requestConfirmation() {
+    long pollCount = startedPollCount.get();
+    requestPoll(Duration.ZERO);
+    return () -> confirmedPollNumber > pollCount;
   }
 
   /** Returns whether a tracker that follows the control leader has answered recently. */
@@ -225,6 +236,7 @@ public final class CatalogueFollower implements AutoCloseable {
 
   /** Returns whether the tracker that answered is current. */
   private boolean pollChanges() throws IOException {
+    long pollNumber = startedPollCount.incrementAndGet();
     boolean isComplete = revision == 0 && records.isEmpty();
     CatalogueChanges changes = fetchChanges(revision);
     answerMs = clockMs.getAsLong();
@@ -264,6 +276,7 @@ public final class CatalogueFollower implements AutoCloseable {
     if (changes.checksum() != checksum || nowMs >= reconciliationMs) {
       reconcileRecords();
     }
+    confirmedPollNumber = pollNumber;
     return true;
   }
 
@@ -402,7 +415,7 @@ public final class CatalogueFollower implements AutoCloseable {
     lost.entrySet().removeAll(remote.entrySet());
     for (List<SignedTitleRecord> batch :
         Iterables.partition(lost.descendingMap().values(), SignedTitleRecord.MAX_BATCH_SIZE)) {
-      Set<Integer> rejectedIds = Set.copyOf(admin.returnRecords(batch));
+      Set<Integer> rejectedIds = returnBatch(batch, remote);
       for (SignedTitleRecord signed : batch) {
         TitleRecord record = signed.record();
         if (rejectedIds.contains(record.getId())) {
@@ -433,9 +446,37 @@ public final class CatalogueFollower implements AutoCloseable {
     boolean isAccepted = true;
     for (List<SignedTitleRecord> batch :
         Iterables.partition(returned, SignedTitleRecord.MAX_BATCH_SIZE)) {
-      isAccepted &= admin.returnRecords(batch).isEmpty();
+      isAccepted &= returnBatch(batch, remote).isEmpty();
     }
     return isAccepted;
+  }
+
+  /**
+   * Returns the rejected ids, except those of deletions that a later write has superseded. Such a
+   * record is discarded, and the catalogue's applies.
+   */
+  private Set<Integer> returnBatch(
+      List<SignedTitleRecord> batch, Map<Integer, SignedTitleRecord> remote) throws IOException {
+    Set<Integer> rejectedIds = new HashSet<>(admin.returnRecords(batch));
+    List<SignedTitleRecord> deletions =
+        batch.stream()
+            .filter(signed -> signed.record().state() == TitleRecord.State.DELETED)
+            .filter(signed -> rejectedIds.contains(signed.record().getId()))
+            .toList();
+    Map<Integer, SignedTitleRecord> changed =
+        deletions.isEmpty() ? Map.of() : indexRecords(fetchChanges(revision));
+    for (SignedTitleRecord deletion : deletions) {
+      int titleId = deletion.record().getId();
+      SignedTitleRecord latest = changed.getOrDefault(titleId, remote.get(titleId));
+      if (latest != null
+          && latest.record().entry().equals(deletion.record().entry())
+          && latest.record().version() > deletion.record().version()) {
+        rejectedIds.remove(titleId);
+        isChanged |= inactiveRecords.removeIf(inactive -> inactive.signed().equals(deletion));
+        replaceRecord(titleId, latest);
+      }
+    }
+    return rejectedIds;
   }
 
   private List<SignedTitleRecord> listOwnInactiveRecords() {

@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -67,6 +68,8 @@ public final class TitleSynchronizer implements AutoCloseable {
   /** A completed deletion. It is repeated for a file that appears or changes. */
   private record Deletion(CatalogueEntry entry, @Nullable FileVersion file) {}
 
+  private record Confirmation(Deletion deletion, BooleanSupplier isComplete) {}
+
   private record Backoff(long endMs, int durationMs) {}
 
   private final CatalogueFollower catalogue;
@@ -84,6 +87,7 @@ public final class TitleSynchronizer implements AutoCloseable {
   private final Set<Integer> pendingIds = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Backoff> backoffs = new ConcurrentHashMap<>();
   private final Map<Integer, Deletion> deletions = new HashMap<>();
+  private final Map<Integer, Confirmation> unconfirmedDeletions = new HashMap<>();
 
   public TitleSynchronizer(
       CatalogueFollower catalogue, AdminClient admin, TitleCopier copier, Settings settings) {
@@ -123,15 +127,30 @@ public final class TitleSynchronizer implements AutoCloseable {
     CatalogueEntry entry = record.entry();
     if (record.state() == TitleRecord.State.DELETED) {
       var deletion = new Deletion(entry, file);
-      if (!deletion.equals(deletions.get(titleId))) {
+      if (!deletion.equals(deletions.get(titleId)) && isConfirmed(deletion, record)) {
+        unconfirmedDeletions.remove(titleId);
         deleteTitle(deletion);
       }
-    } else if (record.isAvailable()
+      return;
+    }
+    unconfirmedDeletions.remove(titleId);
+    if (record.isAvailable()
         && (file == null || !entry.manifestDigest().equals(file.digest()))
         && settings.namePattern.matcher(entry.name()).matches()) {
       pendingIds.add(titleId);
       queue.add(titleId);
     }
+  }
+
+  /** Restored trackers may have accepted the title again, and the file may be that publication's. */
+  private boolean isConfirmed(Deletion deletion, TitleRecord record) {
+    Confirmation confirmation = unconfirmedDeletions.get(record.getId());
+    if (confirmation == null || !confirmation.deletion.equals(deletion)) {
+      confirmation = new Confirmation(deletion, catalogue.requestConfirmation());
+      unconfirmedDeletions.put(record.getId(), confirmation);
+    }
+    return confirmation.isComplete.getAsBoolean()
+        && record.equals(catalogue.findRecord(record.getId()));
   }
 
   private void deleteTitle(Deletion deletion) {

@@ -13,6 +13,7 @@ import com.sowatch.http.Access;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.server.MockTracker;
 import com.sowatch.server.content.TitleCopier;
 import com.sowatch.source.runtime.CloseStack;
 import java.io.IOException;
@@ -70,6 +71,20 @@ class CatalogueFollowerTest {
   }
 
   @Test
+  void supersededDeletionIsNotReturnedAfterTheNextLoss() throws IOException {
+    startFollower(startTracker(true, new TitleRecord(ENTRY, TitleRecord.State.DELETED, 0, 9)))
+        .close();
+    var published = new TitleRecord(ENTRY, TitleRecord.State.AVAILABLE, 0, 10);
+    startFollower(startTracker(true, published)).close();
+    MockTracker empty = resources.push(new MockTracker());
+    empty.clusterId = "test";
+
+    startFollower(empty.settings.urls().getFirst());
+
+    assertThat(empty.records.values()).containsExactly(published);
+  }
+
+  @Test
   void damagedCopyIsReplaced() throws IOException {
     startFollower(startTracker(true, AVAILABLE)).close();
     Path file = directory.resolve("copy");
@@ -90,6 +105,32 @@ class CatalogueFollowerTest {
     Path partialFile = Files.createDirectory(directory.resolve("0.partial"));
     Path child = Files.createFile(partialFile.resolve("child"));
     URI url = startTracker(true, new TitleRecord(ENTRY, TitleRecord.State.DELETED, 0, 9));
+    runSynchronizer(startFollower(url), createClient(url));
+
+    Files.delete(child);
+
+    await().atMost(TIMEOUT).until(() -> Files.notExists(partialFile));
+  }
+
+  @Test
+  void storedDeletionRemovesNoFileUntilATrackerConfirmsIt() throws IOException {
+    MockTracker tracker = resources.push(new MockTracker());
+    URI url = tracker.settings.urls().getFirst();
+    tracker.addTitle(0, "film");
+    tracker.changeTitle(0, TitleRecord.State.DELETED, 0);
+    startFollower(url).close();
+    tracker.isDown = true;
+    Path partialFile = Files.createFile(directory.resolve("0.partial"));
+
+    runSynchronizer(startFollower(url), tracker.client);
+    assertThat(partialFile).exists();
+
+    tracker.isDown = false;
+    await().atMost(TIMEOUT).until(() -> Files.notExists(partialFile));
+  }
+
+  /** Starts a synchronizer, and waits for three complete rounds. */
+  private void runSynchronizer(CatalogueFollower follower, AdminClient client) {
     var roundCount = new AtomicInteger();
     var settings =
         new TitleSynchronizer.Settings(
@@ -101,14 +142,8 @@ class CatalogueFollowerTest {
               roundCount.incrementAndGet();
               return null;
             });
-    resources.push(
-        new TitleSynchronizer(
-            startFollower(url), createClient(url), new TitleCopier(directory), settings));
-    await().atMost(TIMEOUT).until(() -> roundCount.get() >= 2);
-
-    Files.delete(child);
-
-    await().atMost(TIMEOUT).until(() -> Files.notExists(partialFile));
+    resources.push(new TitleSynchronizer(follower, client, new TitleCopier(directory), settings));
+    await().atMost(TIMEOUT).until(() -> roundCount.get() > 3);
   }
 
   private AdminClient createClient(URI... urls) throws IOException {
@@ -126,7 +161,7 @@ class CatalogueFollowerTest {
   private URI startTracker(boolean isCurrent, TitleRecord... records) throws IOException {
     var changes =
         new CatalogueChanges(
-            Arrays.stream(records).map(record -> new SignedTitleRecord(record, "")).toList(),
+            Arrays.stream(records).map(record -> new SignedTitleRecord(record, "1")).toList(),
             1,
             true,
             Arrays.stream(records).mapToInt(TitleRecord::computeChecksum).sum(),

@@ -10,6 +10,7 @@ import com.sowatch.core.ShardPolicy;
 import com.sowatch.protocol.Json;
 import com.sowatch.protocol.auth.DocumentSigner;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -32,9 +33,15 @@ public final class Catalogue {
 
   private final ControlStore store;
   private final CatalogueIndex index;
+  private final InstantSource clock;
 
   public Catalogue(ControlStore store) {
+    this(store, InstantSource.system());
+  }
+
+  Catalogue(ControlStore store, InstantSource clock) {
     this.store = store;
+    this.clock = clock;
     index = store.getCatalogueIndex();
   }
 
@@ -90,20 +97,19 @@ public final class Catalogue {
             return true;
           }
           TitleRecord current = edit.findCurrentRecord(name);
+          if (current == null
+              && (state != TitleRecord.State.DELETED || listRecords(name).isEmpty())) {
+            return false;
+          }
           for (TitleRecord replaced : listReplacedRecords(name)) {
             changeState(edit, replaced.getId(), state);
           }
           if (current != null) {
             edit.renewState(current, state);
           }
-          boolean hasTitle =
-              current != null
-                  || (state == TitleRecord.State.DELETED && !listRecords(name).isEmpty());
-          if (hasTitle) {
-            edit.claimName(guard, name);
-            edit.recordDecision(name, state);
-          }
-          return hasTitle;
+          edit.claimName(guard, name);
+          edit.recordDecision(name, state);
+          return true;
         });
     return isKnown ? listRecords(name) : List.of();
   }
@@ -178,15 +184,14 @@ public final class Catalogue {
         clusterId);
   }
 
-  /** Adopts the records that are new here. Returns the ids of forged and conflicting ones. */
+  /** Adopts the records that are new here. Returns the ids of forged and conflicting ones, and of deletions that a later publication supersedes. */
   public List<Integer> mergeRecords(List<SignedTitleRecord> records, DocumentSigner signer)
       throws InterruptedException {
     List<Integer> rejectedIds =
         runEdit(edit -> {
           List<Integer> ids = new ArrayList<>();
           for (SignedTitleRecord signed : records) {
-            if (!signer.isAuthentic(formatSignedText(signed.record()), signed.signature())
-                || !edit.mergeRecord(signed.record())) {
+            if (!mergeRecord(edit, signed, signer)) {
               ids.add(signed.record().getId());
             }
           }
@@ -197,6 +202,20 @@ public final class Catalogue {
         records.size(),
         rejectedIds.size());
     return rejectedIds;
+  }
+
+  private static boolean mergeRecord(
+      CatalogueEdit edit, SignedTitleRecord signed, DocumentSigner signer) {
+    TitleRecord record = signed.record();
+    boolean isDeletion = record.state() == TitleRecord.State.DELETED;
+    if (!signer.isAuthentic(formatSignedText(record), signed.signature())) {
+      if (isDeletion) {
+        edit.recordUnverifiedDeletion(record);
+      }
+      return false;
+    }
+    TitleRecord merged = edit.mergeRecord(record) ? edit.findRecord(record.getId()) : null;
+    return merged != null && (!isDeletion || merged.state() == TitleRecord.State.DELETED);
   }
 
   /** Returns the ids that viewers may play, from the local copy. */
@@ -293,6 +312,6 @@ public final class Catalogue {
 
   <T> T runEdit(Function<CatalogueEdit, T> body) throws InterruptedException {
     return store.runTransaction(
-        draft -> new CatalogueEdit(draft, index, store.getCopy()).applyBody(body));
+        draft -> new CatalogueEdit(draft, index, store.getCopy(), clock.instant()).applyBody(body));
   }
 }

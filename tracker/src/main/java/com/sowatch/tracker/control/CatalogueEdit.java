@@ -7,14 +7,29 @@ import com.sowatch.protocol.Json;
 import com.sowatch.protocol.Limits;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The catalogue within one attempt at a transaction. Reads see the attempt's own writes. */
+/**
+ * The catalogue within one attempt at a transaction. Reads see the attempt's own writes.
+ *
+ * <p>After a loss, a name must end as if the lost writes had preceded the new ones, in whatever
+ * order followers return their records. Two rules achieve that:
+ *
+ * <ul>
+ *   <li>A follower discards a record when it sees a higher version. So only an operator's change of
+ *       the state gives an existing record the time as its version; other changes increment it.
+ *   <li>The time of each operator's write is stored beside the records, and overrides the returned
+ *       ones only in what that write decided.
+ * </ul>
+ */
 final class CatalogueEdit {
   static final String NAME_PREFIX = "titles/name/";
   private static final String SUBJECT_PREFIX = "titles/";
@@ -32,11 +47,17 @@ final class CatalogueEdit {
 
   private static final String DELETION_PREFIX = "titles/deletion/";
 
-  /** By name, the latest registration after a loss. Its id may be lower than a lost one. */
-  private static final String REGISTRATION_PREFIX = "titles/registration/";
+  /** By name, the state and version of the latest returned record. */
+  private static final String RETURNED_PREFIX = "titles/returned/";
 
-  /** By name, a returned id that yielded to such a registration. */
+  /** By id, the latest {@link Publication}. */
+  private static final String PUBLICATION_PREFIX = "titles/publication/";
+
+  /** By name, a returned id of version 0, whose time is unknown, that yielded to a publication. */
   private static final String DISPLACED_PREFIX = "titles/displaced/";
+
+  /** By id, the version of a returned deletion whose signature is not valid. */
+  private static final String UNVERIFIED_PREFIX = "titles/unverified-deletion/";
 
   /** The epoch of the latest forced recovery, or 0. Valid in the epoch that wrote it. */
   private static final String RECOVERY_EPOCH_KEY = "titles/recovery-epoch";
@@ -44,17 +65,29 @@ final class CatalogueEdit {
   /** For a title that turns out, after a restore, to have a successor under its name. */
   private static final Duration DEFAULT_RETENTION = Duration.ofDays(1);
 
+  /** Lets an operator's replacement, with its retention, outrank one that a merge has inferred. */
+  private static final int REPLACEMENT_VERSION_STEP = 10;
+
   private final ControlStore.Draft draft;
   private final CatalogueIndex index;
   private final long epoch;
-  private final Instant now = Instant.now();
+  private final Instant now;
   private final Map<String, @Nullable String> writes = new HashMap<>();
   private final Map<Integer, TitleRecord> touchedRecords = new HashMap<>();
   private final PolicyMirror policy;
 
   private record Decision(TitleRecord.State state, long timeMs) {}
 
-  CatalogueEdit(ControlStore.Draft draft, CatalogueIndex index, ControlTable table) {
+  /**
+   * The times of a title's publications.
+   *
+   * @param claimMs when one last created the title or asked for a replacement
+   * @param retentionSeconds what that one allowed a replaced title
+   */
+  private record Publication(long timeMs, long claimMs, long retentionSeconds) {}
+
+  CatalogueEdit(ControlStore.Draft draft, CatalogueIndex index, ControlTable table, Instant now) {
+    this.now = now;
     this.draft = draft;
     this.index = index;
     draft.getValue(Transaction.EPOCH_KEY); // The transaction commits only in this epoch.
@@ -92,6 +125,9 @@ final class CatalogueEdit {
     if (adopted == null) {
       return;
     }
+    if (adopted.isCurrent()) {
+      recordDecision(adopted.entry().name(), state);
+    }
     for (TitleRecord each : index.listRecords(adopted.entry().name())) {
       TitleRecord record = findRecord(each.getId());
       if (record != null
@@ -104,12 +140,9 @@ final class CatalogueEdit {
 
   /** Protects an operator's decision against records that are returned later. */
   void recordDecision(String name, TitleRecord.State state) {
-    writeDecision(
-        (state == TitleRecord.State.DELETED ? DELETION_PREFIX : WITHDRAWAL_PREFIX) + name, state);
-  }
-
-  private void writeDecision(String key, TitleRecord.State state) {
-    writeValue(key, Json.toText(new Decision(state, now.toEpochMilli())));
+    writeValue(
+        (state == TitleRecord.State.DELETED ? DELETION_PREFIX : WITHDRAWAL_PREFIX) + name,
+        Json.toText(new Decision(state, now.toEpochMilli())));
   }
 
   /** Keeps registrations from taking any id up to {@code maxTitleId}. */
@@ -160,35 +193,53 @@ final class CatalogueEdit {
 
   /** See {@link Catalogue#registerTitles}. */
   CatalogueEntry registerTitle(TitleRegistration registration, @Nullable Duration retention) {
-    TitleRecord existing = findCurrentRecord(registration.name());
+    String name = registration.name();
+    TitleRecord existing = findCurrentRecord(name);
+    if (existing != null && existing.entry().equals(registration.createEntry(existing.getId()))) {
+      recordPublication(existing, retention);
+      supersedeDeletion(existing, readNumber(UNVERIFIED_PREFIX + existing.getId()));
+      return existing.entry();
+    }
     if (existing != null && retention == null) {
       return existing.entry();
     }
-    boolean isRestored =
-        epoch > 0
-            && existing != null
-            && findLaterDecision(REGISTRATION_PREFIX, TitleRecord.fromEntry(existing.entry()))
-                == null;
-    if (epoch > 0) {
-      clearValue(DISPLACED_PREFIX + registration.name());
-      writeDecision(REGISTRATION_PREFIX + registration.name(), TitleRecord.State.AVAILABLE);
-    }
-    if (existing != null && existing.entry().equals(registration.createEntry(existing.getId()))) {
-      return existing.entry();
-    }
-    TitleRecord record = TitleRecord.fromEntry(registration.createEntry(allocateId()));
+    var record =
+        new TitleRecord(
+            registration.createEntry(allocateId()),
+            existing == null ? TitleRecord.State.AVAILABLE : existing.state(),
+            0,
+            existing == null && index.listRecords(name).isEmpty() ? 0 : now.toEpochMilli());
     if (existing != null) {
-      // A withdrawal that the backup lacks must remain the newer record, so that it is returned.
-      markReplaced(
-          existing,
-          Objects.requireNonNull(retention),
-          isRestored ? existing.version() + 1 : findNextVersion(existing));
+      markReplaced(existing, Objects.requireNonNull(retention), REPLACEMENT_VERSION_STEP);
+      writeValue(RETENTION_PREFIX + existing.getId(), Long.toString(retention.toSeconds()));
     }
     putRecord(record);
-    if (existing != null) {
-      changeState(record, existing.state());
-    }
+    recordPublication(record, Objects.requireNonNullElse(retention, DEFAULT_RETENTION));
     return record.entry();
+  }
+
+  /** Claims the name if {@code retention} is set. */
+  private void recordPublication(TitleRecord record, @Nullable Duration retention) {
+    long nowMs = now.toEpochMilli();
+    Publication claim =
+        retention == null
+            ? findPublication(record)
+            : new Publication(nowMs, nowMs, retention.toSeconds());
+    // As a guard value, so that concurrent publications of the same content do not conflict.
+    draft.putGuardValue(
+        PUBLICATION_PREFIX + record.getId(),
+        Json.toText(new Publication(nowMs, claim.claimMs, claim.retentionSeconds)));
+    if (retention != null) {
+      clearValue(DISPLACED_PREFIX + record.entry().name());
+    }
+  }
+
+  private Publication findPublication(TitleRecord record) {
+    String key = PUBLICATION_PREFIX + record.getId();
+    String text = readValue(key);
+    Publication stored =
+        text == null ? new Publication(0, 0, 0) : Json.MAPPER.readValue(text, Publication.class);
+    return precedesRecovery(key) ? new Publication(stored.timeMs, 0, 0) : stored;
   }
 
   void changeState(TitleRecord record, TitleRecord.State state) {
@@ -202,7 +253,10 @@ final class CatalogueEdit {
     putRecord(createNextRecord(record, state));
   }
 
-  /** Adopts a record that a restore has lost. Returns false if its id names another title. */
+  /**
+   * Adopts a record that a restore has lost, except the deletion of a title that has been published
+   * again since. Returns false if its id names another title.
+   */
   boolean mergeRecord(TitleRecord returned) {
     TitleRecord known = findRecord(returned.getId());
     if (known != null && !known.entry().equals(returned.entry())) {
@@ -213,62 +267,135 @@ final class CatalogueEdit {
       writeValue(EPOCH_KEY, "-1");
     }
     if (known == null || returned.isNewerThan(known)) {
-      TitleRecord record = applyDecisions(returned, known == null);
-      if (record.isCurrent()) {
-        mergeCurrentRecord(returned, record, known == null);
-      } else if (known != null
-          && known.isCurrent()
-          && record.state() != TitleRecord.State.DELETED
-          && findLaterDecision(REGISTRATION_PREFIX, returned) != null) {
-        // It was published again after its replacement was lost.
-        putRecord(new TitleRecord(record.entry(), record.state(), 0, findNextVersion(record)));
+      recordReturnedState(returned);
+      if (known != null
+          && returned.state() == TitleRecord.State.DELETED
+          && findPublication(known).timeMs > returned.version()) {
+        supersedeDeletion(known, returned.version());
       } else {
-        putRecord(record);
-        if (known != null && known.isCurrent()) {
-          promoteDisplacedRecord(record.entry().name());
-        }
+        adoptRecord(applyDecisions(returned, known), known != null && known.isCurrent());
       }
+      updateLaterPublications(returned.entry().name());
     }
     return true;
   }
 
-  /** {@code record} is {@code returned} after {@link #applyDecisions}. */
-  private void mergeCurrentRecord(TitleRecord returned, TitleRecord record, boolean isUnknown) {
+  /**
+   * Notes a deletion whose signature is invalid, as after a key's removal. Its holder refuses the
+   * title until the version is higher, which a later publication must therefore achieve.
+   */
+  void recordUnverifiedDeletion(TitleRecord deletion) {
+    TitleRecord known = findRecord(deletion.getId());
+    if (known == null || !known.entry().equals(deletion.entry())) {
+      return;
+    }
+    String key = UNVERIFIED_PREFIX + known.getId();
+    if (findPublication(known).timeMs > deletion.version()) {
+      supersedeDeletion(known, deletion.version());
+    } else if (deletion.version() > readNumber(key) && deletion.version() <= now.toEpochMilli()) {
+      writeValue(key, Long.toString(deletion.version()));
+    }
+  }
+
+  /** A follower discards a rejected deletion once the title has a higher version. */
+  private void supersedeDeletion(TitleRecord record, long deletionVersion) {
+    if (deletionVersion > 0 && deletionVersion >= record.version()) {
+      putRecord(
+          new TitleRecord(
+              record.entry(), record.state(), record.deletionEpochSecond(), deletionVersion + 1));
+    }
+  }
+
+  private void recordReturnedState(TitleRecord returned) {
+    String name = returned.entry().name();
+    // The expiry of a replaced title says nothing about its name.
+    boolean mayBeExpiry =
+        returned.state() == TitleRecord.State.DELETED && returned.deletionEpochSecond() != 0;
+    if (!mayBeExpiry && returned.version() > findDecision(RETURNED_PREFIX, name).timeMs) {
+      writeValue(
+          RETURNED_PREFIX + name, Json.toText(new Decision(returned.state(), returned.version())));
+    }
+  }
+
+  private void adoptRecord(TitleRecord record, boolean wasCurrent) {
+    if (record.isCurrent()) {
+      mergeCurrentRecord(record);
+    } else if (wasCurrent && record.state() != TitleRecord.State.DELETED && hasLaterClaim(record)) {
+      putRecord(deriveRecord(record, record.state(), 0));
+    } else {
+      putRecord(record);
+      if (wasCurrent) {
+        promoteDisplacedRecord(record.entry().name());
+      }
+    }
+  }
+
+  /** Ids order one history. A publication after a loss may have a lower one than a lost title. */
+  private void mergeCurrentRecord(TitleRecord record) {
     String name = record.entry().name();
     TitleRecord rival = findCurrentRecord(name);
     if (rival == null || rival.getId() == record.getId()) {
       putRecord(record);
-      return;
-    }
-    boolean isRivalLater = findLaterDecision(REGISTRATION_PREFIX, returned) != null;
-    if (isRivalLater
-        && !returned.isAvailable()
-        && findLaterDecision(WITHDRAWAL_PREFIX, returned) == null
-        && findLaterDecision(DELETION_PREFIX, returned) == null) {
-      changeState(rival, record.state()); // A replacement inherits a withdrawal.
-    }
-    if (rival.getId() > record.getId()) {
-      markReplaced(record, DEFAULT_RETENTION);
-    } else if (isUnknown && isRivalLater) {
-      markReplaced(record, DEFAULT_RETENTION);
-      long displacedId = Math.max(readNumber(DISPLACED_PREFIX + name), record.getId());
-      writeValue(DISPLACED_PREFIX + name, Long.toString(displacedId));
+    } else if (hasLaterClaim(rival)) {
+      long seconds = Math.max(findPublication(rival).retentionSeconds, DEFAULT_RETENTION.toSeconds());
+      markReplaced(record, Duration.ofSeconds(seconds), 1);
+      if (record.version() == 0 && record.getId() > rival.getId()) {
+        long displacedId = Math.max(readNumber(DISPLACED_PREFIX + name), record.getId());
+        writeValue(DISPLACED_PREFIX + name, Long.toString(displacedId));
+      }
+    } else if (rival.getId() > record.getId()) {
+      markReplaced(record, DEFAULT_RETENTION, 1);
     } else {
-      markReplaced(Objects.requireNonNull(findRecord(rival.getId())), DEFAULT_RETENTION);
+      markReplaced(rival, DEFAULT_RETENTION, 1);
       putRecord(record);
     }
   }
 
-  /** The name's title ended in the lost history, so its registration was no later decision. */
+  private boolean hasLaterClaim(TitleRecord record) {
+    return findPublication(record).claimMs
+        > findDecision(RETURNED_PREFIX, record.entry().name()).timeMs;
+  }
+
+  /** The name's title ended in the lost history, so its publication was no later decision. */
   private void promoteDisplacedRecord(String name) {
     String idText = readValue(DISPLACED_PREFIX + name);
     TitleRecord displaced = idText == null ? null : findRecord(Integer.parseInt(idText));
     if (displaced != null && displaced.state() != TitleRecord.State.DELETED) {
-      putRecord(
-          new TitleRecord(displaced.entry(), displaced.state(), 0, findNextVersion(displaced)));
+      putRecord(deriveRecord(displaced, displaced.state(), 0));
     }
     clearValue(DISPLACED_PREFIX + name);
-    clearValue(REGISTRATION_PREFIX + name);
+  }
+
+  /**
+   * Titles that were published after all returned records inherit the name's latest state. If the
+   * name was deleted before, the last of them has it.
+   */
+  private void updateLaterPublications(String name) {
+    Decision returned = findDecision(RETURNED_PREFIX, name);
+    Decision latest =
+        Collections.max(
+            List.of(
+                findDecision(WITHDRAWAL_PREFIX, name), findDecision(DELETION_PREFIX, name), returned),
+            Comparator.comparingLong(Decision::timeMs));
+    if (latest.timeMs == 0) {
+      return;
+    }
+    TitleRecord.State state =
+        latest.state == TitleRecord.State.DELETED ? TitleRecord.State.AVAILABLE : latest.state;
+    List<TitleRecord> published =
+        index.listRecords(name).stream()
+            .map(record -> Objects.requireNonNullElse(findRecord(record.getId()), record))
+            .filter(record -> record.state() != TitleRecord.State.DELETED)
+            .filter(record -> findPublication(record).timeMs > returned.timeMs)
+            .sorted(Comparator.comparingLong(record -> findPublication(record).timeMs))
+            .toList();
+    for (TitleRecord record : published.reversed()) {
+      boolean takesName =
+          returned.state == TitleRecord.State.DELETED && findCurrentRecord(name) == null;
+      if (takesName || record.state() != state) {
+        putRecord(deriveRecord(record, state, takesName ? 0 : record.deletionEpochSecond()));
+      }
+    }
   }
 
   private void clearValue(String key) {
@@ -277,25 +404,48 @@ final class CatalogueEdit {
     }
   }
 
-  /** A deletion only withdraws an unknown id, since its order is not certain enough to destroy. */
-  private TitleRecord applyDecisions(TitleRecord record, boolean isUnknown) {
-    TitleRecord.State state =
-        isUnknown && findLaterDecision(DELETION_PREFIX, record) != null
-            ? TitleRecord.State.WITHDRAWN
-            : findLaterDecision(WITHDRAWAL_PREFIX, record);
-    return state == null || state == record.state() || record.state() == TitleRecord.State.DELETED
-        ? record
-        : createNextRecord(record, state);
+  /** A deletion frees the name but only withdraws an id that it did not name. */
+  private TitleRecord applyDecisions(TitleRecord returned, @Nullable TitleRecord known) {
+    if (returned.state() == TitleRecord.State.DELETED) {
+      return returned;
+    }
+    long deletionEpochSecond =
+        known != null
+                && known.deletionEpochSecond() != 0
+                && readValue(RETENTION_PREFIX + known.getId()) != null
+            ? Math.max(known.deletionEpochSecond(), returned.deletionEpochSecond())
+            : returned.deletionEpochSecond();
+    if (findLaterDecision(DELETION_PREFIX, returned) != null) {
+      return deriveRecord(
+          returned,
+          TitleRecord.State.WITHDRAWN,
+          Math.max(deletionEpochSecond, now.plus(DEFAULT_RETENTION).getEpochSecond()));
+    }
+    return deriveRecord(
+        returned,
+        Objects.requireNonNullElse(findLaterDecision(WITHDRAWAL_PREFIX, returned), returned.state()),
+        deletionEpochSecond);
+  }
+
+  private TitleRecord.@Nullable State findLaterDecision(String prefix, TitleRecord record) {
+    String name = record.entry().name();
+    Decision decision = findDecision(prefix, name);
+    return decision.timeMs > record.version() && !precedesRecovery(prefix + name)
+        ? decision.state
+        : null;
+  }
+
+  /** Returns a decision of time 0 if there is none. */
+  private Decision findDecision(String prefix, String name) {
+    String text = readValue(prefix + name);
+    return text == null
+        ? new Decision(TitleRecord.State.AVAILABLE, 0)
+        : Json.MAPPER.readValue(text, Decision.class);
   }
 
   /** What was decided before a forced recovery precedes the records that the recovery lost. */
-  private TitleRecord.@Nullable State findLaterDecision(String prefix, TitleRecord record) {
-    ControlTable.Entry entry = draft.getEntry(prefix + record.entry().name());
-    if (entry.value() == null || ControlTable.getEpoch(entry.revision()) < findRecoveryEpoch()) {
-      return null;
-    }
-    Decision decision = Json.MAPPER.readValue(entry.value(), Decision.class);
-    return decision.timeMs > record.version() ? decision.state : null;
+  private boolean precedesRecovery(String key) {
+    return ControlTable.getEpoch(draft.getEntry(key).revision()) < findRecoveryEpoch();
   }
 
   private long findRecoveryEpoch() {
@@ -306,22 +456,23 @@ final class CatalogueEdit {
   }
 
   private TitleRecord createNextRecord(TitleRecord record, TitleRecord.State state) {
-    return new TitleRecord(
-        record.entry(), state, record.deletionEpochSecond(), findNextVersion(record));
+    long version = Math.max(record.version() + 1, now.toEpochMilli());
+    return new TitleRecord(record.entry(), state, record.deletionEpochSecond(), version);
   }
 
-  private void markReplaced(TitleRecord record, Duration retention) {
-    markReplaced(record, retention, findNextVersion(record));
+  /** Returns {@code record} itself if nothing changes. */
+  private static TitleRecord deriveRecord(
+      TitleRecord record, TitleRecord.State state, long deletionEpochSecond) {
+    return state == record.state() && deletionEpochSecond == record.deletionEpochSecond()
+        ? record
+        : new TitleRecord(record.entry(), state, deletionEpochSecond, record.version() + 1);
   }
 
-  private void markReplaced(TitleRecord record, Duration retention, long version) {
+  private void markReplaced(TitleRecord record, Duration retention, int versionStep) {
     long deletionEpochSecond = now.plus(retention).getEpochSecond();
-    putRecord(new TitleRecord(record.entry(), record.state(), deletionEpochSecond, version));
-    writeValue(RETENTION_PREFIX + record.getId(), Long.toString(retention.toSeconds()));
-  }
-
-  private long findNextVersion(TitleRecord record) {
-    return Math.max(record.version() + 1, now.toEpochMilli());
+    putRecord(
+        new TitleRecord(
+            record.entry(), record.state(), deletionEpochSecond, record.version() + versionStep));
   }
 
   private void putRecord(TitleRecord record) {

@@ -8,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
+import com.sowatch.protocol.auth.DocumentSigner;
+import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Restores, and the records that followers return afterwards. */
@@ -129,7 +133,6 @@ class ControlBackupTest {
   }
 
   @Test
-  @ExpectedFailure("final-1")
   void unchangedPublicationDoesNotLetAReplacementEraseAWithdrawal() throws Exception {
     CatalogueEntry first = node.publishTitle("film", 1);
     restoreBackup(node.createBackup());
@@ -142,7 +145,6 @@ class ControlBackupTest {
   }
 
   @Test
-  @ExpectedFailure("final-2")
   void returnedWithdrawalReachesEveryReplacement() throws Exception {
     CatalogueEntry first = node.publishTitle("film", 1);
     restoreBackup(node.createBackup());
@@ -167,7 +169,6 @@ class ControlBackupTest {
   }
 
   @Test
-  @ExpectedFailure("history-6")
   void returnedDeletionDoesNotDeleteATitleThatWasPublishedAgain() throws Exception {
     CatalogueEntry first = node.publishTitle("film", 1);
     restoreBackup(node.createBackup());
@@ -176,6 +177,62 @@ class ControlBackupTest {
     node.returnRecord(new TitleRecord(first, DELETED, 0, 1_000));
 
     assertThat(node.catalogue.findTitle("film")).isNotNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DELETED, true", "DELETED, false", "WITHDRAWN, true", "WITHDRAWN, false"})
+  void publicationSupersedesOnlyTheDeletionOfARemovedKey(
+      TitleRecord.State state, boolean isReturnedFirst) throws Exception {
+    var lost = new TitleRecord(node.publishTitle("film", 1), state, 0, 1_000);
+    ControlBackup backup = node.createBackup();
+    loseGroup();
+    restoreBackup(backup);
+    List<SignedTitleRecord> returned = List.of(new SignedTitleRecord(lost, ""));
+    var signer = new DocumentSigner(KeyRing.generate(), "catalogue");
+
+    if (isReturnedFirst) {
+      assertThat(node.catalogue.mergeRecords(returned, signer)).containsExactly(0);
+      assertThat(node.catalogue.findRecord(0).version()).isZero();
+      node.publishTitle("film", 1);
+    } else {
+      node.publishTitle("film", 1);
+      assertThat(node.catalogue.mergeRecords(returned, signer)).containsExactly(0);
+    }
+
+    assertThat(node.catalogue.findRecord(0).version() > lost.version()).isEqualTo(state == DELETED);
+  }
+
+  @Test
+  void returnedReplacementKeepsItsRetention() throws Exception {
+    node.publishTitle("film", 1);
+    ControlBackup backup = node.createBackup();
+    node.catalogue.registerTitles(
+        node.createGuard(),
+        List.of(MockControlGroup.createRegistration("film", 2)),
+        Duration.ofHours(100));
+    List<TitleRecord> lost = node.catalogue.listRecords("film");
+    loseGroup();
+    restoreBackup(backup);
+
+    for (TitleRecord record : lost.reversed()) {
+      node.returnRecord(record);
+    }
+
+    assertThat(node.catalogue.listRecords("film")).isEqualTo(lost);
+  }
+
+  @Test
+  void returnedWithdrawalKeepsTheRetentionOfALaterReplacement() throws Exception {
+    CatalogueEntry first = node.publishTitle("film", 1);
+    restoreBackup(node.createBackup());
+    node.catalogue.registerTitles(
+        node.createGuard(), List.of(MockControlGroup.createRegistration("film", 2)), Duration.ZERO);
+    long expectedSecond = node.catalogue.findRecord(0).deletionEpochSecond();
+
+    node.returnRecord(new TitleRecord(first, WITHDRAWN, 0, 1_000));
+
+    assertThat(node.catalogue.findRecord(0).deletionEpochSecond()).isEqualTo(expectedSecond);
+    assertThat(node.catalogue.findRetentionSeconds(0)).isZero();
   }
 
   @Test
