@@ -18,7 +18,12 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
+import com.sowatch.admin.TrackerConnections.Target;
+import com.sowatch.source.net.MultiAddressClient;
+import java.net.ConnectException;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,21 +56,26 @@ public final class AdminClient implements AutoCloseable {
   private static final int MAX_ERROR_BYTES = 16_384;
 
   private final Supplier<String> credential;
-  private final HttpClient client;
+  private final TrackerConnections connections;
   private volatile List<URI> urls;
   private volatile URI preferredUrl;
 
   /** Creates a client that asks {@code credential} for the bearer text of each request. */
   public AdminClient(AdminSettings settings, Supplier<String> credential) throws IOException {
+    this(settings, credential, InetAddress::getAllByName);
+  }
+
+  AdminClient(AdminSettings settings, Supplier<String> credential, MultiAddressClient.Resolver resolver) throws IOException {
     this.credential = credential;
     urls = settings.urls();
     preferredUrl = urls.getFirst();
-    client =
+    HttpClient client =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(CONNECT_TIMEOUT)
             .sslContext(ClientTls.createContext(settings.trustFile()))
             .build();
+    connections = new TrackerConnections(client, resolver);
   }
 
   /** Registers a title, or returns its entry. Other content under a used name gives status 409. */
@@ -140,6 +150,7 @@ public final class AdminClient implements AutoCloseable {
 
   /** Makes the next request start at another tracker. */
   public void preferNextTracker() {
+    connections.preferNextTarget(preferredUrl);
     List<URI> current = urls;
     preferredUrl = current.get((current.indexOf(preferredUrl) + 1) % current.size());
   }
@@ -266,10 +277,18 @@ public final class AdminClient implements AutoCloseable {
     List<URI> candidates = new ArrayList<>(urls);
     Collections.rotate(candidates, -Math.max(0, candidates.indexOf(preferredUrl)));
     HttpError missingRoute = null;
-    for (URI url : candidates) {
+    // Further addresses come last, since they may belong to a tracker that has just failed.
+    Queue<Target> furtherTargets = new ArrayDeque<>();
+    while (!candidates.isEmpty() || !furtherTargets.isEmpty()) {
+      List<Target> targets =
+          candidates.isEmpty()
+              ? List.of(furtherTargets.remove())
+              : connections.listTargets(candidates.removeFirst());
+      Target target = targets.getFirst();
+      furtherTargets.addAll(targets.subList(1, targets.size()));
       try {
-        HttpResponse<InputStream> response = sendRequest(url, path, customizer);
-        preferredUrl = url;
+        HttpResponse<InputStream> response = sendToTarget(target, path, customizer);
+        preferredUrl = target.url();
         return response;
       } catch (IOException e) {
         if (e instanceof HttpError error && HttpError.NO_ROUTE.equals(error.getMessage())) {
@@ -280,7 +299,7 @@ public final class AdminClient implements AutoCloseable {
             || (e instanceof HttpError error && error.getStatus() != 503)) {
           throw e;
         }
-        failures.add(url + ": " + ServiceRequests.describeFailure(e));
+        failures.add(target + ": " + ServiceRequests.describeFailure(e));
       }
     }
     if (missingRoute != null) {
@@ -292,6 +311,27 @@ public final class AdminClient implements AutoCloseable {
   /** Like {@link #sendRequest(String, Consumer)}, to the one tracker at {@code url}. */
   public HttpResponse<InputStream> sendRequest(
       URI url, String path, Consumer<HttpRequest.Builder> customizer) throws IOException {
+    IOException failure = null;
+    for (Target target : connections.listTargets(url)) {
+      try {
+        return sendToTarget(target, path, customizer);
+      } catch (HttpError e) {
+        throw e;
+      } catch (IOException e) {
+        if (Thread.currentThread().isInterrupted()) {
+          connections.preferNextTarget(url); // The caller's timeout may be shorter than ours.
+          throw e;
+        }
+        // A rejected certificate, for example, explains more than an address without a listener.
+        failure = failure == null || failure instanceof ConnectException ? e : failure;
+      }
+    }
+    throw Objects.requireNonNull(failure);
+  }
+
+  private HttpResponse<InputStream> sendToTarget(
+      Target target, String path, Consumer<HttpRequest.Builder> customizer) throws IOException {
+    URI url = target.url();
     ServiceRequests.checkConfidential(url);
     HttpRequest.Builder request =
         HttpRequest.newBuilder(url.resolve(path))
@@ -299,11 +339,12 @@ public final class AdminClient implements AutoCloseable {
     customizer.accept(request);
     try {
       HttpResponse<InputStream> response =
-          client.send(request.build(), BodyHandlers.ofInputStream());
+          connections.sendRequest(target, request.build());
       checkCertificate(response);
       if (response.statusCode() >= 400) {
         throw readError(response);
       }
+      connections.preferTarget(target);
       return response;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -318,7 +359,7 @@ public final class AdminClient implements AutoCloseable {
 
   @Override
   public void close() {
-    client.shutdownNow();
+    connections.close();
   }
 
   private static Consumer<HttpRequest.Builder> createJsonRequest(String method, Object body) {

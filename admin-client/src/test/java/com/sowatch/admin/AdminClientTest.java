@@ -9,7 +9,15 @@ import com.sowatch.http.HttpService;
 import com.sowatch.http.TlsFiles;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.tls.ClientTls;
+import com.sowatch.http.IdleWatchdog;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.util.Random;
+import java.util.function.Consumer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -28,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 class AdminClientTest {
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  private static final InetAddress SECOND_ADDRESS = InetAddress.ofLiteral("127.0.0.2");
 
   @TempDir Path directory;
   private final List<AutoCloseable> resources = new ArrayList<>();
@@ -204,6 +213,87 @@ class AdminClientTest {
     assertThat(client.getJson("/value", Integer.class)).isEqualTo(7);
   }
 
+  @Test
+  void secondAddressOfANameStreamsBothWaysOverTls() throws IOException {
+    TlsFiles tls = generateTls("name", "localhost");
+    HttpService service = startService(SECOND_ADDRESS, reservePort(), tls);
+    service.addRoute(
+        "POST",
+        "/echo",
+        Access.OPERATOR,
+        call -> {
+          byte[] body = call.getRequestBody().readAllBytes();
+          call.startStream("application/zip").write(body);
+        });
+    byte[] expected = new byte[3_000_000];
+    new Random(1).nextBytes(expected);
+    Consumer<HttpRequest.Builder> upload =
+        request -> request.POST(BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(expected)));
+    AdminClient client = createTwoAddressClient(service, tls);
+    AdminClient peerClient = createTwoAddressClient(service, tls);
+
+    assertThat(client.sendRequest("/echo", upload).body().readAllBytes()).isEqualTo(expected);
+    assertThat(
+            peerClient.sendRequest(client.getUrls().getFirst(), "/echo", upload).body().readAllBytes())
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void secondAddressNeedsACertificateForTheName() throws IOException {
+    TlsFiles tls = generateTls("address", SECOND_ADDRESS.getHostAddress());
+    AdminClient client = createTwoAddressClient(startService(SECOND_ADDRESS, reservePort(), tls), tls);
+
+    assertThatThrownBy(() -> client.getJson("/value", Integer.class))
+        .hasMessageContaining("matching localhost");
+  }
+
+  @Test
+  @Timeout(60)
+  void clientLeavesAStaleOrSilentAddressOfAName() throws IOException {
+    HttpService first = startService(null);
+    HttpService second = startService(SECOND_ADDRESS, first.getLocalAddress().getPort(), null);
+    first.addRoute("GET", "/value", Access.PUBLIC, call -> call.sendJson(1));
+    second.addRoute("GET", "/value", Access.PUBLIC, _ -> Thread.sleep(Duration.ofMinutes(5)));
+    second.addRoute(
+        "GET",
+        "/stream",
+        Access.PUBLIC,
+        call -> {
+          call.startStream("text/plain").flush();
+          Thread.sleep(Duration.ofMinutes(5));
+        });
+    AdminClient client = createTwoAddressClient(first, null);
+
+    client.preferNextTracker();
+
+    try (InputStream body = client.sendRequest("/stream", _ -> {}).body()) {
+      assertThatThrownBy(IdleWatchdog.guardInput(body, Duration.ZERO)::read)
+          .hasMessageContaining("stalled");
+    }
+    assertThat(client.getJson("/value", Integer.class)).isOne();
+  }
+
+  private AdminClient createTwoAddressClient(HttpService service, TlsFiles tls) throws IOException {
+    URI url =
+        URI.create(
+            (tls == null ? "http" : "https") + "://localhost:" + service.getLocalAddress().getPort());
+    var client =
+        new AdminClient(
+            new AdminSettings(List.of(url), tls == null ? null : tls.certificateFile()),
+            () -> "OPERATOR",
+            _ -> new InetAddress[] {ANY_PORT.getAddress(), SECOND_ADDRESS});
+    resources.add(client);
+    return client;
+  }
+
+  /** Returns a port that refuses connections at the first address. */
+  private int reservePort() throws IOException {
+    var socket = new Socket();
+    resources.add(socket);
+    socket.bind(ANY_PORT);
+    return socket.getLocalPort();
+  }
+
   private TlsFiles generateTls(String name, String host) throws IOException {
     var tls = new TlsFiles(directory.resolve(name + ".pem"), directory.resolve(name + ".key"));
     tls.generateSelfSigned(List.of(host), Duration.ofDays(1));
@@ -211,7 +301,11 @@ class AdminClientTest {
   }
 
   private HttpService startService(TlsFiles tls) throws IOException {
-    var service = new HttpService(ANY_PORT, tls, Role::valueOf);
+    return startService(ANY_PORT.getAddress(), 0, tls);
+  }
+
+  private HttpService startService(InetAddress address, int port, TlsFiles tls) throws IOException {
+    var service = new HttpService(new InetSocketAddress(address, port), tls, Role::valueOf);
     resources.add(service);
     service.start();
     return service;

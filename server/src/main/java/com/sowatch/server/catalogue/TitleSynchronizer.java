@@ -142,7 +142,9 @@ public final class TitleSynchronizer implements AutoCloseable {
     }
   }
 
-  /** Restored trackers may have accepted the title again, and the file may be that publication's. */
+  /**
+   * Restored trackers may have accepted the title again, and the file may be that publication's.
+   */
   private boolean isConfirmed(Deletion deletion, TitleRecord record) {
     Confirmation confirmation = unconfirmedDeletions.get(record.getId());
     if (confirmation == null || !confirmation.deletion.equals(deletion)) {

@@ -33,7 +33,8 @@ public final class MultiAddressClient {
         return thread;
       });
 
-  interface Resolver {
+  /** Looks up the addresses of a host name. */
+  public interface Resolver {
     InetAddress[] resolveHost(String host) throws UnknownHostException;
   }
 
@@ -85,7 +86,7 @@ public final class MultiAddressClient {
             .build();
     var result = new CompletableFuture<HttpResponse<byte[]>>();
     var unused =
-        CompletableFuture.runAsync(() -> new Call(request, body, result).startAttempt(0), EXECUTOR)
+        CompletableFuture.runAsync(() -> new Call(request, result).startAttempt(0), EXECUTOR)
             .exceptionally(error -> {
               result.completeExceptionally(error);
               return null;
@@ -93,8 +94,8 @@ public final class MultiAddressClient {
     return result;
   }
 
-  /** Returns no address if only {@link #httpClient} can handle {@code uri}, or report its error. */
-  private List<InetAddress> resolveAddresses(URI uri) {
+  /** Returns no address if only {@code httpClient} can handle {@code uri}, or report its error. */
+  public static List<InetAddress> resolveAddresses(HttpClient httpClient, Resolver resolver, URI uri) {
     ProxySelector proxies = httpClient.proxy().orElseGet(ProxySelector::getDefault);
     if (proxies != null
         && proxies.select(uri).stream().anyMatch(p -> p.type() == Proxy.Type.HTTP)) {
@@ -109,7 +110,7 @@ public final class MultiAddressClient {
 
   private synchronized DirectedClient getDirectedClient() {
     if (directedClient == null) {
-      directedClient = new DirectedClient(httpClient, maxResponseBytes, EXECUTOR);
+      directedClient = new DirectedClient(httpClient, EXECUTOR);
     }
     return directedClient;
   }
@@ -117,7 +118,6 @@ public final class MultiAddressClient {
   /** The attempts at one request, beginning with the address that answered last. */
   private final class Call {
     private final HttpRequest request;
-    private final byte[] body;
     private final CompletableFuture<HttpResponse<byte[]>> result;
     private final List<InetAddress> addresses;
     private final int attemptLimit;
@@ -127,11 +127,10 @@ public final class MultiAddressClient {
     private @Nullable Throwable reportedError;
     private @Nullable HttpResponse<byte[]> errorResponse;
 
-    Call(HttpRequest request, byte[] body, CompletableFuture<HttpResponse<byte[]>> result) {
+    Call(HttpRequest request, CompletableFuture<HttpResponse<byte[]>> result) {
       this.request = request;
-      this.body = body;
       this.result = result;
-      addresses = resolveAddresses(request.uri());
+      addresses = resolveAddresses(httpClient, resolver, request.uri());
       attemptLimit = Math.max(1, addresses.size());
       InetAddress preferred = preferredAddressByAuthority.get(request.uri().getRawAuthority());
       firstIndex = preferred == null ? 0 : Math.max(0, addresses.indexOf(preferred));
@@ -152,7 +151,7 @@ public final class MultiAddressClient {
       CompletableFuture<HttpResponse<byte[]>> attempt =
           index == 0
               ? httpClient.sendAsync(request, BoundedBody.createHandler(maxResponseBytes))
-              : getDirectedClient().sendAsync(addresses.get(index), request, body);
+              : getDirectedClient().sendAsync(addresses.get(index), request, maxResponseBytes);
       var unusedCancel = result.whenComplete((response, error) -> attempt.cancel(true));
       var unusedResult =
           attempt.whenCompleteAsync(

@@ -184,7 +184,10 @@ public final class Catalogue {
         clusterId);
   }
 
-  /** Adopts the records that are new here. Returns the ids of forged and conflicting ones, and of deletions that a later publication supersedes. */
+  /**
+   * Adopts the records that are new here. Returns the ids of forged and conflicting ones, and of
+   * deletions that a later publication supersedes.
+   */
   public List<Integer> mergeRecords(List<SignedTitleRecord> records, DocumentSigner signer)
       throws InterruptedException {
     List<Integer> rejectedIds =

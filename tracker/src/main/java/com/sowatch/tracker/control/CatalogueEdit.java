@@ -337,7 +337,8 @@ final class CatalogueEdit {
     if (rival == null || rival.getId() == record.getId()) {
       putRecord(record);
     } else if (hasLaterClaim(rival)) {
-      long seconds = Math.max(findPublication(rival).retentionSeconds, DEFAULT_RETENTION.toSeconds());
+      long seconds =
+          Math.max(findPublication(rival).retentionSeconds, DEFAULT_RETENTION.toSeconds());
       markReplaced(record, Duration.ofSeconds(seconds), 1);
       if (record.version() == 0 && record.getId() > rival.getId()) {
         long displacedId = Math.max(readNumber(DISPLACED_PREFIX + name), record.getId());
@@ -375,7 +376,9 @@ final class CatalogueEdit {
     Decision latest =
         Collections.max(
             List.of(
-                findDecision(WITHDRAWAL_PREFIX, name), findDecision(DELETION_PREFIX, name), returned),
+                findDecision(WITHDRAWAL_PREFIX, name),
+                findDecision(DELETION_PREFIX, name),
+                returned),
             Comparator.comparingLong(Decision::timeMs));
     if (latest.timeMs == 0) {
       return;
@@ -423,7 +426,8 @@ final class CatalogueEdit {
     }
     return deriveRecord(
         returned,
-        Objects.requireNonNullElse(findLaterDecision(WITHDRAWAL_PREFIX, returned), returned.state()),
+        Objects.requireNonNullElse(
+            findLaterDecision(WITHDRAWAL_PREFIX, returned), returned.state()),
         deletionEpochSecond);
   }
 
