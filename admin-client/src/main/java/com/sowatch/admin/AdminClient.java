@@ -2,15 +2,18 @@ package com.sowatch.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sowatch.admin.TrackerConnections.Target;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.IdleWatchdog;
 import com.sowatch.protocol.Json;
 import com.sowatch.protocol.ServiceRequests;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.tls.ClientTls;
+import com.sowatch.source.net.MultiAddressClient;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -18,17 +21,14 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import com.sowatch.admin.TrackerConnections.Target;
-import com.sowatch.source.net.MultiAddressClient;
-import java.net.ConnectException;
-import java.util.ArrayDeque;
-import java.util.Objects;
-import java.util.Queue;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import tools.jackson.core.JacksonException;
@@ -65,7 +65,9 @@ public final class AdminClient implements AutoCloseable {
     this(settings, credential, InetAddress::getAllByName);
   }
 
-  AdminClient(AdminSettings settings, Supplier<String> credential, MultiAddressClient.Resolver resolver) throws IOException {
+  AdminClient(
+      AdminSettings settings, Supplier<String> credential, MultiAddressClient.Resolver resolver)
+      throws IOException {
     this.credential = credential;
     urls = settings.urls();
     preferredUrl = urls.getFirst();
@@ -338,8 +340,7 @@ public final class AdminClient implements AutoCloseable {
             .header("Authorization", "Bearer " + credential.get());
     customizer.accept(request);
     try {
-      HttpResponse<InputStream> response =
-          connections.sendRequest(target, request.build());
+      HttpResponse<InputStream> response = connections.sendRequest(target, request.build());
       checkCertificate(response);
       if (response.statusCode() >= 400) {
         throw readError(response);

@@ -6,28 +6,28 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
+import com.sowatch.http.IdleWatchdog;
 import com.sowatch.http.TlsFiles;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.tls.ClientTls;
-import com.sowatch.http.IdleWatchdog;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.Socket;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.util.Random;
-import java.util.function.Consumer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -228,20 +228,25 @@ class AdminClientTest {
     byte[] expected = new byte[3_000_000];
     new Random(1).nextBytes(expected);
     Consumer<HttpRequest.Builder> upload =
-        request -> request.POST(BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(expected)));
+        request ->
+            request.POST(BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(expected)));
     AdminClient client = createTwoAddressClient(service, tls);
     AdminClient peerClient = createTwoAddressClient(service, tls);
 
     assertThat(client.sendRequest("/echo", upload).body().readAllBytes()).isEqualTo(expected);
     assertThat(
-            peerClient.sendRequest(client.getUrls().getFirst(), "/echo", upload).body().readAllBytes())
+            peerClient
+                .sendRequest(client.getUrls().getFirst(), "/echo", upload)
+                .body()
+                .readAllBytes())
         .isEqualTo(expected);
   }
 
   @Test
   void secondAddressNeedsACertificateForTheName() throws IOException {
     TlsFiles tls = generateTls("address", SECOND_ADDRESS.getHostAddress());
-    AdminClient client = createTwoAddressClient(startService(SECOND_ADDRESS, reservePort(), tls), tls);
+    AdminClient client =
+        createTwoAddressClient(startService(SECOND_ADDRESS, reservePort(), tls), tls);
 
     assertThatThrownBy(() -> client.getJson("/value", Integer.class))
         .hasMessageContaining("matching localhost");
@@ -276,7 +281,9 @@ class AdminClientTest {
   private AdminClient createTwoAddressClient(HttpService service, TlsFiles tls) throws IOException {
     URI url =
         URI.create(
-            (tls == null ? "http" : "https") + "://localhost:" + service.getLocalAddress().getPort());
+            (tls == null ? "http" : "https")
+                + "://localhost:"
+                + service.getLocalAddress().getPort());
     var client =
         new AdminClient(
             new AdminSettings(List.of(url), tls == null ? null : tls.certificateFile()),

@@ -320,7 +320,11 @@ class ServerOperationTest {
     publishFilm();
 
     AccountService service = resources.push(roles.startAccountService(""));
-    assertThatCode(() -> fetchDescriptor(service)).doesNotThrowAnyException();
+    // The server learns of the publication with its next poll.
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> assertThatCode(() -> fetchDescriptor(service)).doesNotThrowAnyException());
   }
 
   @Test

@@ -1,5 +1,7 @@
 package com.sowatch.server.catalogue;
 
+import static com.sowatch.server.catalogue.CataloguePages.fetchChanges;
+import static com.sowatch.server.catalogue.CataloguePages.indexRecords;
 import static com.sowatch.server.catalogue.RecordConflicts.isConflict;
 
 import com.google.common.collect.HashMultimap;
@@ -18,7 +20,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -238,7 +239,7 @@ public final class CatalogueFollower implements AutoCloseable {
   private boolean pollChanges() throws IOException {
     long pollNumber = startedPollCount.incrementAndGet();
     boolean isComplete = revision == 0 && records.isEmpty();
-    CatalogueChanges changes = fetchChanges(revision);
+    CatalogueChanges changes = fetchChanges(admin, revision);
     answerMs = clockMs.getAsLong();
     isCredentialRejected = false;
     if (!changes.isCurrent()) {
@@ -353,18 +354,12 @@ public final class CatalogueFollower implements AutoCloseable {
   }
 
   private CatalogueChanges fetchCurrentCatalogue() throws IOException {
-    CatalogueChanges all = fetchChanges(0);
+    CatalogueChanges all = fetchChanges(admin, 0);
     if (!all.isCurrent()) {
       admin.preferNextTracker();
       throw new IOException("the tracker has lost its leader");
     }
     return all;
-  }
-
-  private static Map<Integer, SignedTitleRecord> indexRecords(CatalogueChanges changes) {
-    Map<Integer, SignedTitleRecord> recordsById = new HashMap<>();
-    changes.records().forEach(signed -> recordsById.put(signed.record().getId(), signed));
-    return recordsById;
   }
 
   /** Compares the whole catalogue, since a restore has made revisions meaningless. */
@@ -458,21 +453,15 @@ public final class CatalogueFollower implements AutoCloseable {
   private Set<Integer> returnBatch(
       List<SignedTitleRecord> batch, Map<Integer, SignedTitleRecord> remote) throws IOException {
     Set<Integer> rejectedIds = new HashSet<>(admin.returnRecords(batch));
-    List<SignedTitleRecord> deletions =
-        batch.stream()
-            .filter(signed -> signed.record().state() == TitleRecord.State.DELETED)
-            .filter(signed -> rejectedIds.contains(signed.record().getId()))
-            .toList();
     Map<Integer, SignedTitleRecord> changed =
-        deletions.isEmpty() ? Map.of() : indexRecords(fetchChanges(revision));
-    for (SignedTitleRecord deletion : deletions) {
-      int titleId = deletion.record().getId();
+        rejectedIds.isEmpty() ? Map.of() : indexRecords(fetchChanges(admin, revision));
+    for (SignedTitleRecord signed : batch) {
+      int titleId = signed.record().getId();
       SignedTitleRecord latest = changed.getOrDefault(titleId, remote.get(titleId));
       if (latest != null
-          && latest.record().entry().equals(deletion.record().entry())
-          && latest.record().version() > deletion.record().version()) {
-        rejectedIds.remove(titleId);
-        isChanged |= inactiveRecords.removeIf(inactive -> inactive.signed().equals(deletion));
+          && RecordConflicts.supersedesDeletion(latest.record(), signed.record())
+          && rejectedIds.remove(titleId)) {
+        isChanged |= inactiveRecords.removeIf(inactive -> inactive.signed().equals(signed));
         replaceRecord(titleId, latest);
       }
     }
@@ -513,30 +502,6 @@ public final class CatalogueFollower implements AutoCloseable {
       inactiveRecords.addLast(new InactiveRecord(clusterId, signed, false, null));
     }
     replaceRecord(titleId, replacement);
-  }
-
-  /** Returns all pages as one. */
-  private CatalogueChanges fetchChanges(long afterRevision) throws IOException {
-    CatalogueChanges first = admin.fetchCatalogueChanges(afterRevision);
-    List<SignedTitleRecord> changed = new ArrayList<>(first.records());
-    CatalogueChanges page = first;
-    while (!page.isLast()) {
-      page = admin.fetchCatalogueChanges(page.revision());
-      if (page.isCurrent() != first.isCurrent()
-          || page.keyId() != first.keyId()
-          || !Objects.equals(page.clusterId(), first.clusterId())) {
-        throw new IOException("the pages of the catalogue are from trackers that disagree");
-      }
-      changed.addAll(page.records());
-    }
-    return new CatalogueChanges(
-        changed,
-        page.revision(),
-        true,
-        page.checksum(),
-        page.keyId(),
-        page.isCurrent(),
-        page.clusterId());
   }
 
   private void adoptChanges(CatalogueChanges changes) {

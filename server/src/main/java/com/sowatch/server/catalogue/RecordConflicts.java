@@ -18,6 +18,13 @@ final class RecordConflicts {
     return other != null && !other.record().entry().equals(signed.record().entry());
   }
 
+  /** Returns whether {@code rejected} is a deletion that precedes {@code latest}. */
+  static boolean supersedesDeletion(TitleRecord latest, TitleRecord rejected) {
+    return rejected.state() == TitleRecord.State.DELETED
+        && latest.entry().equals(rejected.entry())
+        && latest.version() > rejected.version();
+  }
+
   /** Returns the records that would delete or replace a title of {@code others}. */
   static List<SignedTitleRecord> listDestructive(
       Collection<SignedTitleRecord> records, Map<Integer, SignedTitleRecord> others) {

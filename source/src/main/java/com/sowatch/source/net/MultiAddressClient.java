@@ -95,7 +95,8 @@ public final class MultiAddressClient {
   }
 
   /** Returns no address if only {@code httpClient} can handle {@code uri}, or report its error. */
-  public static List<InetAddress> resolveAddresses(HttpClient httpClient, Resolver resolver, URI uri) {
+  public static List<InetAddress> resolveAddresses(
+      HttpClient httpClient, Resolver resolver, URI uri) {
     ProxySelector proxies = httpClient.proxy().orElseGet(ProxySelector::getDefault);
     if (proxies != null
         && proxies.select(uri).stream().anyMatch(p -> p.type() == Proxy.Type.HTTP)) {
