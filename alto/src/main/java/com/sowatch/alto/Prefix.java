@@ -91,6 +91,10 @@ public record Prefix(long high, long low, int length) implements Comparable<Pref
     return new Address(high | getHostMask(length), low | getHostMask(length - Long.SIZE));
   }
 
+  public double countAddresses() {
+    return Math.scalb(1.0, 128 - length);
+  }
+
   public boolean isIpv4() {
     return getFirstAddress().isIpv4();
   }

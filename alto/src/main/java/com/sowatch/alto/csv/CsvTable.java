@@ -4,13 +4,16 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.net.InetAddresses;
 import com.sowatch.alto.AltoException;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.IOException;
 import java.nio.charset.Charset;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -26,6 +29,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class CsvTable {
   private static final int MAX_TITLE_ROW_COUNT = 50;
+  private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|', ' ');
+
+  /** Excludes a name such as #1, and a spreadsheet's error such as #REF!. */
+  private static final Pattern COMMENT_MARKER = Pattern.compile("#(?!\\d|[A-Z]+!)|//|;");
+
   private static final Pattern ADDRESS =
       Pattern.compile("(\\d+\\.[\\d.]+|\\p{XDigit}*:\\p{XDigit}*:[\\p{XDigit}:.]*)(/\\d*)?");
   private static final Pattern NUMBER = Pattern.compile("[-+]?[.,]?\\d[-+\\d.,eE'\u2019\\h]*");
@@ -64,13 +72,21 @@ final class CsvTable {
 
   /** Reads the rows as a stream. An error names the file and the line. */
   void forEachRow(Consumer<Row> consumer) throws IOException {
+    // The table is read several times, and each read would consume rows of a pipe.
+    if (!Files.readAttributes(file, BasicFileAttributes.class).isRegularFile()) {
+      throw new IOException(file + ": expected a regular file, not a pipe or a directory");
+    }
     Header header = findHeader();
     try (CsvReader<CsvRecord> reader = openReader(header.separator())) {
       for (CsvRecord record : reader) {
         try {
           checkQuotes(record, header);
-          if (record.getStartingLineNumber() > header.lineNumber()) {
-            readRow(listFields(record, header.separator()), header, consumer);
+          List<String> fields = listFields(record, header.separator());
+          boolean isTitle = record.getStartingLineNumber() <= header.lineNumber();
+          if (!isTitle && isDataRow(fields, header)) {
+            readRow(fields, header, consumer);
+          } else if (!isComment(fields, header)) {
+            checkSkippedRow(fields, header, isTitle);
           }
         } catch (AltoException e) {
           throw e.withContext(file + ", line " + record.getStartingLineNumber());
@@ -101,12 +117,34 @@ final class CsvTable {
     }
   }
 
+  /** A row with another separator, or one that was sorted above the header, is no title or note. */
+  private void checkSkippedRow(List<String> fields, Header header, boolean isTitle) {
+    String line = String.join(String.valueOf(header.separator()), fields);
+    for (char separator : SEPARATORS) {
+      List<String> values = selectValues(splitLine(line, separator), header);
+      // Prose that ends in a year must not count as a cost.
+      List<String> cells = isTitle || separator == ' ' ? selectValues(fields, header) : values;
+      boolean isRow =
+          columnNames.getLast().equals("cost")
+              ? header.separator() != ' '
+                  && !cells.contains("")
+                  && NUMBER.matcher(cells.getLast()).matches()
+              : InetAddresses.isInetAddress(values.getFirst().replaceFirst("/\\d+$", ""));
+      if (isRow) {
+        throw AltoException.forSyntax(
+            "the line resembles a row, but has another separator, is quoted as a whole, or precedes"
+                + " the header; correct it, or start it with '# '");
+      }
+    }
+  }
+
+  private static List<String> splitLine(String line, char separator) {
+    Splitter splitter = Splitter.on(separator);
+    return (separator == ' ' ? splitter.omitEmptyStrings() : splitter).splitToList(line);
+  }
+
   private static boolean resemblesRow(String line, Header header) {
-    Splitter splitter = Splitter.on(header.separator());
-    List<String> values =
-        selectValues(
-            (header.separator() == ' ' ? splitter.omitEmptyStrings() : splitter).splitToList(line),
-            header);
+    List<String> values = selectValues(splitLine(line, header.separator()), header);
     return ADDRESS.matcher(values.getFirst()).matches()
         || (!values.contains("") && NUMBER.matcher(values.getLast()).matches());
   }
@@ -118,9 +156,6 @@ final class CsvTable {
   }
 
   private void readRow(List<String> fields, Header header, Consumer<Row> consumer) {
-    if (!isDataRow(fields, header)) {
-      return;
-    }
     List<String> values = selectValues(fields, header);
     if (values.contains("")) {
       throw AltoException.forMissingField(
@@ -129,15 +164,26 @@ final class CsvTable {
     if (!isNumbered && hasSurplusValue(fields, header)) {
       throw AltoException.forSyntax("the row has more values than the header has columns");
     }
+    // Names lose their punctuation, so the row would count as if it had no marker.
+    if (header.columnIndexes().contains(0)
+        && COMMENT_MARKER.matcher(trimValue(fields.getFirst())).lookingAt()) {
+      throw AltoException.forSyntax(
+          "the line may be a row or a comment; start a comment with '# ', or remove the marker");
+    }
     consumer.accept(new Row(values, header.separator()));
   }
 
   private boolean isDataRow(List<String> fields, Header header) {
     List<String> values = selectValues(fields, header);
     return !(values.stream().allMatch(String::isEmpty)
-        || fields.getFirst().startsWith("# ")
-        || (header.separator() == ' ' && fields.getFirst().equals("#"))
+        || isComment(fields, header)
         || isHeader(values));
+  }
+
+  private static boolean isComment(List<String> fields, Header header) {
+    return !fields.isEmpty()
+        && (fields.getFirst().startsWith("# ")
+            || (header.separator() == ' ' && fields.getFirst().equals("#")));
   }
 
   /** A number with an unquoted comma would otherwise lose its last digits silently. */
@@ -159,7 +205,7 @@ final class CsvTable {
   }
 
   private Header findHeader() throws IOException {
-    for (char separator : new char[] {',', ';', '\t', '|', ' '}) {
+    for (char separator : SEPARATORS) {
       try (CsvReader<CsvRecord> reader = openReader(separator)) {
         for (CsvRecord record : reader.stream().limit(MAX_TITLE_ROW_COUNT).toList()) {
           Header header =

@@ -99,7 +99,7 @@ final class GroupFolder {
           && !enclosingEntries.getFirst().getKey().containsPrefix(entry.getKey())) {
         enclosingEntries.removeFirst();
       }
-      double addressCount = Math.scalb(1.0, 128 - entry.getKey().length());
+      double addressCount = entry.getKey().countAddresses();
       countsByName.merge(entry.getValue(), addressCount, Double::sum);
       if (!enclosingEntries.isEmpty()) {
         countsByName.merge(enclosingEntries.getFirst().getValue(), -addressCount, Double::sum);

@@ -31,7 +31,9 @@ public final class PrefixImporter {
 
   private static final Pattern NUMERIC =
       Pattern.compile("(?i)\\{?(AS)?\\d(AS|E[+-]?\\d|[\\d_,.' ])*+}?");
-  private static final Pattern GROUPED_DIGITS = Pattern.compile("\\d{1,3}(,\\d{3})++");
+  private static final Pattern GROUPED_DIGITS =
+      Pattern.compile("(?i)(AS)?\\d{1,3}(,\\d{3})++(\\.0)?");
+  private static final Pattern UNGROUPED_DIGITS = Pattern.compile("\\d{4}");
   private static final String UNROUTED_ORIGIN = "AS0";
 
   private final PrefixColumns columns;
@@ -46,6 +48,14 @@ public final class PrefixImporter {
   private @Nullable Boolean hasOrigins;
 
   private String firstIsp = "";
+
+  /** An origin such as 174,701, which is a set of two only if the table does not group digits. */
+  private @Nullable String groupedOrigin;
+
+  private boolean hasUngroupedOrigin;
+
+  /** The address count of the range from which a prefix came, if that has several prefixes. */
+  private final Map<Prefix, Double> rangeSizesByPrefix = new HashMap<>();
 
   /** The rows whose ISP is a number, minus the others. Counted only without origins. */
   private int numericRowMargin;
@@ -89,6 +99,13 @@ public final class PrefixImporter {
               "isp", importer.firstIsp, "in the first row is not an AS number, unlike most rows")
           .withContext(file.toString());
     }
+    if (importer.groupedOrigin != null && !importer.hasUngroupedOrigin) {
+      throw AltoException.forFieldValue(
+              "isp",
+              importer.groupedOrigin,
+              "may be one AS number or several; remove the commas, or replace them by _")
+          .withContext(file.toString());
+    }
     return importer.createResult(Objects.requireNonNullElse(maxPidCount, NetworkMap.MAX_PID_COUNT));
   }
 
@@ -112,11 +129,25 @@ public final class PrefixImporter {
         groupsByCells.computeIfAbsent(
             cells, _ -> groupsByName.computeIfAbsent(createPidName(cells), PrefixGroup::new));
     boolean isIpv6 = values.getFirst().contains(":");
+    Map<Prefix, PrefixGroup> groupsByPrefix = isIpv6 ? groupsByIpv6Prefix : groupsByIpv4Prefix;
+    double rangeSize = prefixes.stream().mapToDouble(Prefix::countAddresses).sum();
     for (Prefix prefix : prefixes) {
-      PrefixGroup other =
-          (isIpv6 ? groupsByIpv6Prefix : groupsByIpv4Prefix).putIfAbsent(prefix, group);
-      if (other == null) {
+      PrefixGroup other = groupsByPrefix.get(prefix);
+      // A nested range can share a prefix with the range around it, and then takes it.
+      double otherSize =
+          other == null
+              ? Double.POSITIVE_INFINITY
+              : rangeSizesByPrefix.getOrDefault(prefix, prefix.countAddresses());
+      if (rangeSize > otherSize) {
+        continue;
+      }
+      if (other == null || rangeSize < otherSize) {
+        if (other != null) {
+          (isIpv6 ? other.ipv6Prefixes : other.ipv4Prefixes).remove(prefix);
+        }
         (isIpv6 ? group.ipv6Prefixes : group.ipv4Prefixes).add(prefix);
+        groupsByPrefix.put(prefix, group);
+        rangeSizesByPrefix.compute(prefix, (_, _) -> prefixes.size() > 1 ? rangeSize : null);
       } else if (hasOrigins && !(other.name + ":").startsWith(cells.getFirst() + ":")) {
         otherOriginCount++;
       } else if (!other.name.equals(group.name)) {
@@ -136,6 +167,10 @@ public final class PrefixImporter {
       throw AltoException.forFieldValue(
           "isp", text, "is not an AS number in plain digits, such as 64500 or AS64500");
     }
+    if (GROUPED_DIGITS.matcher(digits).matches()) {
+      groupedOrigin = text;
+    }
+    hasUngroupedOrigin = hasUngroupedOrigin || UNGROUPED_DIGITS.matcher(digits).find();
     return "AS" + Long.parseLong(origins.group(1));
   }
 

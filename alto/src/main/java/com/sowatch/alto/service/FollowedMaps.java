@@ -13,11 +13,27 @@ import tools.jackson.databind.node.ObjectNode;
 public final class FollowedMaps {
   private static final String SUBSCRIPTION_MEMBER = "sowatch-subscription";
   private static final String STALE_TAG_MEMBER = "sowatch-stale-vtag";
+  private static final String STALE_NETWORK_TAG_MEMBER = "sowatch-stale-network-vtag";
+  private static final String INCOMPLETE_STREAM_MEMBER = "sowatch-incomplete-stream";
 
   private FollowedMaps() {}
 
-  /** Returns {@code current} if the subscription published it; otherwise its tags mean nothing. */
+  /** Returns {@code current} if a stream can resume from its tags, else empty maps. */
   public static SourceMaps selectResumeBase(SourceMaps current, String subscriptionId) {
+    JsonNode meta = JsonFields.parseMeta(current.costMeta());
+    return meta.has(STALE_NETWORK_TAG_MEMBER) || meta.has(INCOMPLETE_STREAM_MEMBER)
+        ? SourceMaps.EMPTY
+        : selectOwnMaps(current, subscriptionId);
+  }
+
+  /** Marks maps that a stream failed to deliver, so that the next stream must send them. */
+  public static SourceMaps markIncompleteStream(SourceMaps polled) {
+    ObjectNode meta = JsonFields.parseMeta(polled.costMeta()).put(INCOMPLETE_STREAM_MEMBER, true);
+    return new SourceMaps(polled.maps(), polled.networkMeta(), meta.toString());
+  }
+
+  /** Returns {@code current} if the subscription published it; otherwise its tags mean nothing. */
+  private static SourceMaps selectOwnMaps(SourceMaps current, String subscriptionId) {
     String id = JsonFields.parseMeta(current.costMeta()).path(SUBSCRIPTION_MEMBER).asString("");
     return id.equals(subscriptionId) ? current : SourceMaps.EMPTY;
   }
@@ -25,7 +41,8 @@ public final class FollowedMaps {
   /** Returns {@code received} in the form to publish after {@code current}. */
   public static SourceMaps markMaps(
       SourceMaps received, SourceMaps current, String subscriptionId) {
-    ObjectNode oldMeta = JsonFields.parseMeta(selectResumeBase(current, subscriptionId).costMeta());
+    SourceMaps previous = selectOwnMaps(current, subscriptionId);
+    ObjectNode oldMeta = JsonFields.parseMeta(previous.costMeta());
     ObjectNode meta = JsonFields.parseMeta(received.costMeta());
     long oldVersion = oldMeta.path(AltoService.VERSION_MEMBER).asLong(0);
     long version = meta.path(AltoService.VERSION_MEMBER).asLong(oldVersion);
@@ -43,6 +60,13 @@ public final class FollowedMaps {
             && (!oldMeta.has("vtag") || !received.maps().equals(current.maps()));
     if (isTagReused) {
       meta.set(STALE_TAG_MEMBER, meta.remove("vtag"));
+    }
+    JsonNode networkTag = JsonFields.parseMeta(received.networkMeta()).path("vtag");
+    if (networkTag.isObject()
+        && networkTag.equals(JsonFields.parseMeta(previous.networkMeta()).path("vtag"))
+        && (oldMeta.has(STALE_NETWORK_TAG_MEMBER)
+            || !received.maps().network().equals(previous.maps().network()))) {
+      meta.put(STALE_NETWORK_TAG_MEMBER, true);
     }
     meta.put(SUBSCRIPTION_MEMBER, subscriptionId);
     return new SourceMaps(received.maps(), received.networkMeta(), meta.toString());

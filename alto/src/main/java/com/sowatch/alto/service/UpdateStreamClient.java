@@ -20,6 +20,7 @@ public final class UpdateStreamClient {
   private final UpstreamResources resources;
   private final EventStreamReader events;
   private final MapDraft draft;
+  private boolean isReadingUpdate;
 
   /** {@code base} must be the maps that were passed to {@link #createRequest}. */
   public UpdateStreamClient(UpstreamResources resources, SourceMaps base, InputStream input) {
@@ -39,10 +40,20 @@ public final class UpdateStreamClient {
   private static void addSubstream(ObjectNode request, String resourceId, String meta) {
     ObjectNode substream = request.withObjectProperty("add").putObject(resourceId);
     substream.put("resource-id", resourceId);
-    JsonNode tag = JsonFields.parseMeta(meta).at("/vtag/tag");
-    if (tag.isString()) {
-      substream.set("tag", tag);
+    JsonNode vtag = JsonFields.parseMeta(meta).path("vtag");
+    // Two resources may have equal tags.
+    if (vtag.path("tag").isString() && vtag.path("resource-id").asString("").equals(resourceId)) {
+      substream.set("tag", vtag.path("tag"));
     }
+  }
+
+  /** Returns false before the first maps, and while a network map is held back. */
+  public boolean hasConsistentMaps() {
+    return draft.hasMatchingCosts();
+  }
+
+  public boolean isReadingUpdate() {
+    return isReadingUpdate;
   }
 
   /** Blocks until the next consistent pair of maps. Returns null when the stream ends. */
@@ -51,7 +62,9 @@ public final class UpdateStreamClient {
       int commaIndex = event.type().indexOf(',');
       if (commaIndex >= 0) {
         String mediaType = event.type().substring(0, commaIndex).strip();
+        isReadingUpdate = true;
         applyUpdate(mediaType, event.type().substring(commaIndex + 1).strip(), event.data());
+        isReadingUpdate = false;
         if (draft.hasMatchingCosts()) {
           return draft.buildMaps();
         }

@@ -185,4 +185,54 @@ class PrefixImporterTest {
         .extracting(Pid::name)
         .containsExactly("@other", "AS2");
   }
+
+  @Test
+  void inputThatCannotBeReadTwiceIsRejected() {
+    assertThatThrownBy(() ->
+            PrefixImporter.readPrefixes(Path.of("/dev/null"), UTF_8, PrefixColumns.DEFAULT, null))
+        .hasMessageContaining("expected a regular file");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          2 | 1,10.1.0.0/16,64500~2;10.2.0.0/16;64501
+          2 | 1,10.1.0.0/16,64500~"2,10.2.0.0/16,64501"
+          1 | 1 10.1.0.0/16 64500~2,10.2.0.0/16,64501
+          """)
+  void rowWithAnotherSeparatorIsRejected(int lineNumber, String rows) {
+    var columns = new PrefixColumns("2", null, null, "3", null, null);
+
+    assertThatThrownBy(() -> readTable(rows.replace('~', '\n'), columns, null))
+        .hasMessageContaining("line " + lineNumber + ": ")
+        .hasMessageContaining("separator");
+  }
+
+  @Test
+  void groupedDigitsAreASetOfOriginsOnlyBesideUngroupedNumbers() throws IOException {
+    var columns = new PrefixColumns("1", "2", null, "3", null, null);
+    String row = "10.0.0.0\t16\t174,701\n";
+
+    assertThatThrownBy(() -> readTable(row, columns, null)).hasMessageContaining("'174,701'");
+    assertThat(readTable(row + "10.1.0.0\t16\t64500", columns, null).network().getPids())
+        .map(Pid::name)
+        .containsExactly("AS174", "AS64500");
+  }
+
+  @Test
+  void nestedRangeKeepsItsOriginInEitherOrder() throws IOException {
+    var columns = new PrefixColumns("1", null, "2", "3", null, null);
+    String outer = "10.0.0.0 10.0.2.255 64500\n";
+    String inner = "10.0.2.0 10.0.2.255 64501\n";
+
+    for (String rows : List.of(outer + inner, inner + outer)) {
+      assertThat(readTable(rows, columns, null).network().getPids())
+          .containsExactly(
+              Pid.of("AS64500", List.of(Prefix.parse("10.0.0.0/23"))),
+              Pid.of("AS64501", List.of(Prefix.parse("10.0.2.0/24"))));
+    }
+  }
 }

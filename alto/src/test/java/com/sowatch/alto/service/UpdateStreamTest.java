@@ -154,4 +154,29 @@ class UpdateStreamTest {
         .hasMessageContaining("'4' is older");
     assertThat(FollowedMaps.markMaps(older, published, "new").maps()).isEqualTo(maps);
   }
+
+  @Test
+  void tagOfAnotherResourceIsNotQuoted() {
+    String meta = "{\"vtag\":{\"resource-id\":\"other\",\"tag\":\"1\"}}";
+
+    assertThat(
+            UpdateStreamClient.createRequest(RFC, new SourceMaps(MapPair.EMPTY, meta, meta))
+                .toString())
+        .doesNotContain("\"tag\"");
+  }
+
+  @Test
+  void networkChangeWithoutANewTagPreventsResumption() throws IOException {
+    var service = new AltoService(createRandomMaps(new Random(1)), 1, "a");
+    SourceMaps first =
+        readMaps(formatBody(service.getNetworkMap()), formatBody(service.getCostMap()));
+    SourceMaps patched =
+        patchMaps(first, "{'network-map':{'new':{'ipv6':['2001:db8:7::/61']}}}", null);
+    SourceMaps published = FollowedMaps.markMaps(first, SourceMaps.EMPTY, "s");
+
+    for (int i = 0; i < 2; i++) {
+      published = FollowedMaps.markMaps(patched, published, "s");
+      assertThat(FollowedMaps.selectResumeBase(published, "s")).isEqualTo(SourceMaps.EMPTY);
+    }
+  }
 }

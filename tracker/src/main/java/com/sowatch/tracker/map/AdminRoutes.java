@@ -103,17 +103,28 @@ record AdminRoutes(
     long to = selectVersion(call, "to");
     long from = Objects.requireNonNullElse(findNumber(call, "from"), Math.max(0, to - 1));
     long limit = Objects.requireNonNullElse(findNumber(call, "limit"), 0L);
-    MapSources oldSources = from == 0 ? MapSources.EMPTY : replica.loadSources(from);
-    MapDiff diff =
-        new MapDiff(
-            oldSources.computeEffectiveMaps(), replica.loadSources(to).computeEffectiveMaps());
-    call.sendJson(MapChanges.listChanges(diff, Math.clamp(limit, 0, MAX_DETAIL_COUNT)));
+    try {
+      pins.reserveMatrices(
+          (to == replica.getActive().getVersion() ? 1 : 2) * pins.countMatricesPerVersion() + 1);
+      MapSources oldSources = from == 0 ? MapSources.EMPTY : replica.loadSources(from);
+      MapDiff diff =
+          new MapDiff(
+              oldSources.computeEffectiveMaps(), replica.loadSources(to).computeEffectiveMaps());
+      call.sendJson(MapChanges.listChanges(diff, Math.clamp(limit, 0, MAX_DETAIL_COUNT)));
+    } finally {
+      pins.unpinVersions();
+    }
   }
 
   private void sendExport(HttpCall call) throws IOException, InterruptedException {
     call.checkQueryNames(List.of("version", "isp"));
     long version = selectVersion(call, "version");
-    pins.pinVersions(version == replica.getActive().getVersion() ? List.of(version) : List.of());
+    if (version == replica.getActive().getVersion()) {
+      pins.pinVersions(List.of(version));
+    } else {
+      // Applying a delta needs its base and its result.
+      pins.reserveMatrices(2);
+    }
     try {
       replica.useVersion(version, (_, content) -> writeExport(call, version, content.sources()));
     } finally {

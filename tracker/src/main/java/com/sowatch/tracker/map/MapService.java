@@ -67,7 +67,8 @@ public final class MapService implements AutoCloseable {
   /** Adds the routes to {@code http}, and starts replicating and following. */
   public void start(HttpService http) {
     MapUpdater updater = new MapUpdater(publisher, replica, subscriptions);
-    var pins = new PinnedVersions();
+    var pins =
+        new PinnedVersions(() -> replica.getActive().sources(), Runtime.getRuntime().maxMemory());
     // Separate pools, so that no kind of request can starve another.
     new AdminRoutes(cluster, store, replica, publisher, updater, subscriptions, pins)
         .addRoutes(http, new HandlerPool(executor, 16));

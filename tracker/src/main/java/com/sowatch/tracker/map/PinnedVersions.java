@@ -1,16 +1,59 @@
 package com.sowatch.tracker.map;
 
 import com.google.common.collect.Maps;
+import com.sowatch.alto.MapSources;
+import com.sowatch.http.HttpError;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** A response keeps its versions in memory, so slow clients must not hold too many. Thread-safe. */
 final class PinnedVersions {
   private static final int MAX_PINNED_VERSION_COUNT = 4;
 
+  /** An update stream compares two versions. */
+  private static final int MIN_PINNED_VERSION_COUNT = 2;
+
+  /** The active version, a change's result, and the candidate that is decoded from it. */
+  private static final int RESIDENT_VERSION_COUNT = 3;
+
+  private static final double COST_HEAP_SHARE = 0.75;
+
   private final Map<Thread, List<Long>> versionsByThread = new HashMap<>();
+  private final Map<Thread, Integer> matrixCountsByThread = new HashMap<>();
+  private final Supplier<MapSources> activeSources;
+  private final long heapBytes;
+
+  PinnedVersions(Supplier<MapSources> activeSources, long heapBytes) {
+    this.activeSources = activeSources;
+    this.heapBytes = heapBytes;
+  }
+
+  /** Reserves memory for cost matrices that this thread decodes, until it unpins its versions. */
+  synchronized void reserveMatrices(int matrixCount) throws HttpError {
+    if (!matrixCountsByThread.isEmpty()
+        && countSpareMatrices() - matrixCount < MIN_PINNED_VERSION_COUNT) {
+      throw new HttpError(503, "earlier map versions that are being read fill this tracker's heap");
+    }
+    matrixCountsByThread.put(Thread.currentThread(), matrixCount);
+    pinVersions(List.of());
+  }
+
+  /** With feeds, a version has the operator's costs and the combined ones. */
+  int countMatricesPerVersion() {
+    return activeSources.get().getFeeds().isEmpty() ? 1 : 2;
+  }
+
+  private long countSpareMatrices() {
+    long pidCount =
+        activeSources.get().getSource(MapSources.OPERATOR).maps().network().getPidCount();
+    long matrixBytes = Math.max(1, pidCount * pidCount * Float.BYTES);
+    return (long) (heapBytes * COST_HEAP_SHARE) / matrixBytes
+        - (long) RESIDENT_VERSION_COUNT * countMatricesPerVersion()
+        - matrixCountsByThread.values().stream().mapToInt(Integer::intValue).sum();
+  }
 
   /**
    * Replaces this thread's versions, and disconnects the clients of the oldest if too many are in
@@ -18,10 +61,15 @@ final class PinnedVersions {
    */
   synchronized void pinVersions(List<Long> versions) {
     versionsByThread.put(Thread.currentThread(), versions);
+    int maxCount =
+        Math.clamp(
+            countSpareMatrices() / countMatricesPerVersion(),
+            MIN_PINNED_VERSION_COUNT,
+            MAX_PINNED_VERSION_COUNT);
     while (true) {
       List<Long> pinned =
           versionsByThread.values().stream().flatMap(List::stream).distinct().sorted().toList();
-      if (pinned.size() <= MAX_PINNED_VERSION_COUNT) {
+      if (pinned.size() <= maxCount) {
         return;
       }
       Set<Thread> threads =
@@ -33,5 +81,6 @@ final class PinnedVersions {
 
   synchronized void unpinVersions() {
     versionsByThread.remove(Thread.currentThread());
+    matrixCountsByThread.remove(Thread.currentThread());
   }
 }

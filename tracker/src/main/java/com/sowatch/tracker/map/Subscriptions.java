@@ -73,12 +73,17 @@ record Subscriptions(MapCluster cluster) {
   String startSession(String sourceName, Subscription subscription) throws IOException {
     String sessionId = UUID.randomUUID().toString();
     return cluster.runTransaction(table -> {
-      if (!subscription.equals(getSubscription(table, sourceName))) {
-        throw new HttpError(409, "the subscription of " + sourceName + " has changed");
-      }
+      checkSubscription(table, sourceName, subscription);
       table.putValue(SESSION_PREFIX + sourceName, sessionId);
       return sessionId;
     });
+  }
+
+  static void checkSubscription(MapCluster.Table table, String sourceName, Subscription expected)
+      throws HttpError {
+    if (!expected.equals(getSubscription(table, sourceName))) {
+      throw new HttpError(409, "the subscription of " + sourceName + " has changed");
+    }
   }
 
   static void checkSession(MapCluster.Table table, String sourceName, String sessionId)

@@ -7,6 +7,8 @@ import com.sowatch.alto.SourceMaps;
 import com.sowatch.alto.service.FollowedMaps;
 import com.sowatch.alto.service.UpdateStreamClient;
 import com.sowatch.alto.service.UpstreamResources;
+import com.sowatch.http.HttpError;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -21,6 +23,7 @@ final class UpstreamFollower {
   private static final Logger LOG = LoggerFactory.getLogger(UpstreamFollower.class);
   private static final long MIN_RETRY_DELAY_MS = 500;
   private static final long MAX_RETRY_DELAY_MS = 30_000;
+  private static final int MAX_INCONSISTENT_SECONDS = 30;
 
   private final String sourceName;
   private final Subscription subscription;
@@ -101,30 +104,94 @@ final class UpstreamFollower {
         publishMaps(connection.fetchMaps(resources));
         reportStatus("polling");
         Thread.sleep(Duration.ofSeconds(subscription.pollIntervalSeconds()));
+        if (hasDirectoryChanged(connection, resources)) {
+          break;
+        }
       }
       return;
     }
 
-    boolean hasReceivedMaps = false;
-    try (InputStream stream =
+    MonitoredStream stream = null;
+    try (InputStream input =
         connection.openUpdateStream(streamUrl, resources, selectResumeBase())) {
       reportStatus("streaming");
-      UpdateStreamClient client = new UpdateStreamClient(resources, selectResumeBase(), stream);
-      for (SourceMaps maps = client.readNextMaps(); maps != null; maps = client.readNextMaps()) {
-        hasReceivedMaps = true;
-        publishMaps(maps);
-      }
+      stream = new MonitoredStream(input, connection, resources);
+      stream.publishUpdates();
       throw new IOException("the server closed the update stream");
     } catch (IOException e) {
-      if (hasReceivedMaps) {
+      boolean isIncomplete = stream != null && !stream.client.hasConsistentMaps();
+      if (stream != null && stream.hasReceivedMaps && !isIncomplete) {
         throw e;
       }
       // A server may advertise a stream that it refuses, or that a proxy blocks or buffers.
       if (System.nanoTime() - nextPollNs >= 0) {
-        publishMaps(connection.fetchMaps(resources));
-        nextPollNs = System.nanoTime() + SECONDS.toNanos(subscription.pollIntervalSeconds());
+        SourceMaps maps = connection.fetchMaps(connection.readDirectory());
+        publishMaps(isIncomplete ? FollowedMaps.markIncompleteStream(maps) : maps);
+        nextPollNs = computeNextPollNs();
       }
       throw new IOException(e.getMessage() + "; polling meanwhile", e);
+    }
+  }
+
+  private long computeNextPollNs() {
+    return System.nanoTime() + SECONDS.toNanos(subscription.pollIntervalSeconds());
+  }
+
+  /** An unavailable directory is no reason to give up resources that still answer. */
+  private static boolean hasDirectoryChanged(
+      UpstreamConnection connection, UpstreamResources resources) {
+    try {
+      return !connection.readDirectory().equals(resources);
+    } catch (IOException | AltoException e) {
+      LOG.debug("Cannot read the upstream's directory again: {}", e.toString());
+      return false;
+    }
+  }
+
+  /** Ends an update stream that keep-alives hold open although it lacks the current maps. */
+  private final class MonitoredStream extends FilterInputStream {
+    private final UpstreamConnection connection;
+    private final UpstreamResources resources;
+    private final UpdateStreamClient client;
+    private boolean hasReceivedMaps;
+    private long inconsistentWaitNs;
+    private long nextDirectoryReadNs = computeNextPollNs();
+
+    MonitoredStream(InputStream input, UpstreamConnection connection, UpstreamResources resources) {
+      super(input);
+      this.connection = connection;
+      this.resources = resources;
+      client = new UpdateStreamClient(resources, selectResumeBase(), this);
+    }
+
+    void publishUpdates() throws IOException, InterruptedException {
+      for (SourceMaps maps = client.readNextMaps(); maps != null; maps = client.readNextMaps()) {
+        hasReceivedMaps = true;
+        inconsistentWaitNs = 0;
+        publishMaps(maps);
+      }
+    }
+
+    @Override
+    public int read(byte[] bytes, int offset, int maxCount) throws IOException {
+      if (client.isReadingUpdate()) {
+        return super.read(bytes, offset, maxCount);
+      }
+      if (inconsistentWaitNs
+          > SECONDS.toNanos(
+              Math.min(subscription.pollIntervalSeconds(), MAX_INCONSISTENT_SECONDS))) {
+        throw new IOException("the update stream delivers no network map with matching costs");
+      }
+      if (System.nanoTime() - nextDirectoryReadNs >= 0) {
+        if (hasDirectoryChanged(connection, resources)) {
+          throw new IOException("the server's directory has changed");
+        }
+        nextDirectoryReadNs = computeNextPollNs();
+      }
+      long startNs = System.nanoTime();
+      int count = super.read(bytes, offset, maxCount);
+      inconsistentWaitNs += client.hasConsistentMaps() ? 0 : System.nanoTime() - startNs;
+      return count;
     }
   }
 
@@ -140,8 +207,17 @@ final class UpstreamFollower {
       publisher.publishVersion(
           ThreadLocalRandom.current().nextLong(),
           "follow " + sourceName + " from " + AltoException.sanitizeText(subscription.toString()),
-          base -> base.sources().withSource(sourceName, maps),
-          (table, _) -> Subscriptions.checkSession(table, sourceName, sessionId));
+          // Trackers of earlier releases end no session when they follow, push or stop following.
+          base -> {
+            if (!base.sources().getSource(sourceName).equals(current)) {
+              throw new HttpError(409, "another tracker has changed " + sourceName);
+            }
+            return base.sources().withSource(sourceName, maps);
+          },
+          (table, _) -> {
+            Subscriptions.checkSubscription(table, sourceName, subscription);
+            Subscriptions.checkSession(table, sourceName, sessionId);
+          });
       current = maps;
     }
     needsFullMaps = false;

@@ -30,8 +30,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MapFollowTest {
+  private static final String IDLE_STREAM =
+      ",'u':{'uri':'idle/stream','media-type':'text/event-stream','uses':['n','c'],"
+          + "'accepts':'application/alto-updatestreamparams+json'}";
+
   @TempDir Path directory;
   private final Map<String, String> documents = new ConcurrentHashMap<>();
   private TestCluster cluster;
@@ -109,6 +115,19 @@ class MapFollowTest {
         "/empty/stream",
         Access.PUBLIC,
         call -> call.sendBytes(200, "text/event-stream", new byte[0]));
+    upstream.addRoute(
+        "POST",
+        "/idle/stream",
+        Access.PUBLIC,
+        call -> {
+          var output = call.startStream("text/event-stream");
+          output.write(documents.getOrDefault("events", "").replace('\'', '"').getBytes(UTF_8));
+          while (true) {
+            output.write(":\n".getBytes(UTF_8));
+            output.flush();
+            Thread.sleep(100);
+          }
+        });
     upstream.start();
     URI url = URI.create("http://127.0.0.1:" + upstream.getLocalAddress().getPort() + "/directory");
     node.client.setSubscription(null, new Subscription("s", url, 1, null, null));
@@ -224,6 +243,60 @@ class MapFollowTest {
       cluster.isCredentialValid = false;
       assertThatThrownBy(() -> reader.lines().anyMatch(": keep-alive"::equals))
           .isInstanceOf(UncheckedIOException.class);
+    }
+  }
+
+  @Test
+  void serverWhoseStreamDeliversOnlyKeepAlivesIsPolled() throws Exception {
+    try (var _ = followStaticServer(IDLE_STREAM)) {
+      cluster.assertConverges(1, 3);
+      documents.put("c", formatCosts(5));
+      cluster.assertConverges(2, 5);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", IDLE_STREAM})
+  void changedDirectoryIsFollowed(String streamResource) throws Exception {
+    documents.put(
+        "events",
+        "event: application/json,n\ndata: %s\n\nevent: application/json,c\ndata: %s\n\n"
+            .formatted(NETWORK.replace('\n', ' '), formatCosts(3).replace('\n', ' ')));
+    try (var _ = followStaticServer(streamResource)) {
+      cluster.assertConverges(1, 3);
+      documents.put("d", formatCosts(5));
+      documents.put(
+          "directory", documents.get("directory").replace("'c':{'uri':'c'", "'d':{'uri':'d'"));
+      cluster.assertConverges(2, 5);
+    }
+  }
+
+  @Test
+  void followerCannotOverwriteAPushIfItsSessionWasNotEnded() throws Exception {
+    try (var _ = followStaticServer("")) {
+      cluster.assertConverges(1, 3);
+      waitUntil(() -> getFollowStatus().equals("polling"));
+      Node deposed = cluster.nodes.getFirst();
+      String sessionKey = "maps/sessions/" + MapSources.OPERATOR;
+      try {
+        deposed.pauseLatch = new CountDownLatch(1);
+        documents.put("c", formatCosts(200));
+        waitUntil(() -> deposed.isReadPaused);
+        deposed.staleTable = Map.copyOf(cluster.table);
+        node.client.setSubscription(null, null);
+        // As a tracker of an earlier release leaves it.
+        cluster.table.put(sessionKey, deposed.staleTable.get(sessionKey));
+        node.pushCostPatch(9);
+      } finally {
+        deposed.pauseLatch.countDown();
+      }
+
+      waitUntil(() ->
+          node.getTopology().getVersion() > 2
+              || new Subscriptions(node)
+                  .getLocalStatus(MapSources.OPERATOR)
+                  .startsWith("retrying"));
+      cluster.assertConverges(2, 9);
     }
   }
 }

@@ -1,0 +1,38 @@
+package com.sowatch.tracker.map;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sowatch.alto.MapSources;
+import java.util.List;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+
+class PinnedVersionsTest {
+  @Test
+  void readersOfEarlierVersionsShareTheHeap() throws Exception {
+    // The empty map counts as one byte, so four matrices fit beside the resident ones.
+    var pins = new PinnedVersions(() -> MapSources.EMPTY, 10);
+    try (var executor = Executors.newSingleThreadExecutor()) {
+      pins.reserveMatrices(2);
+      assertThatThrownBy(() ->
+              executor
+                  .submit(() -> {
+                    pins.reserveMatrices(2);
+                    return true;
+                  })
+                  .get())
+          .hasMessageContaining("heap");
+
+      pins.pinVersions(List.of(2L, 3L));
+      assertThat(
+              executor
+                  .submit(() -> {
+                    pins.pinVersions(List.of(1L));
+                    return Thread.interrupted();
+                  })
+                  .get())
+          .isTrue();
+    }
+  }
+}
