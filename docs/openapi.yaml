@@ -170,6 +170,17 @@ paths:
           description: OK
           content: {application/json: {schema: {type: object, properties: {rates_by_shard_id: {type: object, additionalProperties: {type: number}}}}}}
         default: {$ref: '#/components/responses/Error'}
+    post:
+      summary: Report one account service's requests a second by shard, under a random id. Returns its share of the rates.
+      x-access: account
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, properties: {service_id: {type: integer}, rates_by_shard_id: {type: object, additionalProperties: {type: number}}}}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object, properties: {rates_by_shard_id: {type: object, additionalProperties: {type: number}}}}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/titles:
     get:
       summary: The catalogue, by name.
@@ -269,6 +280,15 @@ paths:
         '200':
           description: OK
           content: {application/json: {schema: {type: boolean}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/catalogue/unavailable-ids:
+    get:
+      summary: The withdrawn and deleted title ids, for a server whose credential is rejected. The bearer token is an access pass for viewer 0 and title 0.
+      x-access: public
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: array, items: {type: integer}}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/viewer-verifications:
     post:
@@ -714,7 +734,7 @@ paths:
   /v1/exchange:
     servers:
       - {url: 'https://tracker.example', description: The listener at exchange.address.}
-      - {url: 'https://tracker.example/passes/{pass}', variables: {pass: {default: ACCESS_PASS}}, description: 'With the access pass that a demand needs, as in the descriptor.'}
+      - {url: 'https://tracker.example/passes/{pass}', variables: {pass: {default: ACCESS_PASS}}, description: 'With the access pass that a demand needs, or its exchange form as in the descriptor.'}
     post:
       summary: A viewer's or server's exchange, with its own credential. protocol.md specifies every field.
       x-access: viewer

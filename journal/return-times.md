@@ -60,7 +60,7 @@ No server expired in any of these runs, so the servers' order of attempts shows 
 - A source that dies without notice stays listed for 11 s on average, not 8.4 s. A new leader waits 13 s for its sources.
 - A failover's heartbeats reach the successor up to 8 s after their loss, not 3.2 s.
 - An outage of 10 s expires 20% of the viewers as sources, not 6%. In it, the send rate is 1.40 times normal at 8,000 viewers, not 1.30.
-- A cold shard admits 50 joins a second, and then grows by about a twelfth each second. The others play from servers meanwhile. Each account service applies the whole rate.
+- A cold shard admits 50 joins a second, and then grows by about a twelfth each second. The others play from servers meanwhile. Each account service applied the whole rate ([K34](bugs/K34.md)).
 - **The estimator is no simpler.** Its signal is, but with the detector and the sampler it has 250 lines, against 160. Nearly every rule came from a failed schedule.
 
 ## Wrong guesses

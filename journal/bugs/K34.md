@@ -1,6 +1,6 @@
 # K34: readiness, replication keys and join rates are weaker than they appear
 
-Status: open
+Status: fixed
 
 From the documents, which described three limits.
 
@@ -8,4 +8,8 @@ From the documents, which described three limits.
 
 **Fixed: [a replication connection outlasted its removed key](replication-removed-key.md).**
 
-**Open: each account service admits a shard's whole join rate.** With N services, a shard gets up to N times the joins that it asked for, and refuses the excess explicitly. A fix must divide the rate by demand, since equal parts starve a busy service beside an idle one. It would change overload control, and was not attempted. Test: `ServerOperationTest.accountServicesShareAShardsJoinRate`.
+**Fixed: each account service admitted a shard's whole join rate,** so N services sent a shard up to N times the joins that it asked for. Equal parts would starve a busy service beside an idle one. Each service now reports its requests a second for each shard, the trackers exchange those reports, and it gets its max-min fair share. A single service still gets the whole rate.
+
+The cost is one admin operation, and a second call between trackers for each refresh. A service learns of another's burst after about a second, and the shard refuses the excess meanwhile. A service that only uses `GET /v1/join-rates` is not counted.
+
+`ServerOperationTest.accountServicesShareAShardsJoinRate` fails without the fix. It had compared the rates that two credentials read, although real services share one id; it now counts the descriptors without delay from two real services. Its first version passed without the fix, because one thread could not saturate both.

@@ -1,6 +1,6 @@
 # delivery-2: a server that cannot poll the catalogue serves a withdrawn title
 
-Status: open
+Status: fixed
 
 Found by a model testing the fixes of titles and servers. One server's credential had a removed key, and another could not connect to the admin port. 70 s after a withdrawal, both served the title to an earlier pass, and both reported ready.
 
@@ -8,4 +8,15 @@ Found by a model testing the fixes of titles and servers. One server's credentia
 
 **Fixed: readiness.** `/readyz` fails, and the log says why, once trackers reject the credential, or the shards answer while the admin API has not for 45 s. An outage of all trackers leaves it ready. Test of the first: `ServerOperationTest.serverIsNotReadyWithARejectedCredential`.
 
-**Open: it still serves passes that were issued before the withdrawal,** for at most their hour. Refusing all passes would break the promise that the direct path outlasts an expired credential and an unreachable admin API. Carrying withdrawals in shard replies changes the datagrams, and does not help a rejected credential. Neither was attempted. Test: `ServerOperationTest.serverWithARejectedCredentialRefusesAWithdrawnTitle`.
+**Fixed: it served earlier passes** for up to their hour. `WithdrawalFallback` learns of withdrawals in two other ways, and forgets them at the next successful poll.
+
+- With a rejected or expired credential, it fetches the unavailable ids every 4 s, with a pass from its access keys as the bearer token. That grants nothing new, since such a pass gets the same answer from any server.
+- After 10 s without an answer from the admin API, it presents one title's pass to a tracker's datagram port every 200 ms. A tracker refuses a withdrawn title's pass before any other check, so no datagram changed. The first guess had been that replies must carry the withdrawals.
+
+Refusing all passes instead would break the promise that the direct path outlasts an expired credential and an unreachable admin API.
+
+**Cost.** One admin route, and 5 datagrams a second from each server in the second state.
+
+**Limit.** The datagrams cover four requested titles a second, and at least one other. By calculation, the 60 s hold for about 100 titles. Beyond that, a title is served until its turn, which its first request brings forward. A server whose access keys were removed too learns nothing, and accepts no new pass.
+
+**Tests.** `ServerOperationTest.serverWithARejectedCredentialRefusesAWithdrawnTitle` and `serverThatReachesOnlyTheShardsRefusesAWithdrawnTitle` fail without the fix.

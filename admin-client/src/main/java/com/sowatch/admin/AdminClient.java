@@ -29,6 +29,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import tools.jackson.core.JacksonException;
@@ -139,6 +140,14 @@ public final class AdminClient implements AutoCloseable {
     return List.of(sendUnguardedJson("POST", "/v1/catalogue/records", records, Integer[].class));
   }
 
+  /** Returns the withdrawn and deleted ids. {@code accessPass} takes the credential's place. */
+  public Set<Integer> fetchUnavailableIds(String accessPass) throws IOException {
+    Consumer<HttpRequest.Builder> customizer =
+        request -> request.setHeader("Authorization", "Bearer " + accessPass).timeout(READ_TIMEOUT);
+    return Set.of(
+        readJson(sendRequest("/v1/catalogue/unavailable-ids", customizer), Integer[].class));
+  }
+
   /** Tells a tracker that the caller has hashed these titles, so their predecessors may expire. */
   public void confirmIntactTitles(List<CatalogueEntry> entries) throws IOException {
     sendUnguardedJson("POST", "/v1/catalogue/intact-titles", entries, Boolean.class);
@@ -172,6 +181,22 @@ public final class AdminClient implements AutoCloseable {
 
   public JoinRates getJoinRates() throws IOException {
     return getJson("/v1/join-rates", JoinRates.class);
+  }
+
+  /** Returns the caller's share of the rates or, from trackers of an earlier release, the whole. */
+  public JoinRates fetchJoinShare(JoinDemand demand) throws IOException {
+    try {
+      return readJson(
+          sendRequest(
+              "/v1/join-rates",
+              createJsonRequest("POST", demand).andThen(request -> request.timeout(READ_TIMEOUT))),
+          JoinRates.class);
+    } catch (HttpError e) {
+      if (e.getStatus() != 404 && e.getStatus() != 405) {
+        throw e;
+      }
+      return getJoinRates();
+    }
   }
 
   public ClusterStatus getStatus() throws IOException {

@@ -19,6 +19,9 @@ public final class JoinLimiter {
     /** The joins that were delayed in about the last second. */
     double delayedCount;
 
+    /** The joins that were asked for in about the last second. */
+    double requestedCount;
+
     long updatedMs;
   }
 
@@ -28,6 +31,15 @@ public final class JoinLimiter {
   /** {@code rateShare} is this limiter's part of each rate: 1 if it sees every descriptor. */
   public JoinLimiter(double rateShare) {
     this.rateShare = rateShare;
+  }
+
+  /** Returns the recent requests a second, by shard id. */
+  public synchronized Map<Integer, Double> measureDemand(long nowMs) {
+    Map<Integer, Double> rates = new HashMap<>();
+    bucketsByShardId.forEach((shardId, bucket) ->
+        rates.put(
+            shardId, bucket.requestedCount * StrictMath.exp((bucket.updatedMs - nowMs) / 1e3)));
+    return rates;
   }
 
   /**
@@ -45,6 +57,7 @@ public final class JoinLimiter {
     bucket.updatedMs = nowMs;
     bucket.admittedCount = Math.max(0, bucket.admittedCount - rate * elapsedSeconds);
     bucket.delayedCount *= StrictMath.exp(-elapsedSeconds);
+    bucket.requestedCount = bucket.requestedCount * StrictMath.exp(-elapsedSeconds) + 1;
     if (rate > 0 && bucket.admittedCount + 1 <= Math.max(MIN_BURST_COUNT, rate / 2)) {
       bucket.admittedCount++;
       return 0;

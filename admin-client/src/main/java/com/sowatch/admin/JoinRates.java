@@ -1,5 +1,7 @@
 package com.sowatch.admin;
 
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -10,4 +12,28 @@ import java.util.Map;
  */
 public record JoinRates(Map<Integer, Double> ratesByShardId) {
   public static final JoinRates OPEN = new JoinRates(Map.of());
+
+  /**
+   * Returns one service's max-min fair share: an equal part of what {@code others} leave unused.
+   */
+  public JoinRates computeShare(Collection<JoinDemand> others) {
+    Map<Integer, Double> shares = new HashMap<>();
+    ratesByShardId.forEach((shardId, rate) -> {
+      double[] demands =
+          others.stream()
+              .mapToDouble(other -> other.ratesByShardId().getOrDefault(shardId, 0.0))
+              .sorted()
+              .toArray();
+      double remainingRate = rate;
+      int serviceCount = demands.length + 1;
+      for (double demand : demands) {
+        if (demand < remainingRate / serviceCount) {
+          remainingRate -= demand;
+          serviceCount--;
+        }
+      }
+      shares.put(shardId, remainingRate / serviceCount);
+    });
+    return new JoinRates(shares);
+  }
 }

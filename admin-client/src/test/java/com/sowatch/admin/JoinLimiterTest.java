@@ -15,6 +15,17 @@ class JoinLimiterTest {
   private final SplittableRandom random = new SplittableRandom(1);
 
   @Test
+  void shareIsAnEqualPartOfWhatOtherServicesLeave() {
+    var idle = new JoinDemand(1, Map.of(4, 900.0));
+    var quiet = new JoinDemand(2, Map.of(3, 20.0));
+    var busy = new JoinDemand(3, Map.of(3, 900.0));
+
+    assertThat(RATES.computeShare(List.of(idle))).isEqualTo(RATES);
+    assertThat(RATES.computeShare(List.of(busy, idle, quiet)).ratesByShardId())
+        .isEqualTo(Map.of(3, 90.0, 4, 0.0));
+  }
+
+  @Test
   void stormIsDelayedFromItsFirstSecond() {
     List<Integer> delaysMs = drawDelaysMs(3, 1);
 

@@ -74,6 +74,7 @@ public final class ContentServer implements AutoCloseable {
   private final ContentDirectory content;
   private final CatalogueFollower catalogue;
   private final TitleReport report;
+  private final WithdrawalFallback withdrawalFallback;
   private final UploadAdmission admission;
   private final SourceIdentity identity;
   private final TcpListener listener;
@@ -114,6 +115,7 @@ public final class ContentServer implements AutoCloseable {
     content = new ContentDirectory(config.contentDirectory(), verifier, this::findDigest);
     content.scanFiles();
     report = new TitleReport(content, catalogue);
+    withdrawalFallback = new WithdrawalFallback(catalogue, admin, content, accessKeys::readValue);
     InetSocketAddress address = config.listenAddress().toSocketAddress();
     identity =
         SourceIdentity.derive(
@@ -132,7 +134,11 @@ public final class ContentServer implements AutoCloseable {
     session =
         resources.push(
             new TrackerSession(
-                eventLoop, address.getAddress(), credential.readValue(), interceptor));
+                eventLoop,
+                address.getAddress(),
+                credential.readValue(),
+                interceptor,
+                withdrawalFallback::recordAnswer));
     HttpService health =
         resources.push(
             new HttpService(
@@ -148,10 +154,7 @@ public final class ContentServer implements AutoCloseable {
         this::findProblem);
     health.start();
     startSynchronizer(admin, serverId);
-    startTask(
-        "confirm the successors of replaced titles",
-        CONFIRMATION_INTERVAL,
-        new SuccessorVerifier(content, catalogue, admin)::confirmSuccessors);
+    startTasks(admin);
     resources.<AutoCloseable>push(Thread.startVirtualThread(() -> joinTrackers(admin))::interrupt);
     resources.<AutoCloseable>push(Thread.startVirtualThread(this::scanUntilInterrupted)::interrupt);
     LOGGER.info("Serving {} on {}", config.contentDirectory(), getAddress());
@@ -251,7 +254,7 @@ public final class ContentServer implements AutoCloseable {
     if (isUnavailable) {
       catalogue.requestPoll(Duration.ZERO);
     }
-    return isUnavailable;
+    return isUnavailable || withdrawalFallback.checkTitle(titleId);
   }
 
   /** Registers with the trackers, and again whenever they have moved out of reach of its routes. */
@@ -307,6 +310,17 @@ public final class ContentServer implements AutoCloseable {
     if (problem != null && throttle.tryAcquire()) {
       LOGGER.error("Not ready: {}", problem);
     }
+  }
+
+  private void startTasks(AdminClient admin) {
+    startTask(
+        "confirm the successors of replaced titles",
+        CONFIRMATION_INTERVAL,
+        new SuccessorVerifier(content, catalogue, admin)::confirmSuccessors);
+    startTask(
+        "learn of withdrawals without the catalogue",
+        WithdrawalFallback.STEP_INTERVAL,
+        () -> withdrawalFallback.runStep(session::sendWithdrawalProbe));
   }
 
   /** Repeats {@code step} on a platform thread until the server closes. */

@@ -285,6 +285,14 @@ class OpenApiTest {
         "GET /v1/titles/film/location?address=127.0.0.1&id=0",
         "GET /v1/titles/film/explanation?address=127.0.0.1&piece=0&reachability=open",
         "DELETE /v1/titles/other");
+    for (int viewerId : List.of(0, 1)) {
+      checker.sendRequest(
+          single.settings.urls().getFirst().toString(),
+          keyRing.deriveAccessKeys().issuePass(viewerId, 0, Instant.now().plusSeconds(600)),
+          "GET /v1/catalogue/unavailable-ids",
+          new byte[0],
+          viewerId == 0 ? 200 : 403);
+    }
     checker.sendRequest(
         single.settings.urls().getFirst().toString(),
         readCredential(),
@@ -325,6 +333,7 @@ class OpenApiTest {
         "GET /v1/join-rates",
         "GET /v1/traffic",
         "GET /v1/directory");
+    callRoute("POST /v1/join-rates", "{'service_id':1,'rates_by_shard_id':{'0':5}}");
     callRoute("PUT /v1/nodes/1/state", "{'state':'active'}");
     callRoute("PUT /v1/shard-count", "{'shard_count':2}");
     callRoute("POST /v1/recovery", "{'lost_node_ids':[]}");

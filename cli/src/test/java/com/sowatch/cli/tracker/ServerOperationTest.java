@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
-import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.cli.Main;
 import com.sowatch.client.HttpAccountClient;
@@ -40,10 +39,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -181,7 +183,6 @@ class ServerOperationTest {
 
   @Test
   @Execution(ExecutionMode.CONCURRENT)
-  @ExpectedFailure("K21")
   void exchangeUrlsHoldNoAccessPass() throws Exception {
     publishFilm();
     TitleDescriptor descriptor =
@@ -189,33 +190,51 @@ class ServerOperationTest {
             resources.push(roles.startAccountService("exchange_urls: ['https://127.0.0.1:1']")));
 
     assertThat(descriptor.exchangeUrls().toString()).doesNotContain(descriptor.accessPass());
+    String loggedPass = descriptor.exchangeUrls().getFirst().getPath().replace("/passes/", "");
+    assertThat(fetchPieceStatus(descriptor, loggedPass)).isEqualTo(403);
   }
 
   @Test
   @Execution(ExecutionMode.CONCURRENT)
-  @ExpectedFailure("K34")
   void accountServicesShareAShardsJoinRate() throws Exception {
-    KeyRing keyRing = SecretFiles.readSecret(single.getKeyFile(), KeyRing::parse);
-    List<AdminClient> services = new ArrayList<>();
-    for (int id = 0; id < 2; id++) {
-      Instant expiry = Instant.now().plus(TIMEOUT);
-      services.add(
-          resources.push(
-              single.createClient(
-                  keyRing.issueCredential(Role.ACCOUNT, id, expiry, null).toText())));
+    publishFilm();
+    List<HttpAccountClient> services = new ArrayList<>();
+    for (int index = 0; index < 2; index++) {
+      services.add(new HttpAccountClient(resources.push(roles.startAccountService("")).getUri()));
     }
+    var credential = services.getFirst().fetchCredential(null).credential();
+    int shardId =
+        services.getFirst().fetchDescriptor("film", credential).trackers().findShard(0, 0);
     double wholeRate =
         await()
             .atMost(TIMEOUT)
             .until(
-                () -> services.getFirst().getJoinRates().ratesByShardId().get(0), Objects::nonNull);
-    services.getLast().getJoinRates();
+                () -> single.client.getJoinRates().ratesByShardId().get(shardId), Objects::nonNull);
 
-    double rateSum = 0;
-    for (AdminClient service : services) {
-      rateSum += service.getJoinRates().ratesByShardId().get(0);
-    }
-    assertThat(rateSum).isLessThan(1.5 * wholeRate);
+    // The first interval includes the bursts, and the time in which the services learn the rate.
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() -> {
+          var admittedCount = new AtomicInteger();
+          var delayedCount = new AtomicInteger();
+          long endNs = System.nanoTime() + Duration.ofSeconds(2).toNanos();
+          try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int index = 0; index < 8; index++) {
+              HttpAccountClient service = services.get(index % 2);
+              var _ =
+                  executor.submit(() -> {
+                    while (System.nanoTime() < endNs) {
+                      int delayMs = service.fetchDescriptor("film", credential).joinDelayMs();
+                      (delayMs == 0 ? admittedCount : delayedCount).incrementAndGet();
+                      Thread.sleep(10);
+                    }
+                    return null;
+                  });
+            }
+          }
+          assertThat(delayedCount.get() / 2.0).isGreaterThan(2 * wholeRate);
+          assertThat(admittedCount.get() / 2.0).isBetween(0.8 * wholeRate, 1.5 * wholeRate);
+        });
   }
 
   @Test
@@ -228,23 +247,40 @@ class ServerOperationTest {
 
   @Test
   @Execution(ExecutionMode.CONCURRENT)
-  @ExpectedFailure("delivery-2")
   void serverWithARejectedCredentialRefusesAWithdrawnTitle() throws Exception {
     publishFilm();
     TitleDescriptor film = fetchDescriptor(resources.push(roles.startAccountService("")));
     installForeignCredential();
     awaitReadiness("the trackers reject the credential");
     single.runner.runCommand("policy", "withdraw-title", "film");
-    Thread.sleep(Duration.ofSeconds(6)); // Longer than the interval between polls.
+    awaitPieceStatus(film, 410);
 
-    ServerAddress address = film.servers().getFirst();
-    var request =
-        DirectClient.createRequest(address, "/v1/titles/0/pieces/0", film.accessPass()).build();
-    var response =
-        resources
-            .push(new DirectClient(TIMEOUT))
-            .sendRequest(address, request, HttpResponse.BodyHandlers.discarding());
-    assertThat(response.get().statusCode()).isEqualTo(410);
+    single.runner.runCommand("policy", "withdraw-title", "film", "--undo");
+    awaitPieceStatus(film, 200);
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void serverThatReachesOnlyTheShardsRefusesAWithdrawnTitle() throws Exception {
+    publishFilm();
+    TitleDescriptor film = fetchDescriptor(resources.push(roles.startAccountService("")));
+    single.stopTracker();
+    resources.push(
+        Tracker.start(
+            ConfigLoader.loadConfig(
+                directory.resolve("tracker.yaml"),
+                TrackerConfig.ROLE,
+                TrackerConfig.class,
+                Map.of("SOWATCH_TRACKER_ADMIN_ADDRESS", ports.getAddress(1).toString()))));
+    String trackers = "--trackers=http://" + ports.getAddress(1);
+    String credential = "--credential-file=" + single.runner.credentialFile();
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() -> runLocal("policy", "withdraw-title", "film", trackers, credential));
+    awaitPieceStatus(film, 410);
+
+    runLocal("policy", "withdraw-title", "film", "--undo", trackers, credential);
+    awaitPieceStatus(film, 200);
   }
 
   @Test
@@ -343,6 +379,23 @@ class ServerOperationTest {
         "--content-directory=" + directory.resolve("content"));
 
     await().atMost(TIMEOUT).until(() -> Files.notExists(directory.resolve("content/0.title")));
+  }
+
+  private static void awaitPieceStatus(TitleDescriptor title, int expectedStatus) {
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> fetchPieceStatus(title, title.accessPass()) == expectedStatus);
+  }
+
+  private static int fetchPieceStatus(TitleDescriptor title, String pass) throws Exception {
+    ServerAddress address = title.servers().getFirst();
+    var request = DirectClient.createRequest(address, "/v1/titles/0/pieces/0", pass).build();
+    try (var client = new DirectClient(TIMEOUT)) {
+      return client
+          .sendRequest(address, request, HttpResponse.BodyHandlers.discarding())
+          .get()
+          .statusCode();
+    }
   }
 
   private void startEmptyTracker(Endpoint datagramAddress) throws IOException {

@@ -45,6 +45,17 @@ public record AccessPass(
     return TextForm.encodeBytes(buffer.putLong(macHigh).putLong(macLow).array());
   }
 
+  /**
+   * Returns the form for exchange URLs, which proxies may log. Its MAC is a hash of this one, and
+   * only a tracker accepts it, together with the viewer's credential.
+   */
+  public AccessPass deriveExchangePass() {
+    byte[] mac = ByteBuffer.allocate(16).putLong(macHigh).putLong(macLow).array();
+    ByteBuffer derived = ByteBuffer.wrap(Hmac.deriveKey(mac, "sowatch exchange pass"));
+    return new AccessPass(
+        keyId, viewerId, titleId, expiryEpochSecond, derived.getLong(), derived.getLong());
+  }
+
   public Instant getExpiry() {
     return Instant.ofEpochSecond(expiryEpochSecond);
   }

@@ -25,7 +25,7 @@ public final class PassSigner {
   public void verifyPass(AccessPass pass, int titleId, long nowEpochSecond)
       throws RejectedException {
     ByteBuffer mac = computeMac(hmacs.getHmac(pass.keyId()), pass);
-    if (((mac.getLong() ^ pass.macHigh()) | (mac.getLong() ^ pass.macLow())) != 0) {
+    if (!hasMac(pass, mac.getLong(), mac.getLong())) {
       throw new RejectedException(RejectionCause.FORGED, "access pass has a wrong MAC");
     }
     if (pass.titleId() != titleId) {
@@ -37,6 +37,30 @@ public final class PassSigner {
       throw new RejectedException(
           RejectionCause.EXPIRED, "access pass expired at " + pass.getExpiry());
     }
+  }
+
+  /** Returns the pass of which {@code pass} is the exchange form, or else {@code pass} itself. */
+  public AccessPass resolveExchangePass(AccessPass pass) {
+    try {
+      ByteBuffer mac = computeMac(hmacs.getHmac(pass.keyId()), pass);
+      var original =
+          new AccessPass(
+              pass.keyId(),
+              pass.viewerId(),
+              pass.titleId(),
+              pass.expiryEpochSecond(),
+              mac.getLong(),
+              mac.getLong());
+      AccessPass expected = original.deriveExchangePass();
+      return hasMac(pass, expected.macHigh(), expected.macLow()) ? original : pass;
+    } catch (RejectedException e) {
+      return pass;
+    }
+  }
+
+  /** Takes constant time. */
+  private static boolean hasMac(AccessPass pass, long macHigh, long macLow) {
+    return ((macHigh ^ pass.macHigh()) | (macLow ^ pass.macLow())) == 0;
   }
 
   private ByteBuffer computeMac(Hmac hmac, AccessPass pass) {

@@ -68,7 +68,13 @@ public final class ExchangeJson {
   /** Returns the base URL that presents {@code pass}, or none, to the listener of {@code url}. */
   public static String resolveBaseUrl(URI url, @Nullable AccessPass pass) {
     String origin = url.getScheme() + "://" + url.getRawAuthority();
-    return pass == null ? origin : origin + PASS_PATH_PREFIX + pass.toText();
+    if (pass == null) {
+      return origin;
+    }
+    // Earlier trackers refuse the exchange form, so it is used only where the descriptor has it.
+    String exchangePath = PASS_PATH_PREFIX + pass.deriveExchangePass().toText();
+    return origin
+        + (exchangePath.equals(url.getRawPath()) ? exchangePath : PASS_PATH_PREFIX + pass.toText());
   }
 
   public static byte[] encodeExchange(Exchange exchange) {

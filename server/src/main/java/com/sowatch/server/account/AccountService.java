@@ -2,6 +2,7 @@ package com.sowatch.server.account;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.JoinDemand;
 import com.sowatch.admin.JoinLimiter;
 import com.sowatch.admin.JoinRateCache;
 import com.sowatch.admin.TitleLocation;
@@ -84,8 +85,14 @@ public final class AccountService implements AutoCloseable {
     catalogue = resources.push(new CatalogueFollower(admin, resolveStateFile("catalogue")));
     catalogue.disableResigningSpread();
     catalogue.startPolling(Duration.ZERO);
+    int serviceId = random.nextInt();
     joinRates =
-        new JoinRateCache(admin::getJoinRates, Thread::startVirtualThread, MonotonicClock::readMs);
+        new JoinRateCache(
+            () ->
+                admin.fetchJoinShare(
+                    new JoinDemand(serviceId, joinLimiter.measureDemand(MonotonicClock.readMs()))),
+            Thread::startVirtualThread,
+            MonotonicClock::readMs);
     locations =
         resources.push(
             new LocationCache(
@@ -201,7 +208,7 @@ public final class AccountService implements AutoCloseable {
             entry.manifestDigest(),
             location.directory(),
             config.exchangeUrls().stream()
-                .map(url -> URI.create(ExchangeJson.resolveBaseUrl(url, pass)))
+                .map(url -> URI.create(ExchangeJson.resolveBaseUrl(url, pass.deriveExchangePass())))
                 .toList(),
             location.servers(),
             pass.toText(),

@@ -13,6 +13,7 @@ import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.CatalogueMaintenance;
 import com.sowatch.tracker.control.ControlPlane;
@@ -20,9 +21,11 @@ import com.sowatch.tracker.control.ControlStore;
 import com.sowatch.tracker.control.WriteGuard;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +71,8 @@ public final class CatalogueRoutes {
           String name = call.getQueryParameter("name");
           return name == null ? catalogue.listRecords() : catalogue.listRecords(name);
         });
+    addJsonRoute(
+        http, "GET", "/v1/catalogue/unavailable-ids", Access.PUBLIC, this::listUnavailableIds);
     addJsonRoute(http, "GET", "/v1/revision", Access.ACCOUNT, _ -> store.readLatestRevision());
     addJsonRoute(http, "POST", "/v1/catalogue/records", Access.ACCOUNT, this::mergeRecords);
     addJsonRoute(
@@ -129,6 +134,23 @@ public final class CatalogueRoutes {
       throw new HttpError(400, "the request body has a null; expected signed records");
     }
     return catalogue.mergeRecords(records, createSigner());
+  }
+
+  /** No viewer has the id 0, so its pass proves that the caller has the access keys. */
+  private Set<Integer> listUnavailableIds(HttpCall call) throws HttpError {
+    String pass = Objects.requireNonNullElse(call.findBearerCredential(), "");
+    try {
+      if (keyRing.get().deriveAccessKeys().verifyPass(pass, 0, Instant.now()) != 0) {
+        throw new HttpError(403, "the access pass is not for viewer 0");
+      }
+    } catch (RejectedException e) {
+      call.setResponseHeader("WWW-Authenticate", "Bearer");
+      throw new HttpError(401, String.valueOf(e.getMessage()));
+    }
+    if (!store.isFollowingLeader()) {
+      throw new HttpError(503, "this tracker does not follow the control leader");
+    }
+    return catalogue.getUnavailableIds();
   }
 
   private DocumentSigner createSigner() {

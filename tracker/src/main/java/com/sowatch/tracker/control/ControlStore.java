@@ -249,7 +249,7 @@ public final class ControlStore implements AutoCloseable {
   }
 
   /** Returns whether the latest fetch came from the leader, so that the copy is current. */
-  boolean isFollowingLeader() {
+  public boolean isFollowingLeader() {
     return lastLeaderId != Replica.NO_LEADER && getConfirmationAgeMs() < READ_TIMEOUT.toMillis();
   }
 

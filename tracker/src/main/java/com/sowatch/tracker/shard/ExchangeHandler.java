@@ -33,7 +33,14 @@ public final class ExchangeHandler {
         "POST",
         ExchangeJson.PASS_PATH_PREFIX + "{pass}" + ExchangeJson.PATH,
         Access.PUBLIC,
-        call -> handleCall(call, AccessPass.parse(call.getPathParameter("pass"))));
+        call -> handleCall(call, parsePass(call.getPathParameter("pass"))));
+  }
+
+  private AccessPass parsePass(String text) {
+    return node.keyRing
+        .deriveAccessKeys()
+        .createSigner()
+        .resolveExchangePass(AccessPass.parse(text));
   }
 
   private void handleCall(HttpCall call) throws IOException, InterruptedException {

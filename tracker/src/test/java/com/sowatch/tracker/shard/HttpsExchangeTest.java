@@ -2,6 +2,7 @@ package com.sowatch.tracker.shard;
 
 import static com.sowatch.tracker.shard.DataPlaneCluster.waitForValue;
 import static com.sowatch.tracker.shard.DataPlaneCluster.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -93,6 +94,28 @@ class HttpsExchangeTest {
             .isTrue();
       }
     }
+  }
+
+  @Test
+  void exchangeFormGrantsOnlyWhatItsPassGrants() throws Exception {
+    Node node = cluster.getNodes().iterator().next();
+    String credential = cluster.issueCredential(Role.VIEWER, 39).toText();
+    // No peer holds this title, so a granted demand takes no slot from the other tests.
+    AccessPass pass = cluster.issuePass(39, TestClient.TITLE_ID + 50);
+    AccessPass forged =
+        new AccessPass(pass.keyId(), 39, pass.titleId(), pass.expiryEpochSecond(), 1, 2);
+    byte[] join =
+        new String(ExchangeJson.encodeExchange(createExchange(Purpose.JOIN, 1)), UTF_8)
+            .replaceFirst("(title_id\":)\\d+", "$1 " + pass.titleId())
+            .getBytes(UTF_8);
+
+    for (AccessPass each : List.of(pass, forged, cluster.issuePass(38, pass.titleId()))) {
+      var response = postExchange(node, credential, each.deriveExchangePass(), join);
+      assertThat(ExchangeJson.decodeReply(response.body()).refusal().reason())
+          .isEqualTo(each.equals(pass) ? RefusalReason.NO_SOURCE : RefusalReason.NOT_GRANTED);
+    }
+    String url = ExchangeJson.resolveBaseUrl(node.getUrl(), pass.deriveExchangePass());
+    assertThat(ExchangeJson.resolveBaseUrl(URI.create(url), pass)).isEqualTo(url);
   }
 
   @Test
