@@ -237,16 +237,17 @@ public final class ControlPlane implements AutoCloseable {
       return;
     }
     Setting.Revision<Layout> current = layout.getRevision();
-    RoutingTable newRouting = createRouting(current);
-    if (!newRouting.equals(routing)) {
-      routing = newRouting;
-      dataPlane.setRouting(newRouting);
-    }
     // Read first, so that the policy is at least as new as this age says.
     long ageMs = store.getConfirmationAgeMs();
     dataPlane.setPolicy(
         policy.getValue().withWithdrawnTitleIds(store.getCatalogueIndex().getUnavailableIds()),
         ageMs);
+    // After the policy, because the first routing table lets the data plane answer.
+    RoutingTable newRouting = createRouting(current);
+    if (!newRouting.equals(routing)) {
+      routing = newRouting;
+      dataPlane.setRouting(newRouting);
+    }
     if (current.number() != appliedRevision) {
       dataPlane.setNodeEndpoints(
           current.value().getMembers().stream()

@@ -49,6 +49,9 @@ public final class DataPlane implements AutoCloseable {
   /** What a tracker needs without any member. */
   private static final long IDLE_HEAP_BYTES = 64 << 20;
 
+  /** A starting tracker waits this long for the control group, and then serves without it. */
+  private static final int CONFIRMATION_TIMEOUT_MS = 3_000;
+
   private final NodeState node;
   private final IntFunction<ShardObserver> observers;
   private final EventLoopGroup loops;
@@ -59,6 +62,8 @@ public final class DataPlane implements AutoCloseable {
   private AddressMonitor addressMonitor = new AddressMonitor(List.of());
   private final int nodeId;
   private boolean areNodeRequestsStarted;
+  private boolean isReceiving;
+  private long confirmationDeadlineMs;
 
   private DataPlane(
       int nodeId,
@@ -81,7 +86,7 @@ public final class DataPlane implements AutoCloseable {
 
   /**
    * Binds the UDP ports. They are read from the first {@link #setRouting}, because a refusal
-   * without a route would only slow the start.
+   * without a route would only slow the start. An unconfirmed policy delays that briefly.
    *
    * @param observers returns the observer of a shard id, which is called on one thread
    */
@@ -144,11 +149,11 @@ public final class DataPlane implements AutoCloseable {
   }
 
   public synchronized void setRouting(RoutingTable routing) {
-    boolean isFirst = node.context.routing == null;
-    node.context.routing = routing;
-    if (isFirst) {
-      threads.forEach(ServingThread::startReceiving);
+    if (node.context.routing == null) {
+      confirmationDeadlineMs = MonotonicClock.readMs() + CONFIRMATION_TIMEOUT_MS;
     }
+    node.context.routing = routing;
+    startReceivingIfReady();
   }
 
   /** Sets the advertised endpoints of every node, this one included, for leader hints. */
@@ -174,6 +179,7 @@ public final class DataPlane implements AutoCloseable {
     setPolicy(policy);
     node.policyExpiryMs =
         MonotonicClock.readMs() + Math.max(0, NodeState.MAX_POLICY_AGE_MS - ageMs);
+    startReceivingIfReady();
   }
 
   public void setKeyRing(KeyRing keyRing) {
@@ -237,6 +243,17 @@ public final class DataPlane implements AutoCloseable {
     addressMonitor.close();
     for (EventLoopGroup group : List.of(loops, codecLoops, socketLoops)) {
       group.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+  }
+
+  /** The policy on a starting tracker's disk may lack withdrawals of any age. */
+  private synchronized void startReceivingIfReady() {
+    long nowMs = MonotonicClock.readMs();
+    if (!isReceiving
+        && node.context.routing != null
+        && (nowMs < node.policyExpiryMs || nowMs >= confirmationDeadlineMs)) {
+      isReceiving = true;
+      threads.forEach(ServingThread::startReceiving);
     }
   }
 

@@ -44,6 +44,9 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Set;
 import org.junit.jupiter.api.io.TempDir;
 
 class DataPlaneTest {
@@ -98,6 +101,31 @@ class DataPlaneTest {
 
       assertThat(reply.isCatalogueStale()).isEqualTo(ageMs > 0);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void startingTrackerWaitsBrieflyForAConfirmedPolicy(boolean isConfirmed) throws Exception {
+    startCluster(10_000);
+    var settings = new DataPlaneSettings(DataPlaneCluster.ANY_LOOPBACK_PORT, 1, null, 10);
+    DataPlane starting = DataPlane.start(4, settings, cluster.keyRing, _ -> cluster);
+    resources.add(starting);
+    TestClient viewer = startClient(1);
+    viewer.send(starting.getLocalEndpoints().getFirst(), viewer.createExchange(Purpose.JOIN, null));
+    starting.setPolicy(ShardPolicy.DEFAULT, Long.MAX_VALUE);
+    starting.setRouting(new RoutingTable(cluster.getDirectory(), Map.of()));
+    Thread.sleep(300);
+
+    ShardPolicy current = ShardPolicy.DEFAULT.withWithdrawnTitleIds(Set.of(TestClient.TITLE_ID));
+    waitUntil(
+        "a reply",
+        () -> {
+          starting.setPolicy(current, isConfirmed ? 0 : Long.MAX_VALUE);
+          return !viewer.getUnreadReplies().isEmpty();
+        });
+
+    assertThat(viewer.getUnreadReplies().getFirst().refusal().reason())
+        .isEqualTo(RefusalReason.TITLE_WITHDRAWN);
   }
 
   @Test
