@@ -75,9 +75,6 @@ public final class Shard {
   /** A longer gap between calls means that the process was paused. */
   private static final int PAUSE_THRESHOLD_MS = 1_000;
 
-  /** A peer with a large record that sends more often yields to those that do not. */
-  private static final int LARGE_RECORD_SPACING_MS = 2_000;
-
   /** A full shard may refuse several dormant peers for each of its viewers. */
   private static final int DORMANT_RETRY_MS = 60_000;
 
@@ -148,7 +145,7 @@ public final class Shard {
     prefetcher = new MemberPrefetcher(members, swarms, locator);
     ledger = new LeaseLedger(shardId, table, writer, members, swarms, term, nowMs);
     guard = new SessionGuard(term, authenticator, nowMs);
-    usageProcessor = new UsageProcessor(members, swarms, locator, observer);
+    usageProcessor = new UsageProcessor(members, ledger, swarms, locator, observer);
     Ranker ranker = new Ranker(locator, servers, swarms, pairRules);
     scheduler = new HeartbeatScheduler(ranker, random);
     caches = new CacheService(shardId, table, writer, members, locator, ranker, nowMs);
@@ -228,11 +225,9 @@ public final class Shard {
     if (!SessionGuard.tryChargeExchange(member, sender.getRole(), nowMs)) {
       return Reply.refuse(exchange, new Refusal(RefusalReason.RATE_LIMITED, 1_000), null);
     }
-    boolean hasPriority = nowMs - member.session.lastExchangeMs >= LARGE_RECORD_SPACING_MS;
-    if (!largeRecords.tryChargeRanges(
-        member.record.ranges.length, hasPriority && !isAudit, nowMs)) {
+    if (!isAudit && !largeRecords.tryChargeExchange(member, nowMs)) {
       return Reply.refuse(
-          exchange, new Refusal(RefusalReason.OVERLOADED, LARGE_RECORD_SPACING_MS), null);
+          exchange, new Refusal(RefusalReason.OVERLOADED, LargeRecordLimiter.SPACING_MS), null);
     }
     if (isAudit) {
       List<Holding> page = MemberRegistry.getHoldingsPage(member, exchange.auditFirstScope());
@@ -263,6 +258,18 @@ public final class Shard {
     return route == null
         ? null
         : Reply.refuse(exchange, new Refusal(RefusalReason.WRONG_SHARD, 0), route);
+  }
+
+  /**
+   * Returns whether {@code exchange} would add a viewer that has no demand here yet, such as one
+   * that probes its home from a fallback shard, and returns with the first acknowledgement.
+   */
+  public boolean isRegistration(Sender sender, Exchange exchange, long nowMs) {
+    return exchange.demand() == null
+        && exchange.purpose() == Purpose.HEARTBEAT
+        && exchange.wakeShardId() == null
+        && sender.getRole() != Role.SERVER
+        && !hasMember(sender.getPeerId());
   }
 
   /** Expires leases and members. Call at least every 100 ms. */

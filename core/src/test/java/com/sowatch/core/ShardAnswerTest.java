@@ -7,10 +7,15 @@ import com.sowatch.alto.MapTopology;
 import com.sowatch.protocol.Cadence;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.Purpose;
+import com.sowatch.protocol.RangeSet;
+import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Role;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +42,75 @@ class ShardAnswerTest {
     viewer.reportFailure(failingId, FailureKind.UNREACHABLE, 5);
 
     assertThat(neighbour.sendHeartbeat().acknowledgement().demandWeight()).isGreaterThan(2);
+  }
+
+  @Test
+  void unmetDemandSkipsServersThatMoreBudgetWouldNotMakeUsable() {
+    ScriptedClient full = fixture.addServer(0, 0);
+    ScriptedClient withoutTitle = fixture.addServer(0, 0);
+    withoutTitle.reportHoldings(new Holding(0, RangeSet.of(0, 1)));
+    ScriptedClient otherFamily = fixture.addServer(0, 0);
+    otherFamily.moveToIpv6();
+    fixture.advanceTime(4_000);
+
+    joinViewer();
+
+    assertThat(List.of(full, withoutTitle, otherFamily))
+        .extracting(server -> server.sendHeartbeat().acknowledgement().demandWeight() > 2)
+        .containsExactly(true, false, false);
+  }
+
+  @Test
+  void newLeaderRenewsNoLeaseThatALowerLimitHasRetired() {
+    ScriptedClient peer = fixture.addPeer(0, 2, 0, 50);
+    ScriptedClient retired = joinViewer();
+    ScriptedClient renewed = joinViewer();
+    peer.slotCount = 1;
+    fixture.advanceTime(22_000);
+    assertThat(retired.requestList(Purpose.REFRESH, 5).list()).isNull();
+    assertThat(renewed.requestList(Purpose.REFRESH, 5).list()).isNotNull();
+
+    fixture.electLeader();
+    fixture.advanceTime(4_000);
+
+    assertThat(renewed.requestList(Purpose.REFRESH, 5).list()).isNotNull();
+    assertThat(retired.requestList(Purpose.REFRESH, 5).list()).isNull();
+  }
+
+  @Test
+  void newLeaderDoesNotWaitForAPeerThatIsKnownToBeUnreachable() {
+    long serverId = fixture.addServer(0, 1).peerId;
+    ScriptedClient peer = fixture.addPeer(0, 1, 0, 50);
+    peer.setReachability(Reachability.INDEPENDENT_MAPPING);
+    peer.sendHeartbeat();
+    ScriptedClient viewer = fixture.addViewer(0);
+    viewer.setReachability(Reachability.INDEPENDENT_MAPPING);
+    viewer.requestList(Purpose.JOIN, 5);
+    fixture.electLeader();
+    fixture.advanceTime(4_000);
+
+    peer.moveTo(Role.VIEWER, 1);
+    peer.turnToHttps();
+    peer.sendHeartbeat();
+
+    Reply reply = viewer.requestList(Purpose.REFRESH, 5);
+    assertThat(reply.refusal()).isNull();
+    assertThat(getSourceIds(reply)).containsExactly(serverId);
+  }
+
+  @Test
+  void viewerThatReachesNoServerIsGivenEachOneOnce() {
+    List<Long> serverIds =
+        IntStream.range(0, 20).mapToObj(i -> fixture.addServer(i % 2, 9).peerId).toList();
+    ScriptedClient viewer = fixture.addViewer(0);
+    List<Long> listedIds = new ArrayList<>(getSourceIds(viewer.requestList(Purpose.JOIN, 5)));
+
+    while (listedIds.size() < serverIds.size()) {
+      fixture.advanceTime(1_000);
+      listedIds.addAll(getSourceIds(viewer.reportFailure(listedIds.getLast(), FailureKind.UNREACHABLE, 5)));
+    }
+
+    assertThat(listedIds).containsExactlyInAnyOrderElementsOf(serverIds);
   }
 
   @Test
@@ -148,8 +222,8 @@ class ShardAnswerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, false", "true, true", "false, true"})
-  void peerBehindNatIsRenewedWithoutUdpOnlyAtItsAddress(boolean hasMoved, boolean isLeaderNew) {
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void peerBehindNatIsNotRenewedWithoutUdp(boolean hasMoved, boolean isLeaderNew) {
     long serverId = fixture.addServer(0, 1).peerId;
     ScriptedClient peer = fixture.addPeer(0, 1, 0, 50);
     peer.setReachability(Reachability.INDEPENDENT_MAPPING);
@@ -166,7 +240,7 @@ class ShardAnswerTest {
       fixture.advanceTime(14_000);
     }
     assertThat(getSourceIds(viewer.requestList(Purpose.REFRESH, 5)))
-        .containsExactly(hasMoved ? serverId : peer.peerId);
+        .containsExactly(serverId);
   }
 
   @Test

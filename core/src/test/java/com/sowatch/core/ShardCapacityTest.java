@@ -14,6 +14,7 @@ import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,31 @@ class ShardCapacityTest {
       }
     }
     assertThat(fixture.loggedBytes - startBytes).isBetween(1L << 20, 12L << 20);
+  }
+
+  @Test
+  void frequentExchangesOfLargeRecordsLogLittleAndDelayNoOtherPeer() {
+    var peers = new ArrayList<ScriptedClient>();
+    for (int i = 0; i < 5; i++) {
+      peers.add(addCachePeer(2_000, createRanges(4)));
+    }
+    assertThat(countStoredRanges()).isEqualTo(40_000);
+    ScriptedClient spaced = peers.removeLast();
+    long startBytes = 0;
+
+    for (int step = 1; step <= 450; step++) {
+      startBytes = step == 150 ? fixture.loggedBytes : startBytes;
+      fixture.advanceTime(100);
+      for (ScriptedClient peer : peers) {
+        peer.update = new HoldingsUpdate(1, 1_000 + step, true, List.of());
+        peer.sendHeartbeat();
+      }
+      if (step % 40 == 0) {
+        assertThat(spaced.sendHeartbeat().refusal()).isNull();
+      }
+    }
+
+    assertThat(fixture.loggedBytes - startBytes).isLessThan(8L << 20);
   }
 
   @Test

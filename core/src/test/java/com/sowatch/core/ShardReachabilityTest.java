@@ -244,7 +244,7 @@ class ShardReachabilityTest {
   }
 
   @Test
-  void turnToHttpsKeepsLeasesAndGrantsNoRendezvous() {
+  void turnToHttpsEndsLeasesAndGrantsNoRendezvous() {
     ScriptedClient peer = addPeer(0, INDEPENDENT_MAPPING, 2);
     ScriptedClient viewer = addViewer(0, INDEPENDENT_MAPPING);
     requestAssignment(viewer);
@@ -252,9 +252,20 @@ class ShardReachabilityTest {
     peer.turnToHttps();
     peer.sendHeartbeat();
 
-    assertThat(getSourceIds(viewer.requestList(Purpose.REFRESH, 0))).containsExactly(peer.peerId);
+    assertThat(getSourceIds(viewer.requestList(Purpose.REFRESH, 0))).containsExactly(server.peerId);
     assertThat(requestAssignment(addViewer(0, OPEN)).isServer()).isTrue();
     assertThat(fixture.shard.getStatistics().viewerCounts()).containsEntry(UDP_BLOCKED, 1);
+  }
+
+  @Test
+  void viewerThatTurnsToHttpsLosesItsSourceBehindNat() {
+    ScriptedClient peer = addPeer(0, INDEPENDENT_MAPPING, 1);
+    ScriptedClient viewer = addViewer(0, INDEPENDENT_MAPPING);
+    assertThat(requestAssignment(viewer).sourceId()).isEqualTo(peer.peerId);
+
+    viewer.turnToHttps();
+
+    assertThat(getSourceIds(viewer.requestList(Purpose.REFRESH, 0))).containsExactly(server.peerId);
   }
 
   @Test

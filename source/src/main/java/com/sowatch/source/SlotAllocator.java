@@ -98,6 +98,9 @@ final class SlotAllocator {
 
   private static final int MAX_SHARING_SHARD_COUNT = 32;
 
+  /** The demand weight that a server gets from a shard in which no viewer has needed it. */
+  private static final int IDLE_SERVER_WEIGHT = 2;
+
   private final List<Share> shares = new ArrayList<>(1);
   private int slotCount;
 
@@ -219,18 +222,21 @@ final class SlotAllocator {
     }
     SlotTime idle = SlotTime.of(slotCount);
     long totalWeight = 0;
-    int candidateCount = 0;
     Share heaviest = null;
     for (Share other : shares) {
       idle = idle.minus(roundCharge(other.isResponsive ? other.leased : other.reserved));
       totalWeight += other.getWeight();
-      candidateCount += other.getWeight() > 0 ? 1 : 0;
       heaviest = heaviest == null || other.getWeight() > heaviest.getWeight() ? other : heaviest;
     }
+    // If there are too few idle slots for every shard, those with a demand get one each.
+    int minWeight = idle.getMinCount() >= countShares(1) ? 1 : IDLE_SERVER_WEIGHT + 1;
+    int candidateCount = countShares(minWeight);
     int minimumCount = keepsMinimumBudgets && idle.getMinCount() >= candidateCount ? 1 : 0;
     int idleCount = idle.getMinCount() - minimumCount * candidateCount;
     SlotTime idleShare =
-        SlotTime.of(minimumCount + (int) (idleCount * share.getWeight() / totalWeight));
+        SlotTime.of(
+            (share.getWeight() >= minWeight ? minimumCount : 0)
+                + (int) (idleCount * share.getWeight() / totalWeight));
     if (share == heaviest) {
       long dividedCount = (long) minimumCount * candidateCount;
       for (Share other : shares) {
@@ -239,6 +245,14 @@ final class SlotAllocator {
       idleShare = idleShare.plus(idle.minus(SlotTime.of((int) dividedCount)));
     }
     return roundCharge(share.leased).plus(idleShare).roundDown().min(findAvailableSlots(share));
+  }
+
+  private int countShares(int minWeight) {
+    int count = 0;
+    for (Share share : shares) {
+      count += share.getWeight() >= minWeight ? 1 : 0;
+    }
+    return count;
   }
 
   /** Returns the slots that are not reserved for any other shard. */

@@ -21,6 +21,19 @@ class SlotAllocatorTest {
   }
 
   @Test
+  void serverWithFewIdleSlotsGivesOneToEachShardWithADemand() {
+    allocator.keepMinimumBudgets();
+    for (int i = 0; i < 4; i++) {
+      confirmOffer(allocator.addShare(), 0, 2, 0);
+    }
+    confirmOffer(first, 0, 60, 0);
+    confirmOffer(second, 0, 6, 0);
+
+    assertThat(offerBudget(first, 0)).isEqualTo(3);
+    assertThat(offerBudget(second, 0)).isEqualTo(1);
+  }
+
+  @Test
   void dividesIdleSlotsByDemandWeight() {
     confirmOffer(first, 0, 3, 0);
     confirmOffer(second, 0, 1, 0);

@@ -99,7 +99,7 @@ public final class Assigner {
       }
       if (!LeaseLedger.isRenewable(lease) && lease.source.isListable(nowMs)) {
         // Even if no list follows, so that the leases within the source's limit can be renewed.
-        LeaseLedger.setRetired(lease, true);
+        ledger.setRetired(lease, true);
       }
       if (!lease.isOfCurrentIncarnation()
           || !isUsable(lease)
@@ -187,7 +187,7 @@ public final class Assigner {
   public SourceList issueList(
       Member viewer, Demand demand, List<Lease> selected, long mapVersion, long nowMs) {
     for (Lease lease : viewer.account.leases) {
-      LeaseLedger.setRetired(lease, !selected.contains(lease));
+      ledger.setRetired(lease, !selected.contains(lease));
     }
     int maxCostTier = 0;
     for (Lease lease : selected) {

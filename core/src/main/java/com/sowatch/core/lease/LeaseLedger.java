@@ -36,6 +36,11 @@ public final class LeaseLedger {
   /** The window and the epoch's number follow. A reader that ignores them charges more. */
   private static final int WINDOW_BYTES = 2;
 
+  /** Ends a retired lease's record. Earlier releases ignore it. */
+  private static final byte[] RETIRED_SUFFIX = {1};
+
+  private static final byte[] NO_SUFFIX = {};
+
   private final RecordWriter writer;
   private final SwarmRegistry swarms;
   private final ExpiryWheel<Lease> expiries;
@@ -90,6 +95,7 @@ public final class LeaseLedger {
         new Lease(id, source, viewer, value.getLong(), value.getLong(), readWindow(value));
     lease.epochNumber = value.hasRemaining() ? Byte.toUnsignedInt(value.get()) : Lease.NO_EPOCH;
     attachLease(lease);
+    markRetired(lease, value.hasRemaining());
   }
 
   private static LeaseWindow readWindow(ByteBuffer value) {
@@ -173,15 +179,17 @@ public final class LeaseLedger {
   private void logLease(Lease lease) {
     LeaseWindow window = lease.chargedWindow;
     lease.epochNumber = epoch.getLeaseNumber();
+    byte[] suffix = lease.isRetired ? RETIRED_SUFFIX : NO_SUFFIX;
     writer
-        .putRecord(ShardTable.Kind.LEASE, lease.id, RECORD_BYTES + WINDOW_BYTES + Byte.BYTES)
+        .putRecord(ShardTable.Kind.LEASE, lease.id, RECORD_BYTES + WINDOW_BYTES + Byte.BYTES + suffix.length)
         .putLong(lease.source.peerId)
         .putLong(lease.viewer.peerId)
         .putLong(lease.viewerIncarnation)
         .putLong(lease.grantedSequence)
         .put((byte) window.firstCell())
         .put((byte) window.cellCount())
-        .put((byte) lease.epochNumber);
+        .put((byte) lease.epochNumber)
+        .put(suffix);
   }
 
   /**
@@ -249,7 +257,15 @@ public final class LeaseLedger {
     lease.isTicketCurrent = true;
   }
 
-  public static void setRetired(Lease lease, boolean isRetired) {
+  /** Logs a change, or under a lower limit the next leader could renew other leases than this one. */
+  public void setRetired(Lease lease, boolean isRetired) {
+    if (lease.isRetired != isRetired) {
+      markRetired(lease, isRetired);
+      logLease(lease);
+    }
+  }
+
+  private static void markRetired(Lease lease, boolean isRetired) {
     if (lease.isRetired != isRetired) {
       lease.isRetired = isRetired;
       lease.source.account.retireWindow(lease.chargedWindow, isRetired);
@@ -320,7 +336,6 @@ public final class LeaseLedger {
   }
 
   private void releaseLease(Lease lease, long nowMs) {
-    setRetired(lease, false);
     detachLease(lease);
     lease.isReleased = true;
     if (lease.source.claims.claimableLease == lease) {
@@ -340,6 +355,7 @@ public final class LeaseLedger {
 
   /** Replaces the viewer's array, so a caller may be iterating over the old one. */
   private static void detachLease(Lease lease) {
+    markRetired(lease, false);
     Lease[] remaining = new Lease[lease.viewer.account.leases.length - 1];
     int remainingCount = 0;
     for (Lease other : lease.viewer.account.leases) {

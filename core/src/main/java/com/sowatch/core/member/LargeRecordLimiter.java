@@ -12,8 +12,32 @@ public final class LargeRecordLimiter {
 
   private static final int BURST_MS = 2_000;
 
+  /** A peer with a large record that sends more often yields to those that do not. */
+  public static final int SPACING_MS = 2_000;
+
+  /** One peer's rate: what an ordinary record costs at the limit on exchanges. */
+  private static final int PEER_RANGES_PER_MS = 5;
+
+  /** Lets a peer report the largest record without a pause. */
+  private static final int PEER_BURST_MS = 30_000;
+
   /** The generic cell rate algorithm's state. */
   private long chargedUntilMs = Member.NEVER;
+
+  /** Charges an exchange to its sender's rate and the shared one; returns false if over either. */
+  public boolean tryChargeExchange(Member peer, long nowMs) {
+    int rangeCount = peer.record.ranges.length;
+    if (rangeCount <= MAX_ORDINARY_RANGE_COUNT) {
+      return true;
+    }
+    Session session = peer.session;
+    if (session.rangeLimitMs > nowMs + PEER_BURST_MS
+        || !tryChargeRanges(rangeCount, nowMs - session.lastExchangeMs >= SPACING_MS, nowMs)) {
+      return false;
+    }
+    session.rangeLimitMs = Math.max(session.rangeLimitMs, nowMs) + rangeCount / PEER_RANGES_PER_MS;
+    return true;
+  }
 
   /**
    * Charges a pass over {@code rangeCount} ranges; returns false if that is over the rate.

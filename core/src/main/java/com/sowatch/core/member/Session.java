@@ -17,6 +17,7 @@ public final class Session {
 
   public long lastEchoedStampMs = Member.NEVER;
   long rateLimitMs = Member.NEVER;
+  long rangeLimitMs = Member.NEVER;
   public @Nullable Sender sender;
   public long cookie;
 }

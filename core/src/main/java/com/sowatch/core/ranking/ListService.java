@@ -123,11 +123,12 @@ public final class ListService {
         assigner.issueList(viewer, demand, selected, mapVersion, nowMs), List.of(), null);
   }
 
-  private static boolean hasUnheardSource(Member viewer, long nowMs) {
+  private boolean hasUnheardSource(Member viewer, long nowMs) {
     for (Lease lease : viewer.account.leases) {
       if (lease.isOfCurrentIncarnation()
           && !lease.isRetired
-          && nowMs >= lease.source.supply.listableUntilMs) {
+          && nowMs >= lease.source.supply.listableUntilMs
+          && ranker.canStayConnected(lease.source)) {
         return true;
       }
     }

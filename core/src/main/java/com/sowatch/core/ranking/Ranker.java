@@ -155,7 +155,12 @@ public final class Ranker implements HolderIndex.Visitor {
 
   /** Returns whether the viewer may keep a lease on {@code source}, whatever it holds. */
   public boolean isRenewable(Member source) {
-    return isAllowed(source) && (source.isServer || pairRules.canStayConnected(viewer, source));
+    return isAllowed(source) && canStayConnected(source);
+  }
+
+  /** Returns false only if the two ends' classes are known not to connect. */
+  boolean canStayConnected(Member source) {
+    return source.isServer || pairRules.canStayConnected(viewer, source);
   }
 
   /** Returns whether the viewer may get a new lease on {@code source}, whatever it holds. */
@@ -400,13 +405,20 @@ public final class Ranker implements HolderIndex.Visitor {
     // The best such site may be full, drained or dead, while another has budget in other shards.
     for (ServerIndex.Site site : exhaustedSites) {
       if (scoreSite(site) < lowestScore) {
-        site.servers.forEach(server ->
-            server.supply.recentDemand =
-                Math.min(server.supply.recentDemand + UNMET_DEMAND, 65_535));
+        site.servers.forEach(this::recordUnmetDemand);
       }
     }
     exhaustedSites.clear();
     return best;
+  }
+
+  /** Demand that more budget would not meet must not draw a server's slots from other shards. */
+  private void recordUnmetDemand(Member server) {
+    if (isEligible(server)
+        && findEndPiece(server) > demand.firstPiece()
+        && (server.findFreeCells() == 0 || windows.findWindow(server) == null)) {
+      server.supply.recentDemand = Math.min(server.supply.recentDemand + UNMET_DEMAND, 65_535);
+    }
   }
 
   /** Returns whether {@code source} is a server that is only the last choice. */

@@ -41,17 +41,11 @@ public final class PairRules {
         && !FailedPairs.hasFailed(viewer, source, nowMs);
   }
 
-  /**
-   * Returns whether a lease may be renewed. A path outlasts a turn to HTTPS, which an outage of the
-   * trackers' datagrams causes for every peer at once.
-   */
+  /** Returns whether a lease may be renewed. Failures with other sources do not end it. */
   public boolean canStayConnected(Member viewer, Member source) {
     Reachability viewerClass =
-        viewer.path.isTcpOnly && !viewer.path.canHaveUdpPath()
-            ? Reachability.UDP_BLOCKED
-            : viewer.path.reported;
-    Reachability sourceClass =
-        source.path.canHaveUdpPath() ? source.path.reported : source.path.reachability;
+        viewer.path.isTcpOnly ? Reachability.UDP_BLOCKED : viewer.path.reported;
+    Reachability sourceClass = source.path.reachability;
     return canPair(viewerClass, sourceClass) || canPairLocally(viewer, source);
   }
 

@@ -23,12 +23,6 @@ public final class PathRegistry {
   private record OriginSender(long getPeerId, Role getRole, Endpoint getAddress)
       implements Sender {}
 
-  /**
-   * These bits of a mapping's cookie are those of the member's address key. They tell a new leader
-   * whether a member that sends over HTTPS has moved since its last datagram.
-   */
-  private static final long COOKIE_ADDRESS_MASK = 0xffffL << 48;
-
   private final Authenticator authenticator;
   private final Long2ObjectHashMap<Member> ringsByAddressKey = new Long2ObjectHashMap<>();
   private final Map<Reachability, Integer> viewerCounts = new EnumMap<>(Reachability.class);
@@ -58,13 +52,7 @@ public final class PathRegistry {
     PathState path = member.path;
     Connectivity report = connectivity == null ? Connectivity.NONE : connectivity;
     Endpoint origin = connectivity == null || member.isServer ? null : sender.getOrigin();
-    long addressKey = computeAddressKey(sender.getAddress());
-    boolean hasMoved =
-        path.addressKey == 0
-            ? ((report.mappingCookie() ^ addressKey) & COOKIE_ADDRESS_MASK) != 0
-            : path.addressKey != addressKey;
-    path.hasMovedWithoutUdp = origin == null && (hasMoved || path.hasMovedWithoutUdp);
-    updateDetails(member, addressKey, report, origin);
+    updateDetails(member, computeAddressKey(sender.getAddress()), report, origin);
     // Storing even the same reference makes the collector scan the member.
     if (path.reported != report.reachability()) {
       path.reported = report.reachability();
@@ -89,8 +77,6 @@ public final class PathRegistry {
       path.mappingCookie =
           authenticator.computeCookie(new OriginSender(member.peerId, sender.getRole(), origin));
     }
-    path.mappingCookie =
-        (path.mappingCookie & ~COOKIE_ADDRESS_MASK) | (addressKey & COOKIE_ADDRESS_MASK);
     boolean isEchoed = report.mappingCookie() == path.mappingCookie;
     path.isOriginProved = isEchoed && isEchoFresh;
     // A stamp is bound to the address that the token attests, if there is one.

@@ -17,9 +17,6 @@ public final class PathState {
   boolean isTcpOnly;
   boolean isCounted;
 
-  /** Whether its address has changed since its last datagram. */
-  boolean hasMovedWithoutUdp;
-
   /** A hash of the public address, never 0 once it is known. */
   long addressKey;
 
@@ -76,11 +73,6 @@ public final class PathState {
       return Reachability.UDP_BLOCKED;
     }
     return nowMs < openSourcesOnlyUntilMs ? Reachability.DEPENDENT_MAPPING : reachability;
-  }
-
-  /** A path needs a class, and does not survive a change of address. */
-  boolean canHaveUdpPath() {
-    return reported != Reachability.UNKNOWN && !hasMovedWithoutUdp;
   }
 
   Endpoint getOrigin() {

@@ -5,11 +5,14 @@ import com.sowatch.core.member.Member;
 import com.sowatch.core.reachability.FailedPairs;
 import com.sowatch.protocol.FailureKind;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The sources that recently failed one viewer, and that ranking keeps away from that viewer. */
 public final class AvoidedSources {
   private static final int CAPACITY = 6;
+  private static final int MAX_DISPLACED_SERVER_COUNT = 512;
   private static final int DURATION_MS = 120_000;
 
   /** A slow peer is usually just busy for a moment, and may be the only one nearby. */
@@ -20,13 +23,18 @@ public final class AvoidedSources {
 
   /** A change of either end's mapping from {@code excusedFromMs} on explains the failure. */
   private record Failure(
-      long sourceId, ServerIndex.@Nullable Site site, long untilMs, long excusedFromMs) {}
+      long sourceId, @Nullable Member server, long untilMs, long excusedFromMs) {}
 
   private final ArrayDeque<Failure> failures = new ArrayDeque<>(CAPACITY);
 
+  /** A viewer may have to try many servers in a row, so these outlast their {@link #failures}. */
+  private final List<Member> displacedServers = new ArrayList<>();
+
+  private long displacedUntilMs = Member.NEVER;
+
   void addSource(Member source, FailureKind kind, long nowMs) {
     if (failures.size() == CAPACITY) {
-      failures.removeFirst();
+      retainServer(failures.removeFirst(), nowMs);
     }
     int durationMs =
         (kind == FailureKind.SLOW && !source.isServer) || kind == FailureKind.SUSPECTED
@@ -39,7 +47,7 @@ public final class AvoidedSources {
           case UNREACHABLE, SLOW, SUSPECTED ->
               source.isServer ? Long.MAX_VALUE : nowMs - IDLE_PATH_FAILURE_MS;
         };
-    failures.add(new Failure(source.peerId, source.index.site, nowMs + durationMs, excusedFromMs));
+    failures.add(new Failure(source.peerId, source.isServer ? source : null, nowMs + durationMs, excusedFromMs));
   }
 
   public boolean containsSource(Member source, long pathResetMs, long nowMs) {
@@ -50,16 +58,31 @@ public final class AvoidedSources {
         return true;
       }
     }
-    return false;
+    return source.isServer && nowMs < displacedUntilMs && displacedServers.contains(source);
   }
 
   /** A server's failure counts against its site, which may be unreachable from this viewer. */
   public boolean containsSite(ServerIndex.Site site, long nowMs) {
     for (Failure failure : failures) {
-      if (failure.site() == site && nowMs < failure.untilMs()) {
+      if (failure.server() != null && failure.server().index.site == site && nowMs < failure.untilMs()) {
         return true;
       }
     }
-    return false;
+    return nowMs < displacedUntilMs
+        && displacedServers.stream().anyMatch(server -> server.index.site == site);
+  }
+
+  private void retainServer(Failure failure, long nowMs) {
+    if (nowMs >= displacedUntilMs) {
+      displacedServers.clear();
+    }
+    Member server = failure.server();
+    if (server != null
+        && nowMs < failure.untilMs()
+        && displacedServers.size() < MAX_DISPLACED_SERVER_COUNT
+        && !displacedServers.contains(server)) {
+      displacedServers.add(server);
+      displacedUntilMs = Math.max(displacedUntilMs, failure.untilMs());
+    }
   }
 }

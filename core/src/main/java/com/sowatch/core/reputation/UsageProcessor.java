@@ -19,13 +19,15 @@ public final class UsageProcessor {
   private static final int MAX_DELIVERED_KIBIBYTES = 1 << 20;
 
   private final MemberRegistry members;
+  private final LeaseLedger ledger;
   private final SwarmRegistry swarms;
   private final Locator locator;
   private final ShardObserver observer;
 
   public UsageProcessor(
-      MemberRegistry members, SwarmRegistry swarms, Locator locator, ShardObserver observer) {
+      MemberRegistry members, LeaseLedger ledger, SwarmRegistry swarms, Locator locator, ShardObserver observer) {
     this.members = members;
+    this.ledger = ledger;
     this.swarms = swarms;
     this.locator = locator;
     this.observer = observer;
@@ -96,7 +98,7 @@ public final class UsageProcessor {
     viewer.avoidedSources.addSource(source, kind, nowMs);
     for (Lease lease : viewer.account.leases) {
       if (lease.source == source) {
-        LeaseLedger.setRetired(lease, true);
+        ledger.setRetired(lease, true);
       }
     }
     if (kind == FailureKind.NO_PATH) {
