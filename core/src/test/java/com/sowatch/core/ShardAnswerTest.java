@@ -10,13 +10,13 @@ import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RangeSet;
-import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Reachability;
+import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -107,7 +107,8 @@ class ShardAnswerTest {
 
     while (listedIds.size() < serverIds.size()) {
       fixture.advanceTime(1_000);
-      listedIds.addAll(getSourceIds(viewer.reportFailure(listedIds.getLast(), FailureKind.UNREACHABLE, 5)));
+      listedIds.addAll(
+          getSourceIds(viewer.reportFailure(listedIds.getLast(), FailureKind.UNREACHABLE, 5)));
     }
 
     assertThat(listedIds).containsExactlyInAnyOrderElementsOf(serverIds);
@@ -239,8 +240,7 @@ class ShardAnswerTest {
       fixture.electLeader();
       fixture.advanceTime(14_000);
     }
-    assertThat(getSourceIds(viewer.requestList(Purpose.REFRESH, 5)))
-        .containsExactly(serverId);
+    assertThat(getSourceIds(viewer.requestList(Purpose.REFRESH, 5))).containsExactly(serverId);
   }
 
   @Test

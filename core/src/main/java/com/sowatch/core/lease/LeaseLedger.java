@@ -181,7 +181,10 @@ public final class LeaseLedger {
     lease.epochNumber = epoch.getLeaseNumber();
     byte[] suffix = lease.isRetired ? RETIRED_SUFFIX : NO_SUFFIX;
     writer
-        .putRecord(ShardTable.Kind.LEASE, lease.id, RECORD_BYTES + WINDOW_BYTES + Byte.BYTES + suffix.length)
+        .putRecord(
+            ShardTable.Kind.LEASE,
+            lease.id,
+            RECORD_BYTES + WINDOW_BYTES + Byte.BYTES + suffix.length)
         .putLong(lease.source.peerId)
         .putLong(lease.viewer.peerId)
         .putLong(lease.viewerIncarnation)
@@ -257,7 +260,9 @@ public final class LeaseLedger {
     lease.isTicketCurrent = true;
   }
 
-  /** Logs a change, or under a lower limit the next leader could renew other leases than this one. */
+  /**
+   * Logs a change, or under a lower limit the next leader could renew other leases than this one.
+   */
   public void setRetired(Lease lease, boolean isRetired) {
     if (lease.isRetired != isRetired) {
       markRetired(lease, isRetired);

@@ -47,7 +47,9 @@ public final class AvoidedSources {
           case UNREACHABLE, SLOW, SUSPECTED ->
               source.isServer ? Long.MAX_VALUE : nowMs - IDLE_PATH_FAILURE_MS;
         };
-    failures.add(new Failure(source.peerId, source.isServer ? source : null, nowMs + durationMs, excusedFromMs));
+    failures.add(
+        new Failure(
+            source.peerId, source.isServer ? source : null, nowMs + durationMs, excusedFromMs));
   }
 
   public boolean containsSource(Member source, long pathResetMs, long nowMs) {
@@ -64,7 +66,9 @@ public final class AvoidedSources {
   /** A server's failure counts against its site, which may be unreachable from this viewer. */
   public boolean containsSite(ServerIndex.Site site, long nowMs) {
     for (Failure failure : failures) {
-      if (failure.server() != null && failure.server().index.site == site && nowMs < failure.untilMs()) {
+      if (failure.server() != null
+          && failure.server().index.site == site
+          && nowMs < failure.untilMs()) {
         return true;
       }
     }

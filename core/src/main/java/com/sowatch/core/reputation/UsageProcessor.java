@@ -25,7 +25,11 @@ public final class UsageProcessor {
   private final ShardObserver observer;
 
   public UsageProcessor(
-      MemberRegistry members, LeaseLedger ledger, SwarmRegistry swarms, Locator locator, ShardObserver observer) {
+      MemberRegistry members,
+      LeaseLedger ledger,
+      SwarmRegistry swarms,
+      Locator locator,
+      ShardObserver observer) {
     this.members = members;
     this.ledger = ledger;
     this.swarms = swarms;

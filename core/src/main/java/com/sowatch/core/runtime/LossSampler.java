@@ -39,6 +39,8 @@ final class LossSampler {
         && (isServer || viewerQuota.trySampleExchange(peerId, exchange.isRetry(), nowMs))) {
       sample.urgentCount++;
       sample.retryCount += exchange.isRetry() ? 1 : 0;
+      sample.serverUrgentCount += isServer ? 1 : 0;
+      sample.serverRetryCount += isServer && exchange.isRetry() ? 1 : 0;
     }
   }
 }

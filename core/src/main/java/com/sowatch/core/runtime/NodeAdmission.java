@@ -7,12 +7,14 @@ final class NodeAdmission {
   final RetryQuota retryQuota;
   private final PacketLimitEstimator estimator;
   private final Pacer pacer;
+  private final JoinReserve reserve;
   private double fixedLimit = Double.POSITIVE_INFINITY;
 
   NodeAdmission(long nowMs) {
     retryQuota = new RetryQuota(nowMs);
     estimator = new PacketLimitEstimator(nowMs);
     pacer = new Pacer(nowMs);
+    reserve = new JoinReserve(nowMs);
   }
 
   synchronized void setFixedLimit(double exchangesPerSecond) {
@@ -26,6 +28,12 @@ final class NodeAdmission {
   synchronized Admission addSample(TrafficSample sample, long nowMs) {
     estimator.addSample(sample, nowMs);
     double limit = Math.min(fixedLimit, estimator.getLimit());
-    return pacer.addSample(sample, limit, estimator.isSaturated(), nowMs);
+    Admission admission = pacer.addSample(sample, limit, estimator.isSaturated(), nowMs);
+    boolean isRefilling =
+        Double.isInfinite(estimator.getLimit()) || estimator.areServersUnaffected();
+    reserve.addSample(sample, isRefilling, nowMs);
+    return estimator.isLimitUnproven() && limit < Pacer.JOIN_LOAD * fixedLimit
+        ? reserve.addJoins(admission)
+        : admission;
   }
 }

@@ -21,6 +21,11 @@ public final class OverloadController {
   /** Unlike a policer, a thread that is nearly always busy delays its replies. */
   private static final int USABLE_BUSY_MS_PER_SECOND = 980;
 
+  /** Such a viewer has a fallback shard, and each refusal takes capacity from the members. */
+  private static final int REGISTRATION_RETRY_MS = 30_000;
+
+  private static final int MAX_EXCESS_GAP_MS = 5_000;
+
   private final LoadMeter meter;
   private final NodeAdmission node;
   private final Pacer pacer;
@@ -31,6 +36,10 @@ public final class OverloadController {
 
   /** Retries after a saturated processor, such as a cold one, are no sign of a packet limit. */
   private long retriesExplainedUntilMs = Long.MIN_VALUE;
+
+  // The first and the latest of a series of registrations that exceeded the allowance.
+  private long excessStartMs;
+  private long lastExcessMs = Long.MIN_VALUE;
 
   OverloadController(LoadMeter meter, NodeAdmission node, long nowMs) {
     this.meter = meter;
@@ -83,9 +92,30 @@ public final class OverloadController {
     return createRefusal(purpose, random);
   }
 
+  /**
+   * Returns the refusal of a {@link ShardLeader#isRegistration registration}, or null. It counts as
+   * a join, but passes in a burst. No descriptor delays its repetition, so the retry time grows.
+   */
+  @Nullable Refusal findRegistrationRefusal(RandomGenerator random, long nowMs) {
+    if (findRefusal(Purpose.JOIN, random) == null) {
+      return null;
+    }
+    if (nowMs > lastExcessMs + MAX_EXCESS_GAP_MS) {
+      excessStartMs = nowMs;
+    }
+    lastExcessMs = nowMs;
+    if (nowMs - excessStartMs < Pacer.BURST_MS) {
+      return null;
+    }
+    int retryMs = (int) Math.min(4 * (nowMs - excessStartMs), REGISTRATION_RETRY_MS);
+    return new Refusal(RefusalReason.OVERLOADED, random.nextInt(retryMs, 2 * retryMs));
+  }
+
   /** Every list may need a server, so servers are never paced. */
   int getPaceMs(Sender sender) {
-    return sender.getRole() == Role.SERVER ? 0 : admission.paceMs();
+    return sender.getRole() == Role.SERVER
+        ? 0
+        : admission.computePaceMs(Math.max(0, sample.exchangeCount - 1));
   }
 
   void updateAdmission(long nowMs) {
@@ -103,6 +133,7 @@ public final class OverloadController {
     admission =
         new Admission(
             Math.max(own.paceMs(), shared.paceMs()),
+            (own.paceMs() > shared.paceMs() ? own : shared).paceStepMs(),
             own.joinAllowance() == 0 ? 0 : shared.joinAllowance(),
             Math.min(own.joinsPerSecond(), shared.joinsPerSecond()),
             Math.max(shared.utilization(), own.paceMs() > 0 ? own.utilization() : 0));

@@ -17,11 +17,11 @@ final class Pacer {
   /** A shorter pace would delay no heartbeat. */
   private static final int MIN_PACE_MS = Timing.PIECE_DEADLINE_MS;
 
-  private static final int MAX_PACE_MS = 60_000;
+  static final int MAX_PACE_MS = 60_000;
 
   // Shares of the capacity.
   private static final double MEMBER_LOAD = 0.975;
-  private static final double JOIN_LOAD = 0.9;
+  static final double JOIN_LOAD = 0.9;
   private static final double IDLE_LOAD = 0.2;
 
   /** Under a short pace, viewers that leave are replaced at up to this share of the capacity. */
@@ -43,7 +43,7 @@ final class Pacer {
   private static final int BACKOFF_MS = 700;
 
   /** A queue up to this long is a burst, and has no effect. */
-  private static final int BURST_MS = 1_000;
+  static final int BURST_MS = 1_000;
 
   private static final int LOAD_WINDOW_MS = 2_000;
   private static final int DEMAND_WINDOW_MS = 10_000;
@@ -52,6 +52,7 @@ final class Pacer {
   private final MovingRate serverRate = new MovingRate(DEMAND_WINDOW_MS);
   private final MovingRate viewerRate = new MovingRate(DEMAND_WINDOW_MS);
   private final MovingRate joinRate = new MovingRate(DEMAND_WINDOW_MS);
+  private final MovingRate refusalRate = new MovingRate(DEMAND_WINDOW_MS);
 
   /** The viewers' exchanges a second before the current saturation. */
   private double viewerDemand;
@@ -77,6 +78,7 @@ final class Pacer {
     serverRate.addEvents(sample.serverExchangeCount, elapsedMs);
     viewerRate.addEvents(sample.exchangeCount - sample.serverExchangeCount, elapsedMs);
     joinRate.addEvents(sample.admittedJoinCount, elapsedMs);
+    refusalRate.addEvents(sample.refusedJoinCount, elapsedMs);
     load.addEvents(sample.exchangeCount + (JOIN_WEIGHT - 1) * sample.admittedJoinCount, elapsedMs);
 
     // A pace does not slow the first joins of new viewers, so they take at most half from members.
@@ -103,20 +105,24 @@ final class Pacer {
     int paceMs = (int) Math.max(0, queueMs - BURST_MS);
     double utilization =
         load.getPerSecond() / capacity * Math.max(1, (double) paceMs / Timing.PIECE_DEADLINE_MS);
+    double stepMs = 1_000 / (MEMBER_LOAD * capacity);
     if (paceMs > Timing.MAX_SHORT_PACE_MS) {
-      return new Admission(paceMs, 0, 0, utilization);
+      return new Admission(paceMs, stepMs, 0, 0, utilization);
     }
     if (paceMs > 0) {
-      double rate = REPLACEMENT_LOAD * capacity;
+      // A waiting crowd would replace every viewer that leaves, so that the pace never ended.
+      double maxRate = REPLACEMENT_LOAD * capacity;
+      double rate = refusalRate.getPerSecond() > maxRate ? 0 : maxRate;
       replacementCount += rate * elapsedMs / 1_000 - sample.admittedJoinCount;
       replacementCount = Math.min(replacementCount, 1 + rate);
       int allowance = (int) Math.max(0, replacementCount);
-      return new Admission(paceMs < MIN_PACE_MS ? 0 : paceMs, allowance, rate, utilization);
+      return new Admission(paceMs < MIN_PACE_MS ? 0 : paceMs, stepMs, allowance, rate, utilization);
     }
     // An average, because a queue would let the number of members overshoot before it had filled.
     double spareRate = Math.max(0, JOIN_LOAD * capacity - load.getPerSecond()) / JOIN_WEIGHT;
     double growthRate = Math.max(JOIN_GROWTH * load.getPerSecond(), 1.5 * joinRate.getPerSecond());
     return new Admission(
+        0,
         0,
         (int) Math.ceil(spareRate * LOAD_WINDOW_MS / 1_000),
         Math.min(spareRate, Math.max(MIN_JOINS_PER_SECOND, growthRate)),

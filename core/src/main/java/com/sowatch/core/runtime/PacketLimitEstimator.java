@@ -42,6 +42,13 @@ final class PacketLimitEstimator {
 
   private static final int MEAN_LOSS_WINDOW_MS = 20_000;
 
+  /** The pace disproves a wrong estimate within this time. */
+  private static final int TEST_DURATION_MS = 60_000;
+
+  // A limit drops servers' datagrams too. This many show whether it drops this share of them.
+  private static final int MIN_SERVER_SAMPLE_COUNT = 50;
+  private static final double MIN_SERVER_LOSS = 0.02;
+
   private final LossDetector detector = new LossDetector();
   private final MovingRate received = new MovingRate(SETTLING_MS / 4.0);
   private TrafficSample period = new TrafficSample();
@@ -66,6 +73,12 @@ final class PacketLimitEstimator {
 
   private long recoveredMs;
   private long recoveryDeadlineMs;
+  private long testEndMs;
+
+  // The servers' exchanges in the time with loss.
+  private long lossyServerExchangeCount;
+  private long lossyServerRetryCount;
+
   private long highRateMs;
   private long nextDismissalMs = Long.MIN_VALUE;
 
@@ -83,10 +96,23 @@ final class PacketLimitEstimator {
     return detector.isLossElevated() && Double.isFinite(measuredLimit);
   }
 
+  /** Returns whether there is an estimate, but its loss may have another cause or be faked. */
+  boolean isLimitUnproven() {
+    return Double.isFinite(measuredLimit) && (periodStartMs < testEndMs || areServersUnaffected());
+  }
+
+  /** Returns whether only viewers have reported the loss. */
+  boolean areServersUnaffected() {
+    return lossyServerExchangeCount >= MIN_SERVER_SAMPLE_COUNT
+        && lossyServerRetryCount < MIN_SERVER_LOSS * lossyServerExchangeCount;
+  }
+
   void addSample(TrafficSample sample, long nowMs) {
     period.exchangeCount += sample.exchangeCount;
     period.urgentCount += sample.urgentCount;
     period.retryCount += sample.retryCount;
+    period.serverUrgentCount += sample.serverUrgentCount;
+    period.serverRetryCount += sample.serverRetryCount;
     long elapsedMs = nowMs - periodStartMs;
     if (elapsedMs < PERIOD_MS) {
       return;
@@ -108,6 +134,8 @@ final class PacketLimitEstimator {
     if (detector.isLossElevated()) {
       lossyExchanges.addEvents(period.urgentCount, elapsedMs);
       lossyRetries.addEvents(retryCount, elapsedMs);
+      lossyServerExchangeCount += period.serverUrgentCount;
+      lossyServerRetryCount += period.serverRetryCount;
     }
     period = new TrafficSample();
     periodStartMs = nowMs;
@@ -124,6 +152,9 @@ final class PacketLimitEstimator {
   private void recordLoss(double rate, long elapsedMs, long nowMs) {
     growthStepCount = 0;
     highRateMs = 0;
+    if (Double.isInfinite(measuredLimit)) {
+      testEndMs = nowMs + TEST_DURATION_MS;
+    }
     if (measuredMs < SETTLING_MS) {
       measuredMs += elapsedMs;
       measuredLimit = rate;
@@ -189,6 +220,8 @@ final class PacketLimitEstimator {
     measuredMs = 0;
     confirmedMs = 0;
     highRateMs = 0;
+    lossyServerExchangeCount = 0;
+    lossyServerRetryCount = 0;
     lossyExchanges = new MovingRate(MEAN_LOSS_WINDOW_MS);
     lossyRetries = new MovingRate(MEAN_LOSS_WINDOW_MS);
   }

@@ -141,6 +141,11 @@ public final class ShardLeader {
     }
   }
 
+  /** See {@link Shard#isRegistration}. */
+  boolean isRegistration(Sender sender, Exchange exchange, long nowMs) {
+    return shard.isRegistration(sender, exchange, nowMs);
+  }
+
   /** See {@link Shard#redirectJoin}. */
   @Nullable Reply redirectJoin(Sender sender, Exchange exchange) {
     return shard.redirectJoin(sender, exchange);

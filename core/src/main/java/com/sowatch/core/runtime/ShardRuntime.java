@@ -325,7 +325,9 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     Refusal overloaded =
         leader.isBacklogged(nowMs)
             ? OverloadController.createRefusal(exchange.purpose(), random)
-            : overload.findRefusal(exchange.purpose(), random);
+            : leader.isRegistration(sender, exchange, nowMs)
+                ? overload.findRegistrationRefusal(random, nowMs)
+                : overload.findRefusal(exchange.purpose(), random);
     Reply refusal =
         overloaded == null
             ? leader.handleExchange(sender, exchange, paceMs, nowMs)

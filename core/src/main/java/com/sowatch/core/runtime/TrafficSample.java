@@ -12,4 +12,8 @@ final class TrafficSample {
 
   /** The part of {@link #urgentCount} that repeats a datagram that never arrived. */
   int retryCount;
+
+  // The servers' parts of those two. Unlike viewers, servers cannot be created at will.
+  int serverUrgentCount;
+  int serverRetryCount;
 }

@@ -57,9 +57,8 @@ class PacerTest {
     for (int second = 0; second < 30; second += 2) {
       int firstCount = runSeconds(1, 0);
       int secondCount = runSeconds(1, 0);
-      // Returns are rounded to cycles, so a second can have one cycle's exchanges too many.
       assertThat(List.of(firstCount, secondCount))
-          .allMatch(count -> count >= 900 && count <= 1_000 + 1_000 / CYCLES_PER_SECOND);
+          .allMatch(count -> count >= 900 && count <= 1_000);
       assertThat(firstCount + secondCount).isBetween(1_880, 2_000);
     }
     assertThat((double) admission.paceMs()).isCloseTo(load * INTERVAL_MS / 0.975, within(300.0));
@@ -75,6 +74,18 @@ class PacerTest {
 
     assertThat(admission.joinsPerSecond()).isEqualTo(joinsPerSecond);
     assertThat(admittedCount).isBetween(5 * joinsPerSecond, 6 * joinsPerSecond + 1);
+  }
+
+  @Test
+  void waitingCrowdReplacesNoViewerUnderAShortPace() {
+    addMembers(MEMBER_CAPACITY * 11 / 10);
+    runSeconds(60, 0);
+    runSeconds(15, 1);
+    admittedCount = 0;
+
+    runSeconds(15, 1);
+
+    assertThat(admittedCount).isZero();
   }
 
   @Test
@@ -176,8 +187,9 @@ class PacerTest {
       sample.exchangeCount = dueCounts[cycle] + joinsPerCycle;
       sample.admittedJoinCount = Math.min(joinsPerCycle, admission.joinAllowance());
       sample.refusedJoinCount = joinsPerCycle - sample.admittedJoinCount;
-      dueCounts[cycle + Math.max(INTERVAL_MS, admission.paceMs()) / CYCLE_MS] +=
-          dueCounts[cycle] + sample.admittedJoinCount;
+      for (int i = 0; i < dueCounts[cycle] + sample.admittedJoinCount; i++) {
+        dueCounts[cycle + Math.max(INTERVAL_MS, admission.computePaceMs(i)) / CYCLE_MS]++;
+      }
       admission = pacer.addSample(sample, capacity, false, (cycle + 1L) * CYCLE_MS);
       maxPaceMs = Math.max(maxPaceMs, admission.paceMs());
       admittedCount += sample.admittedJoinCount;

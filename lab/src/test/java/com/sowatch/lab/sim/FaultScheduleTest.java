@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.ScenarioLoader;
-import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -35,7 +34,6 @@ class FaultScheduleTest {
     assertThat(runs.stream().mapToLong(FaultRun::auditCount).sum()).isGreaterThan(1_000);
   }
 
-  @ExpectedFailure("K15")
   @Test
   void overloadEndsWithTheFaultsOfSchedulesWithACrowd() throws IOException {
     Scenario base = ScenarioLoader.loadScenario(Path.of("../scenarios/fault-loaded.yaml"));
