@@ -134,6 +134,7 @@ paths:
       summary: Load a backup.
       parameters:
         - {name: overwrite, in: query, schema: {type: boolean}}
+        - {name: Sowatch-Time-Ms, in: header, description: The client's Unix time. The new versions use it if the tracker's clock is behind., schema: {type: integer}}
       requestBody:
         required: true
         content: {application/zip: {schema: {type: string, format: binary}}}
@@ -249,6 +250,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
     post:
       summary: Return records that a restore has lost. Returns the rejected ids.
+      description: A deletion is also rejected if its title has been published again since. The title then has a higher version.
       x-access: account
       requestBody:
         required: true
@@ -257,6 +259,18 @@ paths:
         '200':
           description: OK
           content: {application/json: {schema: {type: array, items: {type: integer}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/catalogue/reservations:
+    post:
+      summary: Keep new titles from taking an id up to a record's. Returns whether its signature is valid.
+      x-access: account
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/SignedTitleRecord'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: boolean}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/catalogue/changes:
     get:
@@ -369,6 +383,7 @@ paths:
   /v1/recovery:
     post:
       summary: Force the groups of lost trackers to recover, and return their ids.
+      description: A request whose client has closed its connection gets 503, and has no effect.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Recovery'}}}

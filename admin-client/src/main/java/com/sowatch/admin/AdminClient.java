@@ -153,6 +153,11 @@ public final class AdminClient implements AutoCloseable {
     sendUnguardedJson("POST", "/v1/catalogue/intact-titles", entries, Boolean.class);
   }
 
+  /** Keeps new titles from taking an id up to the record's. Returns whether it is authentic. */
+  public boolean reserveIds(SignedTitleRecord record) throws IOException {
+    return sendUnguardedJson("POST", "/v1/catalogue/reservations", record, Boolean.class);
+  }
+
   /** Returns whether {@code credential} is an authentic viewer's, whatever its expiry. */
   public boolean verifyViewerCredential(String credential) throws IOException {
     return sendUnguardedJson(
@@ -287,7 +292,7 @@ public final class AdminClient implements AutoCloseable {
   }
 
   /**
-   * Sends a request to each tracker in turn until one answers with a status other than 503.
+   * Sends a request to each tracker in turn until one answers with a status other than 401 or 503.
    *
    * @param path the encoded path and query
    * @param customizer sets the method, body, headers and timeout; by default a GET without timeout
@@ -304,6 +309,8 @@ public final class AdminClient implements AutoCloseable {
     List<URI> candidates = new ArrayList<>(urls);
     Collections.rotate(candidates, -Math.max(0, candidates.indexOf(preferredUrl)));
     HttpError missingRoute = null;
+    HttpError rejection = null;
+    boolean isAuthenticated = false;
     // Further addresses come last, since they may belong to a tracker that has just failed.
     Queue<Target> furtherTargets = new ArrayDeque<>();
     while (!candidates.isEmpty() || !furtherTargets.isEmpty()) {
@@ -322,6 +329,11 @@ public final class AdminClient implements AutoCloseable {
           missingRoute = error; // During a rolling upgrade, another tracker may have it.
           continue;
         }
+        if (e instanceof HttpError error && error.getStatus() == 401) {
+          rejection = error; // This tracker may have missed a key rotation.
+          continue;
+        }
+        isAuthenticated |= e instanceof HttpError;
         if (Thread.currentThread().isInterrupted()
             || (e instanceof HttpError error && error.getStatus() != 503)) {
           throw e;
@@ -331,6 +343,9 @@ public final class AdminClient implements AutoCloseable {
     }
     if (missingRoute != null) {
       throw missingRoute;
+    }
+    if (rejection != null && !isAuthenticated) {
+      throw rejection;
     }
     throw new HttpError(503, "no tracker could answer (" + String.join("; ", failures) + ")");
   }

@@ -32,7 +32,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
+@Execution(ExecutionMode.CONCURRENT)
 class AdminClientTest {
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -211,6 +214,36 @@ class AdminClientTest {
         createClient("", null, getUrl("http", startService(null)), getUrl("http", upgraded));
 
     assertThat(client.getJson("/value", Integer.class)).isEqualTo(7);
+  }
+
+  @Test
+  void credentialIsRejectedOnlyIfNoTrackerAcceptsIt() throws IOException {
+    URI rejecting = startFailingService(401);
+    HttpService current = startService(null);
+    current.addRoute("GET", "/value", Access.PUBLIC, call -> call.sendJson(7));
+
+    assertThat(
+            createClient("", null, rejecting, getUrl("http", current))
+                .getJson("/value", Integer.class))
+        .isEqualTo(7);
+    for (int status : List.of(401, 503)) {
+      AdminClient client = createClient("", null, rejecting, startFailingService(status));
+      assertThatThrownBy(() -> client.getJson("/value", Integer.class))
+          .isInstanceOfSatisfying(
+              HttpError.class, error -> assertThat(error.getStatus()).isEqualTo(status));
+    }
+  }
+
+  private URI startFailingService(int status) throws IOException {
+    HttpService service = startService(null);
+    service.addRoute(
+        "GET",
+        "/value",
+        Access.PUBLIC,
+        _ -> {
+          throw new HttpError(status, "refused");
+        });
+    return getUrl("http", service);
   }
 
   @Test

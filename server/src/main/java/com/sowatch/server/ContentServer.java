@@ -10,6 +10,7 @@ import com.sowatch.protocol.Role;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.auth.AccessKeys;
 import com.sowatch.protocol.auth.Credential;
+import com.sowatch.server.catalogue.CatalogueFile;
 import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.server.catalogue.TitleSynchronizer;
 import com.sowatch.server.content.ContentDirectory;
@@ -107,7 +108,7 @@ public final class ContentServer implements AutoCloseable {
                 config.trackers().shuffleUrls(), () -> credential.readValue().toText()));
     resources.push(new TrackerDiscovery(admin, DISCOVERY_INTERVAL));
     long serverId = credential.readValue().token().peerId();
-    Path catalogueFile = config.contentDirectory().resolve(".catalogue-" + serverId + ".gz");
+    Path catalogueFile = CatalogueFile.resolvePath(config.contentDirectory(), serverId);
     catalogue = resources.push(new CatalogueFollower(admin, catalogueFile));
     catalogue.startPolling(FIRST_POLL_TIMEOUT);
     admission.setWithdrawalCheck(this::checkWithdrawal);

@@ -101,6 +101,7 @@ public final class RestoreCommand implements Callable<Integer> {
                     request
                         .POST(body)
                         .header("Content-Type", BackupRoutes.MEDIA_TYPE)
+                        .header(BackupRoutes.TIME_HEADER, Long.toString(System.currentTimeMillis()))
                         .timeout(TIMEOUT))
             .body()) {
       return Json.MAPPER.readValue(response, BackupRoutes.RestoreResult.class);

@@ -9,6 +9,8 @@ import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.ClusterStatus;
 import com.sowatch.http.HttpError;
 import com.sowatch.testing.ExpectedFailure;
+import com.sowatch.tracker.admin.BackupRoutes;
+import com.sowatch.tracker.map.MapClient;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -79,17 +81,29 @@ class AdminWriteTest {
     single.client.registerTitle(ControlFailureTest.createRegistration("series"));
     // The registration must precede the tracker's latest sample of its revision.
     await().pollDelay(Duration.ofMillis(200)).until(() -> true);
+    assertThat(sendAndClose("DELETE /v1/titles/series", "")).contains(" 503 ");
+    assertThat(single.client.getTitle("series").name()).isEqualTo("series");
+  }
+
+  @Test
+  void recoveryOfAClientThatHasClosedStartsNoEpoch() throws IOException {
+    long epoch = single.client.getJson("/v1/revision", Long.class) >>> 32;
+
+    assertThat(sendAndClose("POST /v1/recovery", "{\"lost_node_ids\": []}")).contains(" 503 ");
+    assertThat(single.client.getJson("/v1/revision", Long.class) >>> 32).isEqualTo(epoch);
+  }
+
+  private static String sendAndClose(String route, String body) throws IOException {
     URI url = single.settings.urls().getFirst();
+    String credential = Files.readString(single.runner.credentialFile()).strip();
     String request =
-        "DELETE /v1/titles/series HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n"
-            .formatted(Files.readString(single.runner.credentialFile()).strip());
+        "%s HTTP/1.0\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(route, credential, body.length(), body);
     try (var socket = new Socket(url.getHost(), url.getPort())) {
       socket.getOutputStream().write(request.getBytes(US_ASCII));
       socket.shutdownOutput();
-
-      assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII)).contains(" 503 ");
+      return new String(socket.getInputStream().readAllBytes(), US_ASCII);
     }
-    assertThat(single.client.getTitle("series").name()).isEqualTo("series");
   }
 
   @Test
@@ -142,6 +156,31 @@ class AdminWriteTest {
       assertThat(other.client.getStatus().hotTitles())
           .extracting(ClusterStatus.HotTitle::partitionCount)
           .containsExactly(2);
+    }
+  }
+
+  @Test
+  void restoreUsesTheClientsClockIfTheTrackersIsBehind(@TempDir Path otherDirectory)
+      throws Exception {
+    Path backup = otherDirectory.resolve("backup.zip");
+    single.runner.runCommand("backup", backup);
+    BodyPublisher body = BodyPublishers.ofFile(backup);
+    Duration clientTime = Duration.ofMillis(System.currentTimeMillis()).plusDays(2);
+
+    try (var other = new SingleTracker(otherDirectory, false)) {
+      other
+          .client
+          .sendWrite(
+              "/v1/restore",
+              request ->
+                  request.POST(body).header(BackupRoutes.TIME_HEADER, "" + clientTime.toMillis()))
+          .body()
+          .close();
+
+      assertThat(new MapClient(other.client).getActiveVersion().version())
+          .isEqualTo(clientTime.toMillis());
+      assertThat(other.client.getStatus().routingVersion())
+          .isGreaterThan(clientTime.toHours() << 32);
     }
   }
 

@@ -1,5 +1,6 @@
 package com.sowatch.cli.tracker;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
@@ -28,6 +29,10 @@ class DiskFailureTest {
       assertThatIOException()
           .isThrownBy(() -> MapWriteTest.pushMaps(new MapClient(single.client), 50, false))
           .withMessageContaining("cannot write to data_directory");
+      Path backup = directory.resolve("backup.zip");
+      single.runner.runCommand("backup", backup);
+      assertThat(single.runner.tryCommand("restore", backup).errors())
+          .contains("cannot write to data_directory");
     }
   }
 }

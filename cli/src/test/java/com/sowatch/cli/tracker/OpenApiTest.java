@@ -274,6 +274,7 @@ class OpenApiTest {
         "{'titles':[" + registration + "],'replaced_retention_seconds':60}");
     JsonNode changes = Json.MAPPER.readTree(callRoute("GET /v1/catalogue/changes?after=0", ""));
     callRoute("POST /v1/catalogue/records", changes.get("records").toString());
+    callRoute("POST /v1/catalogue/reservations", changes.at("/records/0").toString());
     callRoute(
         "POST /v1/catalogue/intact-titles", new String(callRoute("GET /v1/titles", ""), UTF_8));
     callRoute("POST /v1/viewer-verifications", "{'credential':'" + issueViewerCredential() + "'}");

@@ -19,6 +19,7 @@ import com.sowatch.protocol.auth.SecretFiles;
 import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.server.ContentServer;
 import com.sowatch.server.account.AccountService;
+import com.sowatch.server.catalogue.CatalogueFile;
 import com.sowatch.server.catalogue.DirectClient;
 import com.sowatch.server.publishing.PublishRequest;
 import com.sowatch.server.publishing.Publisher;
@@ -396,6 +397,28 @@ class ServerOperationTest {
           .get()
           .statusCode();
     }
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void publicationOnEmptyTrackersSkipsTheIdsOfAStoppedServer() throws Exception {
+    publishFilm();
+    Path backup = directory.resolve("backup.zip");
+    single.runner.runCommand("backup", backup);
+    Path content = directory.resolve("content");
+    await().atMost(TIMEOUT).until(() -> CatalogueFile.findHighestRecord(content).isPresent());
+    server.close();
+    single.stopTracker();
+    startEmptyTracker(ports.getAddress(1));
+
+    single.runner.runCommand(
+        "publish",
+        Files.writeString(directory.resolve("news"), "news"),
+        "--content-directory",
+        content);
+    single.runner.runCommand("restore", backup);
+
+    assertThat(single.client.listTitles()).hasSize(2);
   }
 
   private void startEmptyTracker(Endpoint datagramAddress) throws IOException {

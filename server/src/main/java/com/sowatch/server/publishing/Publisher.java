@@ -11,6 +11,7 @@ import com.sowatch.http.HttpError;
 import com.sowatch.protocol.FileMoves;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.Manifest;
+import com.sowatch.server.catalogue.CatalogueFile;
 import com.sowatch.server.content.PieceCopier;
 import com.sowatch.server.content.StagedTitle;
 import com.sowatch.server.media.TitleSource;
@@ -26,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.Queue;
@@ -79,6 +81,7 @@ public final class Publisher {
   private final AtomicBoolean hasWarned = new AtomicBoolean();
   private @Nullable SourceDigests digests;
   private boolean isLookupStale;
+  private boolean hasReservedIds;
 
   /**
    * Creates a publisher for one run.
@@ -336,6 +339,10 @@ public final class Publisher {
       }
       registrations.add(title.registration);
     }
+    if (isRequired && !hasReservedIds) {
+      reserveStoredIds();
+      hasReservedIds = true;
+    }
     Map<String, CatalogueEntry> entries = new HashMap<>();
     if (!registrations.isEmpty()) {
       Integer seconds = replacedRetention == null ? null : (int) replacedRetention.toSeconds();
@@ -350,6 +357,21 @@ public final class Publisher {
       }
     }
     return entries;
+  }
+
+  /** The trackers may have lost ids that a stopped server has not returned yet. */
+  private void reserveStoredIds() throws IOException {
+    Optional<SignedTitleRecord> highest = CatalogueFile.findHighestRecord(contentDirectory);
+    try {
+      if (highest.isPresent()) {
+        admin.reserveIds(highest.get());
+      }
+    } catch (HttpError e) {
+      // A tracker of an earlier release lacks the route.
+      if (e.getStatus() != 404) {
+        throw e;
+      }
+    }
   }
 
   private int computePieceDurationMs(PublishRequest request, TitleSource source)

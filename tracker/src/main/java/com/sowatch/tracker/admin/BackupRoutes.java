@@ -20,7 +20,9 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
@@ -36,6 +38,13 @@ public final class BackupRoutes {
   public static final String MEDIA_TYPE = "application/zip";
   public static final Pattern ENTRY_NAME =
       Pattern.compile("control-table\\.gz|maps/\\d{1,18}\\.(snapshot|delta)");
+
+  /** The client's Unix time in ms, which a restore uses if the tracker's clock is behind it. */
+  public static final String TIME_HEADER = "Sowatch-Time-Ms";
+
+  /** Routing versions must stay below 2^53. */
+  private static final long MAX_TIME_MS = Instant.parse("2200-01-01T00:00:00Z").toEpochMilli();
+
   private static final long MAX_EXTRACTED_BYTES = 8L << 30;
 
   private final ControlPlane control;
@@ -86,6 +95,18 @@ public final class BackupRoutes {
 
   private void restoreBackup(HttpCall call) throws IOException, InterruptedException {
     call.checkQueryNames(List.of("overwrite"));
+    // On a hung disk the extraction would block, and the client try no other tracker.
+    String diskProblem = control.findDiskProblem();
+    if (!diskProblem.isEmpty()) {
+      discardBody(call.getRequestBody());
+      throw new HttpError(503, "tracker " + control.getNodeId() + ": " + diskProblem);
+    }
+    long clientTimeMs =
+        Routes.parseNumber(
+            TIME_HEADER,
+            Objects.requireNonNullElse(call.findRequestHeader(TIME_HEADER), "0"),
+            0,
+            MAX_TIME_MS);
     WriteGuard guard = WriteGuard.fromCall(call, control.getStore());
     try {
       ControlBackup table;
@@ -97,9 +118,10 @@ public final class BackupRoutes {
       } catch (IOException e) {
         throw describeUnusableBackup(e);
       }
+      long nowMs = Math.max(System.currentTimeMillis(), clientTimeMs);
       WriteGuard laterGuard =
-          table.restoreInto(control.getStore(), guard, Routes.parseFlag(call, "overwrite"));
-      long version = maps.restoreMaps(mapBackup, laterGuard).version();
+          table.restoreInto(control.getStore(), guard, Routes.parseFlag(call, "overwrite"), nowMs);
+      long version = maps.restoreMaps(mapBackup, laterGuard, nowMs).version();
       table.restoreSplits(control, laterGuard, maps.getTopology());
       call.sendJson(new RestoreResult(table.getTitleCount(), mapBackup.getVersion(), version));
     } finally {
@@ -126,9 +148,13 @@ public final class BackupRoutes {
     } catch (ZipException | EOFException e) {
       throw describeUnusableBackup(e);
     } finally {
-      // Many clients read the response only once they have sent the whole body.
-      ByteStreams.exhaust(ByteStreams.limit(input, MAX_EXTRACTED_BYTES));
+      discardBody(input);
     }
+  }
+
+  /** Many clients read the response only once they have sent the whole body. */
+  private static void discardBody(InputStream body) throws IOException {
+    ByteStreams.exhaust(ByteStreams.limit(body, MAX_EXTRACTED_BYTES));
   }
 
   private static HttpError describeUnusableBackup(IOException cause) {

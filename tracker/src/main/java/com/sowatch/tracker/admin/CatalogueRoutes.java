@@ -77,6 +77,12 @@ public final class CatalogueRoutes {
     addJsonRoute(http, "POST", "/v1/catalogue/records", Access.ACCOUNT, this::mergeRecords);
     addJsonRoute(
         http,
+        "POST",
+        "/v1/catalogue/reservations",
+        Access.ACCOUNT,
+        call -> catalogue.reserveIds(call.readJson(SignedTitleRecord.class), createSigner()));
+    addJsonRoute(
+        http,
         "GET",
         "/v1/catalogue/changes",
         Access.ACCOUNT,

@@ -18,6 +18,7 @@ import com.sowatch.tracker.control.NodeRpc;
 import com.sowatch.tracker.control.Operations;
 import com.sowatch.tracker.control.Placement;
 import com.sowatch.tracker.control.TrackerNode;
+import com.sowatch.tracker.control.WriteGuard;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -109,7 +110,10 @@ public final class ClusterRoutes {
         "POST",
         "/v1/recovery",
         Access.OPERATOR,
-        call -> operations.recoverQuorum(call.readJson(RecoveryRequest.class).lostNodeIds));
+        call ->
+            operations.recoverQuorum(
+                call.readJson(RecoveryRequest.class).lostNodeIds,
+                () -> WriteGuard.checkClientWaits(call)));
   }
 
   private ClusterStatus collectStatus() throws InterruptedException {

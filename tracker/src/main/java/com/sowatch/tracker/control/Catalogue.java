@@ -221,6 +221,16 @@ public final class Catalogue {
     return merged != null && (!isDeletion || merged.state() == TitleRecord.State.DELETED);
   }
 
+  /** Keeps registrations from taking an id up to the record's. Returns whether it is authentic. */
+  public boolean reserveIds(SignedTitleRecord signed, DocumentSigner signer)
+      throws InterruptedException {
+    return signer.isAuthentic(formatSignedText(signed.record()), signed.signature())
+        && runEdit(edit -> {
+          edit.reserveLostIds(signed.record().getId());
+          return true;
+        });
+  }
+
   /** Returns the ids that viewers may play, from the local copy. */
   public BitSet findAvailableIds() {
     var ids = new BitSet();

@@ -152,6 +152,14 @@ final class CatalogueEdit {
     }
   }
 
+  /** An id beyond the count proves a loss, which may include later ids, so a block is skipped. */
+  void reserveLostIds(int usedTitleId) {
+    if (usedTitleId >= readNumber(NEXT_ID_KEY)) {
+      writeValue(EPOCH_KEY, "-1");
+      reserveIds(usedTitleId);
+    }
+  }
+
   /** Call in the transaction that starts a restore's epoch, which loses no decision. */
   void retainDecisions() {
     writeValue(RECOVERY_EPOCH_KEY, Long.toString(findRecoveryEpoch()));
@@ -262,10 +270,7 @@ final class CatalogueEdit {
     if (known != null && !known.entry().equals(returned.entry())) {
       return false;
     }
-    if (returned.getId() >= readNumber(NEXT_ID_KEY)) {
-      // The loss may include still later ids, which no follower has learnt of.
-      writeValue(EPOCH_KEY, "-1");
-    }
+    reserveLostIds(returned.getId());
     if (known == null || returned.isNewerThan(known)) {
       recordReturnedState(returned);
       if (known != null

@@ -66,19 +66,26 @@ public final class ControlBackup {
     return table.getValues(prefix);
   }
 
+  WriteGuard restoreInto(ControlStore store, WriteGuard guard, boolean mayOverwrite)
+      throws InterruptedException {
+    return restoreInto(store, guard, mayOverwrite, System.currentTimeMillis());
+  }
+
   /**
    * Restores the policy and the titles. It may be repeated after a failure.
    *
    * @param mayOverwrite whether it may replace maps and a policy
+   * @param nowMs the Unix time that the epoch and the routing version are taken from
    * @return the guard of the request's remaining steps
    */
-  public WriteGuard restoreInto(ControlStore store, WriteGuard guard, boolean mayOverwrite)
+  public WriteGuard restoreInto(
+      ControlStore store, WriteGuard guard, boolean mayOverwrite, long nowMs)
       throws InterruptedException {
     var catalogue = new Catalogue(store);
     catalogue.runEdit(edit -> {
       if (edit.getDraft().claimSubject(guard, SUBJECT)) {
         checkTarget(store, edit, mayOverwrite);
-        startRestore(store, edit, guard);
+        startRestore(store, edit, guard, nowMs);
       }
       return true;
     });
@@ -135,13 +142,12 @@ public final class ControlBackup {
   }
 
   /** The new epoch refuses earlier requests, and skips the ids given out after the backup. */
-  private void startRestore(ControlStore store, CatalogueEdit edit, WriteGuard guard) {
+  private void startRestore(ControlStore store, CatalogueEdit edit, WriteGuard guard, long nowMs) {
     ControlStore.Draft draft = edit.getDraft();
     if (draft.getValue(ControlPlane.LAYOUT_KEY) == null) {
       throw new ReplicationException("the cluster has not formed yet; start all of its seeds");
     }
     List.of("policy", "maps", "splits").forEach(category -> guard.checkCategory(draft, category));
-    long nowMs = System.currentTimeMillis();
     draft.startEpoch(
         Math.max(
             ControlTable.getEpoch(table.getRevision()) + 1, TimeUnit.MILLISECONDS.toHours(nowMs)));

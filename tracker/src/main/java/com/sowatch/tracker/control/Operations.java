@@ -89,9 +89,11 @@ public final class Operations {
    * Restarts every group without a quorum from its surviving replicas, even empty ones, and removes
    * the permanently lost nodes. What only those held is lost.
    *
+   * @param requestCheck throws if the request has been abandoned
    * @return the ids of the groups that were forced
    */
-  public List<String> recoverQuorum(Set<Integer> lostIds) throws InterruptedException {
+  public List<String> recoverQuorum(Set<Integer> lostIds, Runnable requestCheck)
+      throws InterruptedException {
     ClusterView view = collectLatestView();
     for (int nodeId : lostIds) {
       if (view.reports().containsKey(view.layout().getNode(nodeId).id())) {
@@ -104,6 +106,7 @@ public final class Operations {
         survivorsByGroupId.put(group.groupId(), findSurvivors(view, group, lostIds));
       }
     }
+    requestCheck.run();
     List<Integer> controlSurvivorIds = survivorsByGroupId.get(Layout.CONTROL_GROUP_ID);
     if (controlSurvivorIds != null) {
       prepareControlRecovery(view, lostIds, controlSurvivorIds);
@@ -112,6 +115,7 @@ public final class Operations {
       control.getLayout().updateInNewEpoch(layout -> layout);
     } else {
       control.getStore().confirmCopy();
+      requestCheck.run();
     }
     if (!control.getLayout().getValue().groups().equals(view.layout().groups())) {
       throw new ReplicationException("the placement of the groups has changed; try again");

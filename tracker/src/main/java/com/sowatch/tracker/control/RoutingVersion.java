@@ -1,6 +1,7 @@
 package com.sowatch.tracker.control;
 
 import java.time.Duration;
+import java.util.Map;
 
 /**
  * The routing version grows with the layout's revision. A restore must raise it above any that a
@@ -14,6 +15,9 @@ final class RoutingVersion {
   private static final long VERSIONS_PER_MS =
       Math.ceilDiv(1L << 32, Duration.ofHours(1).toMillis());
 
+  /** Covers the revisions that were lost, if the clock is behind. */
+  private static final long MARGIN = 1_000 * VERSIONS_PER_MS;
+
   private RoutingVersion() {}
 
   static long fromLayoutRevision(ControlTable table, long layoutRevision) {
@@ -24,6 +28,25 @@ final class RoutingVersion {
         : Long.parseLong(base.value()) + Math.max(-1, layoutRevision - base.revision());
   }
 
+  /**
+   * Returns the writes for a recovery's first transaction. Its epoch would add an hour, and so put
+   * a restored cluster's version beyond the time that the next restore takes.
+   */
+  static Map<String, String> planRecovery(ControlTable table) {
+    if (table.getEntry(BASE_KEY).value() == null) {
+      return Map.of();
+    }
+    // The entries of an adopted copy may be newer than the table.
+    long revision = Math.max(table.getRevision(), table.readAll().entries().getLast().revision());
+    long knownVersion = fromLayoutRevision(table, revision);
+    long version =
+        Math.clamp(
+            System.currentTimeMillis() * VERSIONS_PER_MS,
+            knownVersion + MARGIN,
+            knownVersion + (1L << 32));
+    return Map.of(BASE_KEY, Long.toString(version));
+  }
+
   static void writeRestoredVersion(
       ControlStore.Draft draft, ControlTable table, ControlTable backup, long nowMs) {
     ControlTable.Entry layout = draft.getEntry(ControlPlane.LAYOUT_KEY);
@@ -31,8 +54,7 @@ final class RoutingVersion {
         Math.max(
             fromLayoutRevision(table, layout.revision()),
             fromLayoutRevision(backup, backup.getRevision()));
-    // The margin covers the changes of the layout that the backup lacks, if the clock is behind.
-    long version = Math.max(knownVersion + 1_000 * VERSIONS_PER_MS, nowMs * VERSIONS_PER_MS);
+    long version = Math.max(knownVersion + MARGIN, nowMs * VERSIONS_PER_MS);
     draft.putValue(BASE_KEY, Long.toString(version));
     draft.putValue(ControlPlane.LAYOUT_KEY, layout.value());
   }

@@ -82,6 +82,7 @@ public final class Setting<T> {
   void updateInNewEpoch(UnaryOperator<T> change, long minEpoch) throws InterruptedException {
     store.runTransaction(draft -> {
       draft.putValue(key, Json.toText(change.apply(parseValue(draft.getValue(key)))));
+      RoutingVersion.planRecovery(store.getCopy()).forEach(draft::putValue);
       draft.startEpoch(minEpoch);
       return true;
     });

@@ -98,6 +98,7 @@ final class TermOpening {
     writes.put(Transaction.EPOCH_KEY, "");
     // The layout's revision is the routing version, which must exceed every lost one.
     writes.put(ControlPlane.LAYOUT_KEY, table.getEntry(ControlPlane.LAYOUT_KEY).value());
+    writes.putAll(RoutingVersion.planRecovery(table));
     return new Transaction(Map.of(), writes, true, pendingEpoch);
   }
 

@@ -124,6 +124,15 @@ public final class WriteGuard {
     return guard;
   }
 
+  /** For a write that can have no base revision: throws status 503 if its client has given up. */
+  public static void checkClientWaits(HttpCall call) {
+    Uninterruptibles.sleepUninterruptibly(CLOSE_DETECTION_DELAY);
+    if (call.isInputClosed()) {
+      throw new UncheckedIOException(
+          new HttpError(503, "the client has closed its connection, so the request was abandoned"));
+    }
+  }
+
   public String getRequestId() {
     return requestId;
   }

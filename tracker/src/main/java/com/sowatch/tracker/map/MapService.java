@@ -115,7 +115,7 @@ public final class MapService implements AutoCloseable {
    * Publishes a backup's maps under a number above any that a viewer has seen. No version exceeds
    * the Unix time in milliseconds, since publishing takes longer than one, so that time is used.
    */
-  public VersionInfo restoreMaps(MapBackup backup, WriteGuard guard)
+  public VersionInfo restoreMaps(MapBackup backup, WriteGuard guard, long nowMs)
       throws IOException, InterruptedException {
     long headVersion = VersionInfo.parseVersion(cluster.readLatestValue(MapPublisher.HEAD_KEY));
     long requestId = RequestResults.deriveRequestId(guard);
@@ -125,7 +125,7 @@ public final class MapService implements AutoCloseable {
     }
     long version =
         Math.max(
-            System.currentTimeMillis(),
+            nowMs,
             Longs.max(backup.getVersion(), replica.getActive().getVersion(), headVersion) + 1);
     return publisher.publishSnapshot(
         version,

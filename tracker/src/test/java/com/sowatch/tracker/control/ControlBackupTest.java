@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores, and the records that followers return afterwards. */
 class ControlBackupTest {
@@ -111,6 +112,24 @@ class ControlBackupTest {
     loseGroup();
 
     assertThat(startRouting(backup, Instant.now().minusSeconds(3_600))).isGreaterThan(lostVersion);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreSoonAfterARecoveryRaisesTheRoutingVersion(boolean isForced) throws Exception {
+    var backup = new ControlTable();
+    long restoredVersion = startRouting(backup, Instant.now());
+    if (isForced) {
+      group.table.applyTransaction(TermOpening.createTransaction(group.table, 2, "recovery"));
+    } else {
+      new Setting<>(node.store, ControlPlane.LAYOUT_KEY, Object.class, null)
+          .updateInNewEpoch(layout -> layout);
+    }
+    long lostVersion = readRoutingVersion();
+    loseGroup();
+
+    assertThat(lostVersion).isGreaterThan(restoredVersion + 1_000_000);
+    assertThat(startRouting(backup, Instant.now().plusSeconds(5))).isGreaterThan(lostVersion);
   }
 
   private long startRouting(ControlTable backup, Instant time) throws InterruptedException {
