@@ -101,7 +101,8 @@ record AdminRoutes(
   private synchronized void sendDiff(HttpCall call) throws IOException, InterruptedException {
     call.checkQueryNames(List.of("from", "to", "limit"));
     long to = selectVersion(call, "to");
-    long from = Objects.requireNonNullElse(findNumber(call, "from"), Math.max(0, to - 1));
+    long from =
+        Objects.requireNonNullElse(findNumber(call, "from"), replica.findPreviousVersion(to));
     long limit = Objects.requireNonNullElse(findNumber(call, "limit"), 0L);
     try {
       pins.reserveMatrices(
@@ -275,9 +276,15 @@ record AdminRoutes(
     call.sendJson(Map.of());
   }
 
-  private void handleUnfollow(HttpCall call) throws IOException {
+  private void handleUnfollow(HttpCall call) throws IOException, InterruptedException {
     call.checkQueryNames(List.of("isp"));
-    subscriptions.writeSubscription(cluster.createGuard(call), getSourceName(call), null);
+    WriteGuard guard = cluster.createGuard(call);
+    String sourceName = getSourceName(call);
+    if (!sourceName.equals(MapSources.OPERATOR)
+        && subscriptions.readSubscription(sourceName) == null) {
+      publisher.readLatestVersion().sources().checkIspName(sourceName);
+    }
+    subscriptions.writeSubscription(guard, sourceName, null);
     call.sendJson(Map.of());
   }
 

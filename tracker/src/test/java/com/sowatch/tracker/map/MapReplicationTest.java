@@ -414,4 +414,22 @@ class MapReplicationTest {
     assertThatThrownBy(() -> third.client.listChanges(null, null, 0))
         .hasMessageContaining("control group");
   }
+
+  @Test
+  void diffComparesANumberedPushWithThePreviousVersion() throws Exception {
+    first.client.pushMaps(
+        createDocument(NETWORK, false),
+        createDocument(formatCosts(4), false),
+        null,
+        new ChangeOptions(null, 10L, null));
+
+    assertThat(first.client.listChanges(null, null, 5))
+        .isEqualTo(first.client.listChanges(1L, 10L, 5));
+  }
+
+  @Test
+  void endOfASubscriptionOfAnUnknownIspIsRejected() {
+    assertThatThrownBy(() -> first.client.setSubscription("A", null))
+        .hasMessageContaining("has no PID");
+  }
 }
