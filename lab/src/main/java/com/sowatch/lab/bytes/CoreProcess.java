@@ -61,7 +61,7 @@ final class CoreProcess {
         Files.createDirectory(files.getMemoryDirectory()).toString());
     var network = new CoreNetwork(topology);
     HostSettings.Sharing sharing = job.sharing();
-    RunClock sharedClock = sharing == null ? null : RunClock.startAt(sharing.startTime());
+    StartBarrier barrier = sharing == null ? null : new StartBarrier(sharing);
     if (sharing != null) {
       new HostTunnels(job, sharing).connectHosts(topology);
     }
@@ -72,9 +72,9 @@ final class CoreProcess {
     }
     processes.addAll(ispProcesses.values());
     Services services =
-        sharedClock == null || job.getHostIndex() == 0
+        barrier == null || job.getHostIndex() == 0
             ? startServices()
-            : Services.fetchServices(job.runId(), sharedClock);
+            : Services.fetchServices(job.runId(), barrier.getDeadline());
     // Every machine generates the same titles in the same order, so they get the same ids.
     try (AdminClient admin = services.createAdminClient()) {
       Content.publishTitles(files, world, admin);
@@ -88,7 +88,7 @@ final class CoreProcess {
     waitForIsps(RunFiles.ISP_READY, Boolean.class);
 
     RunClock clock =
-        sharedClock == null ? new RunClock(System.nanoTime() + START_DELAY.toNanos()) : sharedClock;
+        barrier == null ? new RunClock(System.nanoTime() + START_DELAY.toNanos()) : barrier.waitForHosts();
     clock.checkNotStarted();
     files.writeMessage(RunFiles.START, clock.startNs());
     Scenario scenario = world.scenario();

@@ -29,27 +29,30 @@ record Services(String runId, AdminSettings trackers, URI accountUri, String key
   private static final int TIMEOUT_MS = 2_000;
   private static final int RETRY_MS = 200;
 
-  /** Waits for host 0's {@link #startServing}; throws at the start of the run. */
-  static Services fetchServices(String expectedRunId, RunClock clock)
+  /** Waits for host 0's {@link #startServing}; throws once {@code deadline} has started. */
+  static Services fetchServices(String expectedRunId, RunClock deadline)
+      throws IOException, InterruptedException {
+    Services services = MeasurementsFormat.MAPPER.readValue(fetchBytes(ADDRESS, TIMEOUT_MS, deadline), Services.class);
+    if (!services.runId().equals(expectedRunId)) {
+      throw new IOException("host 0 has another scenario or other options than this host");
+    }
+    return services;
+  }
+
+  /** Returns all that host 0 sends from {@code address}, once it listens there. */
+  static byte[] fetchBytes(InetSocketAddress address, int readTimeoutMs, RunClock deadline)
       throws IOException, InterruptedException {
     while (true) {
-      byte[] json;
       try (var socket = new Socket()) {
-        socket.connect(ADDRESS, TIMEOUT_MS);
-        socket.setSoTimeout(TIMEOUT_MS);
-        json = socket.getInputStream().readAllBytes();
+        socket.connect(address, TIMEOUT_MS);
+        socket.setSoTimeout(readTimeoutMs);
+        return socket.getInputStream().readAllBytes();
       } catch (IOException e) {
-        if (clock.getNowMs() > 0) {
-          throw new IOException("at the start time, host 0 is unreachable or not ready", e);
+        if (deadline.getNowMs() > 0) {
+          throw new IOException("after the start time, host 0 is unreachable or not ready", e);
         }
         Thread.sleep(RETRY_MS);
-        continue;
       }
-      Services services = MeasurementsFormat.MAPPER.readValue(json, Services.class);
-      if (!services.runId().equals(expectedRunId)) {
-        throw new IOException("host 0 has another scenario or other options than this host");
-      }
-      return services;
     }
   }
 

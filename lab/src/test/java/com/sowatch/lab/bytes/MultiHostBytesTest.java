@@ -56,7 +56,7 @@ class MultiHostBytesTest {
   void hostsExchangePiecesThroughTheirTunnel(@TempDir Path directory) throws Exception {
     String missingRequirement = BytesRun.findMissingRequirement();
     assumeTrue(missingRequirement == null, missingRequirement);
-    Instant startTime = Instant.now().plusSeconds(40);
+    Instant startTime = Instant.now(); // No host is ready by then.
     Path firstFile = directory.resolve("host-0");
     Path secondFile = directory.resolve("host-1");
     try (ChildProcess first = startHost(0, startTime, firstFile);
