@@ -23,7 +23,8 @@ they were ready 11 s after the restart, with all of the first cluster's titles a
 set their data aside and rejoin (`FoundingMerger`). A first attempt had rejected this for two reasons:
 
 - Both catalogues begin at title id 0, and an id is in file names and signed records. Now founders that all share one zone start at a random id below 2^19. Only those can all be emptied by the loss of one zone.
-  Other clusters still start at 0, on which the lab relies.
+  That is the reproduction's setup, and the only one within the promise to survive a zone: otherwise three failure domains must lose their disks at once.
+  Random ids for every founding would help there too. I left those at 0 because both releases start there, and the lab and most reproductions rely on it.
 - The caller may be a leftover from before a restore. Now it needs a quorum and a proper superset of the members, and a restored cluster never yields.
 
 **A wrong guess.** I expected the first cluster to have a leader. If its trackers have restarted too, they wait for an answer from every voter, which the founding ids prevent. A refusal by another founding now counts
@@ -38,4 +39,4 @@ as the answer of an empty disk.
 **Cost.** A cluster founded in one zone leaves up to half of its 1,048,576 title ids unused. A leftover tracker from before a restore stops the restored cluster's writes until 10 s after it is stopped.
 
 **Tests.** `TransportTest.establishedConnectionEndsOnceFoundingIdsDiffer` and `MembershipFaultTest.secondFoundingIsReportedAndRefusesWrites` fail if ids are not compared.
-`MembershipFaultTest.secondFoundingRejoinsFirstWithItsTitles` fails without the merge. `SecondFoundingTest` has the refusals and the expected failure.
+`MembershipFaultTest.secondFoundingRejoinsFirstWithItsTitles` fails without the merge. `SecondFoundingTest` has the refusals, and expected failures for a policy lever and for founders without a common zone.

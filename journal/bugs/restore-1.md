@@ -16,4 +16,6 @@ which tracker stops meanwhile. The new leader adopts the better table by epoch, 
 
 **Cost.** One write for each control election.
 
-**Tests.** `TermOpeningTest` fails if the term is not compared. `MembershipFaultTest.recoveryKeepsAcknowledgedWriteThatOnlyCopyHas` has the first case on processes. Both reproductions pass in 3 of 3 runs. The first had to read the copies with `allow_stale`, since a plain read now needs a quorum.
+**Tests.** `TermOpeningTest` fails if the term is not compared. `MembershipFaultTest.recoveryKeepsAcknowledgedWriteThatOnlyCopyHas` has the first case on processes. Both reproductions pass in 3 of 3 runs. The first had to read the copies with `allow_stale`, since a plain read now needs a quorum:
+the running trackers cannot tell lost voters from a partition, and a stale policy says that a blocked peer is absent. `tools/check-forced-recovery` is that reproduction, with its real partition. It passes, and fails on ec8b68cd (one run each).
+It takes a minute, so CI only lints it.

@@ -169,7 +169,8 @@ public record TrackerConfig(
         seeds.keySet(),
         dataDirectory.resolve("control-table.gz"),
         Objects.requireNonNullElse(shardCount, DEFAULT_SHARD_COUNT),
-        Duration.ofSeconds(replacementTimeoutSeconds));
+        Duration.ofSeconds(replacementTimeoutSeconds),
+        Duration.ofMillis(electionTimeoutMs));
   }
 
   private static Endpoint resolveOwnAddress(@Nullable String seed, Endpoint replicationAddress) {

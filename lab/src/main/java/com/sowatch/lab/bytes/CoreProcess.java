@@ -88,7 +88,9 @@ final class CoreProcess {
     waitForIsps(RunFiles.ISP_READY, Boolean.class);
 
     RunClock clock =
-        barrier == null ? new RunClock(System.nanoTime() + START_DELAY.toNanos()) : barrier.waitForHosts();
+        barrier == null
+            ? new RunClock(System.nanoTime() + START_DELAY.toNanos())
+            : barrier.waitForHosts();
     clock.checkNotStarted();
     files.writeMessage(RunFiles.START, clock.startNs());
     Scenario scenario = world.scenario();

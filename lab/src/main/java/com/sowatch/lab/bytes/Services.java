@@ -32,7 +32,9 @@ record Services(String runId, AdminSettings trackers, URI accountUri, String key
   /** Waits for host 0's {@link #startServing}; throws once {@code deadline} has started. */
   static Services fetchServices(String expectedRunId, RunClock deadline)
       throws IOException, InterruptedException {
-    Services services = MeasurementsFormat.MAPPER.readValue(fetchBytes(ADDRESS, TIMEOUT_MS, deadline), Services.class);
+    Services services =
+        MeasurementsFormat.MAPPER.readValue(
+            fetchBytes(ADDRESS, TIMEOUT_MS, deadline), Services.class);
     if (!services.runId().equals(expectedRunId)) {
       throw new IOException("host 0 has another scenario or other options than this host");
     }

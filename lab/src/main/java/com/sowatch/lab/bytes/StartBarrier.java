@@ -1,9 +1,9 @@
 package com.sowatch.lab.bytes;
 
-import java.io.ByteArrayInputStream;
-import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.lab.cluster.HostSettings;
 import com.sowatch.lab.cluster.RunClock;
+import com.sowatch.source.runtime.CloseStack;
+import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -43,21 +43,28 @@ final class StartBarrier {
   /** Call once this host is ready. Returns the run's clock. */
   RunClock waitForHosts() throws IOException, InterruptedException {
     try {
-      return RunClock.startAt(Instant.ofEpochMilli(sharing.hostIndex() == 0 ? announceStartMs() : fetchStartMs()));
+      return RunClock.startAt(
+          Instant.ofEpochMilli(sharing.hostIndex() == 0 ? announceStartMs() : fetchStartMs()));
     } catch (IOException e) {
-      throw new IOException("another host has failed, or was not ready " + MAX_POSTPONEMENT.toSeconds() + " s after the start time", e);
+      throw new IOException(
+          "another host has failed, or was not ready "
+              + MAX_POSTPONEMENT.toSeconds()
+              + " s after the start time",
+          e);
     }
   }
 
   private long announceStartMs() throws IOException {
-    try (var resources = new CloseStack(); var listener = new ServerSocket()) {
+    try (var resources = new CloseStack();
+        var listener = new ServerSocket()) {
       listener.bind(ADDRESS);
       List<Socket> sockets = new ArrayList<>();
       while (sockets.size() < sharing.addresses().size() - 1) {
         listener.setSoTimeout(getRemainingMs());
         sockets.add(resources.push(listener.accept()));
       }
-      long startMs = Math.max(sharing.startTime().toEpochMilli(), System.currentTimeMillis() + START_DELAY_MS);
+      long startMs =
+          Math.max(sharing.startTime().toEpochMilli(), System.currentTimeMillis() + START_DELAY_MS);
       for (Socket socket : sockets) {
         new DataOutputStream(socket.getOutputStream()).writeLong(startMs);
       }

@@ -112,7 +112,11 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
         voterIds.stream().filter(nodeId -> getMapVersion(nodeId) >= minMapVersion).toList();
     // One that cannot store the next version still has the same as the others.
     List<Integer> healthyIds = currentIds.stream().filter(nodeId -> !isMapStale(nodeId)).toList();
-    return healthyIds.isEmpty() ? currentIds : healthyIds;
+    List<Integer> eligibleIds = healthyIds.isEmpty() ? currentIds : healthyIds;
+    // A slow disk makes a transfer fail, each time with an election.
+    List<Integer> fastIds =
+        eligibleIds.stream().filter(nodeId -> nodeId == leaderId || !isDiskSlow(nodeId)).toList();
+    return fastIds.isEmpty() ? eligibleIds : fastIds;
   }
 
   /** Returns the successor that each shard's leader should have. */
@@ -122,7 +126,9 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
       int leaderId = findLeaderId(group);
       List<Integer> followerIds = findFollowerIds(group);
       List<Integer> fastIds =
-          followerIds.stream().filter(id -> getLoad(id).overloadCost() == 0).toList();
+          followerIds.stream()
+              .filter(id -> getLoad(id).overloadCost() == 0 && !isDiskSlow(id))
+              .toList();
       shards.add(
           new SuccessorPlanner.Shard(
               leaderId,
@@ -193,6 +199,11 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
   boolean hasDiskFailure(int nodeId) {
     NodeReport report = reports.get(nodeId);
     return report != null && Objects.requireNonNullElse(report.hasDiskFailure(), false);
+  }
+
+  private boolean isDiskSlow(int nodeId) {
+    NodeReport report = reports.get(nodeId);
+    return report != null && Objects.requireNonNullElse(report.isDiskSlow(), false);
   }
 
   private boolean isCopyStale(int nodeId) {

@@ -70,7 +70,11 @@ public final class ControlPlane implements AutoCloseable {
     layout = new Setting<>(store, LAYOUT_KEY, Layout.class, null);
     policy = new Setting<>(store, POLICY_KEY, ShardPolicy.class, ShardPolicy.DEFAULT);
     replicas = new LocalReplicas(getNodeId(), host, dataPlane, store.getServer(), layout, rpc);
-    diskProbe = new DiskProbe(settings.copyFile().resolveSibling("disk-probe"), System::nanoTime);
+    diskProbe =
+        new DiskProbe(
+            settings.copyFile().resolveSibling("disk-probe"),
+            settings.electionTimeout(),
+            System::nanoTime);
     reporter = new NodeReporter(settings.self(), host, dataPlane, store, layout, rpc, diskProbe);
     controller = new Controller(settings, store, layout, reporter, rpc);
     announcer = new NodeAnnouncer(settings.self(), layout, rpc);

@@ -17,4 +17,5 @@ public record ControlSettings(
     Set<Integer> seedIds,
     Path copyFile,
     int shardCount,
-    Duration replacementTimeout) {}
+    Duration replacementTimeout,
+    Duration electionTimeout) {}

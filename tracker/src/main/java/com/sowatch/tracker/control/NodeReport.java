@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param shards those that it leads
  * @param hasDiskFailure whether its writes fail or hang; null from an earlier release
  * @param isCopyStale see {@link StaleCopyDetector}; null from an earlier release
+ * @param isDiskSlow see {@link DiskProbe#isSlow}; null from an earlier release
  */
 public record NodeReport(
     TrackerNode node,
@@ -31,7 +32,8 @@ public record NodeReport(
     NodeLoad load,
     IsolationDetector.@Nullable ClientContact clientContact,
     @Nullable Boolean hasDiskFailure,
-    @Nullable Boolean isCopyStale) {
+    @Nullable Boolean isCopyStale,
+    @Nullable Boolean isDiskSlow) {
   public NodeReport {
     load = Objects.requireNonNullElse(load, NodeLoad.IDLE); // Release 0.1 sends none.
   }

@@ -131,7 +131,8 @@ final class NodeReporter {
         load,
         clientContact,
         !diskProbe.findProblem().isEmpty(),
-        isCopyStale());
+        isCopyStale(),
+        diskProbe.isSlow());
   }
 
   private boolean isCopyStale() {

@@ -1,5 +1,6 @@
 package com.sowatch.tracker.control;
 
+import static com.sowatch.replication.HostSettings.DEFAULT_ELECTION_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
@@ -8,16 +9,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class DiskProbeTest {
+class DiskProbeTest extends ModelCluster {
   @TempDir Path directory;
 
   @Test
   void failedWriteIsReportedUntilOneSucceeds() throws IOException {
-    var probe = new DiskProbe(directory.resolve("missing/probe"), System::nanoTime);
+    var probe =
+        new DiskProbe(
+            directory.resolve("missing/probe"), DEFAULT_ELECTION_TIMEOUT, System::nanoTime);
 
     assertThatIOException().isThrownBy(probe::writeFile);
     assertThat(probe.findProblem()).contains("cannot write");
@@ -28,12 +32,43 @@ class DiskProbeTest {
   }
 
   @Test
+  void diskIsSlowWhileConsecutiveWritesExceedElectionTimeout() throws IOException {
+    var nowNs = new AtomicLong();
+    var writeNs = new AtomicLong(DEFAULT_ELECTION_TIMEOUT.toNanos() + 1);
+    var probe =
+        new DiskProbe(
+            directory.resolve("probe"),
+            DEFAULT_ELECTION_TIMEOUT,
+            () -> nowNs.addAndGet(writeNs.get()));
+
+    probe.writeFile();
+    assertThat(probe.isSlow()).isFalse();
+    probe.writeFile();
+    assertThat(probe.isSlow()).isTrue();
+    writeNs.decrementAndGet();
+    probe.writeFile();
+    assertThat(probe.isSlow()).isFalse();
+  }
+
+  @Test
+  void trackerWithSlowDiskIsGivenNoLeadership() {
+    foundCluster(3, 6);
+    slowDiskIds.add(2);
+
+    runUntilBalanced(Set.of());
+
+    assertThat(leaderIds).doesNotContainValue(2);
+    assertThat(layout.successorIds()).doesNotContain(2);
+  }
+
+  @Test
   void writeInProgressIsReportedAfterTimeout() {
     // The clock passes the timeout between any two readings.
     var nowNs = new AtomicLong();
     var probe =
         new DiskProbe(
             directory.resolve("probe"),
+            DEFAULT_ELECTION_TIMEOUT,
             () -> nowNs.addAndGet(DiskProbe.WRITE_TIMEOUT.toNanos() + 1));
     assertThat(probe.findProblem()).isEmpty();
 

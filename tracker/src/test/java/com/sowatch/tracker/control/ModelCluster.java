@@ -31,6 +31,7 @@ abstract class ModelCluster {
   final Map<Integer, Double> exchangeRates = new HashMap<>();
   final Map<String, List<Integer>> voterIds = new HashMap<>();
   final Set<Integer> failedDiskIds = new HashSet<>();
+  final Set<Integer> slowDiskIds = new HashSet<>();
   final Set<Integer> staleCopyIds = new HashSet<>();
   final Set<Integer> quarantinedIds = new HashSet<>();
   final Set<Integer> staleMapIds = new HashSet<>();
@@ -122,7 +123,8 @@ abstract class ModelCluster {
                   new NodeLoad(List.of(new ThreadLoad(0, exchangeRates)), List.of(), 0, 0)),
               clientContacts.get(node.id()),
               failedDiskIds.contains(node.id()),
-              staleCopyIds.contains(node.id())));
+              staleCopyIds.contains(node.id()),
+              slowDiskIds.contains(node.id())));
     }
     reports.keySet().removeAll(deadIds);
     return new ClusterView(layout, reports);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.Json;
 import com.sowatch.testing.ExpectedFailure;
@@ -74,6 +75,23 @@ class SecondFoundingTest extends ModelCluster {
             PolicyMirror.parsePolicy(first.store.getValue(ControlPlane.POLICY_KEY))
                 .copyBudgetPercent())
         .isEqualTo(25);
+  }
+
+  @Test
+  @ExpectedFailure("control-1")
+  void mergeKeepsTitleOfFoundersWithoutCommonZone() throws Exception {
+    try (var group = new MockControlGroup(directory)) {
+      group.writeValue(
+          ControlPlane.LAYOUT_KEY, secondGroup.table.getEntry(ControlPlane.LAYOUT_KEY).value());
+      MockControlGroup.Node founder = group.addNode();
+      FoundingMerger.reserveRandomIds(founder.store, layout.getMembers().subList(0, 3));
+      CatalogueEntry entry = founder.publishTitle("series", 2);
+
+      assertThatNoException()
+          .isThrownBy(() -> new SecondFounding(group.table).mergeTitles(first.store, layout));
+
+      assertThat(first.catalogue.findTitle("series")).isEqualTo(entry);
+    }
   }
 
   @Test
