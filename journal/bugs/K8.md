@@ -8,7 +8,11 @@ From the journal. The routing version was the layout's revision, and a restore's
 
 **Rejected.** Epochs in seconds would take the version beyond 2^53, where the descriptor's JSON number becomes a string.
 
-**Open: a clock that is behind.** The lost history may have had its own restore or recovery, which took its versions from a clock. Empty trackers have only the backup and their own clock to exceed those. A forced recovery also adds an hour to the routing version, so a restore of an older backup within that hour can be too low. Taking versions from clients would let any viewer raise them.
+**Fixed: a restore soon after a forced recovery.** The recovery's epoch added an hour to a restored cluster's routing version. It now sets the base from the time too, at least a second's worth of revisions above the last version. `ControlBackupTest.restoreSoonAfterARecoveryRaisesTheRoutingVersion` fails without that.
+
+**Fixed: trackers whose clock is behind.** `restore` sends its own time, and the tracker takes the later of the two. The cost is that a fast clock on the operator's machine now raises the versions too. `AdminWriteTest.restoreUsesTheClientsClockIfTheTrackersIsBehind` fails without it. On real processes, with a tracker 10 minutes behind, both versions fell before and now rise; so does the routing version after a recovery.
+
+**Open: both clocks are behind** that of an earlier restore or recovery which the backup lacks. The inputs are then those of a first restore, so no function of them can exceed the lost versions. Taking versions from clients would let any viewer raise them. Taking them from running servers was not tried.
 
 **What to do.** Synchronize the clocks before a restore. Otherwise restart the servers and viewers.
 

@@ -17,6 +17,6 @@ Found by a model following the deployment guide. The account service's name had 
 
 A tester pointed out that the library logs headers, and so credentials, at debug level. Its connection class is replaced by one without logging; no test covers that.
 
-**Cost.** The SDK has one more dependency, whose classes load only when a second address is used. `AdminClient` still uses only the first address of each tracker's URL.
+**Cost.** The SDK has one more dependency, whose classes load only when a second address is used. For trackers' URLs, see [admin-addresses](admin-addresses.md).
 
 **Test.** `MultiAddressClientTest`; three cases were run with the first address only, and failed. One checks that a certificate for the address alone is rejected. The reproduction passes.

@@ -16,4 +16,4 @@ a tracker is isolated if it has heard none for 13 s, and almost no viewer, while
 
 **What remains.** A small cluster without any server moves no shard, and has nothing to deliver either. The finding is for a whole tracker, so one shard whose commits are late stays; docs/architecture.md said otherwise, and was corrected.
 
-**Tests.** `IsolationTest.smallTrackerIsJudgedByItsServers`, `ShardLivenessTest.leaderKnowsWhetherServersReachIt` and `leaderExpectsHeartbeatsFromNeitherDormantNorDepartedPeers`.
+**Tests.** `IsolationTest.smallTrackerIsJudgedByItsServers`, `ShardLivenessTest.leaderKnowsWhetherServersReachIt` and `leaderExpectsHeartbeatsFromNeitherDormantNorDepartedPeers`. Each fails with its part of the fix disabled.

@@ -8,6 +8,6 @@ Found by a model that tried to break the fixes to restores. Nobody had undone th
 
 **Fix.** The first replacement after a loss only adds 1 to that version. The withdrawal is then returned, and the replacement inherits it, unless an operator has decided about the name since.
 
-**Limit.** If the same content was first published again with `--replace`, the next replacement takes the current time.
+That left [final-1](final-1.md), whose fix replaced this one.
 
 **Test.** `ControlBackupTest.replacementAfterARestoreInheritsAReturnedWithdrawal` failed before. The reproduction held in one run.

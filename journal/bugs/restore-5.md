@@ -10,7 +10,7 @@ Found by a model testing backup and restore. After a restore, two names were wit
 
 **Sibling.** Withdrawing a title that the backup already had as withdrawn wrote nothing, so a returned undo won. Every decision now writes a new version.
 
-**Cost.** After a rollback of disks, which starts no epoch, a title that was registered under an earlier deleted name returns as withdrawn, and needs `--undo`.
+**Cost.** Until the fix of [final-1](final-1.md), a title under an earlier deleted name returned as withdrawn after a rollback of disks.
 
 **Later finds.** [delivery-8](delivery-8.md), [history-6](history-6.md), [history-7](history-7.md).
 

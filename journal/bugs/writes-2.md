@@ -8,4 +8,4 @@ Found by a model that tried to break the write guards. `policy drain-cluster` fa
 
 **Fix.** A miss is checked against the committed map version, and is 503 if the tracker lacks it.
 
-**Test.** None in the project. Both variants of the reproduction on real processes failed before, and held in one run each.
+**Test.** `StaleTrackerWriteTest.trackerWithoutTheCommittedMapDoesNotDenyItsPid` gets 404 without the fix. Both variants of the reproduction on real processes failed before, and held in one run each.

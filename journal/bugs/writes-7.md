@@ -8,4 +8,4 @@ Found by a model that tried to break the write guards. A follower that had been 
 
 **Fix.** The route confirms the copy first.
 
-**Test.** None in the project. The reproduction on real processes failed before, and held in one run.
+**Test.** `StaleTrackerWriteTest.plainSplitDoesNotApplyToAReplacedId` splits the old id without the fix. The reproduction on real processes failed before, and held in one run.
