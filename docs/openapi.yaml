@@ -285,7 +285,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
   /v1/catalogue/intact-titles:
     post:
-      summary: Confirm that a server has hashed these titles. For 15 s, the titles that they replaced may then expire.
+      summary: Confirm that a server has hashed these titles. For 5 s, the titles that they replaced may then expire.
       x-access: server
       requestBody:
         required: true
@@ -835,6 +835,7 @@ components:
         directory: {$ref: '#/components/schemas/Directory'}
         servers: {type: array, items: {$ref: '#/components/schemas/Server'}}
         version: {type: integer}
+        served_id: {type: integer, description: 'Of a name with several titles, the last id that a server has had. The name never returns to a lower one.'}
     Server:
       type: object
       properties:

@@ -6,7 +6,7 @@ A lead of a model that tested the fix of [catalogue-5](catalogue-5.md). With one
 
 **Cause.** The deletion waited for a server to report the successor. A server reports a sealed file without reading it, and hashes a piece only before an upload.
 
-**Fix.** Once a replaced title's retention has ended, each server that has a successor hashes it (`SuccessorVerifier`), and confirms it to a tracker every 2 s. `ReplacedTitles` deletes only with a confirmation from the last 15 s. Nothing is stored. A damaged successor is logged and counted, and `publish` repairs it.
+**Fix.** Once a replaced title's retention has ended, each server that has a successor hashes it (`SuccessorVerifier`), and confirms it to a tracker every 2 s. `ReplacedTitles` deletes only with a confirmation from the last 5 s. Nothing is stored. A damaged successor is logged and counted, and `publish` repairs it.
 
 Rejected on paper: not reporting a successor until it is hashed takes a healthy title out of every list, on all servers at once. A check before each server's own deletion misses a server that has only the replaced title.
 

@@ -128,10 +128,10 @@ class OpenApiTest {
           .assertThat(checker.getUnseenMembers())
           .as(
               "only what needs a growing or shared peer, a minute of uptime, overload, a"
-                  + " partition or two families")
+                  + " partition, a replacement or two families")
           .allMatch(member ->
               member.matches(
-                      "RangeExtension.*|Reply.pace_ms|Reply.is_catalogue_stale|Directory.dual_stack_endpoints")
+                      "Location.served_id|RangeExtension.*|Reply.pace_ms|Reply.is_catalogue_stale|Directory.dual_stack_endpoints")
                   || member.matches(
                       "Acknowledgement.idle_cells|Reply.cache_advice|CacheAdvice.*|RetentionValue.*"));
       softly

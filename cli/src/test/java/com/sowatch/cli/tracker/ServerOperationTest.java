@@ -1,5 +1,7 @@
 package com.sowatch.cli.tracker;
 
+import com.sowatch.tracker.control.ControlBackup;
+import java.nio.file.FileSystems;
 import static com.sowatch.cli.CommandRunner.runLocal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -380,6 +382,31 @@ class ServerOperationTest {
         "--content-directory=" + directory.resolve("content"));
 
     await().atMost(TIMEOUT).until(() -> Files.notExists(directory.resolve("content/0.title")));
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void restoredNameDoesNotReturnToAReplacedTitle() throws Exception {
+    publishFilm();
+    single.runner.runCommand("publish", Files.writeString(directory.resolve("film"), "second encode"), "--replace", "--content-directory=" + directory.resolve("content"));
+    InetAddress viewer = InetAddress.getLoopbackAddress();
+    await().atMost(TIMEOUT).until(() -> !single.client.locateTitle("film", 1, viewer).servers().isEmpty());
+    Files.delete(directory.resolve("content/1.title"));
+    Path backup = directory.resolve("backup.zip");
+    await().atMost(TIMEOUT).until(() -> {
+      Files.deleteIfExists(backup);
+      single.runner.runCommand("backup", backup);
+      try (var archive = FileSystems.newFileSystem(backup)) {
+        Path table = Files.write(directory.resolve("table.gz"), Files.readAllBytes(archive.getPath(ControlBackup.FILE_NAME)));
+        return !new ControlBackup(table).getValues("titles/served/1").isEmpty();
+      }
+    });
+    single.stopTracker();
+    startEmptyTracker(ports.getAddress(1));
+    single.runner.runCommand("restore", backup, "--yes");
+    await().atMost(TIMEOUT).until(() -> !single.client.locateTitle("film", 0, viewer).servers().isEmpty());
+
+    assertThat(single.client.locateTitle("film", viewer).entry().title().id()).isOne();
   }
 
   private static void awaitPieceStatus(TitleDescriptor title, int expectedStatus) {

@@ -111,6 +111,9 @@ final class LocationCache implements AutoCloseable {
   /** By name and then by id. */
   private final Map<String, NavigableMap<Integer, CachedTitle>> titles = new ConcurrentHashMap<>();
 
+  /** For a replaced title, a later id that a server has had. Only its id selects it then. */
+  private final Map<CatalogueEntry, Integer> servedIds = new ConcurrentHashMap<>();
+
   private final Map<TitleSelector, CompletableFuture<TitleLocation>> lookups =
       new ConcurrentHashMap<>();
   private final Semaphore refreshPermits = new Semaphore(MAX_CONCURRENT_QUERY_COUNT);
@@ -266,6 +269,9 @@ final class LocationCache implements AutoCloseable {
     // After two restores of one backup, a replaced title can have a higher id than the current one.
     int maxKnownId = latest == null ? Integer.MAX_VALUE : latest.getId();
     for (CachedTitle cached : selectCachedTitles(title).descendingMap().values()) {
+      if (title.titleId() == null && isSuperseded(cached.entry(), maxKnownId)) {
+        continue;
+      }
       TitleRecord record = catalogue.findRecord(cached.entry().title().id());
       if (record == null
           || (record.entry().equals(cached.entry())
@@ -275,6 +281,12 @@ final class LocationCache implements AutoCloseable {
       }
     }
     return null;
+  }
+
+  /** After a restore, a title can take its name back from a successor that was served. */
+  private boolean isSuperseded(CatalogueEntry entry, int currentId) {
+    Integer servedId = servedIds.get(entry);
+    return servedId != null && (servedId <= currentId || catalogue.findRecord(servedId) == null);
   }
 
   private @Nullable TitleLocation findCachedLocation(TitleSelector title) {
@@ -288,7 +300,7 @@ final class LocationCache implements AutoCloseable {
             .map(server -> serverAddresses.getOrDefault(new ServerKey(server), server))
             .toList();
     return new TitleLocation(
-        cached.entry(), Objects.requireNonNull(directory), servers, cached.version());
+        cached.entry(), Objects.requireNonNull(directory), servers, cached.version(), servedIds.get(cached.entry()));
   }
 
   private TitleLocation waitForServers(TitleSelector title, InetAddress viewerAddress)
@@ -389,7 +401,9 @@ final class LocationCache implements AutoCloseable {
   void evictTitle(TitleSelector title) {
     Map<Integer, CachedTitle> selected = selectCachedTitles(title);
     if (!selected.isEmpty()) {
+      List<CachedTitle> evicted = List.copyOf(selected.values());
       selected.clear();
+      evicted.forEach(cached -> servedIds.remove(cached.entry()));
       isChanged.set(true);
     }
   }
@@ -411,6 +425,7 @@ final class LocationCache implements AutoCloseable {
         titles.computeIfAbsent(name, _ -> new ConcurrentSkipListMap<>());
     int titleId = location.entry().title().id();
     CachedTitle previous = titlesById.get(titleId);
+    recordServedId(location, titlesById);
     if (servers.isEmpty()) {
       // After a withdrawal is undone, servers must report the title anew.
       titlesById.computeIfPresent(
@@ -434,6 +449,18 @@ final class LocationCache implements AutoCloseable {
         || !location.directory().equals(previousDirectory)
         || !new HashSet<>(previous == null ? List.of() : previous.servers()).containsAll(servers)) {
       isChanged.set(true);
+    }
+  }
+
+  private void recordServedId(TitleLocation location, Map<Integer, CachedTitle> titlesById) {
+    Integer servedId = location.servedId();
+    if (servedId != null) {
+      Stream.concat(Stream.of(location.entry()), titlesById.values().stream().map(CachedTitle::entry))
+          .filter(entry -> entry.title().id() < servedId && !servedIds.containsKey(entry))
+          .forEach(entry -> {
+            servedIds.put(entry, servedId);
+            isChanged.set(true);
+          });
     }
   }
 

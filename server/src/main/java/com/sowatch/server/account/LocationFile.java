@@ -1,5 +1,6 @@
 package com.sowatch.server.account;
 
+import org.jspecify.annotations.Nullable;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
@@ -22,7 +23,7 @@ final class LocationFile {
   private record Content(
       TrackerDirectory directory, List<ServerAddress> servers, List<StoredTitle> titles) {}
 
-  private record StoredTitle(CatalogueEntry entry, long version, List<Integer> serverIndexes) {}
+  private record StoredTitle(CatalogueEntry entry, long version, List<Integer> serverIndexes, @Nullable Integer servedId) {}
 
   private final StoredCopy<Content> copy;
 
@@ -43,7 +44,7 @@ final class LocationFile {
         List<ServerAddress> servers =
             title.serverIndexes().stream().map(content.servers()::get).toList();
         locations.add(
-            new TitleLocation(title.entry(), content.directory(), servers, title.version()));
+            new TitleLocation(title.entry(), content.directory(), servers, title.version(), title.servedId()));
       }
     }
     return locations;
@@ -64,6 +65,6 @@ final class LocationFile {
         location.servers().stream()
             .limit(MAX_SERVER_COUNT_PER_TITLE)
             .map(server -> indexes.computeIfAbsent(server, _ -> indexes.size()))
-            .toList());
+            .toList(), location.servedId());
   }
 }

@@ -1,5 +1,6 @@
 package com.sowatch.tracker.admin;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
@@ -28,9 +29,6 @@ import java.util.stream.Collectors;
  * a server has hashed it. Thread-safe.
  */
 public final class ReplacedTitles {
-  /** By id, the epoch second in which a successor was first located. Its name never goes back. */
-  private static final String SERVED_PREFIX = "titles/served/";
-
   /** Asks the shards for the live servers that report a title. */
   interface Locator {
     TitleLocation locateRecord(TitleRecord record, Endpoint address) throws InterruptedException;
@@ -49,7 +47,7 @@ public final class ReplacedTitles {
 
   /** The titles that a server has just confirmed to this tracker as intact. */
   private final Cache<CatalogueEntry, Boolean> intactTitles =
-      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(15)).build();
+      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(5)).build();
 
   ReplacedTitles(ControlStore store, Catalogue catalogue, Locator locator) {
     this.store = store;
@@ -90,6 +88,15 @@ public final class ReplacedTitles {
     return location;
   }
 
+  /** Returns {@link TitleLocation#servedId}. */
+  @Nullable Integer findServedId(String name) {
+    List<TitleRecord> records = catalogue.listRecords(name);
+    return records.size() < 2 ? null : records.reversed().stream()
+        .dropWhile(record -> !record.isCurrent())
+        .filter(record -> record.state() != TitleRecord.State.DELETED && isServed(record))
+        .map(TitleRecord::getId).findFirst().orElse(null);
+  }
+
   /** Stores which successors were served, and deletes the expired titles. */
   public void updateCatalogue() throws InterruptedException {
     saveServedSuccessors();
@@ -101,7 +108,7 @@ public final class ReplacedTitles {
 
   private boolean isServed(TitleRecord record) {
     return locatedRecords.contains(record)
-        || store.getValue(SERVED_PREFIX + record.getId()) != null;
+        || store.getValue(Catalogue.SERVED_PREFIX + record.getId()) != null;
   }
 
   private void saveServedSuccessors() throws InterruptedException {
@@ -111,7 +118,7 @@ public final class ReplacedTitles {
         Lists.partition(List.copyOf(locatedRecords), SignedTitleRecord.MAX_BATCH_SIZE)) {
       store.runTransaction(draft -> {
         for (TitleRecord record : batch) {
-          String key = SERVED_PREFIX + record.getId();
+          String key = Catalogue.SERVED_PREFIX + record.getId();
           if (draft.getValue(key) == null) {
             draft.putValue(key, Long.toString(Instant.now().getEpochSecond()));
           }
@@ -164,7 +171,7 @@ public final class ReplacedTitles {
   private boolean hasOutlastedRetention(TitleRecord replaced, List<TitleRecord> successors) {
     long retentionSeconds = catalogue.findRetentionSeconds(replaced.getId());
     return successors.stream()
-        .map(record -> store.getValue(SERVED_PREFIX + record.getId()))
+        .map(record -> store.getValue(Catalogue.SERVED_PREFIX + record.getId()))
         .filter(Objects::nonNull)
         .anyMatch(
             text -> Long.parseLong(text) + retentionSeconds <= Instant.now().getEpochSecond());

@@ -160,12 +160,15 @@ public final class TitleRoutes {
     if (!record.isAvailable()) {
       throw new HttpError(410, record.describeState());
     }
-    Endpoint address = parseAddress(call);
-    if (record.isCurrent() && catalogue.hasRecentUndo(titleId, UNDO_HOLD)) {
+    return selectLocation(record, idText == null, parseAddress(call)).withServedId(replacedTitles.findServedId(name));
+  }
+
+  private TitleLocation selectLocation(TitleRecord record, boolean isByName, Endpoint address) throws InterruptedException {
+    if (record.isCurrent() && catalogue.hasRecentUndo(record.getId(), UNDO_HOLD)) {
       return new TitleLocation(
           record.entry(), control.getRouting().directory(), List.of(), record.version());
     }
-    return idText == null
+    return isByName
         ? replacedTitles.locateName(record, address)
         : replacedTitles.locateId(record, address);
   }

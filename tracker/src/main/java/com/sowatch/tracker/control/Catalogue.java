@@ -28,6 +28,9 @@ import org.slf4j.LoggerFactory;
  * and account services keep signed records, and return those that a restore has lost.
  */
 public final class Catalogue {
+  /** By id, the epoch second in which a successor was first located. Its name never goes back. */
+  public static final String SERVED_PREFIX = "titles/served/";
+
   private static final Logger LOG = LoggerFactory.getLogger(Catalogue.class);
   private static final int PAGE_RECORD_COUNT = 2_000;
 

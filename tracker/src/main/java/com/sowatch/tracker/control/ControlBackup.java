@@ -90,6 +90,13 @@ public final class ControlBackup {
       return true;
     });
     WriteGuard laterGuard = guard.rebaseOnSubject(store, SUBJECT);
+    Map<String, String> served = table.getValues(Catalogue.SERVED_PREFIX);
+    for (List<String> keys : Lists.partition(List.copyOf(served.keySet()), RECORDS_PER_TRANSACTION)) {
+      store.runTransaction(draft -> {
+        keys.forEach(key -> draft.putValue(key, served.get(key)));
+        return true;
+      });
+    }
     for (List<TitleRecord> batch : Lists.partition(records, RECORDS_PER_TRANSACTION)) {
       catalogue.runEdit(edit -> {
         for (TitleRecord record : batch) {
