@@ -324,6 +324,7 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: address, in: query, required: true, schema: {type: string}}
         - {name: id, in: query, description: An earlier title of the name., schema: {type: integer}}
+        - {name: include_drained, in: query, description: For a server that copies the title., schema: {type: boolean}}
       responses:
         '200':
           description: OK

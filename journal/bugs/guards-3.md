@@ -9,4 +9,4 @@ Status: fixed
 **Fix.** The procedure was wrong, and now begins by giving each tracker a separate `admin.trust_file`. No product code changed. Ignoring appended certificates in the chain would not be enough:
 replacing the pair also drops the old certificate, which the tracker must trust until the others have restarted.
 
-**Test.** `CertificateTest.renewedTrackerTrustsBothCertificates`: a tracker with the new pair reaches one with the old pair with the added key, and not without. The reproduction, which follows the new steps up to the first replaced pair, passes (1 run).
+**Test.** `CertificateTest.renewedTrackerTrustsBothCertificates`: a tracker with the new pair reaches one with the old pair with the added key, and not without. `runningServerAndCommandsFollowTheRenewal` follows the steps with one tracker, a server and the commands. The reproduction, which follows the new steps up to the first replaced pair, passes (1 run).

@@ -119,6 +119,14 @@ public final class AdminClient implements AutoCloseable {
     return List.of(sendJson("POST", "/v1/catalogue/registrations", batch, CatalogueEntry[].class));
   }
 
+  /** Like {@link #locateTitle(String, int, InetAddress)}, with the drained servers too. */
+  public TitleLocation locateAllCopies(CatalogueEntry entry, InetAddress address) throws IOException {
+    return getJson(
+        "/v1/titles/%s/location?id=%d&address=%s&include_drained=true"
+            .formatted(encodeText(entry.name()), entry.title().id(), encodeText(address.getHostAddress())),
+        TitleLocation.class);
+  }
+
   /** Returns the record of every title id, by name and then by id. */
   public List<TitleRecord> listTitleRecords() throws IOException {
     return List.of(getJson("/v1/catalogue/records", TitleRecord[].class));

@@ -378,7 +378,12 @@ public final class Shard {
    * family, and then those of the other. A dual-stack server is in both parts.
    */
   public List<ServerAddress> findServers(Endpoint address, int titleId, long nowMs) {
-    return inspector.findServers(address, titleId, nowMs);
+    return findServers(address, titleId, false, nowMs);
+  }
+
+  /** With {@code includesDrained}, for a server that copies the title. */
+  public List<ServerAddress> findServers(Endpoint address, int titleId, boolean includesDrained, long nowMs) {
+    return inspector.findServers(address, titleId, includesDrained, nowMs);
   }
 
   /** Viewers move at a join or a refresh, which spreads a split or a merge over one refresh. */

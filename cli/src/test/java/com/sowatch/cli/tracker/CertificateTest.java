@@ -1,5 +1,10 @@
 package com.sowatch.cli.tracker;
 
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Execution;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import com.sowatch.cli.CommandRunner;
+import static com.sowatch.cli.CommandRunner.runLocal;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -18,6 +23,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Execution(ExecutionMode.CONCURRENT)
 class CertificateTest {
   /** The runbook's renewal, at the point where one tracker has the new pair and another the old. */
   @Test
@@ -41,6 +47,32 @@ class CertificateTest {
     assertThat(Path.of("../docs/runbook.md"))
         .content()
         .contains("set `admin.trust_file` to a copy");
+  }
+
+  @Test
+  void runningServerAndCommandsFollowTheRenewal(@TempDir Path directory) throws Exception {
+    try (var single = new SingleTracker(directory, true)) {
+      Path certificate = directory.resolve("new.pem");
+      runLocal("keys", "certificate", certificate, directory.resolve("new.key"), "--host=127.0.0.1");
+      Path trustFile = Files.copy(directory.resolve("tls.pem"), directory.resolve("trust.pem"));
+      Files.write(trustFile, Files.readAllBytes(certificate), APPEND);
+      Path configFile = Files.writeString(directory.resolve("tracker.yaml"), "  trust_file: trust.pem\n", APPEND);
+      var runner = new CommandRunner(single.settings.urls(), single.runner.credentialFile(), trustFile);
+      try (var _ = new SingleTrackerRoles(single).startServer()) {
+          single.stopTracker();
+            Files.move(certificate, directory.resolve("tls.pem"), REPLACE_EXISTING);
+            Files.move(directory.resolve("new.key"), directory.resolve("tls.key"), REPLACE_EXISTING);
+          single.tracker = Tracker.start(loadConfig(configFile));
+          await().atMost(Duration.ofSeconds(60)).until(() -> runner.tryCommand("status").status() == 0);
+          runner.runCommand("publish", configFile, "--name=film", "--content-directory", directory.resolve("content"));
+          Path titleFile = directory.resolve("content/0.title");
+          assertThat(titleFile).exists();
+          runner.runCommand("title", "delete", "film");
+
+          await().atMost(Duration.ofSeconds(60)).until(() -> Files.notExists(titleFile));
+      }
+      assertThatIOException().as("with only the old certificate").isThrownBy(single.client::getStatus);
+    }
   }
 
   private static ClusterStatus callAsTracker(Path configFile, SingleTracker target)

@@ -385,6 +385,17 @@ class TitleLifecycleTest {
 
   @Test
   @Execution(ExecutionMode.CONCURRENT)
+  void titleIsCopiedFromADrainedServer() throws Exception {
+    startServer(1, "[]");
+    publishTitle("film", 1);
+    single.runner.runCommand("policy", "drain-server", "1", "--force");
+    startServer(2, "['*']");
+
+    awaitCondition().until(() -> Files.exists(directory.resolve("content-2/0.title")));
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void foreignFileIsNeitherReportedNorServedAndACopyReplacesIt() throws Exception {
     startServer(1, "[]");
     publishTitle("film", 1);

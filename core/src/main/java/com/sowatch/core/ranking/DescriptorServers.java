@@ -22,7 +22,7 @@ final class DescriptorServers {
   }
 
   /** Returns the servers for the ranker's current request: those of {@code family} first. */
-  List<ServerAddress> listServers(ServerIndex.Site[] sites, AddressFamily family, long nowMs) {
+  List<ServerAddress> listServers(ServerIndex.Site[] sites, AddressFamily family, boolean includesDrained, long nowMs) {
 
     // A score's bits order like the non-negative float.
     long[] order = new long[sites.length];
@@ -33,8 +33,8 @@ final class DescriptorServers {
     Arrays.sort(order);
     ServerIndex.Site[] sortedSites = new ServerIndex.Site[sites.length];
     Arrays.setAll(sortedSites, index -> sites[(int) order[index]]);
-    List<ServerAddress> servers = new ArrayList<>(listFamily(sortedSites, family, nowMs));
-    servers.addAll(listFamily(sortedSites, family.getOtherFamily(), nowMs));
+    List<ServerAddress> servers = new ArrayList<>(listFamily(sortedSites, family, includesDrained, nowMs));
+    servers.addAll(listFamily(sortedSites, family.getOtherFamily(), includesDrained, nowMs));
     queryCount++;
     return servers;
   }
@@ -45,13 +45,13 @@ final class DescriptorServers {
    * lasts.
    */
   private List<ServerAddress> listFamily(
-      ServerIndex.Site[] sites, AddressFamily family, long nowMs) {
+      ServerIndex.Site[] sites, AddressFamily family, boolean includesDrained, long nowMs) {
     List<Member> accepting = new ArrayList<>();
     List<Member> refusing = new ArrayList<>();
     List<Member> silent = new ArrayList<>();
     List<List<Member>> holdersBySite =
         Arrays.stream(sites)
-            .map(site -> listHolders(site, family))
+            .map(site -> listHolders(site, family, includesDrained))
             .filter(holders -> !holders.isEmpty())
             .toList();
     int roundCount = 1;
@@ -84,12 +84,12 @@ final class DescriptorServers {
         .toList();
   }
 
-  private List<Member> listHolders(ServerIndex.Site site, AddressFamily family) {
+  private List<Member> listHolders(ServerIndex.Site site, AddressFamily family, boolean includesDrained) {
     return site.servers.stream()
         .filter(server ->
             server.isReachableFrom(family)
                 && ranker.findEndPiece(server) != 0
-                && !ranker.isExcluded(server))
+                && (includesDrained || !ranker.isExcluded(server)))
         .toList();
   }
 }

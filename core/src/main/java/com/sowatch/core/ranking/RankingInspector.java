@@ -59,10 +59,10 @@ public final class RankingInspector {
         topology.getVersion(), viewerGroup, ranker.countFreeRanges(), candidates);
   }
 
-  public List<ServerAddress> findServers(Endpoint address, int titleId, long nowMs) {
+  public List<ServerAddress> findServers(Endpoint address, int titleId, boolean includesDrained, long nowMs) {
     beginRequest(address, Reachability.UNKNOWN, titleId, 0, nowMs);
     return descriptorServers.listServers(
-        servers.findSites(swarms.getSwarm(titleId)), address.getFamily(), nowMs);
+        servers.findSites(swarms.getSwarm(titleId)), address.getFamily(), includesDrained, nowMs);
   }
 
   private void beginRequest(

@@ -1,5 +1,6 @@
 package com.sowatch.server.catalogue;
 
+import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleRecord;
@@ -191,11 +192,12 @@ public final class TitleSynchronizer implements AutoCloseable {
       return;
     }
     CatalogueEntry entry = record.entry();
-    List<ServerAddress> servers =
-        admin.locateTitle(entry.name(), titleId, settings.address).servers().stream()
+    Backoff backoff = backoffs.get(titleId);
+    // The first failure is routine, so a drained server is asked only after two.
+    TitleLocation location = backoff != null && backoff.durationMs > MIN_BACKOFF_MS ? admin.locateAllCopies(entry, settings.address) : admin.locateTitle(entry.name(), titleId, settings.address);
+    List<ServerAddress> servers = location.servers().stream()
             .filter(server -> server.serverId() != settings.serverId)
             .toList();
-    Backoff backoff = backoffs.get(titleId);
     Duration timeout =
         Duration.ofMillis(
             Math.clamp(

@@ -1,5 +1,7 @@
 package com.sowatch.tracker.admin;
 
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import static com.sowatch.tracker.admin.Routes.addJsonRoute;
 
 import com.sowatch.admin.CatalogueEntry;
@@ -65,7 +67,7 @@ public final class TitleRoutes {
   private final Supplier<Topology> topology;
 
   private record Query(
-      int shardId, Endpoint address, int titleId, int piece, @Nullable Reachability reachability) {}
+      int shardId, Endpoint address, int titleId, int piece, @Nullable Reachability reachability, @JsonSetter(nulls = Nulls.AS_EMPTY) boolean includesDrained) {}
 
   /**
    * The ranking of one shard for one viewer, and the title's servers, those that are not live
@@ -78,7 +80,7 @@ public final class TitleRoutes {
     this.control = control;
     this.topology = topology;
     catalogue = new Catalogue(control.getStore());
-    replacedTitles = new ReplacedTitles(control.getStore(), catalogue, this::locateRecord);
+    replacedTitles = new ReplacedTitles(control.getStore(), catalogue, (record, address) -> locateRecord(record, address, false));
     control
         .getRpc()
         .registerHandler(
@@ -88,7 +90,7 @@ public final class TitleRoutes {
                         dataPlane.callShard(
                             query.shardId,
                             (shard, nowMs) ->
-                                shard.findServers(query.address, query.titleId, nowMs)))
+                                shard.findServers(query.address, query.titleId, query.includesDrained, nowMs)))
                     .toArray(ServerAddress[]::new));
     control
         .getRpc()
@@ -160,6 +162,10 @@ public final class TitleRoutes {
     if (!record.isAvailable()) {
       throw new HttpError(410, record.describeState());
     }
+    if ("true".equals(call.getQueryParameter("include_drained"))) {
+      // No viewer gets these servers, so they do not count as serving a successor.
+      return locateRecord(record, parseAddress(call), true);
+    }
     return selectLocation(record, idText == null, parseAddress(call)).withServedId(replacedTitles.findServedId(name));
   }
 
@@ -173,7 +179,7 @@ public final class TitleRoutes {
         : replacedTitles.locateId(record, address);
   }
 
-  private TitleLocation locateRecord(TitleRecord record, Endpoint address)
+  private TitleLocation locateRecord(TitleRecord record, Endpoint address, boolean includesDrained)
       throws InterruptedException {
     int titleId = record.getId();
     TrackerDirectory directory = control.getRouting().directory();
@@ -181,7 +187,7 @@ public final class TitleRoutes {
     int attemptCount = Math.min(MAX_SHARD_ATTEMPTS, directory.getShardCount());
     for (int rank = 0; rank < attemptCount && servers.isEmpty(); rank++) {
       servers =
-          findServers(new Query(directory.findShard(titleId, rank), address, titleId, 0, null));
+          findServers(new Query(directory.findShard(titleId, rank), address, titleId, 0, null, includesDrained));
     }
     return new TitleLocation(record.entry(), directory, servers, record.version());
   }
@@ -205,7 +211,7 @@ public final class TitleRoutes {
         LocalityKey.computeKey(map, map.findGroup(address.addressHigh(), address.addressLow()), 0);
     int shardId = control.getRouting().findShard(title.id(), localityKey);
     int leaderId = requireLeader(shardId);
-    var query = new Query(shardId, address, title.id(), piece, parseReachability(call));
+    var query = new Query(shardId, address, title.id(), piece, parseReachability(call), false);
     return new ShardExplanation(
         shardId,
         leaderId,
