@@ -8,4 +8,10 @@ From the journal of [the server search](../sequential-search.md). One of two par
 
 The cost is two files, and that a restarted account service also returns its records to an empty cluster with the same keys and `cluster_id`. `TitleLifecycleTest.accountServiceRestartsWithoutTrackersAndLearnsOfAWithdrawalFromServers` fails without the fix.
 
-**Open: a server that changes its address during an outage is lost until a tracker returns.** Only trackers hear from servers, so a fix needs a second registry, such as servers that report to the account services. That was not attempted. Keep servers' addresses during an outage. Test: `ServerOperationTest.descriptorNamesTheAddressThatAServerTookDuringATrackerOutage`.
+**Open: a server that changes its address during an outage is lost until a tracker returns.** Only trackers hear from servers, so a fix needs a second registry, such as servers that report to the account services.
+
+That was tried and removed. While its catalogue was not current, the server posted its address to an account service every 2 s, with a pass from its access keys. The service adopted it if the key fingerprint was the known one. On real processes without a tracker (1 run), a new viewer played from the new address, but a second account service still gave the old one.
+
+The server knows no account service, so the prototype needed a new setting, and fixed nothing for an existing configuration. It would have to reach every instance behind the public name and the operator's login. It also let any holder of the access keys misdirect any server's viewers, through the public listener. Letting the trackers introduce the account services would remove only the setting, and was not built.
+
+Keep servers' addresses during an outage. Test: `ServerOperationTest.descriptorNamesTheAddressThatAServerTookDuringATrackerOutage`.

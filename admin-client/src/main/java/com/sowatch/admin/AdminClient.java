@@ -120,10 +120,12 @@ public final class AdminClient implements AutoCloseable {
   }
 
   /** Like {@link #locateTitle(String, int, InetAddress)}, with the drained servers too. */
-  public TitleLocation locateAllCopies(CatalogueEntry entry, InetAddress address) throws IOException {
+  public TitleLocation locateAllCopies(CatalogueEntry entry, InetAddress address)
+      throws IOException {
     return getJson(
         "/v1/titles/%s/location?id=%d&address=%s&include_drained=true"
-            .formatted(encodeText(entry.name()), entry.title().id(), encodeText(address.getHostAddress())),
+            .formatted(
+                encodeText(entry.name()), entry.title().id(), encodeText(address.getHostAddress())),
         TitleLocation.class);
   }
 

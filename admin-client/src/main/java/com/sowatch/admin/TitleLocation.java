@@ -1,10 +1,10 @@
 package com.sowatch.admin;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.TrackerDirectory;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a viewer needs to start a title.
@@ -12,11 +12,17 @@ import java.util.List;
  * @param servers one live server of each site that holds the title, nearest first; empty while no
  *     shard has heard from any
  * @param version of the title's {@link TitleRecord}
- * @param servedId if the name has replaced titles, the last of its ids that a server has had. The name never returns to a lower one
+ * @param servedId if the name has replaced titles, the last of its ids that a server has had. The
+ *     name never returns to a lower one
  */
 public record TitleLocation(
-    CatalogueEntry entry, TrackerDirectory directory, List<ServerAddress> servers, long version, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer servedId) {
-  public TitleLocation(CatalogueEntry entry, TrackerDirectory directory, List<ServerAddress> servers, long version) {
+    CatalogueEntry entry,
+    TrackerDirectory directory,
+    List<ServerAddress> servers,
+    long version,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer servedId) {
+  public TitleLocation(
+      CatalogueEntry entry, TrackerDirectory directory, List<ServerAddress> servers, long version) {
     this(entry, directory, servers, version, null);
   }
 

@@ -382,7 +382,8 @@ public final class Shard {
   }
 
   /** With {@code includesDrained}, for a server that copies the title. */
-  public List<ServerAddress> findServers(Endpoint address, int titleId, boolean includesDrained, long nowMs) {
+  public List<ServerAddress> findServers(
+      Endpoint address, int titleId, boolean includesDrained, long nowMs) {
     return inspector.findServers(address, titleId, includesDrained, nowMs);
   }
 

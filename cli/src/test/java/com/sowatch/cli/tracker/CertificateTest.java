@@ -1,10 +1,7 @@
 package com.sowatch.cli.tracker;
 
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.Execution;
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
-import com.sowatch.cli.CommandRunner;
 import static com.sowatch.cli.CommandRunner.runLocal;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -13,6 +10,7 @@ import static org.awaitility.Awaitility.await;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
 import com.sowatch.admin.ClusterStatus;
+import com.sowatch.cli.CommandRunner;
 import com.sowatch.configuration.ConfigLoader;
 import com.sowatch.tracker.Tracker;
 import com.sowatch.tracker.TrackerConfig;
@@ -22,6 +20,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 @Execution(ExecutionMode.CONCURRENT)
 class CertificateTest {
@@ -53,25 +53,37 @@ class CertificateTest {
   void runningServerAndCommandsFollowTheRenewal(@TempDir Path directory) throws Exception {
     try (var single = new SingleTracker(directory, true)) {
       Path certificate = directory.resolve("new.pem");
-      runLocal("keys", "certificate", certificate, directory.resolve("new.key"), "--host=127.0.0.1");
+      runLocal(
+          "keys", "certificate", certificate, directory.resolve("new.key"), "--host=127.0.0.1");
       Path trustFile = Files.copy(directory.resolve("tls.pem"), directory.resolve("trust.pem"));
       Files.write(trustFile, Files.readAllBytes(certificate), APPEND);
-      Path configFile = Files.writeString(directory.resolve("tracker.yaml"), "  trust_file: trust.pem\n", APPEND);
-      var runner = new CommandRunner(single.settings.urls(), single.runner.credentialFile(), trustFile);
+      Path configFile =
+          Files.writeString(directory.resolve("tracker.yaml"), "  trust_file: trust.pem\n", APPEND);
+      var runner =
+          new CommandRunner(single.settings.urls(), single.runner.credentialFile(), trustFile);
       try (var _ = new SingleTrackerRoles(single).startServer()) {
-          single.stopTracker();
-            Files.move(certificate, directory.resolve("tls.pem"), REPLACE_EXISTING);
-            Files.move(directory.resolve("new.key"), directory.resolve("tls.key"), REPLACE_EXISTING);
-          single.tracker = Tracker.start(loadConfig(configFile));
-          await().atMost(Duration.ofSeconds(60)).until(() -> runner.tryCommand("status").status() == 0);
-          runner.runCommand("publish", configFile, "--name=film", "--content-directory", directory.resolve("content"));
-          Path titleFile = directory.resolve("content/0.title");
-          assertThat(titleFile).exists();
-          runner.runCommand("title", "delete", "film");
+        single.stopTracker();
+        Files.move(certificate, directory.resolve("tls.pem"), REPLACE_EXISTING);
+        Files.move(directory.resolve("new.key"), directory.resolve("tls.key"), REPLACE_EXISTING);
+        single.tracker = Tracker.start(loadConfig(configFile));
+        await()
+            .atMost(Duration.ofSeconds(60))
+            .until(() -> runner.tryCommand("status").status() == 0);
+        runner.runCommand(
+            "publish",
+            configFile,
+            "--name=film",
+            "--content-directory",
+            directory.resolve("content"));
+        Path titleFile = directory.resolve("content/0.title");
+        assertThat(titleFile).exists();
+        runner.runCommand("title", "delete", "film");
 
-          await().atMost(Duration.ofSeconds(60)).until(() -> Files.notExists(titleFile));
+        await().atMost(Duration.ofSeconds(60)).until(() -> Files.notExists(titleFile));
       }
-      assertThatIOException().as("with only the old certificate").isThrownBy(single.client::getStatus);
+      assertThatIOException()
+          .as("with only the old certificate")
+          .isThrownBy(single.client::getStatus);
     }
   }
 

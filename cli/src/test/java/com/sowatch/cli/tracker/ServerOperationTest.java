@@ -1,7 +1,5 @@
 package com.sowatch.cli.tracker;
 
-import com.sowatch.tracker.control.ControlBackup;
-import java.nio.file.FileSystems;
 import static com.sowatch.cli.CommandRunner.runLocal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,12 +27,14 @@ import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.testing.ExpectedFailure;
 import com.sowatch.tracker.Tracker;
 import com.sowatch.tracker.TrackerConfig;
+import com.sowatch.tracker.control.ControlBackup;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -388,23 +388,36 @@ class ServerOperationTest {
   @Execution(ExecutionMode.CONCURRENT)
   void restoredNameDoesNotReturnToAReplacedTitle() throws Exception {
     publishFilm();
-    single.runner.runCommand("publish", Files.writeString(directory.resolve("film"), "second encode"), "--replace", "--content-directory=" + directory.resolve("content"));
+    single.runner.runCommand(
+        "publish",
+        Files.writeString(directory.resolve("film"), "second encode"),
+        "--replace",
+        "--content-directory=" + directory.resolve("content"));
     InetAddress viewer = InetAddress.getLoopbackAddress();
-    await().atMost(TIMEOUT).until(() -> !single.client.locateTitle("film", 1, viewer).servers().isEmpty());
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> !single.client.locateTitle("film", 1, viewer).servers().isEmpty());
     Files.delete(directory.resolve("content/1.title"));
     Path backup = directory.resolve("backup.zip");
-    await().atMost(TIMEOUT).until(() -> {
-      Files.deleteIfExists(backup);
-      single.runner.runCommand("backup", backup);
-      try (var archive = FileSystems.newFileSystem(backup)) {
-        Path table = Files.write(directory.resolve("table.gz"), Files.readAllBytes(archive.getPath(ControlBackup.FILE_NAME)));
-        return !new ControlBackup(table).getValues("titles/served/1").isEmpty();
-      }
-    });
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> {
+          Files.deleteIfExists(backup);
+          single.runner.runCommand("backup", backup);
+          try (var archive = FileSystems.newFileSystem(backup)) {
+            Path table =
+                Files.write(
+                    directory.resolve("table.gz"),
+                    Files.readAllBytes(archive.getPath(ControlBackup.FILE_NAME)));
+            return !new ControlBackup(table).getValues("titles/served/1").isEmpty();
+          }
+        });
     single.stopTracker();
     startEmptyTracker(ports.getAddress(1));
     single.runner.runCommand("restore", backup, "--yes");
-    await().atMost(TIMEOUT).until(() -> !single.client.locateTitle("film", 0, viewer).servers().isEmpty());
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> !single.client.locateTitle("film", 0, viewer).servers().isEmpty());
 
     assertThat(single.client.locateTitle("film", viewer).entry().title().id()).isOne();
   }

@@ -12,7 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 
-/** Starts the other roles for a {@link SingleTracker} in this process. With TLS, they need trust.pem. */
+/**
+ * Starts the other roles for a {@link SingleTracker} in this process. With TLS, they need
+ * trust.pem.
+ */
 record SingleTrackerRoles(SingleTracker single) {
   ContentServer startServer() throws IOException {
     return startServer("health_address: 127.0.0.1:0");
@@ -59,6 +62,9 @@ record SingleTrackerRoles(SingleTracker single) {
     return Files.writeString(
         single.directory.resolve(role + ".yaml"),
         "listen_address: 127.0.0.1:0\ntrackers: {urls: ['%s'], trust_file: %s}\n%s"
-            .formatted(single.settings.urls().getFirst(), single.settings.trustFile() == null ? "null" : "trust.pem", text));
+            .formatted(
+                single.settings.urls().getFirst(),
+                single.settings.trustFile() == null ? "null" : "trust.pem",
+                text));
   }
 }

@@ -378,9 +378,12 @@ class TitleLifecycleTest {
     Files.delete(directory.resolve("content-1/1.title"));
     single.runner.runCommand("policy", "withdraw-title", "film");
     single.runner.runCommand("policy", "withdraw-title", "film", "--undo");
-    awaitCondition().ignoreExceptions().until(() -> account.renewDescriptor(replaced, credential).title().id() == 0);
+    awaitCondition()
+        .ignoreExceptions()
+        .until(() -> account.renewDescriptor(replaced, credential).title().id() == 0);
 
-    assertThatThrownBy(() -> account.fetchDescriptor("film", credential)).hasMessageContaining("no server");
+    assertThatThrownBy(() -> account.fetchDescriptor("film", credential))
+        .hasMessageContaining("no server");
   }
 
   @Test

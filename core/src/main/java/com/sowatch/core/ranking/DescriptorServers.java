@@ -22,7 +22,8 @@ final class DescriptorServers {
   }
 
   /** Returns the servers for the ranker's current request: those of {@code family} first. */
-  List<ServerAddress> listServers(ServerIndex.Site[] sites, AddressFamily family, boolean includesDrained, long nowMs) {
+  List<ServerAddress> listServers(
+      ServerIndex.Site[] sites, AddressFamily family, boolean includesDrained, long nowMs) {
 
     // A score's bits order like the non-negative float.
     long[] order = new long[sites.length];
@@ -33,7 +34,8 @@ final class DescriptorServers {
     Arrays.sort(order);
     ServerIndex.Site[] sortedSites = new ServerIndex.Site[sites.length];
     Arrays.setAll(sortedSites, index -> sites[(int) order[index]]);
-    List<ServerAddress> servers = new ArrayList<>(listFamily(sortedSites, family, includesDrained, nowMs));
+    List<ServerAddress> servers =
+        new ArrayList<>(listFamily(sortedSites, family, includesDrained, nowMs));
     servers.addAll(listFamily(sortedSites, family.getOtherFamily(), includesDrained, nowMs));
     queryCount++;
     return servers;
@@ -84,7 +86,8 @@ final class DescriptorServers {
         .toList();
   }
 
-  private List<Member> listHolders(ServerIndex.Site site, AddressFamily family, boolean includesDrained) {
+  private List<Member> listHolders(
+      ServerIndex.Site site, AddressFamily family, boolean includesDrained) {
     return site.servers.stream()
         .filter(server ->
             server.isReachableFrom(family)

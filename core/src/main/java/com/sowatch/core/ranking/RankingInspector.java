@@ -59,7 +59,8 @@ public final class RankingInspector {
         topology.getVersion(), viewerGroup, ranker.countFreeRanges(), candidates);
   }
 
-  public List<ServerAddress> findServers(Endpoint address, int titleId, boolean includesDrained, long nowMs) {
+  public List<ServerAddress> findServers(
+      Endpoint address, int titleId, boolean includesDrained, long nowMs) {
     beginRequest(address, Reachability.UNKNOWN, titleId, 0, nowMs);
     return descriptorServers.listServers(
         servers.findSites(swarms.getSwarm(titleId)), address.getFamily(), includesDrained, nowMs);

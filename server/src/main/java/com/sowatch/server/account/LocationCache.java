@@ -300,7 +300,11 @@ final class LocationCache implements AutoCloseable {
             .map(server -> serverAddresses.getOrDefault(new ServerKey(server), server))
             .toList();
     return new TitleLocation(
-        cached.entry(), Objects.requireNonNull(directory), servers, cached.version(), servedIds.get(cached.entry()));
+        cached.entry(),
+        Objects.requireNonNull(directory),
+        servers,
+        cached.version(),
+        servedIds.get(cached.entry()));
   }
 
   private TitleLocation waitForServers(TitleSelector title, InetAddress viewerAddress)
@@ -455,7 +459,8 @@ final class LocationCache implements AutoCloseable {
   private void recordServedId(TitleLocation location, Map<Integer, CachedTitle> titlesById) {
     Integer servedId = location.servedId();
     if (servedId != null) {
-      Stream.concat(Stream.of(location.entry()), titlesById.values().stream().map(CachedTitle::entry))
+      Stream.concat(
+              Stream.of(location.entry()), titlesById.values().stream().map(CachedTitle::entry))
           .filter(entry -> entry.title().id() < servedId && !servedIds.containsKey(entry))
           .forEach(entry -> {
             servedIds.put(entry, servedId);

@@ -1,6 +1,5 @@
 package com.sowatch.server.account;
 
-import org.jspecify.annotations.Nullable;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
@@ -14,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The cached locations on disk, for a restart while no tracker answers. Not thread-safe. */
 final class LocationFile {
@@ -23,7 +23,11 @@ final class LocationFile {
   private record Content(
       TrackerDirectory directory, List<ServerAddress> servers, List<StoredTitle> titles) {}
 
-  private record StoredTitle(CatalogueEntry entry, long version, List<Integer> serverIndexes, @Nullable Integer servedId) {}
+  private record StoredTitle(
+      CatalogueEntry entry,
+      long version,
+      List<Integer> serverIndexes,
+      @Nullable Integer servedId) {}
 
   private final StoredCopy<Content> copy;
 
@@ -44,7 +48,8 @@ final class LocationFile {
         List<ServerAddress> servers =
             title.serverIndexes().stream().map(content.servers()::get).toList();
         locations.add(
-            new TitleLocation(title.entry(), content.directory(), servers, title.version(), title.servedId()));
+            new TitleLocation(
+                title.entry(), content.directory(), servers, title.version(), title.servedId()));
       }
     }
     return locations;
@@ -65,6 +70,7 @@ final class LocationFile {
         location.servers().stream()
             .limit(MAX_SERVER_COUNT_PER_TITLE)
             .map(server -> indexes.computeIfAbsent(server, _ -> indexes.size()))
-            .toList(), location.servedId());
+            .toList(),
+        location.servedId());
   }
 }

@@ -1,8 +1,8 @@
 package com.sowatch.server.catalogue;
 
-import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.auth.AccessKeys;
@@ -194,8 +194,12 @@ public final class TitleSynchronizer implements AutoCloseable {
     CatalogueEntry entry = record.entry();
     Backoff backoff = backoffs.get(titleId);
     // The first failure is routine, so a drained server is asked only after two.
-    TitleLocation location = backoff != null && backoff.durationMs > MIN_BACKOFF_MS ? admin.locateAllCopies(entry, settings.address) : admin.locateTitle(entry.name(), titleId, settings.address);
-    List<ServerAddress> servers = location.servers().stream()
+    TitleLocation location =
+        backoff != null && backoff.durationMs > MIN_BACKOFF_MS
+            ? admin.locateAllCopies(entry, settings.address)
+            : admin.locateTitle(entry.name(), titleId, settings.address);
+    List<ServerAddress> servers =
+        location.servers().stream()
             .filter(server -> server.serverId() != settings.serverId)
             .toList();
     Duration timeout =

@@ -1,6 +1,5 @@
 package com.sowatch.tracker.admin;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
@@ -22,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a name from a replaced title to its successor. A publisher may die after registering that,
@@ -91,10 +91,14 @@ public final class ReplacedTitles {
   /** Returns {@link TitleLocation#servedId}. */
   @Nullable Integer findServedId(String name) {
     List<TitleRecord> records = catalogue.listRecords(name);
-    return records.size() < 2 ? null : records.reversed().stream()
-        .dropWhile(record -> !record.isCurrent())
-        .filter(record -> record.state() != TitleRecord.State.DELETED && isServed(record))
-        .map(TitleRecord::getId).findFirst().orElse(null);
+    return records.size() < 2
+        ? null
+        : records.reversed().stream()
+            .dropWhile(record -> !record.isCurrent())
+            .filter(record -> record.state() != TitleRecord.State.DELETED && isServed(record))
+            .map(TitleRecord::getId)
+            .findFirst()
+            .orElse(null);
   }
 
   /** Stores which successors were served, and deletes the expired titles. */

@@ -1,9 +1,9 @@
 package com.sowatch.tracker.admin;
 
-import com.fasterxml.jackson.annotation.Nulls;
-import com.fasterxml.jackson.annotation.JsonSetter;
 import static com.sowatch.tracker.admin.Routes.addJsonRoute;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.FleetStatus;
 import com.sowatch.admin.SplitRequest;
@@ -67,7 +67,12 @@ public final class TitleRoutes {
   private final Supplier<Topology> topology;
 
   private record Query(
-      int shardId, Endpoint address, int titleId, int piece, @Nullable Reachability reachability, @JsonSetter(nulls = Nulls.AS_EMPTY) boolean includesDrained) {}
+      int shardId,
+      Endpoint address,
+      int titleId,
+      int piece,
+      @Nullable Reachability reachability,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) boolean includesDrained) {}
 
   /**
    * The ranking of one shard for one viewer, and the title's servers, those that are not live
@@ -80,7 +85,11 @@ public final class TitleRoutes {
     this.control = control;
     this.topology = topology;
     catalogue = new Catalogue(control.getStore());
-    replacedTitles = new ReplacedTitles(control.getStore(), catalogue, (record, address) -> locateRecord(record, address, false));
+    replacedTitles =
+        new ReplacedTitles(
+            control.getStore(),
+            catalogue,
+            (record, address) -> locateRecord(record, address, false));
     control
         .getRpc()
         .registerHandler(
@@ -90,7 +99,8 @@ public final class TitleRoutes {
                         dataPlane.callShard(
                             query.shardId,
                             (shard, nowMs) ->
-                                shard.findServers(query.address, query.titleId, query.includesDrained, nowMs)))
+                                shard.findServers(
+                                    query.address, query.titleId, query.includesDrained, nowMs)))
                     .toArray(ServerAddress[]::new));
     control
         .getRpc()
@@ -166,10 +176,12 @@ public final class TitleRoutes {
       // No viewer gets these servers, so they do not count as serving a successor.
       return locateRecord(record, parseAddress(call), true);
     }
-    return selectLocation(record, idText == null, parseAddress(call)).withServedId(replacedTitles.findServedId(name));
+    return selectLocation(record, idText == null, parseAddress(call))
+        .withServedId(replacedTitles.findServedId(name));
   }
 
-  private TitleLocation selectLocation(TitleRecord record, boolean isByName, Endpoint address) throws InterruptedException {
+  private TitleLocation selectLocation(TitleRecord record, boolean isByName, Endpoint address)
+      throws InterruptedException {
     if (record.isCurrent() && catalogue.hasRecentUndo(record.getId(), UNDO_HOLD)) {
       return new TitleLocation(
           record.entry(), control.getRouting().directory(), List.of(), record.version());
@@ -187,7 +199,9 @@ public final class TitleRoutes {
     int attemptCount = Math.min(MAX_SHARD_ATTEMPTS, directory.getShardCount());
     for (int rank = 0; rank < attemptCount && servers.isEmpty(); rank++) {
       servers =
-          findServers(new Query(directory.findShard(titleId, rank), address, titleId, 0, null, includesDrained));
+          findServers(
+              new Query(
+                  directory.findShard(titleId, rank), address, titleId, 0, null, includesDrained));
     }
     return new TitleLocation(record.entry(), directory, servers, record.version());
   }

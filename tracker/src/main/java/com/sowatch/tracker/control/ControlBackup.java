@@ -91,7 +91,8 @@ public final class ControlBackup {
     });
     WriteGuard laterGuard = guard.rebaseOnSubject(store, SUBJECT);
     Map<String, String> served = table.getValues(Catalogue.SERVED_PREFIX);
-    for (List<String> keys : Lists.partition(List.copyOf(served.keySet()), RECORDS_PER_TRANSACTION)) {
+    for (List<String> keys :
+        Lists.partition(List.copyOf(served.keySet()), RECORDS_PER_TRANSACTION)) {
       store.runTransaction(draft -> {
         keys.forEach(key -> draft.putValue(key, served.get(key)));
         return true;
