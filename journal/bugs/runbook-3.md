@@ -10,4 +10,4 @@ Found by a model that followed the runbook. After `publish --replace`, `withdraw
 
 **Cost.** One field in locations and in their file. Such a request waits up to 8 s for a server, and then gets 503.
 
-**Test.** `TitleLifecycleTest.undoneWithdrawalDoesNotGiveTheNameToAReplacedTitle` fails without the fix.
+**Test.** `ServerOperationTest.undoneWithdrawalDoesNotGiveTheNameToAReplacedTitle` fails without the fix.

@@ -10,4 +10,4 @@ Found by a model that followed the runbook. After `policy drain-server 1`, its r
 
 **Cost.** A drained server's uplink can carry copies.
 
-**Test.** `TitleLifecycleTest.titleIsCopiedFromADrainedServer` fails without the fix.
+**Test.** `ServerOperationTest.titleIsCopiedFromADrainedServer` fails without the fix.

@@ -18,6 +18,7 @@ import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.SecretFiles;
 import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.server.ContentServer;
+import com.sowatch.server.ServerConfig;
 import com.sowatch.server.account.AccountService;
 import com.sowatch.server.catalogue.CatalogueFile;
 import com.sowatch.server.catalogue.DirectClient;
@@ -386,13 +387,60 @@ class ServerOperationTest {
 
   @Test
   @Execution(ExecutionMode.CONCURRENT)
+  void undoneWithdrawalDoesNotGiveTheNameToAReplacedTitle() throws Exception {
+    publishFilm();
+    AccountService service = resources.push(roles.startAccountService(""));
+    TitleDescriptor replaced = fetchDescriptor(service);
+    replaceFilm();
+    await().atMost(TIMEOUT).until(() -> fetchDescriptor(service).title().id() == 1);
+    // Without a server for the successor, the state that follows each undo lasts.
+    Files.delete(directory.resolve("content/1.title"));
+    single.runner.runCommand("policy", "withdraw-title", "film");
+    single.runner.runCommand("policy", "withdraw-title", "film", "--undo");
+    var account = new HttpAccountClient(service.getUri());
+    var credential = account.fetchCredential(null).credential();
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(() -> account.renewDescriptor(replaced, credential).title().id() == 0);
+
+    assertThatCode(() -> fetchDescriptor(service)).hasMessageContaining("no server");
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void titleIsCopiedFromADrainedServer() throws Exception {
+    publishFilm();
+    single.runner.runCommand("policy", "drain-server", "1", "--force");
+    Path credential = directory.resolve("copier.credential");
+    runLocal(
+        "token", "server", "--id=2", "--key-file", single.getKeyFile(), "--output", credential);
+    Map<String, String> overrides =
+        Map.of(
+            "SOWATCH_SERVER_CREDENTIAL_FILE",
+            credential.toString(),
+            "SOWATCH_SERVER_CONTENT_DIRECTORY",
+            "copies",
+            "SOWATCH_SERVER_COPIED_TITLES",
+            "['*']",
+            "SOWATCH_SERVER_HEALTH_ADDRESS",
+            "127.0.0.1:0");
+    resources.push(
+        ContentServer.start(
+            ConfigLoader.loadConfig(
+                directory.resolve("server.yaml"),
+                ServerConfig.ROLE,
+                ServerConfig.class,
+                overrides)));
+
+    await().atMost(TIMEOUT).until(() -> Files.exists(directory.resolve("copies/0.title")));
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void restoredNameDoesNotReturnToAReplacedTitle() throws Exception {
     publishFilm();
-    single.runner.runCommand(
-        "publish",
-        Files.writeString(directory.resolve("film"), "second encode"),
-        "--replace",
-        "--content-directory=" + directory.resolve("content"));
+    replaceFilm();
     InetAddress viewer = InetAddress.getLoopbackAddress();
     await()
         .atMost(TIMEOUT)
@@ -478,6 +526,14 @@ class ServerOperationTest {
     SecretFiles.writeSecret(
         directory.resolve("server.credential"),
         KeyRing.generate().issueCredential(Role.SERVER, 1, expiry, null).toText());
+  }
+
+  private void replaceFilm() throws IOException {
+    single.runner.runCommand(
+        "publish",
+        Files.writeString(directory.resolve("film"), "second encode"),
+        "--replace",
+        "--content-directory=" + directory.resolve("content"));
   }
 
   private void publishFilm() throws IOException {

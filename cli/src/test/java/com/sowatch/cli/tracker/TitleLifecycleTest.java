@@ -368,37 +368,6 @@ class TitleLifecycleTest {
 
   @Test
   @Execution(ExecutionMode.CONCURRENT)
-  void undoneWithdrawalDoesNotGiveTheNameToAReplacedTitle() throws Exception {
-    startServer(1, "[]");
-    publishTitle("film", 1);
-    TitleDescriptor replaced = account.fetchDescriptor("film", credential);
-    publishTitle("film", 2, "--replace");
-    awaitCondition().until(() -> account.fetchDescriptor("film", credential).title().id() == 1);
-    // Without a server for the successor, the state that follows each undo lasts.
-    Files.delete(directory.resolve("content-1/1.title"));
-    single.runner.runCommand("policy", "withdraw-title", "film");
-    single.runner.runCommand("policy", "withdraw-title", "film", "--undo");
-    awaitCondition()
-        .ignoreExceptions()
-        .until(() -> account.renewDescriptor(replaced, credential).title().id() == 0);
-
-    assertThatThrownBy(() -> account.fetchDescriptor("film", credential))
-        .hasMessageContaining("no server");
-  }
-
-  @Test
-  @Execution(ExecutionMode.CONCURRENT)
-  void titleIsCopiedFromADrainedServer() throws Exception {
-    startServer(1, "[]");
-    publishTitle("film", 1);
-    single.runner.runCommand("policy", "drain-server", "1", "--force");
-    startServer(2, "['*']");
-
-    awaitCondition().until(() -> Files.exists(directory.resolve("content-2/0.title")));
-  }
-
-  @Test
-  @Execution(ExecutionMode.CONCURRENT)
   void foreignFileIsNeitherReportedNorServedAndACopyReplacesIt() throws Exception {
     startServer(1, "[]");
     publishTitle("film", 1);
