@@ -16,7 +16,7 @@ Found by a model testing the fixes of history-6 and history-7, in 3 of 3 runs. A
 
 **Rejected.** A second version in the record: followers store signatures of its present form.
 
-**Measured.** `RestoreModelTest` draws writes before a backup, after it and after the loss, and mixes them with three followers' records in random order. Of 1,000 names, the old code got 164 wrong after a restore, 164 after a forced recovery and 219 after a rollback of all disks. The new code got none of 15,000 wrong for each (`-Dsowatch.restore.rounds=150`). The model has one loss, correct clocks, no expiry and a mock of Raft. On real processes, the reproduction failed before and passed after, in one run each.
+**Measured.** `RestoreModelTest` draws writes before a backup, after it and after the loss, and mixes them with three followers' records in random order. Of 1,000 names, the old code got 164 wrong after a restore, 164 after a forced recovery and 219 after a rollback of all disks. The new code got none of 15,000 wrong for each (`-Dsowatch.restore.rounds=150`). With expiries and a follower that precedes the restore added, it got none of 3,000 wrong for each. The model has one loss, correct clocks and a mock of Raft. On real processes, the reproduction failed before and passed after, in one run each.
 
 **Cost.** One more key for each title.
 

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -32,11 +33,12 @@ import org.junit.jupiter.params.provider.EnumSource;
  * of different ages return in any order. Each name must end as if no write had been lost.
  */
 class RestoreModelTest {
-  private static final int ROUND_COUNT = Integer.getInteger("sowatch.restore.rounds", 4);
+  private static final int ROUND_COUNT = Integer.getInteger("sowatch.restore.rounds", 3);
   private static final int NAMES_PER_ROUND = 100;
 
   private enum Loss {
     RESTORE,
+    RESTORE_AFTER_A_FOLLOWER,
     FORCED_RECOVERY,
     ROLLBACK
   }
@@ -66,24 +68,33 @@ class RestoreModelTest {
         for (History history : histories) {
           history.runLostWrites();
         }
-        if (loss != Loss.RESTORE) {
+        if (loss == Loss.FORCED_RECOVERY || loss == Loss.ROLLBACK) {
           restored.table.applyPage(diskCopy, true);
         }
         connectGroup(restored);
         switch (loss) {
           case RESTORE -> backup.restoreInto(node.store, node.createGuard(), true);
           case FORCED_RECOVERY -> restored.forceRecovery();
-          // A rollback reuses ids, which is K7.
-          case ROLLBACK -> restored.writeValue("titles/count", "10000");
+          // These reuse ids, which is K7.
+          case ROLLBACK, RESTORE_AFTER_A_FOLLOWER -> restored.writeValue("titles/count", "10000");
         }
         node.store.confirmCopy();
         for (History history : histories) {
-          history.runWritesAndReturns();
+          history.runWritesAfterLoss();
+          history.returnRecords(1);
+        }
+        if (loss == Loss.RESTORE_AFTER_A_FOLLOWER) {
+          backup.restoreInto(node.store, node.createGuard(), true);
+        }
+        for (History history : histories) {
+          history.returnRecords(2);
           history.checkResult(violations);
         }
       }
     }
-    assertThat(violations.stream().limit(5)).as("of %d violations", violations.size()).isEmpty();
+    assertThat(violations.stream().sorted(Comparator.comparingInt(String::length)).limit(5))
+        .as("of %d violations", violations.size())
+        .isEmpty();
   }
 
   private void connectGroup(MockControlGroup group) throws Exception {
@@ -111,11 +122,12 @@ class RestoreModelTest {
       for (int count = random.nextInt(maxCount + 1); count > 0; count--) {
         WriteGuard guard =
             WriteGuard.fromBase(AdminClient.createRequestId(), node.store.getCopy().getRevision());
-        switch (listRecords().isEmpty() ? 0 : random.nextInt(8)) {
+        switch (listRecords().isEmpty() ? 0 : random.nextInt(9)) {
           case 0 -> publishTitle(guard, false);
           case 1, 2, 3 -> publishTitle(guard, true);
           case 4, 5 -> changeState(guard, WITHDRAWN);
           case 6 -> changeState(guard, AVAILABLE);
+          case 7 -> expireTitle();
           default -> changeState(guard, DELETED);
         }
       }
@@ -131,12 +143,16 @@ class RestoreModelTest {
       }
     }
 
-    void runWritesAndReturns() throws InterruptedException {
+    void runWritesAfterLoss() throws InterruptedException {
       steps.add("loss");
       runWrites(3);
       Collections.shuffle(followers, random);
-      for (Map<Integer, TitleRecord> follower : followers) {
-        List<TitleRecord> lostRecords = pollCatalogue(follower);
+    }
+
+    void returnRecords(int followerCount) throws InterruptedException {
+      for (int index = 0; index < followerCount; index++) {
+        steps.add("follower starts");
+        List<TitleRecord> lostRecords = pollCatalogue(followers.removeFirst());
         Collections.shuffle(lostRecords, random);
         for (TitleRecord record : lostRecords) {
           steps.add("return " + describeRecord(record));
@@ -186,6 +202,16 @@ class RestoreModelTest {
       }
       expectedContents.add(content);
       undeletedIds.add(entry.title().id());
+    }
+
+    private void expireTitle() throws InterruptedException {
+      List<TitleRecord> replaced = catalogue.listReplacedRecords(name);
+      // Followers return long before a title that is replaced after the loss expires.
+      if (!replaced.isEmpty() && !steps.contains("loss")) {
+        steps.add("expire " + replaced.getFirst().getId());
+        catalogue.deleteRecords(replaced.subList(0, 1));
+        undeletedIds.remove(replaced.getFirst().getId());
+      }
     }
 
     private void changeState(WriteGuard guard, TitleRecord.State state)
