@@ -52,7 +52,11 @@ public record TlsFiles(Path certificateFile, Path keyFile) {
         InputStream key = Files.newInputStream(keyFile)) {
       SslContext context =
           SslContextBuilder.forServer(certificates, key)
-              .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
+              // BoringSSL asks clients for no Ed25519 certificate.
+              .sslProvider(
+                  OpenSsl.isAvailable() && clientAnchors == null
+                      ? SslProvider.OPENSSL
+                      : SslProvider.JDK)
               .clientAuth(clientAnchors == null ? ClientAuth.NONE : ClientAuth.OPTIONAL)
               .trustManager(clientAnchors)
               .build();

@@ -3,11 +3,26 @@ package com.sowatch.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
 import java.util.List;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -60,5 +75,45 @@ class TlsFilesTest {
     var files = new TlsFiles(directory.resolve(name + ".pem"), directory.resolve(name + ".key"));
     files.generateSelfSigned(List.of("127.0.0.1"), Duration.ofDays(1));
     return files;
+  }
+
+  @Test
+  void clientCertificateMayHaveAnEd25519Key() throws Exception {
+    TlsFiles files = generateFiles("tls");
+    KeyPair keys = KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
+    var name = new X500Name("CN=client");
+    Instant now = Instant.now();
+    var builder =
+        new JcaX509v3CertificateBuilder(
+            name,
+            BigInteger.ONE,
+            Date.from(now.minusSeconds(60)),
+            Date.from(now.plusSeconds(600)),
+            name,
+            keys.getPublic());
+    X509Certificate certificate =
+        new JcaX509CertificateConverter()
+            .getCertificate(
+                builder.build(new JcaContentSignerBuilder("Ed25519").build(keys.getPrivate())));
+    Path trustFile = Files.write(directory.resolve("client.der"), certificate.getEncoded());
+    SslHandler handler = files.createServerContext(trustFile).newHandler(ByteBufAllocator.DEFAULT);
+    var server = new EmbeddedChannel(handler);
+    var client =
+        new EmbeddedChannel(
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .keyManager(keys.getPrivate(), certificate)
+                .trustManager(files.certificateFile().toFile())
+                .build()
+                .newHandler(ByteBufAllocator.DEFAULT, "127.0.0.1", 443));
+
+    while (!client.outboundMessages().isEmpty()) {
+      server.writeInbound(client.outboundMessages().remove());
+      while (!server.outboundMessages().isEmpty()) {
+        client.writeInbound(server.outboundMessages().remove());
+      }
+    }
+
+    assertThat(handler.engine().getSession().getPeerCertificates()).containsExactly(certificate);
   }
 }

@@ -205,6 +205,13 @@ final class MapPublisher {
       if (!Objects.equals(head, cluster.readLatestValue(HEAD_KEY))) {
         return false;
       }
+      // The control group has just answered, so other trackers run.
+      if (!peers.isEmpty()
+          && getStorageProblem().isEmpty()
+          && peers.stream().noneMatch(peerClient::isReachable)) {
+        String problem = "cannot send map version " + info.version() + " to any admin listener";
+        storageFailure = new StorageFailure(problem, System.nanoTime());
+      }
       throw e;
     }
     try {
@@ -274,7 +281,7 @@ final class MapPublisher {
     }
   }
 
-  /** Returns why a recent version could not be stored here, or empty. */
+  /** Returns why a recent version could not be stored here or sent, or empty. */
   String getStorageProblem() {
     StorageFailure failure = storageFailure;
     return failure != null

@@ -98,6 +98,15 @@ record ReplicaClient(AdminClient client) {
     }
   }
 
+  /** Returns whether {@code peer} answers, if only with an error. */
+  boolean isReachable(URI peer) {
+    try (var _ = fetchUpdate(peer, Long.MAX_VALUE)) {
+      return true;
+    } catch (IOException e) {
+      return e instanceof HttpError;
+    }
+  }
+
   /** Returns a snapshot of a version in the history of {@code peer}. */
   InputStream fetchSnapshot(URI peer, long version) throws IOException {
     String path = UPDATE_PATH + "?after=" + (version - 1) + "&version=" + version;

@@ -432,4 +432,13 @@ class MapReplicationTest {
     assertThatThrownBy(() -> first.client.setSubscription("A", null))
         .hasMessageContaining("has no PID");
   }
+
+  @Test
+  void trackerThatReachesOnlyTheControlGroupReportsThat() {
+    second.stopNode();
+    third.stopNode();
+
+    assertThatThrownBy(() -> first.pushCostPatch(4)).hasMessageContaining("only 1 of 3 trackers");
+    TestCluster.waitUntil(() -> first.problem.startsWith("cannot send map version 2"));
+  }
 }
