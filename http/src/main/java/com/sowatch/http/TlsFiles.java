@@ -1,5 +1,7 @@
 package com.sowatch.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.sowatch.protocol.tls.ClientTls;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -11,6 +13,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -48,8 +51,8 @@ public record TlsFiles(Path certificateFile, Path keyFile) {
         clientTrustFile == null
             ? null
             : readCertificates(clientTrustFile).toArray(X509Certificate[]::new);
-    try (InputStream certificates = Files.newInputStream(certificateFile);
-        InputStream key = Files.newInputStream(keyFile)) {
+    try (InputStream certificates = openPemText(Files.readString(certificateFile, ISO_8859_1));
+        InputStream key = openPemText(Files.readString(keyFile, ISO_8859_1))) {
       SslContext context =
           SslContextBuilder.forServer(certificates, key)
               // BoringSSL asks clients for no Ed25519 certificate.
@@ -116,6 +119,11 @@ public record TlsFiles(Path certificateFile, Path keyFile) {
           "%s is not the key of the first certificate in %s, or TLS does not support it"
               .formatted(keyFile, certificateFile));
     }
+  }
+
+  /** Netty misreads a line with trailing blanks, which RFC 7468 allows. */
+  public static InputStream openPemText(String text) {
+    return new ByteArrayInputStream(text.replaceAll("(?m)[ \t]+$", "").getBytes(ISO_8859_1));
   }
 
   private static void forwardMessages(EmbeddedChannel sender, EmbeddedChannel receiver) {

@@ -21,6 +21,17 @@ class SelfSignedCertificateTest {
         .isNotEqualTo(generateCertificate("old").getSubjectX500Principal());
   }
 
+  @Test
+  void certificateWithTrailingSpacesIsLoaded() throws Exception {
+    X509Certificate certificate = generateCertificate("tls");
+    var files = new TlsFiles(directory.resolve("tls.pem"), directory.resolve("tls.key"));
+    Files.writeString(
+        files.certificateFile(), Files.readString(files.certificateFile()).replace("\n", "  \n"));
+
+    assertThat(files.createServerContext(null).isServer()).isTrue();
+    assertThat(files.readExpiry()).isEqualTo(certificate.getNotAfter().toInstant());
+  }
+
   private X509Certificate generateCertificate(String name) throws Exception {
     var files = new TlsFiles(directory.resolve(name + ".pem"), directory.resolve(name + ".key"));
     files.generateSelfSigned(List.of("192.0.2.1"), Duration.ofDays(1));

@@ -36,6 +36,9 @@ final class TrustedProxies {
     String text = headers.apply(isStandard ? "Forwarded" : "X-Forwarded-For");
     InetAddress address = remoteAddress;
     for (String hop : text == null ? List.<String>of() : List.of(text.split(",")).reversed()) {
+      if (hop.isBlank()) {
+        continue; // RFC 9110, section 5.6.1.2.
+      }
       InetAddress previous = isTrusted(address) ? parseHop(hop, isStandard) : null;
       if (previous == null) {
         break;

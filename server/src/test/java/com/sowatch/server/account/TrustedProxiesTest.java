@@ -25,6 +25,7 @@ class TrustedProxiesTest {
           2001:db8::1 | X-Forwarded-For | 2001:db8::7                               | 2001:db8::7
           10.0.1.9    | X-Forwarded-For | 192.0.2.1                                 | 10.0.1.9
           10.0.0.9    | X-Forwarded-For | 192.0.2.1, unknown                        | 10.0.0.9
+          10.0.0.9    | X-Forwarded-For | 192.0.2.1, , 10.0.0.8                     | 192.0.2.1
           10.0.0.9    | X-Forwarded-For | 999.1.1.1                                 | 10.0.0.9
           10.0.0.9    | Forwarded       | for=1.1.1.1, proto=https;For="[2001:db8::7]:80" | 2001:db8::7
           10.0.0.9    | Forwarded       | for=192.0.2.1;by=10.0.0.8, for=10.0.0.8   | 192.0.2.1

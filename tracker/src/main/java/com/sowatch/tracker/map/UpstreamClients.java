@@ -3,6 +3,7 @@ package com.sowatch.tracker.map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sowatch.http.IdleWatchdog;
+import com.sowatch.http.TlsFiles;
 import com.sowatch.protocol.ServiceRequests;
 import com.sowatch.protocol.tls.ClientTls;
 import io.netty.handler.ssl.JdkSslContext;
@@ -119,7 +120,8 @@ final class UpstreamClients {
               .trustManager(
                   ClientTls.createTrustManager(trusted == null ? null : openText(trusted)));
       if (identity != null) {
-        builder.keyManager(openText(identity.certificates()), openText(identity.key()));
+        builder.keyManager(
+            TlsFiles.openPemText(identity.certificates()), TlsFiles.openPemText(identity.key()));
       }
       return ((JdkSslContext) builder.build()).context();
     } catch (GeneralSecurityException e) {
