@@ -4,6 +4,9 @@ Status: open
 
 From the journal's own runs; [intermittent-tests.md](../intermittent-tests.md) has the counts.
 
-`MultiHostBytesTest` and `ClusterCrashTest` give JVMs a fixed time to start, 40 s and 29 s, so they fail when other processes take their CPUs. A fix needs a start time that the hosts agree on once they are ready, and phases that begin with the trackers' return. Neither was built. The failure of the router pairs was not isolated.
+**Fixed: `MultiHostBytesTest`.** Its hosts had to be ready 40 s after their launch. In bytes mode, hosts now postpone the start until all are ready (`StartBarrier`). The test asks for a start time that has passed, so it always needs that.
+
+**Open: `ClusterCrashTest`.** Its last phase has 29 s, which include the start of three JVMs, so it can lack audits when other processes take the CPUs. A phase that begins with the trackers' return would change
+the fault test's timing, and hide a slow recovery. The failure of the router pairs was not isolated.
 
 No limit was raised. No expected failure exists, because an intermittent test cannot be one.

@@ -1,14 +1,29 @@
 package com.sowatch.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
 class LeadershipTransferTest extends ClusterFixture {
+  @Test
+  void transferToTargetThatCannotWinInTimeIsRefused() throws Exception {
+    cluster.useElectionTimeout(Duration.ofMillis(600));
+    cluster.startNodes(1, 2, 3);
+    cluster.waitForConvergence(1, 2, 3);
+    cluster.moveLeadership(1);
+
+    cluster.delayRequests(1, 3, Duration.ofMillis(620));
+
+    assertThatThrownBy(cluster.getNode(1).replica().transferLeadership(3)::join)
+        .hasMessageContaining("exceeds the election timeout");
+  }
+
   @Test
   void transferPreparesTheTargetAndThenTheLeader() throws Exception {
     List<String> calls = new CopyOnWriteArrayList<>();

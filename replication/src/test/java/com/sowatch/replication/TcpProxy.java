@@ -1,11 +1,13 @@
 package com.sowatch.replication;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -17,6 +19,7 @@ final class TcpProxy implements AutoCloseable {
   private final Supplier<@Nullable InetSocketAddress> target;
   private final ServerSocket listener;
   private final List<Socket> sockets = new ArrayList<>();
+  private volatile Duration delay = Duration.ZERO;
 
   TcpProxy(Supplier<@Nullable InetSocketAddress> target) {
     this.target = target;
@@ -30,6 +33,11 @@ final class TcpProxy implements AutoCloseable {
 
   InetSocketAddress getAddress() {
     return (InetSocketAddress) listener.getLocalSocketAddress();
+  }
+
+  /** Delays each direction by at least {@code newDelay}. */
+  void setDelay(Duration newDelay) {
+    delay = newDelay;
   }
 
   /** Closes every connection if the target has been withdrawn. */
@@ -73,12 +81,19 @@ final class TcpProxy implements AutoCloseable {
     Thread.startVirtualThread(() -> copyBytes(server, client));
   }
 
-  private static void copyBytes(Socket source, Socket sink) {
+  private void copyBytes(Socket source, Socket sink) {
     try (source;
         sink) {
       sink.setTcpNoDelay(true);
-      source.getInputStream().transferTo(sink.getOutputStream());
-    } catch (IOException e) {
+      InputStream input = source.getInputStream();
+      var buffer = new byte[1 << 16];
+      for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
+        if (!delay.isZero()) {
+          Thread.sleep(delay);
+        }
+        sink.getOutputStream().write(buffer, 0, count);
+      }
+    } catch (IOException | InterruptedException e) {
       // Either end has closed the connection.
     }
   }

@@ -109,6 +109,10 @@ final class TestCluster implements AutoCloseable {
     proxies.values().forEach(TcpProxy::closeStaleConnections);
   }
 
+  void delayRequests(int sourceId, int targetId, Duration roundTrip) {
+    getProxy(sourceId, targetId).setDelay(roundTrip.dividedBy(2));
+  }
+
   void unblockTraffic() {
     blockedPairs.clear();
   }

@@ -26,8 +26,15 @@ final class GroupOperations {
   private final NodeImpl node;
   private final MemberClient members;
   private final IntSupplier leaderId;
+  private final Duration electionTimeout;
 
-  GroupOperations(int selfId, JraftNode jraftNode, MemberClient members, IntSupplier leaderId) {
+  GroupOperations(
+      int selfId,
+      JraftNode jraftNode,
+      MemberClient members,
+      IntSupplier leaderId,
+      Duration electionTimeout) {
+    this.electionTimeout = electionTimeout;
     this.selfId = selfId;
     this.jraftNode = jraftNode;
     this.node = jraftNode.getNode();
@@ -55,9 +62,7 @@ final class GroupOperations {
 
   void transferLeadership(int nodeId, StateMachine stateMachine) throws InterruptedException {
     checkLeader();
-    if (!members.queryStates(Set.of(nodeId)).requireState(nodeId).isRecovered()) {
-      throw new ReplicationException("node " + nodeId + " is recovering");
-    }
+    checkTransferTarget(nodeId);
     if (nodeId != selfId) {
       members.prepareToLead(nodeId);
       stateMachine
@@ -112,6 +117,32 @@ final class GroupOperations {
       }
       node.apply(Leadership.createIgnoredTask(term));
     }
+  }
+
+  private void checkTransferTarget(int nodeId) {
+    long startNanos = System.nanoTime();
+    if (!members.queryStates(Set.of(nodeId)).requireState(nodeId).isRecovered()) {
+      throw new ReplicationException("node " + nodeId + " is recovering");
+    }
+    // Its votes would arrive too late. If every follower is slow, the delay is this node's.
+    if (exceedsElectionTimeout(startNanos) && hasFastFollower(nodeId)) {
+      throw new ReplicationException(
+          "the round trip to node " + nodeId + " exceeds the election timeout");
+    }
+  }
+
+  private boolean hasFastFollower(int excludedId) {
+    return jraftNode.readVoterIds().stream()
+        .filter(id -> id != selfId && id != excludedId)
+        .anyMatch(id -> {
+          long startNanos = System.nanoTime();
+          return members.queryStates(Set.of(id)).failures().isEmpty()
+              && !exceedsElectionTimeout(startNanos);
+        });
+  }
+
+  private boolean exceedsElectionTimeout(long startNanos) {
+    return System.nanoTime() - startNanos > electionTimeout.toNanos();
   }
 
   private void checkLeader() {

@@ -81,7 +81,7 @@ public final class RaftReplica implements Replica {
     snapshots = new Snapshots(host, node, storage.getSnapshots(), quarantine);
     applier = new ApplyAdapter(host, node, stateMachine, snapshots, quarantine);
     recovery = new Recovery(selfId, node, gate, members, this.initialMemberIds);
-    operations = new GroupOperations(selfId, node, members, applier::getLeaderId);
+    operations = new GroupOperations(selfId, node, members, applier::getLeaderId, timeout);
     storage.setFailureHandler(failure -> {
       node.destroyCurrentReplicator();
       quarantine.enter("storage failure", failure);

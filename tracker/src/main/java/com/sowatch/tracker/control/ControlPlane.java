@@ -45,6 +45,7 @@ public final class ControlPlane implements AutoCloseable {
   private final NodeReporter reporter;
   private final Controller controller;
   private final NodeAnnouncer announcer;
+  private final DuplicateIdDetector duplicates;
   private final List<RepeatingTask> tasks;
   private boolean mayFoundCluster;
   private long appliedRevision = -1;
@@ -77,6 +78,7 @@ public final class ControlPlane implements AutoCloseable {
             System::nanoTime);
     reporter = new NodeReporter(settings.self(), host, dataPlane, store, layout, rpc, diskProbe);
     controller = new Controller(settings, store, layout, reporter, rpc);
+    duplicates = new DuplicateIdDetector(settings.self(), rpc);
     announcer = new NodeAnnouncer(settings.self(), layout, rpc);
     var merger =
         new FoundingMerger(store, layout, new NodeRpc(host.createCrossFoundingMessenger()));
@@ -92,7 +94,7 @@ public final class ControlPlane implements AutoCloseable {
                 Duration.ofSeconds(2),
                 () -> merger.mergeFoundings(controller.getUnreachableIds())),
             new RepeatingTask("registration", Duration.ofMillis(500), this::registerNode),
-            new RepeatingTask("announcer", Duration.ofMillis(500), announcer::announceNode),
+            new RepeatingTask("announcer", Duration.ofMillis(500), this::announceNode),
             new RepeatingTask("disk-probe", DiskProbe.INTERVAL, diskProbe::writeFile),
             new RepeatingTask("load-sampler", Duration.ofSeconds(1), reporter::sampleShards));
   }
@@ -252,7 +254,7 @@ public final class ControlPlane implements AutoCloseable {
       routing = newRouting;
       dataPlane.setRouting(newRouting);
     }
-    if (current.number() != appliedRevision) {
+    if (current.number() != appliedRevision && duplicates.ownsNodeId(current.value())) {
       dataPlane.setNodeEndpoints(
           current.value().getMembers().stream()
               .collect(Collectors.toMap(TrackerNode::id, TrackerNode::datagramAddresses)));
@@ -271,9 +273,24 @@ public final class ControlPlane implements AutoCloseable {
             this::findLeaderId);
   }
 
+  private void announceNode() throws InterruptedException {
+    if (layout.hasValue() && duplicates.ownsNodeId(layout.getValue())) {
+      announcer.announceNode();
+    }
+  }
+
   /** Adds this node to the layout, or updates its addresses there. */
-  private void registerNode() throws InterruptedException {
-    if (layout.hasValue() && !addSelf(layout.getValue()).equals(layout.getValue())) {
+  private void registerNode() throws IOException, InterruptedException {
+    if (!layout.hasValue()) {
+      return;
+    }
+    Layout current = layout.getValue();
+    duplicates.checkNodeId(current);
+    reporter.nodeIdProblem = duplicates.findProblem();
+    if (!duplicates.ownsNodeId(current)) {
+      throw new IOException(duplicates.findProblem());
+    }
+    if (!addSelf(current).equals(current)) {
       layout.updateValue(this::addSelf);
     }
   }

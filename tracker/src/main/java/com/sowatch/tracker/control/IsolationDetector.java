@@ -13,7 +13,7 @@ public final class IsolationDetector {
   static final Duration MIN_RETENTION = Duration.ofMinutes(2);
 
   private static final Duration MAX_RETENTION = Duration.ofHours(1);
-  private static final int MIN_MEMBER_COUNT = 100;
+  static final int MIN_MEMBER_COUNT = 100;
 
   /** A member sends about every 4 s. Servers alone, or forwarded exchanges, stay below this. */
   private static final double MIN_RATE_PER_MEMBER = 0.02;
@@ -32,21 +32,29 @@ public final class IsolationDetector {
 
   /** The same without knowledge of servers. */
   public ClientContact addSample(double exchangesPerSecond, int memberCount, long nowMs) {
-    return addSample(exchangesPerSecond, memberCount, List.of(), nowMs);
+    return addSample(exchangesPerSecond, memberCount, List.of(), false, nowMs);
   }
 
   /**
    * Call once a second, with the sums over the shards that the tracker leads, and each one's
    * contact.
+   *
+   * @param isServerHeard whether another tracker hears a server
    */
   public ClientContact addSample(
-      double exchangesPerSecond, int memberCount, List<ServerContact> serverContacts, long nowMs) {
+      double exchangesPerSecond,
+      int memberCount,
+      List<ServerContact> serverContacts,
+      boolean isServerHeard,
+      long nowMs) {
     boolean isMeasurable = memberCount >= MIN_MEMBER_COUNT;
     boolean isActive = exchangesPerSecond >= MIN_RATE_PER_MEMBER * memberCount;
     if (!isMeasurable) {
       // So few viewers may all have left, but a server that other trackers hear has not.
       boolean isServerActive = serverContacts.contains(ServerContact.ACTIVE);
-      isMeasurable = isServerActive || (!isActive && serverContacts.contains(ServerContact.SILENT));
+      isMeasurable =
+          isServerActive
+              || (!isActive && isServerHeard && serverContacts.contains(ServerContact.SILENT));
       isActive = isServerActive;
     }
     activeCount = isMeasurable && isActive ? Math.min(activeCount + 1, MIN_SAMPLE_COUNT) : 0;

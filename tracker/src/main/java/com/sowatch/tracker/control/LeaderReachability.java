@@ -2,6 +2,7 @@ package com.sowatch.tracker.control;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -29,7 +30,9 @@ final class LeaderReachability {
         LIST_REACHABLE, ids -> prober.probeNodes(Set.of(ids)).toArray(Integer[]::new));
   }
 
-  /** Returns a candidate that reaches every member that the leader does, and more. */
+  /**
+   * Returns a candidate that reaches more members than the leader, and every other that it does.
+   */
   Optional<Integer> findBetterLeader(
       int leaderId, Collection<Integer> candidateIds, Collection<Integer> memberIds)
       throws InterruptedException {
@@ -37,9 +40,11 @@ final class LeaderReachability {
     Map<Integer, Integer[]> responses = rpc.callNodes(candidateIds, LIST_REACHABLE, request);
     // The leader probes last, so that a member that has just started causes no transfer.
     Set<Integer> reachedIds = Set.of(rpc.callNode(leaderId, LIST_REACHABLE, request));
+    // A leader behind a slow link reaches only itself in time, and nobody reaches it.
+    List<Integer> otherIds = reachedIds.stream().filter(id -> id != leaderId).toList();
     return responses.entrySet().stream()
         .filter(each -> each.getValue().length > reachedIds.size())
-        .filter(each -> Set.of(each.getValue()).containsAll(reachedIds))
+        .filter(each -> Set.of(each.getValue()).containsAll(otherIds))
         .map(Map.Entry::getKey)
         .findFirst();
   }

@@ -1,5 +1,6 @@
 package com.sowatch.tracker.control;
 
+import com.sowatch.core.ServerContact;
 import com.sowatch.core.Shard;
 import com.sowatch.core.ShardContact;
 import com.sowatch.core.runtime.ThreadLoad;
@@ -20,6 +21,9 @@ import java.util.concurrent.CompletableFuture;
 final class NodeReporter {
   private static final NodeRpc.Method<Request, NodeReport> REPORT =
       new NodeRpc.Method<>("node.report", Request.class, NodeReport.class, Duration.ofSeconds(1));
+  private static final NodeRpc.Method<Boolean, Boolean> HEARS_SERVER =
+      new NodeRpc.Method<>(
+          "node.hears-server", Boolean.class, Boolean.class, Duration.ofMillis(500));
 
   private final TrackerNode self;
   private final ReplicationHost host;
@@ -32,10 +36,12 @@ final class NodeReporter {
   private final IsolationDetector isolationDetector = new IsolationDetector();
   private final StaleCopyDetector staleCopyDetector = new StaleCopyDetector();
   private volatile ClientContact clientContact = ClientContact.UNKNOWN;
+  private volatile boolean hearsServer;
   private volatile NodeLoad load = NodeLoad.IDLE;
   private volatile List<NodeReport.LedShard> ledShards = List.of();
   private volatile List<Integer> leaderHints = List.of();
   volatile long mapVersion;
+  volatile String nodeIdProblem = "";
   volatile String mapProblem = "";
   volatile String certificateProblem = "";
   volatile List<Integer> keyIds = List.of();
@@ -59,6 +65,7 @@ final class NodeReporter {
     this.store = store;
     this.layout = layout;
     this.rpc = rpc;
+    rpc.registerHandler(HEARS_SERVER, _ -> hearsServer);
     rpc.registerHandler(
         REPORT,
         request -> {
@@ -85,7 +92,7 @@ final class NodeReporter {
   }
 
   /** Takes the load of the shards that this node leads. Call once a second. */
-  void sampleShards() {
+  void sampleShards() throws InterruptedException {
     long sampleMs = MonotonicClock.readMs();
     List<ThreadLoad> threads = dataPlane.getLoads();
     load = loadHistory.addSamples(threads, sampleMs);
@@ -108,11 +115,20 @@ final class NodeReporter {
             .toList();
     ledShards = samples.stream().flatMap(sample -> sample.join().stream()).toList();
     List<ShardContact> contacts = contactSamples.stream().map(CompletableFuture::join).toList();
+    int senderCount = contacts.stream().mapToInt(ShardContact::senderCount).sum();
+    List<ServerContact> servers = contacts.stream().map(ShardContact::servers).toList();
+    hearsServer = servers.contains(ServerContact.ACTIVE);
+    boolean isServerHeard =
+        senderCount < IsolationDetector.MIN_MEMBER_COUNT
+            && servers.contains(ServerContact.SILENT)
+            && rpc.callNodes(layout.getValue().getMemberIds(), HEARS_SERVER, true)
+                .containsValue(true);
     clientContact =
         isolationDetector.addSample(
             threads.stream().mapToDouble(NodeLoad::sumRates).sum(),
-            contacts.stream().mapToInt(ShardContact::senderCount).sum(),
-            contacts.stream().map(ShardContact::servers).toList(),
+            senderCount,
+            servers,
+            isServerHeard,
             sampleMs);
   }
 
@@ -145,6 +161,7 @@ final class NodeReporter {
     }
     for (String problem :
         List.of(
+            nodeIdProblem,
             store.getServer().findFoundingConflict(),
             diskProbe.findProblem(),
             certificateProblem,

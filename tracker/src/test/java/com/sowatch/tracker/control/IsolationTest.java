@@ -27,18 +27,23 @@ class IsolationTest extends ModelCluster {
 
   @ParameterizedTest
   @CsvSource({
-    "0, SILENT, ISOLATED",
-    "0, UNKNOWN, UNKNOWN",
-    "20, SILENT, UNKNOWN",
-    "0, ACTIVE, ACTIVE"
+    "0, SILENT, true, ISOLATED",
+    "0, SILENT, false, UNKNOWN",
+    "0, UNKNOWN, true, UNKNOWN",
+    "20, SILENT, true, UNKNOWN",
+    "0, ACTIVE, false, ACTIVE"
   })
   void smallTrackerIsJudgedByItsServers(
-      double rate, ServerContact servers, IsolationDetector.ClientContact expected) {
+      double rate,
+      ServerContact servers,
+      boolean isServerHeard,
+      IsolationDetector.ClientContact expected) {
     var detector = new IsolationDetector();
-    detector.addSample(rate, 80, List.of(servers), 0);
-    detector.addSample(rate, 80, List.of(servers), 1_000);
+    detector.addSample(rate, 80, List.of(servers), isServerHeard, 0);
+    detector.addSample(rate, 80, List.of(servers), isServerHeard, 1_000);
 
-    assertThat(detector.addSample(rate, 80, List.of(servers), 2_000)).isEqualTo(expected);
+    assertThat(detector.addSample(rate, 80, List.of(servers), isServerHeard, 2_000))
+        .isEqualTo(expected);
   }
 
   @Test

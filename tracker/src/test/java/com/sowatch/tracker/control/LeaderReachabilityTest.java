@@ -19,6 +19,7 @@ class LeaderReachabilityTest extends ModelCluster {
   void leadershipMovesOnlyToReplicaThatReachesStrictlyMore() throws InterruptedException {
     assertThat(findBetterLeader(Set.of(1, 2, 3, 5), Set.of(1, 2, 3, 4, 5))).contains(3);
     assertThat(findBetterLeader(Set.of(1, 2, 3, 5), Set.of(1, 2, 3, 5))).isEmpty();
+    assertThat(findBetterLeader(Set.of(1), Set.of(2, 3))).contains(3);
     assertThat(findBetterLeader(Set.of(1, 2, 3), Set.of(1, 3, 4, 5))).isEmpty();
   }
 

@@ -32,6 +32,7 @@ class NodeAnnouncerTest extends ModelCluster {
     private final Map<String, Handler> handlers = new HashMap<>();
     private final Endpoint address;
     private final NodeAnnouncer announcer;
+    private final DuplicateIdDetector duplicates;
 
     Node(int nodeId, Endpoint address) {
       this.address = address;
@@ -45,6 +46,7 @@ class NodeAnnouncerTest extends ModelCluster {
               null,
               URI.create("x"));
       announcer = new NodeAnnouncer(self, setting, new NodeRpc(this));
+      duplicates = new DuplicateIdDetector(self, new NodeRpc(this));
     }
 
     @Override
@@ -77,6 +79,20 @@ class NodeAnnouncerTest extends ModelCluster {
   @AfterEach
   void closeGroup() throws IOException {
     group.close();
+  }
+
+  @Test
+  void secondProcessOwnsNodeIdOnlyOnceFirstIsGone() throws InterruptedException {
+    var second = new Node(3, NEW_ADDRESS);
+    assertThat(second.duplicates.ownsNodeId(layout)).isFalse();
+    second.duplicates.checkNodeId(layout);
+    assertThat(second.duplicates.ownsNodeId(layout)).isFalse();
+    assertThat(second.duplicates.findProblem()).contains("already has node_id 3");
+
+    nodes.put(3, second);
+    second.duplicates.checkNodeId(layout);
+
+    assertThat(second.duplicates.ownsNodeId(layout)).isTrue();
   }
 
   @Test
