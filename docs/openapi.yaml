@@ -761,6 +761,8 @@ paths:
         '200':
           description: A reply, which may be a refusal.
           content: {application/json: {schema: {$ref: '#/components/schemas/Reply'}}}
+        '503':
+          description: The tracker is starting.
         '504':
           description: No reply, as for a lost datagram. The exchange may have been applied.
         default: {$ref: '#/components/responses/Error'}

@@ -442,6 +442,7 @@ public final class Shard {
       }
     }
     members.refreshRecordEpoch(member);
+    members.refreshFailures(member, nowMs);
     swarms.updateIndexes(member, nowMs);
     if (!isRetransmission) {
       caches.recordDeliveries(member, exchange.usage());

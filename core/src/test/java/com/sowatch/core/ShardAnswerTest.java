@@ -115,6 +115,39 @@ class ShardAnswerTest {
   }
 
   @Test
+  void slowViewerDoesNotHideAPeersFreeWindow() {
+    ScriptedClient peer = fixture.addPeer(0, 1, 0, 50);
+    peer.slotKilobitsPerSecond = 8_000;
+    peer.sendHeartbeat();
+    for (int downlinkMs : List.of(5_000, 100)) {
+      ScriptedClient viewer = fixture.addViewer(0);
+      viewer.cadence = new Cadence(1_000_000, 8_000, 30_000, downlinkMs, 20, 150, 0);
+      assertThat(viewer.requestList(Purpose.JOIN, 5).list()).isNotNull();
+    }
+  }
+
+  @Test
+  void backoffOutlastsElectionsDoublesAndEnds() {
+    long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
+    List<ScriptedClient> viewers = List.of(joinViewer(), joinViewer(), joinViewer());
+    viewers.get(0).reportFailure(peerId, FailureKind.REFUSED, 5);
+    fixture.electLeader();
+    viewers.get(1).reportFailure(peerId, FailureKind.REFUSED, 5);
+    fixture.electLeader();
+    fixture.advanceTime(16_000);
+    viewers.get(2).reportFailure(peerId, FailureKind.REFUSED, 5);
+
+    for (int second = 14; second <= 42; second += 14) {
+      fixture.electLeader();
+      fixture.advanceTime(14_000);
+      assertThat(fixture.findSourceId(0, 5)).isEqualTo(second < 30 ? 0 : peerId);
+    }
+    fixture.sources.clear();
+    fixture.advanceTime(400_000);
+    assertThat(fixture.table.getRecordCount()).as("the map version and the epoch").isEqualTo(2);
+  }
+
+  @Test
   void urgentRequestPrefersAPeerToAFailedServer() {
     long serverId = fixture.addServer(0, 9).peerId;
     ScriptedClient viewer = joinViewer();

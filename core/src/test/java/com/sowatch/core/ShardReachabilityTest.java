@@ -269,6 +269,23 @@ class ShardReachabilityTest {
   }
 
   @Test
+  void failedPairOutlastsAnElectionButNotAChangeOfMappingDuringOne() {
+    ScriptedClient peer = addPeer(0, INDEPENDENT_MAPPING, 1);
+    ScriptedClient viewer = addViewer(0, INDEPENDENT_MAPPING);
+    requestAssignment(viewer);
+    viewer.reportFailure(peer.peerId, FailureKind.NO_PATH, 0);
+
+    fixture.electLeader();
+    fixture.advanceTime(200_000);
+    assertThat(getSourceIds(viewer.requestList(Purpose.REFRESH, 0))).containsExactly(server.peerId);
+
+    fixture.electLeader();
+    peer.setOriginPort(40_002);
+    fixture.advanceTime(14_000);
+    assertThat(getSourceIds(viewer.requestList(Purpose.REFRESH, 0))).contains(peer.peerId);
+  }
+
+  @Test
   void failedPairsBlameNeitherEndAndNoLongerOutrankTheServer() {
     List<ScriptedClient> peers =
         List.of(addPeer(0, OPEN, 1), addPeer(0, OPEN, 1), addPeer(0, OPEN, 1));

@@ -289,7 +289,7 @@ final class LeaseSelector {
     }
     ClaimBroker.withdrawClaim(viewer);
     source.supply.recentDemand++;
-    int cellCount = windows.countCells(source, 1);
+    int cellCount = windows.countMinCells(source);
     if (cellCount < LeaseWindow.CELLS_PER_FRAME) {
       source.supply.minWindowCellCount = cellCount;
     }

@@ -39,7 +39,7 @@ public final class LeaseHistory {
 
   /** Returns whether a {@link ShardTable.Kind#SHARED_ENDPOINT} record is a history. */
   public static boolean isHistoryRecord(ByteBuffer value) {
-    return value.remaining() >= HEADER_BYTES;
+    return value.remaining() >= HEADER_BYTES && !FailureRecords.isFailureRecord(value);
   }
 
   boolean containsViewer(long viewerId) {

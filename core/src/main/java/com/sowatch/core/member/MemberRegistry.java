@@ -92,7 +92,9 @@ public final class MemberRegistry {
     table.forEachRecord(
         ShardTable.Kind.SHARED_ENDPOINT,
         (peerId, value) -> {
-          if (!LeaseHistory.isHistoryRecord(value)) {
+          if (FailureRecords.isFailureRecord(value)) {
+            FailureRecords.readRecord(getOrAddMember(value.getLong(), nowMs), value, nowMs);
+          } else if (!LeaseHistory.isHistoryRecord(value)) {
             endpoints.loadSource(getOrAddMember(peerId, nowMs), value.getLong());
           }
         });
@@ -263,6 +265,20 @@ public final class MemberRegistry {
     }
   }
 
+  /** Logs the backoff and the failed pairs of {@code source}, unless it is a server. */
+  public void logFailures(Member source, long nowMs) {
+    if (!source.isServer) {
+      FailureRecords.writeRecord(source, writer, nowMs);
+    }
+  }
+
+  /** Call for each exchange, or a later leader would restart the member's backoff. */
+  public void refreshFailures(Member member, long nowMs) {
+    if (nowMs >= member.record.failuresRefreshMs) {
+      logFailures(member, nowMs);
+    }
+  }
+
   /** Lets {@code viewer} accuse {@code peer} after its lease has ended, as after a partition. */
   public void recordEndedLease(Member peer, Member viewer) {
     LeaseHistory history = peer.record.getOrAddHistory();
@@ -349,6 +365,7 @@ public final class MemberRegistry {
     rangeCount -= member.record.ranges.length;
     silentOffenderIds.remove(member.peerId);
     ClaimBroker.withdrawClaim(member);
+    FailureRecords.deleteRecord(member, writer);
     if (member.record.history != null) {
       LeaseHistory.deleteRecord(member.peerId, writer);
     }

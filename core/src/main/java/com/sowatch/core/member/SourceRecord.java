@@ -24,6 +24,9 @@ public final class SourceRecord {
   /** A peer's, once a lease on it has ended or a viewer has accused it. */
   @Nullable LeaseHistory history;
 
+  /** When {@link FailureRecords} next rewrites the peer's record; the maximum if it has none. */
+  long failuresRefreshMs = Long.MAX_VALUE;
+
   /** Returns whether the viewer is among the latest whose leases on this peer have ended. */
   public boolean hasEndedLeaseOf(long viewerId) {
     return history != null && history.containsViewer(viewerId);

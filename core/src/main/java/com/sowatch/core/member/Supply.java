@@ -26,7 +26,7 @@ public final class Supply {
   /** 0 if the source takes only leases of whole slots. */
   public int slotKilobitsPerSecond;
 
-  /** The cells that one piece took in the latest lease. A shorter run does not count as free. */
+  /** The fewest cells that a piece of the latest lease takes. A shorter run is not free. */
   public int minWindowCellCount = 1;
 
   public int loadPercent;

@@ -123,6 +123,17 @@ public final class WindowPlanner {
     return cellCount > MAX_WINDOW_CELL_COUNT ? CELLS_PER_FRAME : (int) cellCount;
   }
 
+  /** Returns the cells that one such piece takes for a viewer with the fastest path. */
+  public int countMinCells(Member source) {
+    int rate = source.supply.slotKilobitsPerSecond;
+    if (cadence == null || rate == 0) {
+      return CELLS_PER_FRAME;
+    }
+    long uplinkCellCount = Math.ceilDiv(8L * cadence.pieceBytes() / rate, CELL_MS);
+    // One more cell is for the setup and the guard.
+    return (int) Math.min(uplinkCellCount + 1, countCells(source, 1));
+  }
+
   /** Returns the cells that the sought window would take of {@code source}. */
   int countWantedCells(Member source) {
     return countCells(source, wantedCount);

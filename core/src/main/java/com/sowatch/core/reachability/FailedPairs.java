@@ -1,6 +1,7 @@
 package com.sowatch.core.reachability;
 
 import com.sowatch.core.member.Member;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -24,10 +25,15 @@ public final class FailedPairs {
 
   private final long[] addressKeys = new long[CAPACITY];
   private final long[] expiriesMs = new long[CAPACITY];
+
+  /** The source's {@link PathState#computeOriginKey} at the failures. */
+  private final long originKey;
+
   private int nextIndex;
   private int consecutiveCount;
 
-  private FailedPairs() {
+  private FailedPairs(long originKey) {
+    this.originKey = originKey;
     Arrays.fill(expiriesMs, Member.NEVER);
   }
 
@@ -39,12 +45,10 @@ public final class FailedPairs {
     }
     FailedPairs pairs = source.path.failedPairs;
     if (pairs == null) {
-      pairs = new FailedPairs();
+      pairs = new FailedPairs(source.path.computeOriginKey());
       source.path.failedPairs = pairs;
     }
-    pairs.addressKeys[pairs.nextIndex] = viewer.path.addressKey;
-    pairs.expiriesMs[pairs.nextIndex] = nowMs + DURATION_MS;
-    pairs.nextIndex = (pairs.nextIndex + 1) % CAPACITY;
+    pairs.addPair(viewer.path.addressKey, nowMs + DURATION_MS);
     if (++viewer.path.viewerFailureCount > MAX_VIEWER_FAILURE_COUNT) {
       // Its class may be wrong, as with a mapping that depends on the address only.
       viewer.path.openSourcesOnlyUntilMs = nowMs + OPEN_SOURCES_ONLY_MS;
@@ -59,6 +63,42 @@ public final class FailedPairs {
     if (source.path.failedPairs != null) {
       source.path.failedPairs.consecutiveCount = 0;
     }
+  }
+
+  /** Returns the source's unexpired pairs in an even number of bytes, which is 0 without any. */
+  public static ByteBuffer encodePairs(Member source, long nowMs) {
+    FailedPairs pairs = source.path.failedPairs;
+    ByteBuffer value = ByteBuffer.allocate(Long.BYTES + CAPACITY * (Long.BYTES + Integer.BYTES));
+    value.putLong(pairs == null ? 0 : pairs.originKey);
+    for (int i = 0; pairs != null && i < CAPACITY; i++) {
+      int index = (pairs.nextIndex + i) % CAPACITY;
+      if (nowMs < pairs.expiriesMs[index]) {
+        value.putLong(pairs.addressKeys[index]).putInt((int) (pairs.expiriesMs[index] - nowMs));
+      }
+    }
+    return value.position() == Long.BYTES ? value.limit(0) : value.flip();
+  }
+
+  /** Reverses {@link #encodePairs}. */
+  public static void decodePairs(Member source, ByteBuffer value, long nowMs) {
+    if (value.hasRemaining()) {
+      var pairs = new FailedPairs(value.getLong());
+      while (value.hasRemaining()) {
+        pairs.addPair(value.getLong(), nowMs + value.getInt());
+      }
+      source.path.failedPairs = pairs;
+    }
+  }
+
+  /** Returns whether the failures are those of an earlier mapping than that of {@code path}. */
+  boolean isOutdated(PathState path) {
+    return originKey != 0 && originKey != path.computeOriginKey();
+  }
+
+  private void addPair(long addressKey, long expiryMs) {
+    addressKeys[nextIndex] = addressKey;
+    expiriesMs[nextIndex] = expiryMs;
+    nextIndex = (nextIndex + 1) % CAPACITY;
   }
 
   static boolean hasFailed(Member viewer, Member source, long nowMs) {

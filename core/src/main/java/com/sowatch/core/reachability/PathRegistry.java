@@ -74,6 +74,9 @@ public final class PathRegistry {
       path.originHigh = origin.addressHigh();
       path.originLow = origin.addressLow();
       path.originPort = origin.port();
+      if (path.failedPairs != null && path.failedPairs.isOutdated(path)) {
+        path.failedPairs = null;
+      }
       path.mappingCookie =
           authenticator.computeCookie(new OriginSender(member.peerId, sender.getRole(), origin));
     }
@@ -182,7 +185,7 @@ public final class PathRegistry {
     next.path.previousNeighbour = previous;
   }
 
-  private static long computeAddressKey(Endpoint address) {
+  static long computeAddressKey(Endpoint address) {
     return Hashing.mixBits(Hashing.mixBits(address.addressHigh()) ^ address.addressLow()) | 1;
   }
 }

@@ -6,7 +6,7 @@ import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.Reachability;
 import org.jspecify.annotations.Nullable;
 
-/** How to reach a member. Each exchange restates it, so none of it is logged. */
+/** How to reach a member. Each exchange restates it, so only the failed pairs are logged. */
 public final class PathState {
   /** The class by which it is indexed, if it is a source. */
   public Reachability reachability = Reachability.UNKNOWN;
@@ -73,6 +73,11 @@ public final class PathState {
       return Reachability.UDP_BLOCKED;
     }
     return nowMs < openSourcesOnlyUntilMs ? Reachability.DEPENDENT_MAPPING : reachability;
+  }
+
+  /** Returns a hash of the origin, or 0 if that is unknown. */
+  long computeOriginKey() {
+    return originPort < 0 ? 0 : PathRegistry.computeAddressKey(getOrigin()) + 2L * originPort;
   }
 
   Endpoint getOrigin() {

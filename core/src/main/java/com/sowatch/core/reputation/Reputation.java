@@ -1,6 +1,7 @@
 package com.sowatch.core.reputation;
 
 import com.sowatch.core.member.Member;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * the one before, with no success in between, so one viewer cannot take a source out of use.
  */
 public final class Reputation {
+  public static final int ENCODED_BYTES = Byte.BYTES + Long.BYTES + Integer.BYTES;
+
   private static final int INITIAL_BACKOFF_MS = 15_000;
   private static final int MAX_DOUBLING_COUNT = 6;
 
@@ -29,6 +32,29 @@ public final class Reputation {
       lastAccuserId = null;
       backoffCount = 0;
     }
+  }
+
+  /** Writes {@link #ENCODED_BYTES}. A backoff count of -1 means that there is no accuser. */
+  public void encode(ByteBuffer value, long nowMs) {
+    value
+        .put((byte) (hasAccuser() ? Math.min(backoffCount, MAX_DOUBLING_COUNT) : -1))
+        .putLong(lastAccuserId == null ? 0 : lastAccuserId)
+        .putInt(isBackedOff(nowMs) ? (int) (backedOffUntilMs - nowMs) : 0);
+  }
+
+  public static Reputation decode(ByteBuffer value, long nowMs) {
+    var reputation = new Reputation();
+    int count = value.get();
+    long accuserId = value.getLong();
+    reputation.backoffCount = Math.max(0, count);
+    reputation.lastAccuserId = count < 0 ? null : accuserId;
+    reputation.backedOffUntilMs = nowMs + value.getInt();
+    return reputation;
+  }
+
+  /** Returns whether any failure has been reported since the last success. */
+  public boolean hasAccuser() {
+    return lastAccuserId != null;
   }
 
   public boolean isBackedOff(long nowMs) {

@@ -50,6 +50,7 @@ public final class UsageProcessor {
       Member source = members.findMember(failure.sourceId());
       if (source != null && source != viewer && wasAssigned(viewer, source, nowMs)) {
         recordFailure(viewer, source, failure.kind(), nowMs);
+        members.logFailures(source, nowMs);
       } else if (source != null
           && failure.kind() == FailureKind.CORRUPT
           && source.record.mayHaveEndedLeaseOf(viewer.peerId)) {
@@ -75,8 +76,9 @@ public final class UsageProcessor {
       if (viewer.accuserHistory != null) {
         boolean isTimely = usage.pieceCount() > 0 && usage.latePieceCount() == 0;
         Member slowSource = viewer.accuserHistory.recordDelivery(source, isTimely, nowMs);
-        if (slowSource != null) {
+        if (slowSource != null && members.findMember(slowSource.peerId) == slowSource) {
           blameSource(viewer, slowSource, FailureKind.SLOW, nowMs);
+          members.logFailures(slowSource, nowMs);
         }
       }
     }

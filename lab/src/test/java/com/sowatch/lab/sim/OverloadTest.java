@@ -70,6 +70,18 @@ class OverloadTest {
         .isLessThan(run.getTotal(Metric.ANSWER_NEEDS) / 100);
   }
 
+  @ExpectedFailure("K27")
+  @Test
+  void successorWithLateCommitsExpiresNoSource() throws IOException {
+    Measurements run =
+        runScenario(
+            "",
+            "{at: 10s, event: kill_tracker, tracker: 0}, {at: 19s, event: slow_tracker_disk,"
+                + " tracker: all, duration: 2s, commit_delay: 1300ms}");
+
+    assertThat(sumSeries(run, Metric.PEER_EXPIRIES, 10, 40)).isZero();
+  }
+
   @Test
   void membersAboveFixedLimitAreAllAnsweredFromTheStart() throws IOException {
     // The limit is a multiple of the mean of three trackers, of which one has all the load.

@@ -77,7 +77,8 @@ final class ExchangeForwarder {
                   .sendRequest(nodeId, REQUEST_NAME, message, ATTEMPT_TIMEOUT)
                   .thenApply(ExchangeJson::decodeReply));
       isOutcomeUnknown |= answer == null;
-      reply = answer == null ? reply : answer;
+      // A starting tracker has no route yet.
+      reply = answer == null || (isNotLeader(answer) && answer.route() == null) ? reply : answer;
     }
     return isOutcomeUnknown && isNotLeader(reply) ? null : reply;
   }

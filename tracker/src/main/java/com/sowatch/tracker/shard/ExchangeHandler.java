@@ -60,6 +60,9 @@ public final class ExchangeHandler {
       call.setResponseHeader("WWW-Authenticate", "Bearer");
       throw new HttpError(401, String.valueOf(e.getMessage()));
     }
+    if (node.context.routing == null) {
+      throw new HttpError(503, "this tracker is starting, and has no routing table yet");
+    }
     Reply reply =
         forwarder.routeExchange(request, Endpoint.fromSocketAddress(call.getRemoteAddress()));
     if (reply == null) {

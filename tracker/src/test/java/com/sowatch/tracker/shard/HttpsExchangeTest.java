@@ -97,6 +97,21 @@ class HttpsExchangeTest {
   }
 
   @Test
+  void trackerWithoutARoutingTableGivesNoRefusalWithoutARoute() throws Exception {
+    Node node = cluster.getFollowers().getFirst();
+    var context = node.dataPlane().getContext();
+    var routing = context.routing;
+    context.routing = null;
+    try {
+      byte[] heartbeat = ExchangeJson.encodeExchange(createExchange(Purpose.HEARTBEAT, 1));
+      String credential = cluster.issueCredential(Role.VIEWER, 77).toText();
+      assertThat(postExchange(node, credential, heartbeat).statusCode()).isEqualTo(503);
+    } finally {
+      context.routing = routing;
+    }
+  }
+
+  @Test
   void exchangeFormGrantsOnlyWhatItsPassGrants() throws Exception {
     Node node = cluster.getNodes().iterator().next();
     String credential = cluster.issueCredential(Role.VIEWER, 39).toText();
