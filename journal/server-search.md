@@ -39,5 +39,5 @@ With every fix, seeds 1 to 12 had no violation. Nor had variants with half those
 
 The faster search sends fewer requests, because it ends sooner. 93% of list requests are still refused: the servers' slots are leased and mostly idle.
 
-What remains is bounded by physics, not by the pace: if no tracker answers, and more than 64 of a title's servers have each answered 429, the others are retried once a second in all.
+What remains is bounded by physics, not by the pace: if no tracker answers, and more than 64 of a title's servers have each answered 429, the others are retried once a second in all (now every 0.6 s: [K24](bugs/K24.md)).
 Each of them is then refusing over 100 requests a second, so a slot that frees there is taken within 10 ms.

@@ -30,6 +30,9 @@ final class SearchSchedule {
    */
   private static final int MAX_OVERLOADED_INDEX = 64;
 
+  /** The later overloaded servers share what the first ones leave of 11 requests a second. */
+  private static final int TRAILING_SPACING_MS = 600;
+
   private static final int BACKOFF_STEP_MS = 25;
   private static final int MAX_BACKOFF_MS = 1_000;
 
@@ -201,7 +204,7 @@ final class SearchSchedule {
         earliestMs,
         index < MAX_OVERLOADED_INDEX
             ? Math.min(lastBackoffRequestMs + backoffMs, candidate.requestedMs + PASS_MS)
-            : lastTrailingRequestMs + backoffMs);
+            : lastTrailingRequestMs + Math.min(backoffMs, TRAILING_SPACING_MS));
   }
 
   private Candidate getCandidate(Endpoint endpoint) {

@@ -192,6 +192,20 @@ class ServerSearchTest extends ClusterFixture {
   }
 
   @Test
+  void everyServerOfTheLongestDescriptorIsAskedWithinFiveMinutesOfOverload() {
+    addOtherServers(511).forEach(other -> other.isOverloaded = true);
+    server.isOverloaded = true;
+    cluster.runFor(30_000);
+    viewer.startedTransfers.clear();
+
+    cluster.runFor(300_000);
+
+    assertThat(viewer.startedTransfers.stream().map(Transfer::getSource).distinct().count())
+        .isEqualTo(512);
+    assertThat(viewer.startedTransfers.size()).isLessThanOrEqualTo(11 * 300);
+  }
+
+  @Test
   void stopCancelsEveryRequest() {
     List<TestServer> others = addOtherServers(5);
     viewer.firstByteDelayMs = 60_000;
