@@ -4,15 +4,28 @@ Status: open
 
 Found by a model running real transfers ([bytes-mode.md](../bytes-mode.md)): 0.6% late at 200 ms and 39% at 400 ms, before TLS and QUIC.
 
-**Measured again,** with `bytes.yaml`, 30 viewers, every round trip equal and the trackers' too, on three shared cores. The setup differs from the first, so the figures do not compare.
+**Causes,** from a log of every attempt, check and verdict in `bytes` mode:
 
-| Round trip | Late pieces | First piece, p50 |
-|---|---|---|
-| 200 ms | 2.7%, twice; both runs void by a generator lag of 129 and 156 ms | 2.1 s |
-| 400 ms | 19.2% of 964, with no violation | 4.2 s |
+| Cause | Fix |
+|---|---|
+| Slow start ends with a loss, which pauses a healthy transfer for a round trip or two. It was then replaced by a new connection, which needs about 12 round trips for 2 MB where 3 and the slot rate were assumed. All 16 late pieces of one run at 200 ms had been replaced | Once a transfer has shown slow start, a slow one is kept if a new connection would miss the deadline too. A source that is then late on a used connection is replaced between pieces |
+| A first piece got its timeout of 966 ms before any round trip was known, so from about 320 ms it always started twice | If the connection is accepted, the timeout follows the trackers' first reply, up to 1.7 s |
+| At 400 ms, a new connection to a server takes 5.1 s for 2 MB | **None.** Of 74 late pieces in one run with its warm-up, 52 were a viewer's first or second, and 13 others began on a new or long idle connection |
 
-**Cause.** A new connection needs three round trips for its first byte and about seven more for 2 MB in slow start, which at 400 ms is the whole deadline. A third of the pieces came by the direct path, so many sources are also replaced; the cost of a switch is estimated without the replacement's slow start. That part was not traced. [viewer-7](viewer-7.md) keeps a transfer in slow start, and is included in the figures.
+**Measured** with `bytes.yaml` reduced to 2 ISPs, 30 viewers and 80 scored seconds (over 600 pieces), every round trip equal and the trackers' too, on three cores. One run for each figure; no violation.
 
-No timeout can make such a first piece punctual. Smaller pieces or a larger initial window on servers should, and were not measured.
+| Round trip, seed | Late before | Late after | Server share before, after |
+|---|---|---|---|
+| 200 ms, 1 | 1.5% | 0.3% | 58%, 57% |
+| 200 ms, 2 | 0.9% | 0.5% | 34%, 29% |
+| 300 ms, 1 | 5.6% | 0.9% | 73%, 63% |
+| 400 ms, 1 | 19.9% | 4.2% | 88%, 84% |
+| 400 ms, 2 | 20.4% | 6.4% | 85%, 85% |
 
-**Test.** `SlowPathTest.noPieceIsLateAtARoundTripOf400Ms` is an expected failure; the same at 100 ms passes.
+**Failed attempts,** at 400 ms with two runs sharing the cores. Keeping only the transfer that had itself shown slow start left 12.9% late, since used connections pause too. Also sparing it the comparison with a server lowered the server share to 65%, but made 23.1% late: a used connection to a server does rescue a new peer's piece.
+
+No timeout can make the remaining pieces punctual. Smaller pieces or a larger initial window on servers should, and were not measured.
+
+**Cost.** On such a path, a source that dies late in a transfer is replaced only after four silent round trips.
+
+**Tests.** In `SlowPathTest`, `pauseOnALongPathDoesNotCauseAnotherSlowStart`, `slowPeerOnALongPathIsReplacedAfterALatePiece` and `firstPieceKeepsADistantServerThatHasAcceptedItsConnection` each failed without its part. `noPieceIsLateAtARoundTripOf400Ms` is an expected failure; the same at 100 ms passes.

@@ -20,6 +20,17 @@ final class DeadlineMonitor {
   private static final int MIN_SLOW_START_MS = 1_400;
   private static final int MAX_SHORT_ROUND_TRIP_MS = 200;
 
+  /** Up to this round trip, a new connection's slow start takes little of a deadline. */
+  private static final int MAX_FAST_START_ROUND_TRIP_MS = 100;
+
+  /** What a paced sender was measured to need beyond a doubling in each round trip. */
+  private static final int PACING_ROUND_TRIP_COUNT = 2;
+
+  private static final int SLOW_START_VALIDITY_MS = 300_000;
+
+  /** The trackers' first reply may have been delayed, so it extends a timeout only this far. */
+  private static final int MAX_EXTENDED_TIMEOUT_MS = 1_700;
+
   /** RFC 6928. */
   private static final int INITIAL_WINDOW_BYTES = 14_600;
 
@@ -53,6 +64,9 @@ final class DeadlineMonitor {
 
   private double slowBytesPerMs;
 
+  /** Until then, a replacement is expected to have the slow start that a transfer has shown. */
+  private long slowStartExpiryMs = Long.MIN_VALUE;
+
   /**
    * How long the transfer of a piece that cannot be on time may pause. It doubles with each pause
    * that ends such a transfer, since a slow or long path pauses after every lost packet.
@@ -77,8 +91,20 @@ final class DeadlineMonitor {
     int connectMs = computeTimeoutMs(latency.estimateFirstByteMs(roundTripMs));
     job.connectDeadlineMs = nowMs + Math.max(connectMs, computeSpareMs(job, transfer, nowMs));
     job.silentUntilMs = nowMs;
+    job.growthCount = 0;
+    job.isKeptSlow = false;
     job.checkMs = nowMs + FIRST_VERDICT_MS - MIN_CHECK_SPACING_MS;
     recordSample(job, 0, 0, nowMs);
+  }
+
+  /** For a source that has accepted the connection: a first piece precedes any tracker's reply. */
+  void extendConnectDeadline(PieceJob job, Transfer transfer) {
+    int timeoutMs =
+        computeTimeoutMs(PathLatency.FIRST_BYTE_ROUND_TRIP_COUNT * latency.getTrackerRoundTripMs());
+    job.connectDeadlineMs =
+        Math.max(
+            job.connectDeadlineMs,
+            transfer.startedMs + Math.min(timeoutMs, MAX_EXTENDED_TIMEOUT_MS));
   }
 
   private static int computeTimeoutMs(int expectedMs) {
@@ -145,6 +171,7 @@ final class DeadlineMonitor {
                 < Math.max(MIN_SLOW_START_MS, SLOW_START_ROUND_TRIP_COUNT * roundTripMs)
             && (bytesPerMs > SLOW_START_GROWTH * job.lastBytesPerMs
                 || isWindowLimited(receivedBytes, nowMs - job.silentUntilMs));
+    detectSlowStart(job, receivedBytes, bytesPerMs, nowMs);
     if (!isTooSlow) {
       long lastSafeMs =
           job.getDeadlineMs()
@@ -158,6 +185,9 @@ final class DeadlineMonitor {
     } else if (nowMs < job.firstVerdictMs) {
       job.checkMs = Math.max(job.firstVerdictMs, nowMs + spacingMs);
     } else if (isInSlowStart) {
+      job.checkMs = nowMs + spacingMs;
+    } else if (isReplacementUseless(job, transfer, receivedBytes, nowMs)) {
+      job.isKeptSlow = true;
       job.checkMs = nowMs + spacingMs;
     } else if (bytesPerMs == 0) {
       if (timeLeftMs > (downlink.isSlow() ? downlink.estimateTimeMs(remainingBytes) : 0)) {
@@ -187,8 +217,55 @@ final class DeadlineMonitor {
     if (roundTripMs <= MAX_SHORT_ROUND_TRIP_MS) {
       return false;
     }
-    double expectedBytes = INITIAL_WINDOW_BYTES * Math.pow(2, (double) elapsedMs / roundTripMs);
+    double expectedBytes = estimateSlowStartBytes(elapsedMs);
     return receivedBytes >= expectedBytes / 3 && receivedBytes <= 2 * expectedBytes;
+  }
+
+  /** The trackers' round trip alone is no evidence, since sources may be much nearer. */
+  private void detectSlowStart(PieceJob job, int receivedBytes, double bytesPerMs, long nowMs) {
+    if (latency.getTrackerRoundTripMs() > MAX_FAST_START_ROUND_TRIP_MS
+        && job.lastBytesPerMs > 0
+        && bytesPerMs > SLOW_START_GROWTH * job.lastBytesPerMs
+        && (job.growthCount > 0 || job.lastReceivedBytes <= 4 * INITIAL_WINDOW_BYTES)
+        && receivedBytes <= 2 * estimateSlowStartBytes(nowMs - job.silentUntilMs)
+        && ++job.growthCount >= 2) {
+      slowStartExpiryMs = nowMs + SLOW_START_VALIDITY_MS;
+    }
+  }
+
+  private double estimateSlowStartBytes(long elapsedMs) {
+    return INITIAL_WINDOW_BYTES * Math.pow(2, (double) elapsedMs / latency.getTrackerRoundTripMs());
+  }
+
+  /** Returns how long a new connection needs for {@code byteCount}, however fast its source is. */
+  private long estimateNewConnectionMs(int byteCount) {
+    double doublingCount = Math.log1p((double) byteCount / INITIAL_WINDOW_BYTES) / Math.log(2);
+    return (long)
+        ((PathLatency.FIRST_BYTE_ROUND_TRIP_COUNT + doublingCount + PACING_ROUND_TRIP_COUNT)
+            * latency.getTrackerRoundTripMs());
+  }
+
+  /**
+   * Returns whether a replacement would be late because of its own slow start, while the transfer
+   * may still end as soon as any. Its rate says little: slow start ends with a loss and a pause.
+   */
+  private boolean isReplacementUseless(
+      PieceJob job, Transfer transfer, int receivedBytes, long nowMs) {
+    if (nowMs >= slowStartExpiryMs) {
+      return false;
+    }
+    boolean isStalled =
+        receivedBytes == job.lastReceivedBytes
+            && nowMs - job.lastProgressMs
+                >= SLOW_PATH_FACTOR * (long) latency.getTrackerRoundTripMs();
+    long expectedEndMs = transfer.startedMs + estimateNewConnectionMs(transfer.getLength());
+    long replacementEndMs = nowMs + estimateNewConnectionMs(transfer.getLength() - receivedBytes);
+    double meanEndMs =
+        job.silentUntilMs
+            + (double) (nowMs - job.silentUntilMs) * transfer.getLength() / receivedBytes;
+    return !isStalled
+        && replacementEndMs > job.getDeadlineMs()
+        && (nowMs < Math.max(job.getDeadlineMs(), expectedEndMs) || meanEndMs < replacementEndMs);
   }
 
   /** Overrules {@code verdict}. */

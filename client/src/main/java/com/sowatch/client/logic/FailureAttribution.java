@@ -1,6 +1,7 @@
 package com.sowatch.client.logic;
 
 import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Timing;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ final class FailureAttribution {
   private final Downlink downlink;
   private final SourceSelector selector;
   private final TransferEnvironment environment;
+
+  /** The source that completed the latest piece. */
+  private long previousSourceId = Long.MIN_VALUE;
 
   FailureAttribution(Downlink downlink, SourceSelector selector, TransferEnvironment environment) {
     this.downlink = downlink;
@@ -51,6 +55,21 @@ final class FailureAttribution {
     for (Transfer copy : job.suspectCopies) {
       blameSegments(copy, verified, nowMs);
     }
+  }
+
+  /** A source that is late on a used connection is replaced between pieces. */
+  void discardKeptSource(PieceJob job, Transfer transfer, DirectServers directServers, long nowMs) {
+    Source source = transfer.getSource();
+    if (job.isKeptSlow
+        && nowMs - transfer.startedMs > Timing.PIECE_DEADLINE_MS
+        && source.getSourceId() == previousSourceId) {
+      if (transfer.isDirect()) {
+        directServers.recordFailure(source, FailureKind.SLOW, nowMs);
+      } else {
+        selector.discardSource(source, FailureKind.SUSPECTED, nowMs);
+      }
+    }
+    previousSourceId = source.getSourceId();
   }
 
   /** Returns whether another source is as slow at the same time, so that no switch would gain. */

@@ -238,6 +238,7 @@ public final class PieceFetcher {
     directServers.recordAcceptedPiece();
     attribution.onPieceVerified(job, transfer, sample, nowMs);
     boolean isLate = usage.countAcceptedPiece(job, nowMs);
+    attribution.discardKeptSource(job, transfer, directServers, nowMs);
     environment.onPieceAccepted(transfer, isLate);
     if (environment.isPieceStored(transfer)) {
       inventory.addPieces(transfer.getTitle().id(), job.piece, job.piece + 1);
@@ -317,6 +318,9 @@ public final class PieceFetcher {
 
   private void checkRate(JobQueue current, PieceJob job, Transfer transfer, long nowMs) {
     int receivedBytes = environment.getProgressBytes(transfer);
+    if (receivedBytes == 0 && environment.isConnected(transfer)) {
+      monitor.extendConnectDeadline(job, transfer);
+    }
     FailureKind failure = monitor.checkTransfer(job, transfer, receivedBytes, nowMs);
     boolean isShared =
         failure == FailureKind.SLOW

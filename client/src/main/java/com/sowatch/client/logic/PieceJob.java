@@ -45,6 +45,12 @@ final class PieceJob {
   int lastReceivedBytes;
   double lastBytesPerMs;
 
+  /** The checks at which the running transfer's rate grew as in slow start. */
+  int growthCount;
+
+  /** The running transfer was too slow, and was kept because a replacement would be late too. */
+  boolean isKeptSlow;
+
   /** The latest check that found new bytes. */
   long lastProgressMs;
 

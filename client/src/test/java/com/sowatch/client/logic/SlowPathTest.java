@@ -155,6 +155,56 @@ class SlowPathTest extends ClusterFixture {
     assertThat(countLatePiecesWithSlowStart(400)).isZero();
   }
 
+  @Test
+  void firstPieceKeepsADistantServerThatHasAcceptedItsConnection() {
+    viewer.replyDelayMs = 400;
+
+    countLatePiecesWithSlowStart(400);
+
+    assertThat(viewer.startedTransfers).filteredOn(transfer -> transfer.getPiece() == 0).hasSize(1);
+  }
+
+  @Test
+  void pauseOnALongPathDoesNotCauseAnotherSlowStart() {
+    viewer.replyDelayMs = 300;
+    countLatePiecesWithSlowStart(300);
+    viewer.firstByteDelayMs = 300;
+    server.uploadBytesPerMs = 1_200;
+    viewer.fetchPieces(3);
+    viewer.startedTransfers.clear();
+    cluster.runUntil(() -> !viewer.startedTransfers.isEmpty());
+    cluster.runFor(600);
+
+    server.uploadBytesPerMs = 10;
+    cluster.runFor(1_200);
+    server.uploadBytesPerMs = 1_200;
+
+    assertThat(viewer.fetchPieces(1)).containsExactly(viewer.startedTransfers.getFirst());
+  }
+
+  @Test
+  void slowPeerOnALongPathIsReplacedAfterALatePiece() {
+    TestViewer peer = cluster.addViewer(1);
+    peer.inventory.addPieces(TITLE.id(), 1, TITLE.getPieceCount());
+    peer.play(TITLE, 1);
+    peer.uploadBytesPerMs = 5_000;
+    cluster.runFor(1_000);
+    viewer.replyDelayMs = 300;
+    countLatePiecesWithSlowStart(300);
+    viewer.firstByteDelayMs = 300;
+    viewer.fetchPieces(30);
+    assertAssignedSource(viewer.fetchPieces(1), peer);
+    viewer.latePieceCount = 0;
+
+    peer.uploadBytesPerMs = 500;
+    server.uploadBytesPerMs = 700;
+    viewer.fetchPieces(1);
+
+    // The shard lists the peer again after 30 s.
+    assertAssignedSource(viewer.fetchPieces(5), server);
+    assertThat(viewer.latePieceCount).isLessThanOrEqualTo(1);
+  }
+
   private int countLatePiecesWithSlowStart(int roundTripMs) {
     server.uploadBytesPerMs = 5_000;
     viewer.agent.setStartDirect(true);

@@ -136,6 +136,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
   int connectDelayMs;
   int firstByteDelayMs;
   int pauseAfterFirstByteMs;
+  int replyDelayMs;
 
   /** Above 0, the first bytes from each source arrive in slow start. */
   int slowStartRoundTripMs;
@@ -336,6 +337,19 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
 
   @Override
   void handleReply(Reply reply) {
+    if (replyDelayMs == 0) {
+      applyReply(reply);
+      return;
+    }
+    cluster.scheduleEvent(
+        cluster.nowMs + replyDelayMs,
+        () -> {
+          applyReply(reply);
+          poll();
+        });
+  }
+
+  private void applyReply(Reply reply) {
     if (isOffline) {
       return;
     }
