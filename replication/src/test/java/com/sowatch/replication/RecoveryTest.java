@@ -13,9 +13,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts with a replaced disk. Without the recovery gate, JRaft loses entries in these cases. */
 class RecoveryTest extends ClusterFixture {
@@ -340,6 +342,40 @@ class RecoveryTest extends ClusterFixture {
     cluster.startNodes(1);
     cluster.commitEntries(1);
     cluster.waitForConvergence(1, 2, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedReplicaThatStillRunsFormsNoQuorum(boolean restartsMember, @TempDir Path newDirectory)
+      throws Exception {
+    cluster.startNodes(1, 2, 3);
+    cluster.commitEntries(1);
+    cluster.waitForConvergence(1, 2, 3);
+    cluster.moveLeadership(2);
+    TestCluster.Node replaced = cluster.getNode(3);
+    TestCluster.Node replacement =
+        cluster.startNode(3, TestCluster.FOUNDER_IDS, new RecordingStateMachine(), newDirectory);
+    try (var _ = replacement.host();
+        var _ = replaced.host()) {
+      cluster.routeToNode(replacement);
+      cluster.waitForConvergence(3);
+      if (restartsMember) {
+        cluster.stopNodes(1);
+        cluster.startNodes(1);
+      }
+      cluster.moveLeadership(1);
+
+      cluster.blockTraffic(1, 2);
+      cluster.blockTraffic(2, 3);
+      cluster.routeToNode(replaced);
+
+      TestCluster.Node leader = cluster.getNode(1);
+      assertThat(TestCluster.proposeValue(leader, leader.state().getLeaderTerm(), 1).join())
+          .isFalse();
+      cluster.unblockTraffic();
+      cluster.waitUntil(
+          "the replaced replica awaits its restart", replaced.replica()::isQuarantined);
+    }
   }
 
   @Test

@@ -74,12 +74,18 @@ final class TestCluster implements AutoCloseable {
 
   Node startNode(int nodeId, Set<Integer> initialMemberIds, RecordingStateMachine state)
       throws IOException {
+    return startNode(nodeId, initialMemberIds, state, getDataDirectory(nodeId));
+  }
+
+  Node startNode(
+      int nodeId, Set<Integer> initialMemberIds, RecordingStateMachine state, Path dataDirectory)
+      throws IOException {
     var host =
         ReplicationHost.start(
             new HostSettings(
                 "test",
                 nodeId,
-                getDataDirectory(nodeId),
+                dataDirectory,
                 ANY_LOOPBACK_PORT,
                 IDENTITY,
                 targetId -> getProxy(nodeId, targetId).getAddress(),
@@ -101,6 +107,14 @@ final class TestCluster implements AutoCloseable {
     IntStream.of(nodeIds).forEach(addresses::remove);
     proxies.values().forEach(TcpProxy::closeStaleConnections);
     IntStream.of(nodeIds).forEach(nodeId -> nodes.remove(nodeId).host().close());
+  }
+
+  /** Makes {@code node} the one that others reach under its id, beside another that still runs. */
+  void routeToNode(Node node) {
+    addresses.remove(node.id());
+    proxies.values().forEach(TcpProxy::closeStaleConnections);
+    nodes.put(node.id(), node);
+    addresses.put(node.id(), node.host().getLocalAddress());
   }
 
   void blockTraffic(int firstId, int secondId) {

@@ -2,6 +2,7 @@ package com.sowatch.replication.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.Message;
 import com.sowatch.replication.ReplicationException;
 import com.sowatch.replication.transport.Lane;
 import com.sowatch.replication.transport.Transport;
@@ -13,10 +14,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.IntFunction;
 
 /** The requests that this module adds to Raft's, sent to the replicas of one group. Blocks. */
 final class MemberClient {
   static final String QUERY_STATE = "query-state";
+  static final String SURVEY = "survey";
+  static final String END_INCARNATION = "end-incarnation";
   static final String FORCE_MEMBERS = "force-members";
   static final String PREPARE_TO_LEAD = "prepare-to-lead";
 
@@ -25,6 +29,7 @@ final class MemberClient {
 
   private final String groupId;
   private final Transport transport;
+  private final IncarnationGuard incarnations = new IncarnationGuard();
 
   /** The states of the nodes that answered, and why each other one did not, by node id. */
   record Survey(Map<Integer, MemberState> states, Map<Integer, String> failures) {
@@ -55,23 +60,81 @@ final class MemberClient {
     }
   }
 
+  /** Encoded as the incarnation and the group id. */
+  record IncarnationRequest(long incarnation, String groupId) {
+    static IncarnationRequest decode(byte[] bytes) {
+      ByteBuffer buffer = ByteBuffer.wrap(bytes);
+      return new IncarnationRequest(buffer.getLong(), UTF_8.decode(buffer).toString());
+    }
+
+    byte[] encode() {
+      byte[] name = groupId.getBytes(UTF_8);
+      return ByteBuffer.allocate(Long.BYTES + name.length).putLong(incarnation).put(name).array();
+    }
+  }
+
   MemberClient(String groupId, Transport transport) {
     this.groupId = groupId;
     this.transport = transport;
   }
 
+  IncarnationGuard getIncarnations() {
+    return incarnations;
+  }
+
+  /** Throws {@link ReplicationException} if the sender of {@code message} is superseded. */
+  void checkSender(int nodeId, Message message) {
+    IncarnationGuard.findIncarnation(message).ifPresent(each -> checkIncarnation(nodeId, each));
+  }
+
+  void checkIncarnation(int nodeId, long incarnation) {
+    if (!incarnations.admitIncarnation(nodeId, incarnation)) {
+      // If the node's address leads to that replica again, it must restart to take part.
+      byte[] request = new IncarnationRequest(incarnation, groupId).encode();
+      var _ = transport.sendRequest(nodeId, Lane.CONTROL, END_INCARNATION, request, QUERY_TIMEOUT);
+      throw new ReplicationException("another replica has since started as node " + nodeId);
+    }
+  }
+
   /** Queries all of {@code nodeIds} at once. They may include this node. */
   Survey queryStates(Set<Integer> nodeIds) {
-    byte[] request = groupId.getBytes(UTF_8);
-    Map<Integer, CompletableFuture<byte[]>> responses = new TreeMap<>();
-    for (int nodeId : nodeIds) {
-      responses.put(
-          nodeId, transport.sendRequest(nodeId, Lane.CONTROL, QUERY_STATE, request, QUERY_TIMEOUT));
-    }
+    return collectStates(nodeIds, this::queryState);
+  }
+
+  /** Like {@link #queryStates}. Each node that answers refuses this one's earlier incarnations. */
+  Survey surveyNodes(Set<Integer> nodeIds) {
+    byte[] request = new IncarnationRequest(incarnations.getOwnIncarnation(), groupId).encode();
+    return collectStates(
+        nodeIds,
+        nodeId ->
+            transport
+                .sendRequest(nodeId, Lane.CONTROL, SURVEY, request, QUERY_TIMEOUT)
+                .thenApply(bytes -> {
+                  ByteBuffer buffer = ByteBuffer.wrap(bytes);
+                  incarnations.mergeEntries(buffer);
+                  return MemberState.decode(buffer);
+                })
+                .exceptionallyCompose(failure ->
+                    Transport.describeFailure(failure)
+                            .endsWith(Transport.NO_HANDLER_PREFIX + SURVEY)
+                        ? queryState(nodeId) // It runs an earlier release.
+                        : CompletableFuture.failedFuture(failure)));
+  }
+
+  private CompletableFuture<MemberState> queryState(int nodeId) {
+    return transport
+        .sendRequest(nodeId, Lane.CONTROL, QUERY_STATE, groupId.getBytes(UTF_8), QUERY_TIMEOUT)
+        .thenApply(bytes -> MemberState.decode(ByteBuffer.wrap(bytes)));
+  }
+
+  private static Survey collectStates(
+      Set<Integer> nodeIds, IntFunction<CompletableFuture<MemberState>> query) {
+    Map<Integer, CompletableFuture<MemberState>> responses = new TreeMap<>();
+    nodeIds.forEach(nodeId -> responses.put(nodeId, query.apply(nodeId)));
     var survey = new Survey(new TreeMap<>(), new TreeMap<>());
     responses.forEach((nodeId, response) -> {
       try {
-        survey.states().put(nodeId, MemberState.decode(response.join()));
+        survey.states().put(nodeId, response.join());
       } catch (CompletionException e) {
         survey.failures().put(nodeId, Transport.describeFailure(e));
       }

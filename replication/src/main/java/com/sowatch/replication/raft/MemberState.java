@@ -12,8 +12,7 @@ import java.util.TreeSet;
  *     log, the members with which it would create the group
  */
 record MemberState(long term, LogId lastLogId, boolean isRecovered, Set<Integer> memberIds) {
-  static MemberState decode(byte[] bytes) {
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+  static MemberState decode(ByteBuffer buffer) {
     return new MemberState(
         buffer.getLong(),
         new LogId(buffer.getLong(), buffer.getLong()),

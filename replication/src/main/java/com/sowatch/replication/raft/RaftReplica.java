@@ -99,7 +99,7 @@ public final class RaftReplica implements Replica {
    */
   public void start(boolean mayCreateGroup) {
     boolean isFounder = mayCreateGroup && initialMemberIds.contains(host.settings().nodeId());
-    var rpcClient = new ReplicaRpcClient(host, gate, preVotes, snapshots);
+    var rpcClient = new ReplicaRpcClient(host, gate, preVotes, snapshots, members);
     if (!node.start(isFounder ? initialMemberIds : Set.of(), applier, rpcClient)) {
       stop();
       throw new ReplicationException(
@@ -225,6 +225,17 @@ public final class RaftReplica implements Replica {
 
   NodeImpl getNode() {
     return node.getNode();
+  }
+
+  MemberClient getMembers() {
+    return members;
+  }
+
+  void endIncarnation(long incarnation) {
+    if (incarnation == members.getIncarnations().getOwnIncarnation()) {
+      quarantine.enter(
+          "superseded", new ReplicationException("another replica has run with this node id"));
+    }
   }
 
   RecoveryGate getGate() {

@@ -22,6 +22,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.apache.commons.lang3.ArrayUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Passes inbound requests to the replica that they name, if its {@link RecoveryGate} allows. */
@@ -47,6 +48,8 @@ public final class RaftRequestRouter {
     router.registerMethod(RaftMethod.INSTALL_SNAPSHOT, router::handleInstallSnapshot);
     router.registerMethod(RaftMethod.GET_FILE, router::handleGetFile);
     host.transport().registerHandler(MemberClient.QUERY_STATE, router::handleQueryState);
+    host.transport().registerHandler(MemberClient.SURVEY, router::handleSurvey);
+    host.transport().registerHandler(MemberClient.END_INCARNATION, router::handleEndIncarnation);
     host.transport().registerHandler(MemberClient.FORCE_MEMBERS, router::handleForceMembers);
     host.transport().registerHandler(MemberClient.PREPARE_TO_LEAD, router::handlePrepareToLead);
   }
@@ -61,32 +64,36 @@ public final class RaftRequestRouter {
 
   private CompletableFuture<byte[]> handleAppendEntries(
       int senderId, AppendEntriesRequest request) {
-    RaftReplica replica = findReplica(request.getGroupId(), senderId);
+    RaftReplica replica = admitRequest(request.getGroupId(), senderId, request);
     replica.getGate().checkTermKnown();
     if (request.getTerm() >= replica.getTerm()) {
       replica.recordLeaderContact(senderId, request.getTerm());
     }
     AppendEntriesRequest trimmed = replica.trimAppliedPrefix(request);
     Supplier<CompletableFuture<byte[]>> handler =
-        () -> invokeJraft(done -> replica.getNode().handleAppendEntriesRequest(trimmed, done));
+        () ->
+            invokeJraft(
+                replica, done -> replica.getNode().handleAppendEntriesRequest(trimmed, done));
     // A new term is synced to disk before the call returns; entries are only queued.
     return request.getTerm() > replica.getTerm() ? runBlocking(handler) : handler.get();
   }
 
   private CompletableFuture<byte[]> handleRequestVote(int senderId, RequestVoteRequest request) {
-    RaftReplica replica = findReplica(request.getGroupId(), senderId);
-    return invokeJraftBlocking(_ -> {
-      if (!replica.getGate().isVoteAllowed(request)
-          || (request.getPreVote() && !replica.allowPreVote(senderId, request))) {
-        return createVoteResponse(replica, false);
-      }
-      if (!request.getPreVote()) {
-        return replica.getNode().handleRequestVoteRequest(request);
-      }
-      return replica.isUnknownCandidateElectable(senderId, request)
-          ? createVoteResponse(replica, true)
-          : replica.getNode().handlePreVoteRequest(request);
-    });
+    RaftReplica replica = admitRequest(request.getGroupId(), senderId, request);
+    return invokeJraftBlocking(
+        replica,
+        _ -> {
+          if (!replica.getGate().isVoteAllowed(request)
+              || (request.getPreVote() && !replica.allowPreVote(senderId, request))) {
+            return createVoteResponse(replica, false);
+          }
+          if (!request.getPreVote()) {
+            return replica.getNode().handleRequestVoteRequest(request);
+          }
+          return replica.isUnknownCandidateElectable(senderId, request)
+              ? createVoteResponse(replica, true)
+              : replica.getNode().handlePreVoteRequest(request);
+        });
   }
 
   private static RequestVoteResponse createVoteResponse(RaftReplica replica, boolean isGranted) {
@@ -97,26 +104,47 @@ public final class RaftRequestRouter {
   }
 
   private CompletableFuture<byte[]> handleTimeoutNow(int senderId, TimeoutNowRequest request) {
-    RaftReplica replica = findReplica(request.getGroupId(), senderId);
+    RaftReplica replica = admitRequest(request.getGroupId(), senderId, request);
     replica.getGate().checkRecovered();
-    return invokeJraftBlocking(done -> replica.getNode().handleTimeoutNowRequest(request, done));
+    return invokeJraftBlocking(
+        replica, done -> replica.getNode().handleTimeoutNowRequest(request, done));
   }
 
   private CompletableFuture<byte[]> handleInstallSnapshot(
       int senderId, InstallSnapshotRequest request) {
-    RaftReplica replica = findReplica(request.getGroupId(), senderId);
+    RaftReplica replica = admitRequest(request.getGroupId(), senderId, request);
     replica.getGate().checkTermKnown();
     InstallSnapshotRequest trimmed = replica.trimAppliedPrefix(request);
-    return invokeJraftBlocking(done -> replica.getNode().handleInstallSnapshot(trimmed, done));
+    return invokeJraftBlocking(
+        replica, done -> replica.getNode().handleInstallSnapshot(trimmed, done));
   }
 
   private CompletableFuture<byte[]> handleGetFile(int senderId, GetFileRequest request) {
-    return invokeJraftBlocking(done -> FileService.getInstance().handleGetFile(request, done));
+    return runBlocking(() ->
+        invokeJraft(done -> FileService.getInstance().handleGetFile(request, done))
+            .thenApply(Message::toByteArray));
   }
 
   private CompletableFuture<byte[]> handleQueryState(int senderId, byte[] request) {
     RaftReplica replica = findReplica(new String(request, UTF_8), senderId);
     return runBlocking(() -> completedFuture(replica.readMemberState().encode()));
+  }
+
+  private CompletableFuture<byte[]> handleSurvey(int senderId, byte[] bytes) {
+    var request = MemberClient.IncarnationRequest.decode(bytes);
+    RaftReplica replica = findReplica(request.groupId(), senderId);
+    IncarnationGuard incarnations = replica.getMembers().getIncarnations();
+    replica.getMembers().checkIncarnation(senderId, request.incarnation());
+    incarnations.supersedeOthers(senderId, request.incarnation());
+    return runBlocking(() ->
+        completedFuture(
+            ArrayUtils.addAll(incarnations.encodeEntries(), replica.readMemberState().encode())));
+  }
+
+  private CompletableFuture<byte[]> handleEndIncarnation(int senderId, byte[] bytes) {
+    var request = MemberClient.IncarnationRequest.decode(bytes);
+    findReplica(request.groupId(), senderId).endIncarnation(request.incarnation());
+    return completedFuture(new byte[0]);
   }
 
   private CompletableFuture<byte[]> handleForceMembers(int senderId, byte[] bytes) {
@@ -134,6 +162,12 @@ public final class RaftRequestRouter {
       replica.updateStandby(true);
       return completedFuture(new byte[0]);
     });
+  }
+
+  private RaftReplica admitRequest(String groupId, int senderId, Message request) {
+    RaftReplica replica = findReplica(groupId, senderId);
+    replica.getMembers().checkSender(senderId, request);
+    return replica;
   }
 
   private RaftReplica findReplica(String groupId, int senderId) {
@@ -156,12 +190,17 @@ public final class RaftRequestRouter {
   }
 
   private CompletableFuture<byte[]> invokeJraftBlocking(
-      Function<RpcRequestClosure, @Nullable Message> handler) {
-    return runBlocking(() -> invokeJraft(handler));
+      RaftReplica replica, Function<RpcRequestClosure, @Nullable Message> handler) {
+    return runBlocking(() -> invokeJraft(replica, handler));
+  }
+
+  private static CompletableFuture<byte[]> invokeJraft(
+      RaftReplica replica, Function<RpcRequestClosure, @Nullable Message> handler) {
+    return invokeJraft(handler).thenApply(replica.getMembers().getIncarnations()::encodeMessage);
   }
 
   /** A JRaft handler either returns its response, or returns null and completes the closure. */
-  private static CompletableFuture<byte[]> invokeJraft(
+  private static CompletableFuture<Message> invokeJraft(
       Function<RpcRequestClosure, @Nullable Message> handler) {
     var context = new ResponseContext(new CompletableFuture<>());
     Message response = handler.apply(new RpcRequestClosure(context));
@@ -171,14 +210,14 @@ public final class RaftRequestRouter {
     return context.result();
   }
 
-  private record ResponseContext(CompletableFuture<byte[]> result) implements RpcContext {
+  private record ResponseContext(CompletableFuture<Message> result) implements RpcContext {
     @Override
     public void sendResponse(Object response) {
       if (response instanceof ErrorResponse error) {
         // The code is dropped: JRaft would take a peer's I/O error for one of the local disk.
         result.completeExceptionally(new ReplicationException(error.getErrorMsg()));
       } else {
-        result.complete(((Message) response).toByteArray());
+        result.complete((Message) response);
       }
     }
 

@@ -58,7 +58,7 @@ final class Recovery {
     Set<Integer> nodeIds = gate.drainContacts();
     nodeIds.addAll(knownMemberIds);
     nodeIds.add(selfId);
-    MemberClient.Survey survey = members.queryStates(nodeIds);
+    MemberClient.Survey survey = members.surveyNodes(nodeIds);
     if (!survey.states().containsKey(selfId)) {
       return;
     }

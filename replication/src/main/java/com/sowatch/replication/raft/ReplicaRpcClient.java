@@ -32,6 +32,7 @@ final class ReplicaRpcClient implements RpcClient {
   private final RecoveryGate gate;
   private final PreVoteFilter preVotes;
   private final Snapshots snapshots;
+  private final MemberClient members;
   private final VoteConfirmation votes = new VoteConfirmation();
 
   /** JRaft sets this while the node starts, before it sends any request. */
@@ -40,7 +41,12 @@ final class ReplicaRpcClient implements RpcClient {
   private record Call(int nodeId, Message request, InvokeCallback callback, Duration timeout) {}
 
   ReplicaRpcClient(
-      HostContext host, RecoveryGate gate, PreVoteFilter preVotes, Snapshots snapshots) {
+      HostContext host,
+      RecoveryGate gate,
+      PreVoteFilter preVotes,
+      Snapshots snapshots,
+      MemberClient members) {
+    this.members = members;
     this.host = host;
     this.gate = gate;
     this.preVotes = preVotes;
@@ -161,11 +167,18 @@ final class ReplicaRpcClient implements RpcClient {
   }
 
   private CompletableFuture<Boolean> repeatVote(Call call, int nodeId) {
-    RaftMethod<?> method = RaftMethod.REQUEST_VOTE;
-    return host.transport()
-        .sendRequest(
-            nodeId, Lane.CONTROL, method.name(), call.request().toByteArray(), call.timeout())
-        .thenApply(bytes -> isGranted(method.parseResponse(bytes)));
+    var result = new CompletableFuture<Boolean>();
+    InvokeCallback callback = (response, _) -> result.complete(isGranted(response));
+    try {
+      sendCall(
+          new Call(nodeId, call.request(), callback, call.timeout()),
+          RaftMethod.REQUEST_VOTE,
+          Lane.CONTROL,
+          Runnable::run);
+    } catch (ReplicationException _) {
+      result.complete(false);
+    }
+    return result;
   }
 
   private static boolean isGranted(@Nullable Object response) {
@@ -200,6 +213,7 @@ final class ReplicaRpcClient implements RpcClient {
           public void onResponse(byte[] bytes) {
             try {
               Message response = method.parseResponse(bytes);
+              members.checkSender(call.nodeId(), response);
               responseExecutor.execute(() -> call.callback().complete(response, null));
             } catch (ReplicationException e) {
               onFailure(e);
@@ -212,7 +226,7 @@ final class ReplicaRpcClient implements RpcClient {
           }
         };
     // Serialized before returning, because JRaft recycles the request's buffer after a timeout.
-    byte[] bytes = call.request().toByteArray();
+    byte[] bytes = members.getIncarnations().encodeMessage(call.request());
     host.transport()
         .sendRequest(call.nodeId(), lane, method.name(), bytes, call.timeout(), callback);
   }

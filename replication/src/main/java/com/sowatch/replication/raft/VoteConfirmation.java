@@ -28,7 +28,7 @@ final class VoteConfirmation {
         result = result.thenCombine(repeatRequest.apply(nodeId), Boolean::logicalAnd);
       }
     }
-    return result.exceptionally(_ -> false);
+    return result;
   }
 
   /** Returns the voters of {@code term}, or none if a later term has a vote. */

@@ -35,7 +35,7 @@ final class InboundConnection extends Connection {
     try {
       Messenger.Handler handler = handlers.get(name);
       if (handler == null) {
-        throw new ReplicationException("no handler is registered for " + name);
+        throw new ReplicationException(Transport.NO_HANDLER_PREFIX + name);
       }
       return handler.handleRequest(senderId, request).thenApply(Transport::checkMessageSize);
     } catch (RuntimeException e) {

@@ -32,6 +32,9 @@ import org.apache.commons.lang3.exception.ExceptionUtils;
 
 /** Named requests between the nodes of a cluster. No request waits for the network. */
 public final class Transport implements AutoCloseable {
+  /** Precedes the name of an unknown request in its failure, in every release. */
+  public static final String NO_HANDLER_PREFIX = "no handler is registered for ";
+
   private static final int EVENT_LOOP_COUNT = 2;
   private static final int MAX_INBOUND_CONNECTIONS = 4096;
 

@@ -50,7 +50,8 @@ class VoteConfirmationTest {
     var gate = new RecoveryGate();
     gate.markRecovered();
     var host = new HostContext(createSettings(4), transports.get(4), workers, workers);
-    candidate = new ReplicaRpcClient(host, gate, null, null);
+    candidate =
+        new ReplicaRpcClient(host, gate, null, null, new MemberClient("shard", host.transport()));
   }
 
   @AfterEach

@@ -1,0 +1,88 @@
+package com.sowatch.replication.raft;
+
+import com.google.protobuf.Message;
+import com.google.protobuf.UnknownFieldSet;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+
+/**
+ * Keeps two running replicas with one node id from both counting toward quorums, as when a frozen
+ * host resumes after its replacement. Each start of a replica is a random incarnation, whose survey
+ * supersedes the node's others on every member. Thread-safe.
+ */
+final class IncarnationGuard {
+  /** Not a field of any JRaft message, so earlier releases ignore it. */
+  private static final int FIELD_NUMBER = 1_000;
+
+  private static final int MAX_INCARNATIONS_PER_NODE = 64;
+  private static final int ENTRY_BYTES = Integer.BYTES + Long.BYTES + 1;
+
+  private final long ownIncarnation = new SecureRandom().nextLong();
+  private final UnknownFieldSet ownField =
+      UnknownFieldSet.newBuilder()
+          .addField(
+              FIELD_NUMBER, UnknownFieldSet.Field.newBuilder().addFixed64(ownIncarnation).build())
+          .build();
+
+  /** By node id and incarnation, whether that is superseded. */
+  private final Map<Integer, SequencedMap<Long, Boolean>> incarnations = new HashMap<>();
+
+  /** Returns the sender's incarnation, which an earlier release omits. */
+  static Optional<Long> findIncarnation(Message message) {
+    List<Long> values = message.getUnknownFields().getField(FIELD_NUMBER).getFixed64List();
+    return values.stream().findFirst();
+  }
+
+  long getOwnIncarnation() {
+    return ownIncarnation;
+  }
+
+  /** Serializes {@code message} with this replica's incarnation. */
+  byte[] encodeMessage(Message message) {
+    return message.toBuilder().setUnknownFields(ownField).build().toByteArray();
+  }
+
+  /** Records an incarnation, and returns false if it is superseded. */
+  boolean admitIncarnation(int nodeId, long incarnation) {
+    return !mergeEntry(nodeId, incarnation, false);
+  }
+
+  synchronized void supersedeOthers(int nodeId, long incarnation) {
+    getEntries(nodeId).replaceAll((each, isSuperseded) -> isSuperseded || each != incarnation);
+  }
+
+  /** Returns what a restarted member has forgotten, for {@link #mergeEntries}. */
+  synchronized byte[] encodeEntries() {
+    int count = incarnations.values().stream().mapToInt(Map::size).sum();
+    ByteBuffer buffer = ByteBuffer.allocate(Integer.BYTES + count * ENTRY_BYTES).putInt(count);
+    incarnations.forEach((nodeId, entries) ->
+        entries.forEach((incarnation, isSuperseded) ->
+            buffer.putInt(nodeId).putLong(incarnation).put((byte) (isSuperseded ? 1 : 0))));
+    return buffer.array();
+  }
+
+  void mergeEntries(ByteBuffer buffer) {
+    for (int count = buffer.getInt(); count > 0; count--) {
+      mergeEntry(buffer.getInt(), buffer.getLong(), buffer.get() != 0);
+    }
+  }
+
+  private synchronized boolean mergeEntry(int nodeId, long incarnation, boolean isSuperseded) {
+    SequencedMap<Long, Boolean> entries = getEntries(nodeId);
+    boolean result = entries.merge(incarnation, isSuperseded, Boolean::logicalOr);
+    if (entries.size() > MAX_INCARNATIONS_PER_NODE) {
+      entries.pollFirstEntry();
+    }
+    return result;
+  }
+
+  private SequencedMap<Long, Boolean> getEntries(int nodeId) {
+    return incarnations.computeIfAbsent(nodeId, _ -> new LinkedHashMap<>());
+  }
+}
