@@ -280,11 +280,12 @@ record AdminRoutes(
     call.checkQueryNames(List.of("isp"));
     WriteGuard guard = cluster.createGuard(call);
     String sourceName = getSourceName(call);
-    if (!sourceName.equals(MapSources.OPERATOR)
-        && subscriptions.readSubscription(sourceName) == null) {
+    boolean wasFollowed = subscriptions.readSubscription(sourceName) != null;
+    // Even without a subscription, this orders the request against others for the source.
+    subscriptions.writeSubscription(guard, sourceName, null);
+    if (!wasFollowed && !sourceName.equals(MapSources.OPERATOR)) {
       publisher.readLatestVersion().sources().checkIspName(sourceName);
     }
-    subscriptions.writeSubscription(guard, sourceName, null);
     call.sendJson(Map.of());
   }
 
