@@ -298,6 +298,8 @@ paths:
   /v1/catalogue/unavailable-ids:
     get:
       summary: The withdrawn and deleted title ids, for a server whose credential is rejected. The bearer token is an access pass for viewer 0 and title 0.
+      parameters:
+        - {name: withdrawn, in: query, description: 'ID.VERSION,... These ids are included unless their record has a later version.', schema: {type: string}}
       x-access: public
       responses:
         '200':

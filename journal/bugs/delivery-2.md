@@ -10,8 +10,8 @@ Found by a model testing the fixes of titles and servers. One server's credentia
 
 **Fixed: it served earlier passes** for up to their hour. `WithdrawalFallback` learns of withdrawals in two other ways, and forgets them at the next successful poll.
 
-- With a rejected or expired credential, it fetches the unavailable ids every 4 s, with a pass from its access keys as the bearer token. That grants nothing new, since such a pass gets the same answer from any server.
-- After 10 s without an answer from the admin API, it presents one title's pass to a tracker's datagram port every 200 ms. A tracker refuses a withdrawn title's pass before any other check, so no datagram changed. The first guess had been that replies must carry the withdrawals.
+- With a rejected or expired credential, it fetches the unavailable ids before it serves and then every 4 s, with a pass from its access keys as the bearer token. That grants nothing new, since such a pass gets the same answer from any server.
+- After 10 s without a current answer from the admin API, it presents one title's pass to a tracker's datagram port every 200 ms. A tracker refuses a withdrawn title's pass before any other check, so no datagram changed. The first guess had been that replies must carry the withdrawals.
 
 Refusing all passes instead would break the promise that the direct path outlasts an expired credential and an unreachable admin API.
 

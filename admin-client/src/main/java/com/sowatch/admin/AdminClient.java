@@ -32,6 +32,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -150,12 +151,19 @@ public final class AdminClient implements AutoCloseable {
     return List.of(sendUnguardedJson("POST", "/v1/catalogue/records", records, Integer[].class));
   }
 
-  /** Returns the withdrawn and deleted ids. {@code accessPass} takes the credential's place. */
-  public Set<Integer> fetchUnavailableIds(String accessPass) throws IOException {
+  /**
+   * Returns the withdrawn and deleted ids. {@code accessPass} takes the credential's place. The ids
+   * of {@code withdrawn} are included unless they have a later version.
+   */
+  public Set<Integer> fetchUnavailableIds(String accessPass, List<TitleRecord> withdrawn)
+      throws IOException {
+    String path =
+        withdrawn.stream()
+            .map(record -> record.getId() + "." + record.version())
+            .collect(Collectors.joining(",", "/v1/catalogue/unavailable-ids?withdrawn=", ""));
     Consumer<HttpRequest.Builder> customizer =
         request -> request.setHeader("Authorization", "Bearer " + accessPass).timeout(READ_TIMEOUT);
-    return Set.of(
-        readJson(sendRequest("/v1/catalogue/unavailable-ids", customizer), Integer[].class));
+    return Set.of(readJson(sendRequest(path, customizer), Integer[].class));
   }
 
   /** Tells a tracker that the caller has hashed these titles, so their predecessors may expire. */

@@ -116,14 +116,16 @@ public final class ContentServer implements AutoCloseable {
     content = new ContentDirectory(config.contentDirectory(), verifier, this::findDigest);
     content.scanFiles();
     report = new TitleReport(content, catalogue);
-    withdrawalFallback = new WithdrawalFallback(catalogue, admin, content, accessKeys::readValue);
+    withdrawalFallback =
+        new WithdrawalFallback(
+            catalogue,
+            admin,
+            content,
+            accessKeys::readValue,
+            catalogueFile.resolveSibling(".withdrawals-" + serverId + ".gz"));
+    runStep("learn of withdrawals before serving", () -> withdrawalFallback.runStep(_ -> {}));
     InetSocketAddress address = config.listenAddress().toSocketAddress();
-    identity =
-        SourceIdentity.derive(
-            TlsSeed.loadOrCreate(
-                List.of(
-                    StateDirectory.resolvePath(config.credentialFile()), config.contentDirectory()),
-                credential.readValue()));
+    identity = loadIdentity();
     SslContext tlsContext = identity.createServerContext();
     var pieceServer =
         resources.push(
@@ -203,6 +205,13 @@ public final class ContentServer implements AutoCloseable {
     return parsed;
   }
 
+  private SourceIdentity loadIdentity() throws IOException {
+    return SourceIdentity.derive(
+        TlsSeed.loadOrCreate(
+            List.of(StateDirectory.resolvePath(config.credentialFile()), config.contentDirectory()),
+            credential.readValue()));
+  }
+
   private void startSynchronizer(AdminClient admin, long serverId) {
     var settings =
         new TitleSynchronizer.Settings(
@@ -251,11 +260,11 @@ public final class ContentServer implements AutoCloseable {
   }
 
   private boolean checkWithdrawal(int titleId) {
-    boolean isUnavailable = catalogue.isUnavailable(titleId);
+    boolean isUnavailable = withdrawalFallback.checkTitle(titleId);
     if (isUnavailable) {
       catalogue.requestPoll(Duration.ZERO);
     }
-    return isUnavailable || withdrawalFallback.checkTitle(titleId);
+    return isUnavailable;
   }
 
   /** Registers with the trackers, and again whenever they have moved out of reach of its routes. */

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.http.Access;
@@ -97,6 +98,17 @@ class AdminApiTest {
     assertRefused(
         keys.issueCredential(Role.ACCOUNT, 0, future, null), 403, Access.SERVER, Access.OPERATOR);
     assertRefused(keys.issueCredential(Role.SERVER, 1, future, null), 403, Access.OPERATOR);
+  }
+
+  @Test
+  void lostWithdrawalIsNotReportedAsUndone() throws IOException {
+    KeyRing keys = SecretFiles.readSecret(single.getKeyFile(), KeyRing::parse);
+    String pass = keys.deriveAccessKeys().issuePass(0, 0, Instant.now().plusSeconds(600));
+    var lost =
+        new TitleRecord(
+            createRegistration("lost").createEntry(9_999), TitleRecord.State.WITHDRAWN, 0, 1);
+
+    assertThat(single.client.fetchUnavailableIds(pass, List.of(lost))).contains(9_999);
   }
 
   @Test

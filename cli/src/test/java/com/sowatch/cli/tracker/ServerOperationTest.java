@@ -195,7 +195,7 @@ class ServerOperationTest {
 
     assertThat(descriptor.exchangeUrls().toString()).doesNotContain(descriptor.accessPass());
     String loggedPass = descriptor.exchangeUrls().getFirst().getPath().replace("/passes/", "");
-    assertThat(fetchPieceStatus(descriptor, loggedPass)).isEqualTo(403);
+    assertThat(fetchPieceStatus(descriptor.servers().getFirst(), loggedPass)).isEqualTo(403);
   }
 
   @Test
@@ -258,6 +258,24 @@ class ServerOperationTest {
     awaitReadiness("the trackers reject the credential");
     single.runner.runCommand("policy", "withdraw-title", "film");
     awaitPieceStatus(film, 410);
+    server.close();
+    ContentServer restarted = startServer(Map.of());
+    var address = new ServerAddress(1, restarted.getAddress(), restarted.getKeyFingerprint());
+    assertThat(fetchPieceStatus(address, film.accessPass())).isEqualTo(410);
+
+    single.runner.runCommand("policy", "withdraw-title", "film", "--undo");
+    await().atMost(TIMEOUT).until(() -> fetchPieceStatus(address, film.accessPass()) == 200);
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void serverWithARejectedCredentialLearnsOfAnUndo() throws Exception {
+    publishFilm();
+    TitleDescriptor film = fetchDescriptor(resources.push(roles.startAccountService("")));
+    single.runner.runCommand("policy", "withdraw-title", "film");
+    awaitPieceStatus(film, 410);
+    installForeignCredential();
+    awaitReadiness("the trackers reject the credential");
 
     single.runner.runCommand("policy", "withdraw-title", "film", "--undo");
     awaitPieceStatus(film, 200);
@@ -425,13 +443,7 @@ class ServerOperationTest {
             "['*']",
             "SOWATCH_SERVER_HEALTH_ADDRESS",
             "127.0.0.1:0");
-    resources.push(
-        ContentServer.start(
-            ConfigLoader.loadConfig(
-                directory.resolve("server.yaml"),
-                ServerConfig.ROLE,
-                ServerConfig.class,
-                overrides)));
+    startServer(overrides);
 
     await().atMost(TIMEOUT).until(() -> Files.exists(directory.resolve("copies/0.title")));
   }
@@ -473,11 +485,11 @@ class ServerOperationTest {
   private static void awaitPieceStatus(TitleDescriptor title, int expectedStatus) {
     await()
         .atMost(Duration.ofSeconds(60))
-        .until(() -> fetchPieceStatus(title, title.accessPass()) == expectedStatus);
+        .until(() ->
+            fetchPieceStatus(title.servers().getFirst(), title.accessPass()) == expectedStatus);
   }
 
-  private static int fetchPieceStatus(TitleDescriptor title, String pass) throws Exception {
-    ServerAddress address = title.servers().getFirst();
+  private static int fetchPieceStatus(ServerAddress address, String pass) throws Exception {
     var request = DirectClient.createRequest(address, "/v1/titles/0/pieces/0", pass).build();
     try (var client = new DirectClient(TIMEOUT)) {
       return client
@@ -526,6 +538,13 @@ class ServerOperationTest {
     SecretFiles.writeSecret(
         directory.resolve("server.credential"),
         KeyRing.generate().issueCredential(Role.SERVER, 1, expiry, null).toText());
+  }
+
+  private ContentServer startServer(Map<String, String> overrides) throws IOException {
+    Path file = directory.resolve("server.yaml");
+    return resources.push(
+        ContentServer.start(
+            ConfigLoader.loadConfig(file, ServerConfig.ROLE, ServerConfig.class, overrides)));
   }
 
   private void replaceFilm() throws IOException {

@@ -2,6 +2,7 @@ package com.sowatch.tracker.admin;
 
 import static com.sowatch.tracker.admin.Routes.addJsonRoute;
 
+import com.google.common.base.Splitter;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.RegistrationBatch;
 import com.sowatch.admin.SignedTitleRecord;
@@ -11,6 +12,7 @@ import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
+import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectedException;
@@ -23,6 +25,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -143,7 +146,7 @@ public final class CatalogueRoutes {
   }
 
   /** No viewer has the id 0, so its pass proves that the caller has the access keys. */
-  private Set<Integer> listUnavailableIds(HttpCall call) throws HttpError {
+  private Set<Integer> listUnavailableIds(HttpCall call) throws HttpError, InterruptedException {
     String pass = Objects.requireNonNullElse(call.findBearerCredential(), "");
     try {
       if (keyRing.get().deriveAccessKeys().verifyPass(pass, 0, Instant.now()) != 0) {
@@ -156,7 +159,20 @@ public final class CatalogueRoutes {
     if (!store.isFollowingLeader()) {
       throw new HttpError(503, "this tracker does not follow the control leader");
     }
-    return catalogue.getUnavailableIds();
+    Set<Integer> titleIds = new HashSet<>(catalogue.getUnavailableIds());
+    // After a restore, a withdrawal that the caller knows may be lost and not undone.
+    String withdrawn = Objects.requireNonNullElse(call.getQueryParameter("withdrawn"), "");
+    if (!withdrawn.isEmpty()) {
+      for (var each : Splitter.on(',').withKeyValueSeparator('.').split(withdrawn).entrySet()) {
+        int titleId = (int) Routes.parseNumber("withdrawn", each.getKey(), 0, Limits.MAX_TITLE_ID);
+        long version = Routes.parseNumber("withdrawn", each.getValue(), 0, Long.MAX_VALUE);
+        TitleRecord record = catalogue.findRecord(titleId);
+        if (record == null || record.version() <= version) {
+          titleIds.add(titleId);
+        }
+      }
+    }
+    return titleIds;
   }
 
   private DocumentSigner createSigner() {
