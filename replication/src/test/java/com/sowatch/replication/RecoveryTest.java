@@ -346,8 +346,8 @@ class RecoveryTest extends ClusterFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void replacedReplicaThatStillRunsFormsNoQuorum(boolean restartsMember, @TempDir Path newDirectory)
-      throws Exception {
+  void replacedReplicaThatStillRunsFormsNoQuorum(
+      boolean restartsMembers, @TempDir Path newDirectory) throws Exception {
     cluster.startNodes(1, 2, 3);
     cluster.commitEntries(1);
     cluster.waitForConvergence(1, 2, 3);
@@ -355,16 +355,23 @@ class RecoveryTest extends ClusterFixture {
     TestCluster.Node replaced = cluster.getNode(3);
     TestCluster.Node replacement =
         cluster.startNode(3, TestCluster.FOUNDER_IDS, new RecordingStateMachine(), newDirectory);
-    try (var _ = replacement.host();
-        var _ = replaced.host()) {
+    try (var _ = replaced.host()) {
       cluster.routeToNode(replacement);
       cluster.waitForConvergence(3);
-      if (restartsMember) {
-        cluster.stopNodes(1);
-        cluster.startNodes(1);
+      if (restartsMembers) {
+        // Node 2 reads the superseded incarnation from its disk, and tells node 1.
+        cluster.waitUntil(
+            "node 2 has stored it",
+            () -> Files.exists(cluster.getGroupDirectory(2).resolve("incarnations")));
+        cluster.stopNodes(1, 2, 3);
+        cluster.eraseDisk(1);
+        cluster.startNodes(1, 2);
+        cluster.startNode(3, Set.of(), new RecordingStateMachine(), newDirectory);
+        cluster.waitForConvergence(1, 2, 3);
       }
       cluster.moveLeadership(1);
 
+      cluster.stopNodes(3);
       cluster.blockTraffic(1, 2);
       cluster.blockTraffic(2, 3);
       cluster.routeToNode(replaced);

@@ -53,11 +53,15 @@ final class IncarnationGuard {
     return !mergeEntry(nodeId, incarnation, false);
   }
 
-  synchronized void supersedeOthers(int nodeId, long incarnation) {
-    getEntries(nodeId).replaceAll((each, isSuperseded) -> isSuperseded || each != incarnation);
+  /** Returns whether that changes any. */
+  synchronized boolean supersedeOthers(int nodeId, long incarnation) {
+    Map<Long, Boolean> entries = getEntries(nodeId);
+    Map<Long, Boolean> previous = Map.copyOf(entries);
+    entries.replaceAll((each, isSuperseded) -> isSuperseded || each != incarnation);
+    return !entries.equals(previous);
   }
 
-  /** Returns what a restarted member has forgotten, for {@link #mergeEntries}. */
+  /** Returns the input of {@link #mergeEntries}. */
   synchronized byte[] encodeEntries() {
     int count = incarnations.values().stream().mapToInt(Map::size).sum();
     ByteBuffer buffer = ByteBuffer.allocate(Integer.BYTES + count * ENTRY_BYTES).putInt(count);

@@ -16,9 +16,11 @@ import com.sowatch.replication.ReplicationException;
 import com.sowatch.replication.StateMachine;
 import com.sowatch.replication.storage.ReplicaStorage;
 import com.sowatch.replication.transport.Transport;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +65,8 @@ public final class RaftReplica implements Replica {
       StateMachine stateMachine) {
     int selfId = host.settings().nodeId();
     members = new MemberClient(groupId, host.transport());
+    Optional.ofNullable(storage.getIncarnationFile().getInitialContent())
+        .ifPresent(members.getIncarnations()::mergeEntries);
     this.groupId = groupId;
     this.host = host;
     this.storage = storage;
@@ -229,6 +233,22 @@ public final class RaftReplica implements Replica {
 
   MemberClient getMembers() {
     return members;
+  }
+
+  /** The survey does not wait for the disk, which may be slow or full. */
+  void recordSurvey(int nodeId, long incarnation) {
+    members.checkIncarnation(nodeId, incarnation);
+    if (members.getIncarnations().supersedeOthers(nodeId, incarnation)) {
+      host.workers().execute(this::storeIncarnations);
+    }
+  }
+
+  private void storeIncarnations() {
+    try {
+      storage.getIncarnationFile().writeContent(members.getIncarnations()::encodeEntries);
+    } catch (IOException e) {
+      LOGGER.warn("Group {}: cannot store the superseded incarnations: {}", groupId, e.toString());
+    }
   }
 
   void endIncarnation(long incarnation) {

@@ -134,8 +134,7 @@ public final class RaftRequestRouter {
     var request = MemberClient.IncarnationRequest.decode(bytes);
     RaftReplica replica = findReplica(request.groupId(), senderId);
     IncarnationGuard incarnations = replica.getMembers().getIncarnations();
-    replica.getMembers().checkIncarnation(senderId, request.incarnation());
-    incarnations.supersedeOthers(senderId, request.incarnation());
+    replica.recordSurvey(senderId, request.incarnation());
     return runBlocking(() ->
         completedFuture(
             ArrayUtils.addAll(incarnations.encodeEntries(), replica.readMemberState().encode())));

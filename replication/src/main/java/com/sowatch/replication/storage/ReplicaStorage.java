@@ -21,10 +21,13 @@ import java.util.function.Predicate;
  */
 public final class ReplicaStorage implements JRaftServiceFactory, AutoCloseable {
   private final VoteFile voteFile;
+  private final IncarnationFile incarnationFile;
   private final SegmentLog log;
   private final SnapshotStore snapshots;
 
-  private ReplicaStorage(VoteFile voteFile, SegmentLog log, SnapshotStore snapshots) {
+  private ReplicaStorage(
+      VoteFile voteFile, IncarnationFile incarnationFile, SegmentLog log, SnapshotStore snapshots) {
+    this.incarnationFile = incarnationFile;
     this.voteFile = voteFile;
     this.log = log;
     this.snapshots = snapshots;
@@ -33,10 +36,11 @@ public final class ReplicaStorage implements JRaftServiceFactory, AutoCloseable 
   static ReplicaStorage open(Path directory, long segmentBytes) throws IOException {
     DurableFiles.createDirectories(directory);
     VoteFile voteFile = VoteFile.open(directory.resolve("vote"));
+    var incarnationFile = new IncarnationFile(directory.resolve("incarnations"));
     var snapshots = new SnapshotStore(directory.resolve("snapshot"));
     long snapshotIndex = snapshots.open();
     SegmentLog log = SegmentLog.open(directory.resolve("log"), segmentBytes, System::nanoTime);
-    var storage = new ReplicaStorage(voteFile, log, snapshots);
+    var storage = new ReplicaStorage(voteFile, incarnationFile, log, snapshots);
     if (log.getFirstLogIndex() > snapshotIndex + 1) {
       storage.close();
       throw new CorruptDataException(
@@ -72,6 +76,10 @@ public final class ReplicaStorage implements JRaftServiceFactory, AutoCloseable 
     return voteFile.getTerm();
   }
 
+  public IncarnationFile getIncarnationFile() {
+    return incarnationFile;
+  }
+
   public SnapshotStore getSnapshots() {
     return snapshots;
   }
@@ -98,6 +106,7 @@ public final class ReplicaStorage implements JRaftServiceFactory, AutoCloseable 
 
   @Override
   public void close() {
+    incarnationFile.close();
     log.shutdown();
   }
 }
