@@ -1,6 +1,6 @@
 # delivery-2: a server that cannot poll the catalogue serves a withdrawn title
 
-Status: fixed
+Status: open
 
 Found by a model testing the fixes of titles and servers. One server's credential had a removed key, and another could not connect to the admin port. 70 s after a withdrawal, both served the title to an earlier pass, and both reported ready.
 
@@ -17,6 +17,8 @@ Refusing all passes instead would break the promise that the direct path outlast
 
 **Cost.** One admin route, and 5 datagrams a second from each server in the second state.
 
-**Limit.** The datagrams cover four requested titles a second, and at least one other. By calculation, the 60 s hold for about 100 titles. Beyond that, a title is served until its turn, which its first request brings forward. A server whose access keys were removed too learns nothing, and accepts no new pass.
+**Open: a large catalogue without the admin API.** The datagrams cover four requested titles a second, and at least one other. By calculation, the 60 s hold for about 100 titles. Beyond that, a title is served until its turn, which its first request brings forward. Checking 40,000 titles in time would take about 1,300 datagrams a second from each server. Refusing a title until it is checked would stall the direct path whenever the control group has no quorum. Neither was built. Test: `WithdrawalFallbackTest.everyTitleOfALargeServerIsCheckedWithinAMinute`, an expected failure.
+
+Trackers that are cut off from the control group cannot tell a server of a later withdrawal. A server whose access keys were removed too learns nothing, and accepts no new pass.
 
 **Tests.** `ServerOperationTest.serverWithARejectedCredentialRefusesAWithdrawnTitle` and `serverThatReachesOnlyTheShardsRefusesAWithdrawnTitle` fail without the fix.

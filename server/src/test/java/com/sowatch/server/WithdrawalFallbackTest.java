@@ -6,6 +6,7 @@ import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.server.content.ContentDirectory;
 import com.sowatch.source.runtime.CloseStack;
+import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -40,6 +41,23 @@ class WithdrawalFallbackTest {
 
     startFallback(true).runStep(_ -> {});
     assertThat(startFallback(false).checkTitle(0)).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure("delivery-2")
+  void everyTitleOfALargeServerIsCheckedWithinAMinute() throws IOException {
+    WithdrawalFallback fallback = startFallback(false);
+    int withdrawnId = 4_000;
+    for (int titleId = 0; titleId <= withdrawnId; titleId++) {
+      var _ = fallback.checkTitle(titleId);
+    }
+
+    for (int step = 0; step < 60_000 / WithdrawalFallback.STEP_INTERVAL.toMillis(); step++) {
+      fallback.runStep(
+          pass -> fallback.recordAnswer(pass.titleId(), pass.titleId() == withdrawnId));
+    }
+
+    assertThat(fallback.checkTitle(withdrawnId)).isTrue();
   }
 
   private WithdrawalFallback startFallback(boolean isTrackerCurrent) throws IOException {
