@@ -1,5 +1,6 @@
 package com.sowatch.server;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
 import com.sowatch.admin.CatalogueChanges;
@@ -30,6 +31,8 @@ public final class MockTracker implements AutoCloseable {
   public static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   public final NavigableMap<Integer, TitleRecord> records = new ConcurrentSkipListMap<>();
+  public final List<TitleRecord> returnedRecords = new CopyOnWriteArrayList<>();
+  public final List<Integer> unreportedIds = new CopyOnWriteArrayList<>();
   public final AdminSettings settings;
   public final AdminClient client;
   public volatile String clusterId = "production";
@@ -110,6 +113,7 @@ public final class MockTracker implements AutoCloseable {
     List<Integer> rejectedIds = new ArrayList<>();
     for (SignedTitleRecord signed : call.readJson(SignedTitleRecord[].class)) {
       TitleRecord record = signed.record();
+      returnedRecords.add(record);
       TitleRecord known = records.getOrDefault(record.getId(), record);
       if (!signed.signature().equals("" + keyId) || !known.entry().equals(record.entry())) {
         rejectedIds.add(record.getId());
@@ -133,7 +137,7 @@ public final class MockTracker implements AutoCloseable {
         new TitleLocation(
             record.entry(),
             new TrackerDirectory(1, List.of(List.of(address))),
-            List.of(new ServerAddress(1, address)),
+            unreportedIds.contains(record.getId()) ? List.of() : List.of(new ServerAddress(1, address)),
             record.version()));
   }
 }

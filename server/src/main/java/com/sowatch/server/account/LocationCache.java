@@ -286,7 +286,7 @@ final class LocationCache implements AutoCloseable {
   /** After a restore, a title can take its name back from a successor that was served. */
   private boolean isSuperseded(CatalogueEntry entry, int currentId) {
     Integer servedId = servedIds.get(entry);
-    return servedId != null && (servedId <= currentId || catalogue.findRecord(servedId) == null);
+    return servedId != null && entry.title().id() != currentId && (servedId <= currentId || catalogue.findRecord(servedId) == null);
   }
 
   private @Nullable TitleLocation findCachedLocation(TitleSelector title) {
@@ -457,6 +457,15 @@ final class LocationCache implements AutoCloseable {
   }
 
   private void recordServedId(TitleLocation location, Map<Integer, CachedTitle> titlesById) {
+    TitleRecord current = catalogue.findLatestRecord(location.entry().name());
+    for (CachedTitle cached : titlesById.values()) {
+      int titleId = cached.entry().title().id();
+      // A lost title that has yielded to a lower id must not follow it after the next replacement.
+      if (current != null && titleId > current.getId() && isReplaced(titleId)
+          && servedIds.putIfAbsent(cached.entry(), current.getId()) == null) {
+        isChanged.set(true);
+      }
+    }
     Integer servedId = location.servedId();
     if (servedId != null) {
       Stream.concat(

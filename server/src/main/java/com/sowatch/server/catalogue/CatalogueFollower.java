@@ -1,5 +1,7 @@
 package com.sowatch.server.catalogue;
 
+import static com.sowatch.server.catalogue.RecordConflicts.listExpiredUnseen;
+import static com.sowatch.server.catalogue.CataloguePages.fetchCurrentCatalogue;
 import static com.sowatch.server.catalogue.CataloguePages.fetchChanges;
 import static com.sowatch.server.catalogue.CataloguePages.indexRecords;
 import static com.sowatch.server.catalogue.RecordConflicts.isConflict;
@@ -247,6 +249,7 @@ public final class CatalogueFollower implements AutoCloseable {
       if (isOwnCluster(changes.clusterId())) {
         changes.records().stream()
             .filter(signed -> !isConflict(signed, records))
+            .filter(signed -> !RecordConflicts.erasesWithdrawal(signed, records))
             .forEach(this::mergeRecord);
       }
       admin.preferNextTracker();
@@ -255,7 +258,7 @@ public final class CatalogueFollower implements AutoCloseable {
     if (changes.revision() >>> EPOCH_SHIFT < getMinOwnEpoch()
         && changes.checksum() != 0
         && isOwnCluster(changes.clusterId())) {
-      changes = fetchCurrentCatalogue();
+      changes = fetchCurrentCatalogue(admin);
       holdRecords(changes);
     }
     adoptChanges(changes);
@@ -353,19 +356,10 @@ public final class CatalogueFollower implements AutoCloseable {
     return (revision >>> EPOCH_SHIFT) - MAX_EPOCH_LEAD;
   }
 
-  private CatalogueChanges fetchCurrentCatalogue() throws IOException {
-    CatalogueChanges all = fetchChanges(admin, 0);
-    if (!all.isCurrent()) {
-      admin.preferNextTracker();
-      throw new IOException("the tracker has lost its leader");
-    }
-    return all;
-  }
-
   /** Compares the whole catalogue, since a restore has made revisions meaningless. */
   private void reconcileRecords() throws IOException {
     reconciliationMs = Long.MIN_VALUE; // Until it has succeeded.
-    CatalogueChanges all = fetchCurrentCatalogue();
+    CatalogueChanges all = fetchCurrentCatalogue(admin);
     adoptChanges(all);
     Map<Integer, SignedTitleRecord> remote = indexRecords(all);
     Set<Integer> ambiguousIds = findAmbiguousIds(remote);
@@ -504,7 +498,7 @@ public final class CatalogueFollower implements AutoCloseable {
     replaceRecord(titleId, replacement);
   }
 
-  private void adoptChanges(CatalogueChanges changes) {
+  private void adoptChanges(CatalogueChanges changes) throws IOException {
     if (!isOwnCluster(changes.clusterId())) {
       LOGGER.warn(
           "The trackers have cluster_id {}, so the records of {} no longer apply",
@@ -517,6 +511,10 @@ public final class CatalogueFollower implements AutoCloseable {
     if (changes.clusterId() != null && !changes.clusterId().equals(clusterId)) {
       clusterId = changes.clusterId();
       isChanged = true;
+    }
+    List<SignedTitleRecord> expired = listExpiredUnseen(changes.records(), records);
+    for (var batch : Iterables.partition(expired, SignedTitleRecord.MAX_BATCH_SIZE)) {
+      admin.returnRecords(batch);
     }
     changes.records().forEach(this::mergeRecord);
     if (inactiveRecords.removeIf(this::isSuperseded)) {

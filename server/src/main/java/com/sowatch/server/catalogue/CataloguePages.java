@@ -38,6 +38,15 @@ final class CataloguePages {
         page.clusterId());
   }
 
+  static CatalogueChanges fetchCurrentCatalogue(AdminClient admin) throws IOException {
+    CatalogueChanges all = fetchChanges(admin, 0);
+    if (!all.isCurrent()) {
+      admin.preferNextTracker();
+      throw new IOException("the tracker has lost its leader");
+    }
+    return all;
+  }
+
   static Map<Integer, SignedTitleRecord> indexRecords(CatalogueChanges changes) {
     Map<Integer, SignedTitleRecord> recordsById = new HashMap<>();
     changes.records().forEach(signed -> recordsById.put(signed.record().getId(), signed));

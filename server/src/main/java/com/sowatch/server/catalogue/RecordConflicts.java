@@ -1,5 +1,6 @@
 package com.sowatch.server.catalogue;
 
+import java.util.ArrayList;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
 import java.util.Collection;
@@ -23,6 +24,33 @@ final class RecordConflicts {
     return rejected.state() == TitleRecord.State.DELETED
         && latest.entry().equals(rejected.entry())
         && latest.version() > rejected.version();
+  }
+
+  /**
+   * Returns the {@code known} records that {@code changes} delete after a replacement that they do
+   * not show. That may have followed a loss, and its successor must then inherit their state.
+   */
+  static List<SignedTitleRecord> listExpiredUnseen(
+      List<SignedTitleRecord> changes, Map<Integer, SignedTitleRecord> known) {
+    List<SignedTitleRecord> expired = new ArrayList<>();
+    for (SignedTitleRecord change : changes) {
+      TitleRecord record = change.record();
+      SignedTitleRecord own = known.get(record.getId());
+      if (own != null
+          && own.record().version() > 0
+          && record.state() == TitleRecord.State.DELETED
+          && record.isNewerThan(own.record())
+          && record.deletionEpochSecond() != own.record().deletionEpochSecond()) {
+        expired.add(own);
+      }
+    }
+    return expired;
+  }
+
+  /** Returns whether {@code change} overwrites a withdrawal that must be returned first. */
+  static boolean erasesWithdrawal(SignedTitleRecord change, Map<Integer, SignedTitleRecord> known) {
+    return listExpiredUnseen(List.of(change), known).stream()
+        .anyMatch(own -> !own.record().isAvailable());
   }
 
   /** Returns the records that would delete or replace a title of {@code others}. */

@@ -83,6 +83,18 @@ class LocationOutageTest {
   }
 
   @Test
+  void replacedTitleWithAHigherIdDoesNotTakeTheNameAfterTheNextReplacement() throws Exception {
+    replacedTitleWithAHigherIdDoesNotTakeTheName();
+    tracker.unreportedIds.add(2);
+    tracker.changeTitle(0, TitleRecord.State.AVAILABLE, 1);
+    tracker.addTitle(2, "film");
+    catalogue.requestPoll(MockTracker.TIMEOUT);
+    tracker.isDown = true;
+
+    assertThat(locateTitle("film", null).entry().title().id()).isZero();
+  }
+
+  @Test
   void emptyTrackerEvictsNothing() throws Exception {
     tracker.isCurrent = false;
     tracker.records.clear();

@@ -240,6 +240,18 @@ class ReturnedRecordsTest {
   }
 
   @Test
+  void withdrawalOfATitleThatExpiredAfterTheLossIsReturned() {
+    tracker.changeTitle(0, TitleRecord.State.WITHDRAWN, 0);
+    TitleRecord withdrawal = tracker.records.get(0);
+    pollOnce();
+
+    tracker.changeTitle(0, TitleRecord.State.DELETED, 1);
+    pollOnce();
+
+    assertThat(tracker.returnedRecords).containsExactly(withdrawal);
+  }
+
+  @Test
   void failedWriteOfTheCopyIsRepeated() throws IOException {
     Files.delete(directory);
     try (var follower = new CatalogueFollower(tracker.client, directory.resolve("copy"))) {

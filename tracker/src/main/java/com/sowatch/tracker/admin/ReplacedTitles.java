@@ -75,7 +75,10 @@ public final class ReplacedTitles {
     TitleLocation location = locateId(current, address);
     if (location.servers().isEmpty() && !isServed(current)) {
       for (TitleRecord replaced :
-          catalogue.listReplacedRecords(current.entry().name()).reversed()) {
+          catalogue.listSuccession(current.entry().name()).reversed()) {
+        if (replaced.isCurrent() || replaced.state() == TitleRecord.State.DELETED) {
+          continue;
+        }
         TitleLocation earlier = replaced.isAvailable() ? locateId(replaced, address) : location;
         if (!earlier.servers().isEmpty()) {
           return earlier;
@@ -90,7 +93,7 @@ public final class ReplacedTitles {
 
   /** Returns {@link TitleLocation#servedId}. */
   @Nullable Integer findServedId(String name) {
-    List<TitleRecord> records = catalogue.listRecords(name);
+    List<TitleRecord> records = catalogue.listSuccession(name);
     return records.size() < 2
         ? null
         : records.reversed().stream()
@@ -148,11 +151,7 @@ public final class ReplacedTitles {
       if (!expired.isEmpty()
           && deletable.size() < SignedTitleRecord.MAX_BATCH_SIZE
           && checkedNames.asMap().putIfAbsent(name, true) == null) {
-        // After two restores of one backup, the current title may not have the highest id.
-        List<TitleRecord> records =
-            catalogue.listRecords(name).stream()
-                .sorted(Comparator.comparing(TitleRecord::isCurrent))
-                .toList();
+        List<TitleRecord> records = catalogue.listSuccession(name);
         int reportedIndex = findLatestReportedIndex(records);
         for (int index = 0; index < reportedIndex; index++) {
           TitleRecord record = records.get(index);

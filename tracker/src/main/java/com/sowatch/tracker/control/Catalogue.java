@@ -278,6 +278,15 @@ public final class Catalogue {
     return index.listRecords(name);
   }
 
+  /** Returns a name's titles in the order in which they had it: by id, except after a loss. */
+  public List<TitleRecord> listSuccession(String name) {
+    return index.listRecords(name).stream()
+        .sorted(
+            Comparator.comparing(TitleRecord::isCurrent)
+                .thenComparing(record -> store.getValue(CatalogueEdit.YIELDED_PREFIX + record.getId()) == null))
+        .toList();
+  }
+
   /** Returns the earlier titles of a name that are not deleted yet, by id. */
   public List<TitleRecord> listReplacedRecords(String name) {
     return index.listReplacedRecords().stream()

@@ -1,5 +1,9 @@
 package com.sowatch.tracker.control;
 
+import java.util.Collection;
+import java.util.Set;
+import java.util.stream.Stream;
+import com.google.common.collect.Lists;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
@@ -7,7 +11,6 @@ import com.sowatch.protocol.Json;
 import com.sowatch.protocol.Limits;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -43,21 +46,24 @@ final class CatalogueEdit {
   private static final String EPOCH_KEY = "titles/epoch";
 
   /** By name, an operator's latest withdrawal or undo, and latest deletion. */
-  private static final String WITHDRAWAL_PREFIX = "titles/withdrawal/";
+  static final String WITHDRAWAL_PREFIX = "titles/withdrawal/";
 
-  private static final String DELETION_PREFIX = "titles/deletion/";
+  static final String DELETION_PREFIX = "titles/deletion/";
 
   /** By name, the state and version of the latest returned record. */
-  private static final String RETURNED_PREFIX = "titles/returned/";
+  static final String RETURNED_PREFIX = "titles/returned/";
 
   /** By id, the latest {@link Publication}. */
-  private static final String PUBLICATION_PREFIX = "titles/publication/";
+  static final String PUBLICATION_PREFIX = "titles/publication/";
 
   /** By name, a returned id of version 0, whose time is unknown, that yielded to a publication. */
-  private static final String DISPLACED_PREFIX = "titles/displaced/";
+  static final String DISPLACED_PREFIX = "titles/displaced/";
+
+  /** By id, marks a title that precedes its name's titles of lower ids. */
+  static final String YIELDED_PREFIX = "titles/yielded/";
 
   /** By id, the version of a returned deletion whose signature is not valid. */
-  private static final String UNVERIFIED_PREFIX = "titles/unverified-deletion/";
+  static final String UNVERIFIED_PREFIX = "titles/unverified-deletion/";
 
   /** The epoch of the latest forced recovery, or 0. Valid in the epoch that wrote it. */
   private static final String RECOVERY_EPOCH_KEY = "titles/recovery-epoch";
@@ -76,7 +82,7 @@ final class CatalogueEdit {
   private final Map<Integer, TitleRecord> touchedRecords = new HashMap<>();
   private final PolicyMirror policy;
 
-  private record Decision(TitleRecord.State state, long timeMs) {}
+  record Decision(TitleRecord.State state, long timeMs) {}
 
   /**
    * The times of a title's publications.
@@ -84,7 +90,7 @@ final class CatalogueEdit {
    * @param claimMs when one last created the title or asked for a replacement
    * @param retentionSeconds what that one allowed a replaced title
    */
-  private record Publication(long timeMs, long claimMs, long retentionSeconds) {}
+  record Publication(long timeMs, long claimMs, long retentionSeconds) {}
 
   CatalogueEdit(ControlStore.Draft draft, CatalogueIndex index, ControlTable table, Instant now) {
     this.now = now;
@@ -125,16 +131,17 @@ final class CatalogueEdit {
     if (adopted == null) {
       return;
     }
-    if (adopted.isCurrent()) {
-      recordDecision(adopted.entry().name(), state);
-    }
     for (TitleRecord each : index.listRecords(adopted.entry().name())) {
       TitleRecord record = findRecord(each.getId());
       if (record != null
           && record.state() != TitleRecord.State.DELETED
+          && !precedesDeletion(record)
           && (adopted.isCurrent() || record.getId() == titleId)) {
         putRecord(createNextRecord(record, state));
       }
+    }
+    if (adopted.isCurrent()) {
+      recordDecision(adopted.entry().name(), state);
     }
   }
 
@@ -142,7 +149,7 @@ final class CatalogueEdit {
   void recordDecision(String name, TitleRecord.State state) {
     writeValue(
         (state == TitleRecord.State.DELETED ? DELETION_PREFIX : WITHDRAWAL_PREFIX) + name,
-        Json.toText(new Decision(state, now.toEpochMilli())));
+        Json.toText(new Decision(state, findNextTimeMs(name))));
   }
 
   /** Keeps registrations from taking any id up to {@code maxTitleId}. */
@@ -203,6 +210,9 @@ final class CatalogueEdit {
   CatalogueEntry registerTitle(TitleRegistration registration, @Nullable Duration retention) {
     String name = registration.name();
     TitleRecord existing = findCurrentRecord(name);
+    if (existing != null && findPublication(existing).timeMs == 0 && findLatestDecision(name).timeMs == 0) {
+      recordReturnedState(existing); // An earlier release stored its decisions only in the record.
+    }
     if (existing != null && existing.entry().equals(registration.createEntry(existing.getId()))) {
       recordPublication(existing, retention);
       supersedeDeletion(existing, readNumber(UNVERIFIED_PREFIX + existing.getId()));
@@ -216,7 +226,7 @@ final class CatalogueEdit {
             registration.createEntry(allocateId()),
             existing == null ? TitleRecord.State.AVAILABLE : existing.state(),
             0,
-            existing == null && index.listRecords(name).isEmpty() ? 0 : now.toEpochMilli());
+            existing == null && index.listRecords(name).isEmpty() ? 0 : findNextTimeMs(name));
     if (existing != null) {
       markReplaced(existing, Objects.requireNonNull(retention), REPLACEMENT_VERSION_STEP);
       writeValue(RETENTION_PREFIX + existing.getId(), Long.toString(retention.toSeconds()));
@@ -228,7 +238,7 @@ final class CatalogueEdit {
 
   /** Claims the name if {@code retention} is set. */
   private void recordPublication(TitleRecord record, @Nullable Duration retention) {
-    long nowMs = now.toEpochMilli();
+    long nowMs = findNextTimeMs(record.entry().name());
     Publication claim =
         retention == null
             ? findPublication(record)
@@ -242,18 +252,33 @@ final class CatalogueEdit {
     }
   }
 
-  private Publication findPublication(TitleRecord record) {
-    String key = PUBLICATION_PREFIX + record.getId();
-    String text = readValue(key);
-    Publication stored =
-        text == null ? new Publication(0, 0, 0) : Json.MAPPER.readValue(text, Publication.class);
-    return precedesRecovery(key) ? new Publication(stored.timeMs, 0, 0) : stored;
+  Publication findPublication(TitleRecord record) {
+    String text = readValue(PUBLICATION_PREFIX + record.getId());
+    return text == null ? new Publication(0, 0, 0) : Json.MAPPER.readValue(text, Publication.class);
+  }
+
+  /** Returns the time of an operator's write. It rises for each name, whatever the clocks do. */
+  private long findNextTimeMs(String name) {
+    long latestMs = findLatestDecision(name).timeMs;
+    for (TitleRecord record : index.listRecords(name)) {
+      if (record.state() != TitleRecord.State.DELETED) {
+        latestMs = Math.max(latestMs, findPublication(record).timeMs);
+      }
+    }
+    return Math.max(now.toEpochMilli(), latestMs + 1);
   }
 
   void changeState(TitleRecord record, TitleRecord.State state) {
-    if (record.state() != state && record.state() != TitleRecord.State.DELETED) {
+    if (record.state() != state
+        && record.state() != TitleRecord.State.DELETED
+        && (state != TitleRecord.State.AVAILABLE || !precedesDeletion(record))) {
       putRecord(createNextRecord(record, state));
     }
+  }
+
+  /** Returns whether the title was lost when its name was deleted. No undo may revive it. */
+  private boolean precedesDeletion(TitleRecord record) {
+    return !record.isCurrent() && findLaterDecision(DELETION_PREFIX, record) != null;
   }
 
   /** Writes a new version even for the same state, which a follower may know otherwise. */
@@ -266,13 +291,20 @@ final class CatalogueEdit {
    * again since. Returns false if its id names another title.
    */
   boolean mergeRecord(TitleRecord returned) {
+    return mergeRecord(returned, false);
+  }
+
+  /** {@code hasDecisions} is whether the caller also restores the writes that led to the record. */
+  boolean mergeRecord(TitleRecord returned, boolean hasDecisions) {
     TitleRecord known = findRecord(returned.getId());
     if (known != null && !known.entry().equals(returned.entry())) {
       return false;
     }
     reserveLostIds(returned.getId());
     if (known == null || returned.isNewerThan(known)) {
-      recordReturnedState(returned);
+      if (!hasDecisions) {
+        recordReturnedState(returned);
+      }
       if (known != null
           && returned.state() == TitleRecord.State.DELETED
           && findPublication(known).timeMs > returned.version()) {
@@ -280,9 +312,48 @@ final class CatalogueEdit {
       } else {
         adoptRecord(applyDecisions(returned, known), known != null && known.isCurrent());
       }
-      updateLaterPublications(returned.entry().name());
+      updateLaterPublications(returned);
+    } else if (!hasDecisions
+        && known.state() == TitleRecord.State.DELETED
+        && readValue(RETENTION_PREFIX + known.getId()) != null) {
+      // The title has expired here, but its successor still inherits its state.
+      recordReturnedState(returned);
+      updateLaterPublications(returned);
     }
     return true;
+  }
+
+  /** Applies restored decisions to the titles of one name, some of which were returned before. */
+  void reapplyDecisions(String name, Set<Integer> titleIds) {
+    for (int titleId : titleIds) {
+      TitleRecord known = Objects.requireNonNull(findRecord(titleId));
+      TitleRecord record = applyDecisions(known, known);
+      if (!record.equals(known)) {
+        putRecord(record);
+      }
+    }
+    TitleRecord claimant =
+        listLiveRecords(titleIds).stream()
+            .filter(this::hasLaterClaim)
+            .max(Comparator.comparingLong(record -> findPublication(record).claimMs))
+            .orElse(null);
+    TitleRecord rival = findCurrentRecord(name);
+    if (claimant != null && (rival == null || !hasLaterClaim(rival))) {
+      if (rival != null) {
+        displaceRecord(rival, claimant);
+      }
+      putRecord(deriveRecord(claimant, claimant.state(), 0));
+    }
+    updateLaterPublications(name, titleIds);
+    listLiveRecords(titleIds).forEach(this::markIfYielded);
+  }
+
+  private List<TitleRecord> listLiveRecords(Collection<Integer> titleIds) {
+    return titleIds.stream()
+        .map(this::findRecord)
+        .filter(Objects::nonNull)
+        .filter(record -> record.state() != TitleRecord.State.DELETED)
+        .toList();
   }
 
   /**
@@ -311,7 +382,7 @@ final class CatalogueEdit {
     }
   }
 
-  private void recordReturnedState(TitleRecord returned) {
+  void recordReturnedState(TitleRecord returned) {
     String name = returned.entry().name();
     // The expiry of a replaced title says nothing about its name.
     boolean mayBeExpiry =
@@ -342,13 +413,7 @@ final class CatalogueEdit {
     if (rival == null || rival.getId() == record.getId()) {
       putRecord(record);
     } else if (hasLaterClaim(rival)) {
-      long seconds =
-          Math.max(findPublication(rival).retentionSeconds, DEFAULT_RETENTION.toSeconds());
-      markReplaced(record, Duration.ofSeconds(seconds), 1);
-      if (record.version() == 0 && record.getId() > rival.getId()) {
-        long displacedId = Math.max(readNumber(DISPLACED_PREFIX + name), record.getId());
-        writeValue(DISPLACED_PREFIX + name, Long.toString(displacedId));
-      }
+      displaceRecord(record, rival);
     } else if (rival.getId() > record.getId()) {
       markReplaced(record, DEFAULT_RETENTION, 1);
     } else {
@@ -357,9 +422,24 @@ final class CatalogueEdit {
     }
   }
 
+  private void displaceRecord(TitleRecord record, TitleRecord claimant) {
+    long seconds =
+        Math.max(findPublication(claimant).retentionSeconds, DEFAULT_RETENTION.toSeconds());
+    markReplaced(record, Duration.ofSeconds(seconds), 1);
+    if (record.version() == 0 && record.getId() > claimant.getId()) {
+      String key = DISPLACED_PREFIX + record.entry().name();
+      writeValue(key, Long.toString(Math.max(readNumber(key), record.getId())));
+    }
+  }
+
   private boolean hasLaterClaim(TitleRecord record) {
-    return findPublication(record).claimMs
-        > findDecision(RETURNED_PREFIX, record.entry().name()).timeMs;
+    return findPublication(record).claimMs > findSupersedingTimeMs(record.entry().name());
+  }
+
+  /** A publication up to this time no longer decides anything. */
+  private long findSupersedingTimeMs(String name) {
+    return Math.max(
+        findDecision(RETURNED_PREFIX, name).timeMs, findDecision(DELETION_PREFIX, name).timeMs);
   }
 
   /** The name's title ended in the lost history, so its publication was no later decision. */
@@ -372,29 +452,34 @@ final class CatalogueEdit {
     clearValue(DISPLACED_PREFIX + name);
   }
 
+  private void markIfYielded(TitleRecord record) {
+    TitleRecord current = findCurrentRecord(record.entry().name());
+    if (current != null && current.getId() < record.getId() && hasLaterClaim(current)) {
+      writeValue(YIELDED_PREFIX + record.getId(), "");
+    }
+  }
+
+  private void updateLaterPublications(TitleRecord returned) {
+    String name = returned.entry().name();
+    updateLaterPublications(name, Lists.transform(index.listRecords(name), TitleRecord::getId));
+    markIfYielded(returned);
+  }
+
   /**
    * Titles that were published after all returned records inherit the name's latest state. If the
    * name was deleted before, the last of them has it.
    */
-  private void updateLaterPublications(String name) {
+  private void updateLaterPublications(String name, Collection<Integer> titleIds) {
     Decision returned = findDecision(RETURNED_PREFIX, name);
-    Decision latest =
-        Collections.max(
-            List.of(
-                findDecision(WITHDRAWAL_PREFIX, name),
-                findDecision(DELETION_PREFIX, name),
-                returned),
-            Comparator.comparingLong(Decision::timeMs));
+    Decision latest = findLatestDecision(name);
     if (latest.timeMs == 0) {
       return;
     }
     TitleRecord.State state =
         latest.state == TitleRecord.State.DELETED ? TitleRecord.State.AVAILABLE : latest.state;
     List<TitleRecord> published =
-        index.listRecords(name).stream()
-            .map(record -> Objects.requireNonNullElse(findRecord(record.getId()), record))
-            .filter(record -> record.state() != TitleRecord.State.DELETED)
-            .filter(record -> findPublication(record).timeMs > returned.timeMs)
+        listLiveRecords(titleIds).stream()
+            .filter(record -> findPublication(record).timeMs > findSupersedingTimeMs(name))
             .sorted(Comparator.comparingLong(record -> findPublication(record).timeMs))
             .toList();
     for (TitleRecord record : published.reversed()) {
@@ -406,7 +491,7 @@ final class CatalogueEdit {
     }
   }
 
-  private void clearValue(String key) {
+  void clearValue(String key) {
     if (readValue(key) != null) {
       writeValue(key, null);
     }
@@ -427,7 +512,7 @@ final class CatalogueEdit {
       return deriveRecord(
           returned,
           TitleRecord.State.WITHDRAWN,
-          Math.max(deletionEpochSecond, now.plus(DEFAULT_RETENTION).getEpochSecond()));
+          deletionEpochSecond == 0 ? now.plus(DEFAULT_RETENTION).getEpochSecond() : deletionEpochSecond);
     }
     return deriveRecord(
         returned,
@@ -439,20 +524,34 @@ final class CatalogueEdit {
   private TitleRecord.@Nullable State findLaterDecision(String prefix, TitleRecord record) {
     String name = record.entry().name();
     Decision decision = findDecision(prefix, name);
-    return decision.timeMs > record.version() && !precedesRecovery(prefix + name)
+    return decision.timeMs > record.version() && !(precedesRecovery(prefix + name) && isUntimedSuccessor(record))
         ? decision.state
         : null;
   }
 
+  private Decision findLatestDecision(String name) {
+    return Stream.of(WITHDRAWAL_PREFIX, DELETION_PREFIX, RETURNED_PREFIX)
+        .map(prefix -> findDecision(prefix, name))
+        .max(Comparator.comparingLong(Decision::timeMs))
+        .orElseThrow();
+  }
+
   /** Returns a decision of time 0 if there is none. */
-  private Decision findDecision(String prefix, String name) {
+  Decision findDecision(String prefix, String name) {
     String text = readValue(prefix + name);
     return text == null
         ? new Decision(TitleRecord.State.AVAILABLE, 0)
         : Json.MAPPER.readValue(text, Decision.class);
   }
 
-  /** What was decided before a forced recovery precedes the records that the recovery lost. */
+  /** Earlier releases give every new title the version 0. */
+  private boolean isUntimedSuccessor(TitleRecord record) {
+    return record.version() == 0
+        && index.listRecords(record.entry().name()).stream()
+            .allMatch(other -> other.getId() <= record.getId());
+  }
+
+  /** Without a time, a record counts as lost in the latest forced recovery. */
   private boolean precedesRecovery(String key) {
     return ControlTable.getEpoch(draft.getEntry(key).revision()) < findRecoveryEpoch();
   }
@@ -465,7 +564,7 @@ final class CatalogueEdit {
   }
 
   private TitleRecord createNextRecord(TitleRecord record, TitleRecord.State state) {
-    long version = Math.max(record.version() + 1, now.toEpochMilli());
+    long version = Math.max(record.version() + 1, findNextTimeMs(record.entry().name()));
     return new TitleRecord(record.entry(), state, record.deletionEpochSecond(), version);
   }
 
@@ -524,11 +623,11 @@ final class CatalogueEdit {
     return Long.parseLong(Objects.requireNonNullElse(readValue(key), "0"));
   }
 
-  private @Nullable String readValue(String key) {
+  @Nullable String readValue(String key) {
     return writes.containsKey(key) ? writes.get(key) : draft.getValue(key);
   }
 
-  private void writeValue(String key, @Nullable String value) {
+  void writeValue(String key, @Nullable String value) {
     writes.put(key, value);
     draft.putValue(key, value);
   }

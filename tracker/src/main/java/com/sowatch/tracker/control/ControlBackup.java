@@ -2,7 +2,8 @@ package com.sowatch.tracker.control;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
+import java.util.stream.Collectors;
+import com.google.common.collect.Iterables;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.alto.Topology;
 import com.sowatch.core.ShardPolicy;
@@ -30,7 +31,7 @@ public final class ControlBackup {
   /** The status of a restore that would replace maps or a policy without {@code overwrite}. */
   public static final int OVERWRITE_STATUS = 428;
 
-  private static final int RECORDS_PER_TRANSACTION = 500;
+  private static final int NAMES_PER_TRANSACTION = 200;
   private static final String MAP_HEAD_KEY = "maps/head";
   private static final String SUBJECT = "restore";
 
@@ -90,25 +91,26 @@ public final class ControlBackup {
       return true;
     });
     WriteGuard laterGuard = guard.rebaseOnSubject(store, SUBJECT);
-    Map<String, String> served = table.getValues(Catalogue.SERVED_PREFIX);
-    for (List<String> keys :
-        Lists.partition(List.copyOf(served.keySet()), RECORDS_PER_TRANSACTION)) {
-      store.runTransaction(draft -> {
-        keys.forEach(key -> draft.putValue(key, served.get(key)));
-        return true;
-      });
-    }
-    for (List<TitleRecord> batch : Lists.partition(records, RECORDS_PER_TRANSACTION)) {
+    Map<String, List<TitleRecord>> recordsByName =
+        records.stream().collect(Collectors.groupingBy(record -> record.entry().name()));
+    for (var batch : Iterables.partition(recordsByName.entrySet(), NAMES_PER_TRANSACTION)) {
       catalogue.runEdit(edit -> {
-        for (TitleRecord record : batch) {
-          if (!edit.mergeRecord(record)) {
-            throw describeConflict(requireNonNull(edit.findRecord(record.getId())));
-          }
-        }
+        batch.forEach(each -> restoreName(store, edit, each.getKey(), each.getValue()));
         return true;
       });
     }
     return laterGuard;
+  }
+
+  private void restoreName(
+      ControlStore store, CatalogueEdit edit, String name, List<TitleRecord> nameRecords) {
+    var restorer = new DecisionRestorer(table, edit);
+    for (TitleRecord record : nameRecords) {
+      if (!edit.mergeRecord(record, restorer.hasDecisions(record))) {
+        throw describeConflict(requireNonNull(edit.findRecord(record.getId())));
+      }
+    }
+    restorer.restoreName(name, nameRecords, store.getCatalogueIndex().listRecords(name));
   }
 
   /** Splits again the titles whose pins have not ended, over as many shards as there are. */

@@ -202,7 +202,8 @@ class ControlBackupTest {
   @CsvSource({"DELETED, true", "DELETED, false", "WITHDRAWN, true", "WITHDRAWN, false"})
   void publicationSupersedesOnlyTheDeletionOfARemovedKey(
       TitleRecord.State state, boolean isReturnedFirst) throws Exception {
-    var lost = new TitleRecord(node.publishTitle("film", 1), state, 0, 1_000);
+    var lost = new TitleRecord(node.publishTitle("film", 1), state, 0, System.currentTimeMillis() + 1);
+    await().until(() -> System.currentTimeMillis() > lost.version());
     ControlBackup backup = node.createBackup();
     loseGroup();
     restoreBackup(backup);
@@ -252,6 +253,48 @@ class ControlBackupTest {
 
     assertThat(node.catalogue.findRecord(0).deletionEpochSecond()).isEqualTo(expectedSecond);
     assertThat(node.catalogue.findRetentionSeconds(0)).isZero();
+  }
+
+  @Test
+  void lostTitlePrecedesTheOneThatItYieldedTo() throws Exception {
+    node.publishTitle("film", 1);
+    ControlBackup backup = node.createBackup();
+    TitleRecord lost = node.catalogue.findRecord(node.publishTitle("film", 2).title().id());
+    loseGroup();
+    restoreBackup(backup);
+    CatalogueEntry first = node.publishTitle("film", 1);
+    node.returnRecord(lost);
+
+    CatalogueEntry third = node.publishTitle("film", 3);
+
+    assertThat(node.catalogue.listSuccession("film"))
+        .extracting(TitleRecord::entry)
+        .containsExactly(lost.entry(), first, third);
+  }
+
+  @Test
+  void restoreKeepsTheRetentionOfAReplacedTitle() throws Exception {
+    node.publishTitle("film", 1);
+    node.publishTitle("film", 2);
+    ControlBackup backup = node.createBackup();
+    loseGroup();
+
+    restoreBackup(backup);
+
+    assertThat(node.catalogue.findRetentionSeconds(0)).isEqualTo(86_400);
+  }
+
+  @Test
+  void undoDoesNotReviveALostTitleOfADeletedName() throws Exception {
+    node.publishTitle("film", 1);
+    restoreBackup(node.createBackup());
+    node.changeState("film", DELETED);
+    node.returnRecord(createRecord("film", 1));
+    node.publishTitle("film", 3);
+
+    node.changeState("film", AVAILABLE);
+
+    assertThat(node.readStates("film")).containsExactly(DELETED, WITHDRAWN, AVAILABLE);
   }
 
   @Test

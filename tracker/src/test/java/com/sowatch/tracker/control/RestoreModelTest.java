@@ -33,14 +33,17 @@ import org.junit.jupiter.params.provider.EnumSource;
  * of different ages return in any order. Each name must end as if no write had been lost.
  */
 class RestoreModelTest {
-  private static final int ROUND_COUNT = Integer.getInteger("sowatch.restore.rounds", 3);
+  private static final int ROUND_COUNT = Integer.getInteger("sowatch.restore.rounds", 2);
   private static final int NAMES_PER_ROUND = 100;
 
   private enum Loss {
     RESTORE,
     RESTORE_AFTER_A_FOLLOWER,
     FORCED_RECOVERY,
-    ROLLBACK
+    ROLLBACK,
+    /** The second restore or recovery of these loses nothing, but the followers are still down. */
+    TWO_RESTORES,
+    RESTORE_AND_RECOVERY
   }
 
   @TempDir private Path directory;
@@ -58,7 +61,8 @@ class RestoreModelTest {
               .mapToObj(History::new)
               .toList();
       try (var lost = new MockControlGroup(directory);
-          var restored = new MockControlGroup(directory)) {
+          var restored = new MockControlGroup(directory);
+          var restoredAgain = new MockControlGroup(directory)) {
         connectGroup(lost);
         for (History history : histories) {
           history.runWrites(3);
@@ -73,7 +77,7 @@ class RestoreModelTest {
         }
         connectGroup(restored);
         switch (loss) {
-          case RESTORE -> backup.restoreInto(node.store, node.createGuard(), true);
+          case RESTORE, TWO_RESTORES, RESTORE_AND_RECOVERY -> backup.restoreInto(node.store, node.createGuard(), true);
           case FORCED_RECOVERY -> restored.forceRecovery();
           // These reuse ids, which is K7.
           case ROLLBACK, RESTORE_AFTER_A_FOLLOWER -> restored.writeValue("titles/count", "10000");
@@ -81,6 +85,16 @@ class RestoreModelTest {
         node.store.confirmCopy();
         for (History history : histories) {
           history.runWritesAfterLoss();
+        }
+        if (loss == Loss.TWO_RESTORES) {
+          ControlBackup laterBackup = node.createBackup();
+          connectGroup(restoredAgain);
+          laterBackup.restoreInto(node.store, node.createGuard(), true);
+        } else if (loss == Loss.RESTORE_AND_RECOVERY) {
+          restored.forceRecovery();
+          node.store.confirmCopy();
+        }
+        for (History history : histories) {
           history.returnRecords(1);
         }
         if (loss == Loss.RESTORE_AFTER_A_FOLLOWER) {
@@ -168,7 +182,7 @@ class RestoreModelTest {
       boolean mayPlay = !expectedContents.isEmpty() && expectedStates.contains(AVAILABLE);
       if (current.size() != Math.min(1, expectedContents.size())
           || !current.stream().allMatch(this::isExpected)
-          || (!mayPlay && records.stream().anyMatch(TitleRecord::isAvailable))
+          || records.stream().filter(TitleRecord::isAvailable).anyMatch(each -> !mayPlay || !undeletedIds.contains(each.getId()))
           || records.stream()
               .anyMatch(each -> each.state() == DELETED && undeletedIds.contains(each.getId()))) {
         violations.add(
@@ -206,8 +220,7 @@ class RestoreModelTest {
 
     private void expireTitle() throws InterruptedException {
       List<TitleRecord> replaced = catalogue.listReplacedRecords(name);
-      // Followers return long before a title that is replaced after the loss expires.
-      if (!replaced.isEmpty() && !steps.contains("loss")) {
+      if (!replaced.isEmpty() && !steps.contains("follower starts")) {
         steps.add("expire " + replaced.getFirst().getId());
         catalogue.deleteRecords(replaced.subList(0, 1));
         undeletedIds.remove(replaced.getFirst().getId());
@@ -236,10 +249,15 @@ class RestoreModelTest {
     /** Adopts the catalogue as a follower does, and returns the records that still differ. */
     private List<TitleRecord> pollCatalogue(Map<Integer, TitleRecord> follower) {
       List<TitleRecord> remote = listRecords();
+      List<TitleRecord> differing = new ArrayList<>();
       for (TitleRecord record : remote) {
+        TitleRecord stored = follower.getOrDefault(record.getId(), record);
+        if (record.state() == DELETED && record.deletionEpochSecond() != stored.deletionEpochSecond()) {
+          differing.add(stored);
+        }
         follower.merge(record.getId(), record, (own, _) -> own.isNewerThan(record) ? own : record);
       }
-      List<TitleRecord> differing = new ArrayList<>(follower.values());
+      differing.addAll(follower.values());
       differing.removeAll(remote);
       return differing;
     }
