@@ -20,6 +20,6 @@ Found by a model testing the fixes of history-6 and history-7, in 3 of 3 runs. A
 
 **Cost.** One more key for each title.
 
-**Limits.** The order relies on the trackers' wall clocks. If one backup is restored twice, and a withdrawal's holders are down from the first loss until after the second, a replacement from between the losses does not inherit it (by reading).
+**Limits.** The order across a loss relies on the trackers' wall clocks. [two-losses](two-losses.md) is open.
 
 **Tests.** The model, and `ControlBackupTest.unchangedPublicationDoesNotLetAReplacementEraseAWithdrawal`.

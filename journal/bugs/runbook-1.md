@@ -8,6 +8,6 @@ Found by a model following the runbook, in 2 of 2 runs. After the backup, a titl
 
 **Fix.** That of [final-1](final-1.md). An inferred replacement adds 1 to the version and an operator's adds 10, so the real record wins.
 
-**Limit.** A withdrawal or undo between the restore and the followers' return supersedes the real record. The replaced title is then kept for a day from that return.
+**Sibling.** A withdrawal or undo before the followers' return overwrote the real record. They now return it first, as in [titles-3](titles-3.md), and the catalogue keeps its retention (`ControlBackupTest.laterWithdrawalKeepsTheRetentionOfALostReplacement`).
 
 **Tests.** `ControlBackupTest.returnedReplacementKeepsItsRetention` and `returnedWithdrawalKeepsTheRetentionOfALaterReplacement`, written with the fix, and `RestoreModelTest`, which failed before. The reproduction passes.

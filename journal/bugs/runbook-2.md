@@ -6,7 +6,7 @@ Found by a model following the runbook. A tracker returned with its old key file
 
 **Cause.** `AdminClient` took one tracker's 401 for the cluster's answer.
 
-**Fix.** It tries the other trackers, and reports 401 only if none accepts the credential.
+**Fix.** It tries the other trackers, and reports 401 only if none accepts the credential and at least half reject it. The first version lacked the second condition, so one outdated tracker hid the others' timeouts.
 
 **Cost.** A request with an invalid credential goes to every tracker.
 

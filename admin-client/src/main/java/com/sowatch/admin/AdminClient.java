@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -329,6 +330,8 @@ public final class AdminClient implements AutoCloseable {
     HttpError missingRoute = null;
     HttpError rejection = null;
     boolean isAuthenticated = false;
+    Set<URI> rejectingUrls = new HashSet<>();
+    int urlCount = candidates.size();
     // Further addresses come last, since they may belong to a tracker that has just failed.
     Queue<Target> furtherTargets = new ArrayDeque<>();
     while (!candidates.isEmpty() || !furtherTargets.isEmpty()) {
@@ -349,6 +352,7 @@ public final class AdminClient implements AutoCloseable {
         }
         if (e instanceof HttpError error && error.getStatus() == 401) {
           rejection = error; // This tracker may have missed a key rotation.
+          rejectingUrls.add(target.url());
           continue;
         }
         isAuthenticated |= e instanceof HttpError;
@@ -362,10 +366,15 @@ public final class AdminClient implements AutoCloseable {
     if (missingRoute != null) {
       throw missingRoute;
     }
-    if (rejection != null && !isAuthenticated) {
+    if (rejection != null && failures.isEmpty()) {
       throw rejection;
     }
-    throw new HttpError(503, "no tracker could answer (" + String.join("; ", failures) + ")");
+    if (rejection != null) {
+      failures.add(rejectingUrls + ": " + rejection.getMessage());
+    }
+    boolean isRejected = !isAuthenticated && 2 * rejectingUrls.size() >= urlCount;
+    throw new HttpError(
+        isRejected ? 401 : 503, "no tracker could answer (" + String.join("; ", failures) + ")");
   }
 
   /** Like {@link #sendRequest(String, Consumer)}, to the one tracker at {@code url}. */

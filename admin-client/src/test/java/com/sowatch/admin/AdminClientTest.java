@@ -234,6 +234,17 @@ class AdminClientTest {
     }
   }
 
+  @Test
+  void minorityOfTrackersCannotRejectACredential() throws IOException {
+    URI down = URI.create("http://127.0.0.1:" + reservePort());
+    AdminClient client = createClient("", null, startFailingService(401), down, down);
+
+    assertThatThrownBy(() -> client.getJson("/value", Integer.class))
+        .hasMessageContainingAll("refused", "cannot connect")
+        .isInstanceOfSatisfying(
+            HttpError.class, error -> assertThat(error.getStatus()).isEqualTo(503));
+  }
+
   private URI startFailingService(int status) throws IOException {
     HttpService service = startService(null);
     service.addRoute(

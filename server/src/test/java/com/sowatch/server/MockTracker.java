@@ -1,6 +1,5 @@
 package com.sowatch.server;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
 import com.sowatch.admin.CatalogueChanges;
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The catalogue and location routes of a tracker, with state that a test changes. */
 public final class MockTracker implements AutoCloseable {
@@ -137,7 +137,9 @@ public final class MockTracker implements AutoCloseable {
         new TitleLocation(
             record.entry(),
             new TrackerDirectory(1, List.of(List.of(address))),
-            unreportedIds.contains(record.getId()) ? List.of() : List.of(new ServerAddress(1, address)),
+            unreportedIds.contains(record.getId())
+                ? List.of()
+                : List.of(new ServerAddress(1, address)),
             record.version()));
   }
 }

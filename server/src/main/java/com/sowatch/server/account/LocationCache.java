@@ -286,7 +286,9 @@ final class LocationCache implements AutoCloseable {
   /** After a restore, a title can take its name back from a successor that was served. */
   private boolean isSuperseded(CatalogueEntry entry, int currentId) {
     Integer servedId = servedIds.get(entry);
-    return servedId != null && entry.title().id() != currentId && (servedId <= currentId || catalogue.findRecord(servedId) == null);
+    return servedId != null
+        && ((servedId <= currentId && entry.title().id() != currentId)
+            || catalogue.findRecord(servedId) == null);
   }
 
   private @Nullable TitleLocation findCachedLocation(TitleSelector title) {
@@ -461,7 +463,9 @@ final class LocationCache implements AutoCloseable {
     for (CachedTitle cached : titlesById.values()) {
       int titleId = cached.entry().title().id();
       // A lost title that has yielded to a lower id must not follow it after the next replacement.
-      if (current != null && titleId > current.getId() && isReplaced(titleId)
+      if (current != null
+          && titleId > current.getId()
+          && isReplaced(titleId)
           && servedIds.putIfAbsent(cached.entry(), current.getId()) == null) {
         isChanged.set(true);
       }

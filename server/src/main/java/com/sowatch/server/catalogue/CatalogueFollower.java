@@ -1,10 +1,10 @@
 package com.sowatch.server.catalogue;
 
-import static com.sowatch.server.catalogue.RecordConflicts.listExpiredUnseen;
-import static com.sowatch.server.catalogue.CataloguePages.fetchCurrentCatalogue;
 import static com.sowatch.server.catalogue.CataloguePages.fetchChanges;
+import static com.sowatch.server.catalogue.CataloguePages.fetchCurrentCatalogue;
 import static com.sowatch.server.catalogue.CataloguePages.indexRecords;
 import static com.sowatch.server.catalogue.RecordConflicts.isConflict;
+import static com.sowatch.server.catalogue.RecordConflicts.listOverwritten;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
@@ -512,8 +512,8 @@ public final class CatalogueFollower implements AutoCloseable {
       clusterId = changes.clusterId();
       isChanged = true;
     }
-    List<SignedTitleRecord> expired = listExpiredUnseen(changes.records(), records);
-    for (var batch : Iterables.partition(expired, SignedTitleRecord.MAX_BATCH_SIZE)) {
+    List<SignedTitleRecord> overwritten = listOverwritten(changes.records(), records);
+    for (var batch : Iterables.partition(overwritten, SignedTitleRecord.MAX_BATCH_SIZE)) {
       admin.returnRecords(batch);
     }
     changes.records().forEach(this::mergeRecord);

@@ -1,8 +1,8 @@
 package com.sowatch.server.catalogue;
 
-import java.util.ArrayList;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -27,29 +27,29 @@ final class RecordConflicts {
   }
 
   /**
-   * Returns the {@code known} records that {@code changes} delete after a replacement that they do
-   * not show. That may have followed a loss, and its successor must then inherit their state.
+   * Returns the {@code known} records that {@code changes} overwrite although they disagree on the
+   * title's replacement. After a loss, they may be all that has its state or its retention.
    */
-  static List<SignedTitleRecord> listExpiredUnseen(
+  static List<SignedTitleRecord> listOverwritten(
       List<SignedTitleRecord> changes, Map<Integer, SignedTitleRecord> known) {
-    List<SignedTitleRecord> expired = new ArrayList<>();
+    List<SignedTitleRecord> overwritten = new ArrayList<>();
     for (SignedTitleRecord change : changes) {
       TitleRecord record = change.record();
       SignedTitleRecord own = known.get(record.getId());
       if (own != null
           && own.record().version() > 0
-          && record.state() == TitleRecord.State.DELETED
+          && (record.state() == TitleRecord.State.DELETED || record.isCurrent())
           && record.isNewerThan(own.record())
           && record.deletionEpochSecond() != own.record().deletionEpochSecond()) {
-        expired.add(own);
+        overwritten.add(own);
       }
     }
-    return expired;
+    return overwritten;
   }
 
   /** Returns whether {@code change} overwrites a withdrawal that must be returned first. */
   static boolean erasesWithdrawal(SignedTitleRecord change, Map<Integer, SignedTitleRecord> known) {
-    return listExpiredUnseen(List.of(change), known).stream()
+    return listOverwritten(List.of(change), known).stream()
         .anyMatch(own -> !own.record().isAvailable());
   }
 

@@ -14,7 +14,6 @@ import java.net.InetAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -74,8 +73,7 @@ public final class ReplacedTitles {
   TitleLocation locateName(TitleRecord current, Endpoint address) throws InterruptedException {
     TitleLocation location = locateId(current, address);
     if (location.servers().isEmpty() && !isServed(current)) {
-      for (TitleRecord replaced :
-          catalogue.listSuccession(current.entry().name()).reversed()) {
+      for (TitleRecord replaced : catalogue.listSuccession(current.entry().name()).reversed()) {
         if (replaced.isCurrent() || replaced.state() == TitleRecord.State.DELETED) {
           continue;
         }

@@ -283,7 +283,8 @@ public final class Catalogue {
     return index.listRecords(name).stream()
         .sorted(
             Comparator.comparing(TitleRecord::isCurrent)
-                .thenComparing(record -> store.getValue(CatalogueEdit.YIELDED_PREFIX + record.getId()) == null))
+                .thenComparing(record ->
+                    store.getValue(CatalogueEdit.YIELDED_PREFIX + record.getId()) == null))
         .toList();
   }
 

@@ -1,8 +1,5 @@
 package com.sowatch.tracker.control;
 
-import java.util.Collection;
-import java.util.Set;
-import java.util.stream.Stream;
 import com.google.common.collect.Lists;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleRecord;
@@ -11,11 +8,13 @@ import com.sowatch.protocol.Json;
 import com.sowatch.protocol.Limits;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +65,7 @@ final class CatalogueEdit {
   static final String UNVERIFIED_PREFIX = "titles/unverified-deletion/";
 
   /** The epoch of the latest forced recovery, or 0. Valid in the epoch that wrote it. */
-  private static final String RECOVERY_EPOCH_KEY = "titles/recovery-epoch";
+  static final String RECOVERY_EPOCH_KEY = "titles/recovery-epoch";
 
   /** For a title that turns out, after a restore, to have a successor under its name. */
   private static final Duration DEFAULT_RETENTION = Duration.ofDays(1);
@@ -81,6 +80,7 @@ final class CatalogueEdit {
   private final Map<String, @Nullable String> writes = new HashMap<>();
   private final Map<Integer, TitleRecord> touchedRecords = new HashMap<>();
   private final PolicyMirror policy;
+  final DecisionReader decisions;
 
   record Decision(TitleRecord.State state, long timeMs) {}
 
@@ -99,6 +99,7 @@ final class CatalogueEdit {
     draft.getValue(Transaction.EPOCH_KEY); // The transaction commits only in this epoch.
     epoch = ControlTable.getEpoch(table.getRevision());
     policy = new PolicyMirror(draft);
+    decisions = new DecisionReader(this, index, epoch, now);
   }
 
   /** Runs {@code body}, and keeps the policy's list of withdrawals equal to the records. */
@@ -135,7 +136,7 @@ final class CatalogueEdit {
       TitleRecord record = findRecord(each.getId());
       if (record != null
           && record.state() != TitleRecord.State.DELETED
-          && !precedesDeletion(record)
+          && !decisions.precedesDeletion(record)
           && (adopted.isCurrent() || record.getId() == titleId)) {
         putRecord(createNextRecord(record, state));
       }
@@ -149,7 +150,7 @@ final class CatalogueEdit {
   void recordDecision(String name, TitleRecord.State state) {
     writeValue(
         (state == TitleRecord.State.DELETED ? DELETION_PREFIX : WITHDRAWAL_PREFIX) + name,
-        Json.toText(new Decision(state, findNextTimeMs(name))));
+        Json.toText(new Decision(state, decisions.findNextTimeMs(name))));
   }
 
   /** Keeps registrations from taking any id up to {@code maxTitleId}. */
@@ -169,7 +170,7 @@ final class CatalogueEdit {
 
   /** Call in the transaction that starts a restore's epoch, which loses no decision. */
   void retainDecisions() {
-    writeValue(RECOVERY_EPOCH_KEY, Long.toString(findRecoveryEpoch()));
+    writeValue(RECOVERY_EPOCH_KEY, Long.toString(decisions.findRecoveryEpoch()));
   }
 
   boolean hasClaimedName(WriteGuard guard, String name) {
@@ -210,7 +211,9 @@ final class CatalogueEdit {
   CatalogueEntry registerTitle(TitleRegistration registration, @Nullable Duration retention) {
     String name = registration.name();
     TitleRecord existing = findCurrentRecord(name);
-    if (existing != null && findPublication(existing).timeMs == 0 && findLatestDecision(name).timeMs == 0) {
+    if (existing != null
+        && decisions.findPublication(existing).timeMs == 0
+        && decisions.findLatestDecision(name).timeMs == 0) {
       recordReturnedState(existing); // An earlier release stored its decisions only in the record.
     }
     if (existing != null && existing.entry().equals(registration.createEntry(existing.getId()))) {
@@ -226,7 +229,9 @@ final class CatalogueEdit {
             registration.createEntry(allocateId()),
             existing == null ? TitleRecord.State.AVAILABLE : existing.state(),
             0,
-            existing == null && index.listRecords(name).isEmpty() ? 0 : findNextTimeMs(name));
+            existing == null && index.listRecords(name).isEmpty()
+                ? 0
+                : decisions.findNextTimeMs(name));
     if (existing != null) {
       markReplaced(existing, Objects.requireNonNull(retention), REPLACEMENT_VERSION_STEP);
       writeValue(RETENTION_PREFIX + existing.getId(), Long.toString(retention.toSeconds()));
@@ -238,10 +243,10 @@ final class CatalogueEdit {
 
   /** Claims the name if {@code retention} is set. */
   private void recordPublication(TitleRecord record, @Nullable Duration retention) {
-    long nowMs = findNextTimeMs(record.entry().name());
+    long nowMs = decisions.findNextTimeMs(record.entry().name());
     Publication claim =
         retention == null
-            ? findPublication(record)
+            ? decisions.findPublication(record)
             : new Publication(nowMs, nowMs, retention.toSeconds());
     // As a guard value, so that concurrent publications of the same content do not conflict.
     draft.putGuardValue(
@@ -252,33 +257,12 @@ final class CatalogueEdit {
     }
   }
 
-  Publication findPublication(TitleRecord record) {
-    String text = readValue(PUBLICATION_PREFIX + record.getId());
-    return text == null ? new Publication(0, 0, 0) : Json.MAPPER.readValue(text, Publication.class);
-  }
-
-  /** Returns the time of an operator's write. It rises for each name, whatever the clocks do. */
-  private long findNextTimeMs(String name) {
-    long latestMs = findLatestDecision(name).timeMs;
-    for (TitleRecord record : index.listRecords(name)) {
-      if (record.state() != TitleRecord.State.DELETED) {
-        latestMs = Math.max(latestMs, findPublication(record).timeMs);
-      }
-    }
-    return Math.max(now.toEpochMilli(), latestMs + 1);
-  }
-
   void changeState(TitleRecord record, TitleRecord.State state) {
     if (record.state() != state
         && record.state() != TitleRecord.State.DELETED
-        && (state != TitleRecord.State.AVAILABLE || !precedesDeletion(record))) {
+        && (state != TitleRecord.State.AVAILABLE || !decisions.precedesDeletion(record))) {
       putRecord(createNextRecord(record, state));
     }
-  }
-
-  /** Returns whether the title was lost when its name was deleted. No undo may revive it. */
-  private boolean precedesDeletion(TitleRecord record) {
-    return !record.isCurrent() && findLaterDecision(DELETION_PREFIX, record) != null;
   }
 
   /** Writes a new version even for the same state, which a follower may know otherwise. */
@@ -307,20 +291,28 @@ final class CatalogueEdit {
       }
       if (known != null
           && returned.state() == TitleRecord.State.DELETED
-          && findPublication(known).timeMs > returned.version()) {
+          && decisions.findPublication(known).timeMs > returned.version()) {
         supersedeDeletion(known, returned.version());
       } else {
         adoptRecord(applyDecisions(returned, known), known != null && known.isCurrent());
       }
       updateLaterPublications(returned);
-    } else if (!hasDecisions
-        && known.state() == TitleRecord.State.DELETED
-        && readValue(RETENTION_PREFIX + known.getId()) != null) {
+    } else if (!hasDecisions) {
+      mergeOverwrittenRecord(returned, known);
+    }
+    return true;
+  }
+
+  private void mergeOverwrittenRecord(TitleRecord returned, TitleRecord known) {
+    String key = RETENTION_PREFIX + known.getId();
+    long remainingSeconds = returned.deletionEpochSecond() - now.getEpochSecond();
+    if (known.state() == TitleRecord.State.DELETED && readValue(key) != null) {
       // The title has expired here, but its successor still inherits its state.
       recordReturnedState(returned);
       updateLaterPublications(returned);
+    } else if (known.isCurrent() && remainingSeconds > readNumber(key)) {
+      writeValue(key, Long.toString(remainingSeconds)); // For when its successor is returned.
     }
-    return true;
   }
 
   /** Applies restored decisions to the titles of one name, some of which were returned before. */
@@ -334,11 +326,11 @@ final class CatalogueEdit {
     }
     TitleRecord claimant =
         listLiveRecords(titleIds).stream()
-            .filter(this::hasLaterClaim)
-            .max(Comparator.comparingLong(record -> findPublication(record).claimMs))
+            .filter(decisions::hasLaterClaim)
+            .max(Comparator.comparingLong(record -> decisions.findPublication(record).claimMs))
             .orElse(null);
     TitleRecord rival = findCurrentRecord(name);
-    if (claimant != null && (rival == null || !hasLaterClaim(rival))) {
+    if (claimant != null && (rival == null || !decisions.hasLaterClaim(rival))) {
       if (rival != null) {
         displaceRecord(rival, claimant);
       }
@@ -366,7 +358,7 @@ final class CatalogueEdit {
       return;
     }
     String key = UNVERIFIED_PREFIX + known.getId();
-    if (findPublication(known).timeMs > deletion.version()) {
+    if (decisions.findPublication(known).timeMs > deletion.version()) {
       supersedeDeletion(known, deletion.version());
     } else if (deletion.version() > readNumber(key) && deletion.version() <= now.toEpochMilli()) {
       writeValue(key, Long.toString(deletion.version()));
@@ -387,7 +379,7 @@ final class CatalogueEdit {
     // The expiry of a replaced title says nothing about its name.
     boolean mayBeExpiry =
         returned.state() == TitleRecord.State.DELETED && returned.deletionEpochSecond() != 0;
-    if (!mayBeExpiry && returned.version() > findDecision(RETURNED_PREFIX, name).timeMs) {
+    if (!mayBeExpiry && returned.version() > decisions.findDecision(RETURNED_PREFIX, name).timeMs) {
       writeValue(
           RETURNED_PREFIX + name, Json.toText(new Decision(returned.state(), returned.version())));
     }
@@ -396,7 +388,9 @@ final class CatalogueEdit {
   private void adoptRecord(TitleRecord record, boolean wasCurrent) {
     if (record.isCurrent()) {
       mergeCurrentRecord(record);
-    } else if (wasCurrent && record.state() != TitleRecord.State.DELETED && hasLaterClaim(record)) {
+    } else if (wasCurrent
+        && record.state() != TitleRecord.State.DELETED
+        && decisions.hasLaterClaim(record)) {
       putRecord(deriveRecord(record, record.state(), 0));
     } else {
       putRecord(record);
@@ -412,34 +406,22 @@ final class CatalogueEdit {
     TitleRecord rival = findCurrentRecord(name);
     if (rival == null || rival.getId() == record.getId()) {
       putRecord(record);
-    } else if (hasLaterClaim(rival)) {
+    } else if (decisions.hasLaterClaim(rival)) {
       displaceRecord(record, rival);
     } else if (rival.getId() > record.getId()) {
-      markReplaced(record, DEFAULT_RETENTION, 1);
+      inferReplacement(record, 0);
     } else {
-      markReplaced(rival, DEFAULT_RETENTION, 1);
+      inferReplacement(rival, readNumber(RETENTION_PREFIX + rival.getId()));
       putRecord(record);
     }
   }
 
   private void displaceRecord(TitleRecord record, TitleRecord claimant) {
-    long seconds =
-        Math.max(findPublication(claimant).retentionSeconds, DEFAULT_RETENTION.toSeconds());
-    markReplaced(record, Duration.ofSeconds(seconds), 1);
+    inferReplacement(record, decisions.findPublication(claimant).retentionSeconds);
     if (record.version() == 0 && record.getId() > claimant.getId()) {
       String key = DISPLACED_PREFIX + record.entry().name();
       writeValue(key, Long.toString(Math.max(readNumber(key), record.getId())));
     }
-  }
-
-  private boolean hasLaterClaim(TitleRecord record) {
-    return findPublication(record).claimMs > findSupersedingTimeMs(record.entry().name());
-  }
-
-  /** A publication up to this time no longer decides anything. */
-  private long findSupersedingTimeMs(String name) {
-    return Math.max(
-        findDecision(RETURNED_PREFIX, name).timeMs, findDecision(DELETION_PREFIX, name).timeMs);
   }
 
   /** The name's title ended in the lost history, so its publication was no later decision. */
@@ -454,7 +436,7 @@ final class CatalogueEdit {
 
   private void markIfYielded(TitleRecord record) {
     TitleRecord current = findCurrentRecord(record.entry().name());
-    if (current != null && current.getId() < record.getId() && hasLaterClaim(current)) {
+    if (current != null && current.getId() < record.getId() && decisions.hasLaterClaim(current)) {
       writeValue(YIELDED_PREFIX + record.getId(), "");
     }
   }
@@ -470,8 +452,8 @@ final class CatalogueEdit {
    * name was deleted before, the last of them has it.
    */
   private void updateLaterPublications(String name, Collection<Integer> titleIds) {
-    Decision returned = findDecision(RETURNED_PREFIX, name);
-    Decision latest = findLatestDecision(name);
+    Decision returned = decisions.findDecision(RETURNED_PREFIX, name);
+    Decision latest = decisions.findLatestDecision(name);
     if (latest.timeMs == 0) {
       return;
     }
@@ -479,8 +461,9 @@ final class CatalogueEdit {
         latest.state == TitleRecord.State.DELETED ? TitleRecord.State.AVAILABLE : latest.state;
     List<TitleRecord> published =
         listLiveRecords(titleIds).stream()
-            .filter(record -> findPublication(record).timeMs > findSupersedingTimeMs(name))
-            .sorted(Comparator.comparingLong(record -> findPublication(record).timeMs))
+            .filter(record ->
+                decisions.findPublication(record).timeMs > decisions.findSupersedingTimeMs(name))
+            .sorted(Comparator.comparingLong(record -> decisions.findPublication(record).timeMs))
             .toList();
     for (TitleRecord record : published.reversed()) {
       boolean takesName =
@@ -508,63 +491,23 @@ final class CatalogueEdit {
                 && readValue(RETENTION_PREFIX + known.getId()) != null
             ? Math.max(known.deletionEpochSecond(), returned.deletionEpochSecond())
             : returned.deletionEpochSecond();
-    if (findLaterDecision(DELETION_PREFIX, returned) != null) {
+    if (decisions.findLaterDecision(DELETION_PREFIX, returned) != null) {
       return deriveRecord(
           returned,
           TitleRecord.State.WITHDRAWN,
-          deletionEpochSecond == 0 ? now.plus(DEFAULT_RETENTION).getEpochSecond() : deletionEpochSecond);
+          deletionEpochSecond == 0
+              ? now.plus(DEFAULT_RETENTION).getEpochSecond()
+              : deletionEpochSecond);
     }
     return deriveRecord(
         returned,
         Objects.requireNonNullElse(
-            findLaterDecision(WITHDRAWAL_PREFIX, returned), returned.state()),
+            decisions.findLaterDecision(WITHDRAWAL_PREFIX, returned), returned.state()),
         deletionEpochSecond);
   }
 
-  private TitleRecord.@Nullable State findLaterDecision(String prefix, TitleRecord record) {
-    String name = record.entry().name();
-    Decision decision = findDecision(prefix, name);
-    return decision.timeMs > record.version() && !(precedesRecovery(prefix + name) && isUntimedSuccessor(record))
-        ? decision.state
-        : null;
-  }
-
-  private Decision findLatestDecision(String name) {
-    return Stream.of(WITHDRAWAL_PREFIX, DELETION_PREFIX, RETURNED_PREFIX)
-        .map(prefix -> findDecision(prefix, name))
-        .max(Comparator.comparingLong(Decision::timeMs))
-        .orElseThrow();
-  }
-
-  /** Returns a decision of time 0 if there is none. */
-  Decision findDecision(String prefix, String name) {
-    String text = readValue(prefix + name);
-    return text == null
-        ? new Decision(TitleRecord.State.AVAILABLE, 0)
-        : Json.MAPPER.readValue(text, Decision.class);
-  }
-
-  /** Earlier releases give every new title the version 0. */
-  private boolean isUntimedSuccessor(TitleRecord record) {
-    return record.version() == 0
-        && index.listRecords(record.entry().name()).stream()
-            .allMatch(other -> other.getId() <= record.getId());
-  }
-
-  /** Without a time, a record counts as lost in the latest forced recovery. */
-  private boolean precedesRecovery(String key) {
-    return ControlTable.getEpoch(draft.getEntry(key).revision()) < findRecoveryEpoch();
-  }
-
-  private long findRecoveryEpoch() {
-    ControlTable.Entry entry = draft.getEntry(RECOVERY_EPOCH_KEY);
-    return entry.value() != null && ControlTable.getEpoch(entry.revision()) == epoch
-        ? Long.parseLong(entry.value())
-        : epoch;
-  }
-
   private TitleRecord createNextRecord(TitleRecord record, TitleRecord.State state) {
-    long version = Math.max(record.version() + 1, findNextTimeMs(record.entry().name()));
+    long version = Math.max(record.version() + 1, decisions.findNextTimeMs(record.entry().name()));
     return new TitleRecord(record.entry(), state, record.deletionEpochSecond(), version);
   }
 
@@ -574,6 +517,11 @@ final class CatalogueEdit {
     return state == record.state() && deletionEpochSecond == record.deletionEpochSecond()
         ? record
         : new TitleRecord(record.entry(), state, deletionEpochSecond, record.version() + 1);
+  }
+
+  private void inferReplacement(TitleRecord record, long retentionSeconds) {
+    markReplaced(
+        record, Duration.ofSeconds(Math.max(retentionSeconds, DEFAULT_RETENTION.toSeconds())), 1);
   }
 
   private void markReplaced(TitleRecord record, Duration retention, int versionStep) {

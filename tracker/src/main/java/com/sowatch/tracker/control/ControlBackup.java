@@ -2,7 +2,6 @@ package com.sowatch.tracker.control;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.stream.Collectors;
 import com.google.common.collect.Iterables;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.alto.Topology;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -8,12 +8,12 @@ import static com.sowatch.tracker.control.CatalogueEdit.UNVERIFIED_PREFIX;
 import static com.sowatch.tracker.control.CatalogueEdit.WITHDRAWAL_PREFIX;
 import static com.sowatch.tracker.control.CatalogueEdit.YIELDED_PREFIX;
 
-import java.util.stream.Stream;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.Json;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +35,8 @@ final class DecisionRestorer {
   /** Returns false if an earlier release or a follower gave the record its version. */
   boolean hasDecisions(TitleRecord record) {
     String name = record.entry().name();
-    return Stream.of(PUBLICATION_PREFIX + record.getId(), WITHDRAWAL_PREFIX + name, DELETION_PREFIX + name)
+    return Stream.of(
+            PUBLICATION_PREFIX + record.getId(), WITHDRAWAL_PREFIX + name, DELETION_PREFIX + name)
         .mapToLong(key -> parseTimeMs(backup.getEntry(key).value()))
         .anyMatch(timeMs -> timeMs > 0 && timeMs + MAX_VERSION_INCREMENT >= record.version());
   }
@@ -55,9 +56,10 @@ final class DecisionRestorer {
     }
     hasNewDecision |= copyIfLater(WITHDRAWAL_PREFIX + name);
     hasNewDecision |= copyIfLater(DELETION_PREFIX + name);
-    long returnedVersion = edit.findDecision(RETURNED_PREFIX, name).timeMs();
+    long returnedVersion = edit.decisions.findDecision(RETURNED_PREFIX, name).timeMs();
     if (hasNewDecision
-        && records.stream().anyMatch(each -> each.version() == returnedVersion && hasDecisions(each))) {
+        && records.stream()
+            .anyMatch(each -> each.version() == returnedVersion && hasDecisions(each))) {
       edit.clearValue(RETURNED_PREFIX + name); // The backup has that record, so it was not lost.
     }
     hasNewDecision |= copyIfLater(RETURNED_PREFIX + name);

@@ -202,7 +202,8 @@ class ControlBackupTest {
   @CsvSource({"DELETED, true", "DELETED, false", "WITHDRAWN, true", "WITHDRAWN, false"})
   void publicationSupersedesOnlyTheDeletionOfARemovedKey(
       TitleRecord.State state, boolean isReturnedFirst) throws Exception {
-    var lost = new TitleRecord(node.publishTitle("film", 1), state, 0, System.currentTimeMillis() + 1);
+    var lost =
+        new TitleRecord(node.publishTitle("film", 1), state, 0, System.currentTimeMillis() + 1);
     await().until(() -> System.currentTimeMillis() > lost.version());
     ControlBackup backup = node.createBackup();
     loseGroup();
@@ -295,6 +296,57 @@ class ControlBackupTest {
     node.changeState("film", AVAILABLE);
 
     assertThat(node.readStates("film")).containsExactly(DELETED, WITHDRAWN, AVAILABLE);
+  }
+
+  @Test
+  void laterWithdrawalKeepsTheRetentionOfALostReplacement() throws Exception {
+    CatalogueEntry first = node.publishTitle("film", 1);
+    restoreBackup(node.createBackup());
+    long deletionSecond = Instant.now().plus(Duration.ofDays(30)).getEpochSecond();
+    long replacementMs = System.currentTimeMillis() + 1;
+    await().until(() -> System.currentTimeMillis() > replacementMs);
+    node.changeState("film", WITHDRAWN);
+
+    node.returnRecord(new TitleRecord(first, AVAILABLE, deletionSecond, 10));
+    node.returnRecord(
+        new TitleRecord(createRecord("film", 1).entry(), AVAILABLE, 0, replacementMs));
+
+    assertThat(node.catalogue.findRecord(0).deletionEpochSecond())
+        .isGreaterThanOrEqualTo(deletionSecond);
+  }
+
+  @Test
+  @ExpectedFailure("two-losses")
+  void replacementBetweenTwoLossesInheritsAnEarlierLostWithdrawal() throws Exception {
+    loseDecisionAndPublication(WITHDRAWN, 2);
+
+    assertThat(node.readStates("film")).containsExactly(WITHDRAWN, WITHDRAWN);
+  }
+
+  @Test
+  @ExpectedFailure("two-losses")
+  void publicationBetweenTwoLossesOutlastsAnEarlierLostDeletion() throws Exception {
+    loseDecisionAndPublication(DELETED, 1);
+
+    assertThat(node.readStates("film")).containsExactly(AVAILABLE);
+  }
+
+  private void loseDecisionAndPublication(TitleRecord.State state, int digit) throws Exception {
+    node.publishTitle("film", 1);
+    ControlBackup backup = node.createBackup();
+    node.changeState("film", state);
+    TitleRecord firstLost = node.catalogue.findRecord(0);
+    loseGroup();
+    restoreBackup(backup);
+    await().until(() -> System.currentTimeMillis() > firstLost.version());
+    node.publishTitle("film", digit);
+    List<TitleRecord> secondLost = node.catalogue.listRecords("film");
+    loseGroup();
+    restoreBackup(backup);
+    for (TitleRecord record : secondLost.reversed()) {
+      node.returnRecord(record);
+    }
+    node.returnRecord(firstLost);
   }
 
   @Test

@@ -77,7 +77,8 @@ class RestoreModelTest {
         }
         connectGroup(restored);
         switch (loss) {
-          case RESTORE, TWO_RESTORES, RESTORE_AND_RECOVERY -> backup.restoreInto(node.store, node.createGuard(), true);
+          case RESTORE, TWO_RESTORES, RESTORE_AND_RECOVERY ->
+              backup.restoreInto(node.store, node.createGuard(), true);
           case FORCED_RECOVERY -> restored.forceRecovery();
           // These reuse ids, which is K7.
           case ROLLBACK, RESTORE_AFTER_A_FOLLOWER -> restored.writeValue("titles/count", "10000");
@@ -182,7 +183,9 @@ class RestoreModelTest {
       boolean mayPlay = !expectedContents.isEmpty() && expectedStates.contains(AVAILABLE);
       if (current.size() != Math.min(1, expectedContents.size())
           || !current.stream().allMatch(this::isExpected)
-          || records.stream().filter(TitleRecord::isAvailable).anyMatch(each -> !mayPlay || !undeletedIds.contains(each.getId()))
+          || records.stream()
+              .filter(TitleRecord::isAvailable)
+              .anyMatch(each -> !mayPlay || !undeletedIds.contains(each.getId()))
           || records.stream()
               .anyMatch(each -> each.state() == DELETED && undeletedIds.contains(each.getId()))) {
         violations.add(
@@ -252,7 +255,8 @@ class RestoreModelTest {
       List<TitleRecord> differing = new ArrayList<>();
       for (TitleRecord record : remote) {
         TitleRecord stored = follower.getOrDefault(record.getId(), record);
-        if (record.state() == DELETED && record.deletionEpochSecond() != stored.deletionEpochSecond()) {
+        if (record.state() == DELETED
+            && record.deletionEpochSecond() != stored.deletionEpochSecond()) {
           differing.add(stored);
         }
         follower.merge(record.getId(), record, (own, _) -> own.isNewerThan(record) ? own : record);
