@@ -5,6 +5,16 @@ Status: open
 Found by benchmarks: 172 and 226 live sources expired in failovers of 500,000 viewers, and after a zone's loss with 1M viewers one survivor was at its network's limit, with a list p99 of 14 s.
 Expired sources are only absent from lists until their next heartbeat.
 
-It was not reproduced, and no fix was tried. Those runs need 32 vCPUs or many machines. In `sim` with 2,000 viewers, killing or cutting off the leader expired no source, also with only 1.2 times the necessary CPU or packet rate.
+**Cause.** Half of the sources return 8 s after a lost heartbeat, about 2 s before their stamps expire. A successor whose commits are late refuses them. They have forfeited their tokens by then, so they send again
+only a whole interval later. That fits the benchmark, where the two runs with expiries had refusals, and the third had almost none. In `sim` with 2,000 viewers, neither a leader's death nor 2 s of late commits
+expires a source; both, 9 s apart, expire 185.
 
-**It has no test**, since no small run shows it. `tools/benchmark-failover 401` is the reproduction.
+| Attempt, in that run | Expiries | Why it was removed |
+|---|---|---|
+| A refused source repeats at the retry time, without a token | 57 | It exceeds a client's promised send budget, at an overloaded tracker |
+| And that time is 0.25 to 0.75 s | 26 | The same |
+| Every source returns after 3.8 s | 1 | At three times a packet limit, 1.24% of the needs are unanswered, against 0.91% and a promise of 1% |
+
+The large runs were not repeated. A survivor at its network's limit is a matter of sizing.
+
+**Test.** `OverloadTest.successorWithLateCommitsExpiresNoSource`, an expected failure.

@@ -7,6 +7,6 @@ Found by a model reading the history of the tests.
 | Test | Change | Verdict |
 |---|---|---|
 | `PacketLimitEstimatorTest` | Loss of 16% in place of 30% | It hid [core-3](core-3.md). Restored |
-| `PacerTest` | The rate over 2 s in place of each second | Each second is checked again, but up to 1,020 of a capacity of 1,000, which the old bound refused. At three times the capacity one second has 1,020 and the next 960. The test's viewers return in whole cycles, and the pacer allows a burst of 1 s. The check over 2 s stays |
+| `PacerTest` | The rate over 2 s in place of each second | Restored, with the bound of 1,000. It hid that all viewers of one cycle got the same pace, and returned together in every round: one second had 1,020 and the next 960. Each reply now has its own pace, which the test's viewers follow |
 | `OverloadControllerTest` | A refused join retries after 2 to 6 s in place of 10 to 60 s | It follows a change of design: a refused viewer now gets a new descriptor first, whose `join_delay_ms` does the spreading. Kept |
 | `BytesRunTest` | A quarter of the exchanges may be misclassified | Commit 495e3a48 added this bound where there was none. It is loose, but weakened nothing. Kept |

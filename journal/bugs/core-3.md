@@ -26,7 +26,13 @@ A tracker cannot tell random loss from a packet limit until it has lowered the r
 The last change came from the trace of the 1.7%: a limit had been measured in a burst of retransmissions, so the rate never recovered to it, the cap applied, and the test began again. That probably caused the 22%.
 Before that change, 30,000 viewers behind a real packet limit recovered from a cut and from a kill with send rates of 1.32 and 1.07 times normal.
 
-**Cost.** The test itself stays: it refused 31 to 55% of the joins in the first 30 s, and recurs when the accepted loss has decayed, by calculation after about 8 minutes. Beside an accepted loss of 35%, a real limit is noticed only from 46%.
+**Second fix.** The test itself still refused 31 to 55% of the joins in the first 30 s, and the reproduction failed whenever it ended late. But under a packet limit a refusal saves no datagram, and the usual joins
+only replace viewers that leave. `JoinReserve` is a token bucket that gains a token for 20 exchanges while no limit is estimated, and that every admitted join drains. In an estimate's first 60 s, its tokens admit joins.
+A crowd has emptied it before it reaches a true limit.
+
+With 6,000 viewers, 0 of 174 joins were refused in the first 30 s, under a pace of up to 17 s, and 0 of 354 afterwards. With 3,000, none was refused, but that run set no limit at all.
+
+**Cost.** A crowd that arrives just after a true limit has fallen adds up to a fifth to the viewers. The test still paces viewers, and recurs when the accepted loss has decayed, by calculation after about 8 minutes. Beside an accepted loss of 35%, a real limit is noticed only from 46%.
 
 **Tests.** `PacketLimitEstimatorTest` has its 30% again, and `lossThatContinuesAtAlmostNoRateIsIgnored`. `heavyLossIsNeverIgnoredForLong` asserted the bug: that a loss of 35% at two rates is
-a limit. `heavyLossIsNotIgnoredForLongIfTheRateStaysLow` and `limitIsFoundBesideHeavyRandomLoss` keep what it protected.
+a limit. `heavyLossIsNotIgnoredForLongIfTheRateStaysLow` and `limitIsFoundBesideHeavyRandomLoss` keep what it protected. `NodeAdmissionTest` covers the second fix.

@@ -15,6 +15,9 @@ affects everyone is measured without bias, and viewers with a bad path mostly dr
 
 **Measured.** 2 of 180 joins were refused in the first 30 s, when the twelve first counted, and 0 of 354 in the next 60 s, with no pace.
 
-**What remains.** The flag cannot be verified. Someone who controls enough ids to send 4% of a tracker's list requests with a fresh id for each still fakes a loss; the pace then tests it ([core-3](core-3.md)).
+**Many ids.** The flag cannot be verified, so ids that send 4% of a tracker's list requests still fake a loss. But a true limit drops servers' datagrams too, and their credentials are not free. While under 2% of
+those are retries, the usual joins pass ([core-3](core-3.md)); `NodeAdmissionTest.usualJoinsPassUnderALimitThatOnlyViewersReport` shows it.
+
+**What remains.** Such ids still start a pace. Ignoring the loss altogether would hide a limit that only viewers' datagrams pass through.
 
 **Test.** `OverloadControllerTest.retriesOfTwelveViewersBesideManyOthersRefuseNoJoinForLong`.

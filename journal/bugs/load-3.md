@@ -5,9 +5,18 @@ Status: open
 Found by a model testing under load. Three trackers with 20,000 viewers shared one CPU with busy loops. With a third of their former CPU time they left 0.1% of the needs unanswered; with a fifth, 52%; with an
 eleventh, about 80%, and acknowledged nothing for 45 s. They recovered within 10 s. The documented guarantee ends at three times the capacity, but the requirement of explicit answers has no such limit.
 
-**Cause.** Not found. In `sim`, an eleventh of the CPU gives an eleventh of the goodput, so the pacer is not it; but 19% of the needs are unanswered, and 8 servers expire. `sim` does not model replication's CPU. By reading,
-that is the difference: a shard costs about 0.13 cores without any viewer, each tracker had 0.04, and a leader whose commits take 1 s refuses everything. No pace lowers that cost.
+**Cause.** The Raft groups collapse, not the pacer. Within 5 s every leader steps down for lack of replies, and no election succeeds until the limit ends; with 1/23 of a CPU each, the trackers' connections
+also time out. The serving, codec and socket threads then take only a third of the CPU time. Replication takes about as much, and the compiler, the collector and the control plane the rest.
+In `sim`, which has no such costs, an eleventh of the CPU gives an eleventh of the goodput; but 19% of the needs are unanswered, and 8 servers expire.
 
-No fix was tried. One attempt to repeat the run on three shared cores failed in its setup, because the generator fell behind.
+**Failed attempt.** Giving replication precedence, by raising the nice value of those three threads in running trackers. One run each:
+
+| Share of a CPU for each tracker | Nice value | Those threads' share | Acknowledgements from 5 s after the limit began |
+|---|---|---|---|
+| 1/14 | 0 | 33% | 0 |
+| 1/14 | 10, from the start | 10% | 0 |
+| 1/23 | 19, from second 15 | Almost none | 0 |
+
+The other threads took all that was freed, and still elected no leader. So no shedding or pacing of clients can help: the trackers' fixed work exceeds their CPU.
 
 **Test.** `OverloadTest.membersAtElevenTimesTheCpuAreAnsweredOrDelayedExplicitly`, an expected failure. It shows the missing answers, not the collapse.
