@@ -14,6 +14,6 @@ a tracker is isolated if it has heard none for 13 s, and almost no viewer, while
 
 **Measured.** With one real server, no viewer and UDP to one of three trackers dropped, its shards moved after 12 s. Stopping the server for 25 s moved none. The dormant peers moved none either.
 
-**What remains.** A small cluster without any server moves no shard, and has nothing to deliver either. The finding is for a whole tracker, so one shard whose commits are late stays; docs/architecture.md said otherwise, and was corrected.
+**What remains.** A small cluster without any server moves no shard, and has nothing to deliver either. The finding is for a whole tracker, so one shard whose commits are late stays ([late-shard](late-shard.md)).
 
 **Tests.** `IsolationTest.smallTrackerIsJudgedByItsServers`, `ShardLivenessTest.leaderKnowsWhetherServersReachIt` and `leaderExpectsHeartbeatsFromNeitherDormantNorDepartedPeers`. Each fails with its part of the fix disabled.

@@ -4,6 +4,7 @@ import static com.sowatch.core.ScriptedClient.getSourceIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.alto.MapTopology;
+import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Cadence;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
@@ -145,6 +146,18 @@ class ShardAnswerTest {
     fixture.sources.clear();
     fixture.advanceTime(400_000);
     assertThat(fixture.table.getRecordCount()).as("the map version and the epoch").isEqualTo(2);
+  }
+
+  @Test
+  void onlyTheLeaseHistoryStartsWithThePeersId() {
+    long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
+    joinViewer().reportFailure(peerId, FailureKind.REFUSED, 5);
+
+    List<Long> ids = new ArrayList<>();
+    fixture.table.forEachRecord(
+        ShardTable.Kind.SHARED_ENDPOINT, (_, value) -> ids.add(value.getLong()));
+
+    assertThat(ids).hasSize(2).containsOnlyOnce(peerId);
   }
 
   @Test

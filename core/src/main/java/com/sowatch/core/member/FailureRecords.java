@@ -23,6 +23,11 @@ final class FailureRecords {
     return value.remaining() % 2 == 1;
   }
 
+  /** The id is inverted, because an earlier build would take the record for that peer's history. */
+  static long readPeerId(ByteBuffer value) {
+    return ~value.getLong();
+  }
+
   /** Reads what follows the peer's id in the record. */
   static void readRecord(Member peer, ByteBuffer value, long nowMs) {
     peer.record.failuresRefreshMs = nowMs;
@@ -41,7 +46,7 @@ final class FailureRecords {
     peer.record.failuresRefreshMs = nowMs + REFRESH_INTERVAL_MS;
     int length = Long.BYTES + Reputation.ENCODED_BYTES + pairs.remaining();
     ByteBuffer value = writer.putRecord(ShardTable.Kind.SHARED_ENDPOINT, computeKey(peer), length);
-    reputation.encode(value.putLong(peer.peerId), nowMs);
+    reputation.encode(value.putLong(~peer.peerId), nowMs);
     value.put(pairs);
   }
 

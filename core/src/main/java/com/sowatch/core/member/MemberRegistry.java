@@ -93,7 +93,8 @@ public final class MemberRegistry {
         ShardTable.Kind.SHARED_ENDPOINT,
         (peerId, value) -> {
           if (FailureRecords.isFailureRecord(value)) {
-            FailureRecords.readRecord(getOrAddMember(value.getLong(), nowMs), value, nowMs);
+            Member peer = getOrAddMember(FailureRecords.readPeerId(value), nowMs);
+            FailureRecords.readRecord(peer, value, nowMs);
           } else if (!LeaseHistory.isHistoryRecord(value)) {
             endpoints.loadSource(getOrAddMember(peerId, nowMs), value.getLong());
           }

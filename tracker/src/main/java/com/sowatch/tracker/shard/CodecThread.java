@@ -166,7 +166,7 @@ final class CodecThread {
         grants.findRefusal(
             request, node.context.policy.withdrawnTitleIds(), System.currentTimeMillis() / 1_000);
     if (denial != null) {
-      Reply reply = Reply.refuse(request.getExchange(), denial, null);
+      Reply reply = node.flagIfPolicyIsStale(Reply.refuse(request.getExchange(), denial, null));
       node.metrics.recordReply(reply);
       onRefused.accept(reply);
     }

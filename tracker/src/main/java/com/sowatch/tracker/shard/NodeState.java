@@ -3,6 +3,7 @@ package com.sowatch.tracker.shard;
 import com.sowatch.core.runtime.LeaderHint;
 import com.sowatch.core.runtime.NodeContext;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.util.List;
@@ -31,6 +32,10 @@ final class NodeState {
     if (limit != null) {
       context.limitAdmission(limit);
     }
+  }
+
+  Reply flagIfPolicyIsStale(Reply reply) {
+    return MonotonicClock.readMs() < policyExpiryMs ? reply : reply.withStaleCatalogue();
   }
 
   private @Nullable LeaderHint findHint(int shardId) {

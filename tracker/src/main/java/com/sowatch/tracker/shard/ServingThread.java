@@ -180,7 +180,7 @@ final class ServingThread implements Scheduler, ClientTransport<Request> {
 
   @Override
   public void sendReply(Sender recipient, Reply shardReply) {
-    Reply reply = readMs() < node.policyExpiryMs ? shardReply : shardReply.withStaleCatalogue();
+    Reply reply = node.flagIfPolicyIsStale(shardReply);
     node.metrics.recordReply(reply);
     switch ((ClientSender) recipient) {
       case FutureSender sender -> sender.completeReply(reply);

@@ -3,6 +3,7 @@ package com.sowatch.tracker.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.core.ServerContact;
+import com.sowatch.testing.ExpectedFailure;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,9 @@ class IsolationTest extends ModelCluster {
 
   private final Map<Integer, IsolationDetector> detectors = new HashMap<>();
   private int nowSeconds;
+
+  /** One of this node's shards has late commits, and so reports no exchanges. */
+  private int lateShardNodeId = -1;
 
   @BeforeEach
   void startCluster() {
@@ -60,6 +64,14 @@ class IsolationTest extends ModelCluster {
     assertThat(Collections.frequency(createView().findShardLeaderIds(), 1)).isEqualTo(2);
   }
 
+  @ExpectedFailure("late-shard")
+  @Test
+  void oneShardWithLateCommitsMoves() {
+    lateShardNodeId = 1;
+
+    assertThat(runCluster(30)).isPositive();
+  }
+
   @Test
   void nothingMovesIfAllAreCutOffAndResumeSecondsApart() {
     int moveCount = runCluster(1, 0) + runCluster(20, 0, 1, 2) + runCluster(2, 1, 2);
@@ -83,6 +95,7 @@ class IsolationTest extends ModelCluster {
       for (int nodeId : layout.getMemberIds()) {
         int memberCount = SHARD_MEMBER_COUNT * Collections.frequency(shardLeaderIds, nodeId);
         double rate = List.of(isolatedIds).contains(nodeId) ? 10 : memberCount / 4.0;
+        rate -= nodeId == lateShardNodeId ? SHARD_MEMBER_COUNT / 4.0 : 0;
         IsolationDetector detector =
             detectors.computeIfAbsent(nodeId, _ -> new IsolationDetector());
         clientContacts.put(nodeId, detector.addSample(rate, memberCount, nowMs));

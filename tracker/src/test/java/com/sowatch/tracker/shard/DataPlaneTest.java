@@ -129,6 +129,23 @@ class DataPlaneTest {
   }
 
   @Test
+  void withdrawalFromAnUnconfirmedPolicyIsFlagged() throws Exception {
+    startCluster(10_000);
+    TestClient viewer = startClient(1);
+    var follower = cluster.getFollowers().getFirst();
+    ShardPolicy policy = ShardPolicy.DEFAULT.withWithdrawnTitleIds(Set.of(TestClient.TITLE_ID));
+    for (long ageMs : List.of(0L, 10_000L)) {
+      follower.dataPlane().setPolicy(policy, ageMs);
+
+      Reply reply =
+          viewer.callTracker(follower.getEndpoint(), viewer.createExchange(Purpose.JOIN, null));
+
+      assertThat(reply.refusal().reason()).isEqualTo(RefusalReason.TITLE_WITHDRAWN);
+      assertThat(reply.isCatalogueStale()).isEqualTo(ageMs > 0);
+    }
+  }
+
+  @Test
   void periodicTaskRunsAgainAfterAnException() throws Exception {
     var runs = new CountDownLatch(2);
     try (var executor = Executors.newSingleThreadScheduledExecutor()) {
