@@ -10,4 +10,4 @@ Found by a model that tried to break the fix of [final-1](final-1.md), in 2 of 2
 
 **Rejected.** Incrementing the version at an expiry: a returned expiry could then not be ordered against a publication.
 
-**Tests.** `ReturnedRecordsTest.withdrawalOfATitleThatExpiredAfterTheLossIsReturned`, and `RestoreModelTest`, which had wrongly assumed that followers return before an expiry. The reproduction passes.
+**Tests.** `ReturnedRecordsTest.withdrawalOfATitleThatExpiredAfterTheLossIsReturned` and `ControlBackupTest.successorInheritsTheReturnedWithdrawalOfAnExpiredTitle` fail without the fix. `RestoreModelTest` had wrongly assumed that followers return before an expiry. The reproduction passes.

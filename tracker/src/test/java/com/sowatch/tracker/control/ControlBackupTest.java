@@ -350,6 +350,18 @@ class ControlBackupTest {
   }
 
   @Test
+  void successorInheritsTheReturnedWithdrawalOfAnExpiredTitle() throws Exception {
+    CatalogueEntry first = node.publishTitle("film", 1);
+    restoreBackup(node.createBackup());
+    node.publishTitle("film", 2);
+    node.catalogue.deleteRecords(node.catalogue.listReplacedRecords("film"));
+
+    node.returnRecord(new TitleRecord(first, WITHDRAWN, 0, 1_000));
+
+    assertThat(node.readStates("film")).containsExactly(DELETED, WITHDRAWN);
+  }
+
+  @Test
   void deletionFromBeforeARecoveryDoesNotStopItsLostSuccessor() throws Exception {
     node.publishTitle("film", 1);
     node.changeState("film", DELETED);
