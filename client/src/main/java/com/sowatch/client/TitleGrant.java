@@ -31,6 +31,9 @@ final class TitleGrant extends RenewalTask {
   /** How long reads wait for the first check after such a gap; within a piece's deadline. */
   private static final int HOLD_MS = 2_000;
 
+  /** The time to reach a current tracker after a stale one's refusal, also across a failover. */
+  private static final int STALE_WITHDRAWAL_DELAY_MS = 30_000;
+
   private static final int MIN_REQUEST_SPACING_MS = 5_000;
   private static final int URGENT_REQUEST_SPACING_MS = 2_000;
 
@@ -49,6 +52,9 @@ final class TitleGrant extends RenewalTask {
 
   /** The latest confirmation that the title is not withdrawn, or attempt to get one. */
   private long checkedMs;
+
+  /** When a stale tracker's withdrawal binds, unless a current tracker accepts the pass first. */
+  private long staleWithdrawalMs = Long.MAX_VALUE;
 
   private long holdEndMs = Long.MIN_VALUE;
   private long requestCount;
@@ -117,7 +123,11 @@ final class TitleGrant extends RenewalTask {
   synchronized void recordReply(Reply reply) {
     RefusalReason reason = reply.refusal() == null ? null : reply.refusal().reason();
     long nowMs = clockMs.getAsLong();
-    if (reason == RefusalReason.TITLE_WITHDRAWN) {
+    if (isStaleWithdrawal(reply)) {
+      staleWithdrawalMs = Math.min(staleWithdrawalMs, nowMs + STALE_WITHDRAWAL_DELAY_MS);
+      requestRenewal();
+      limitBackoff(MIN_REQUEST_SPACING_MS);
+    } else if (reason == RefusalReason.TITLE_WITHDRAWN) {
       recordWithdrawal();
     } else if (reason == RefusalReason.NOT_GRANTED) {
       requestRenewal();
@@ -127,7 +137,15 @@ final class TitleGrant extends RenewalTask {
         && !detectGap(nowMs)) {
       // A non-leader may be cut off from the cluster, and after a gap the reply may predate it.
       checkedMs = nowMs;
+      staleWithdrawalMs = Long.MAX_VALUE;
     }
+  }
+
+  /** Returns whether {@code reply} is a withdrawal from a tracker that may have missed its undo. */
+  static boolean isStaleWithdrawal(Reply reply) {
+    return reply.isCatalogueStale()
+        && reply.refusal() != null
+        && reply.refusal().reason() == RefusalReason.TITLE_WITHDRAWN;
   }
 
   synchronized void recordWithdrawal() {
@@ -175,7 +193,11 @@ final class TitleGrant extends RenewalTask {
 
   @Override
   long getDueMs() {
-    detectGap(clockMs.getAsLong());
+    long nowMs = clockMs.getAsLong();
+    if (nowMs >= staleWithdrawalMs) {
+      recordWithdrawal();
+    }
+    detectGap(nowMs);
     return Math.min(dueMs, checkedMs + checkIntervalMs);
   }
 
@@ -193,6 +215,9 @@ final class TitleGrant extends RenewalTask {
     } catch (IOException e) {
       synchronized (this) {
         lastFailure = e.getMessage();
+        if (staleWithdrawalMs != Long.MAX_VALUE) {
+          recordWithdrawal();
+        }
       }
       credentials.requestRenewal(); // Its key may have been removed.
       throw e;

@@ -102,7 +102,7 @@ class ViewerAccessTest extends ViewerFixture {
     startServer(Behavior.HONEST);
     TitleGrant grant = startViewer().openTitle("title").getGrant();
     long dueMs = grant.getDueMs();
-    var reply = new Reply(0, 1, 1, null, null, new Refusal(RefusalReason.NO_SOURCE, 0), null);
+    Reply reply = createRefusal(RefusalReason.NO_SOURCE);
     suspendedMs.addAndGet(5_000);
 
     grant.recordReply(reply.withStaleCatalogue());
@@ -110,6 +110,47 @@ class ViewerAccessTest extends ViewerFixture {
 
     grant.recordReply(reply);
     assertThat(grant.getDueMs()).isGreaterThan(dueMs);
+  }
+
+  @Test
+  void currentTrackerOverrulesTheWithdrawalOfAStaleOne() throws Exception {
+    OpenTitle title = openWithStaleWithdrawal();
+
+    title.getGrant().recordReply(createRefusal(RefusalReason.NO_SOURCE));
+    suspendedMs.addAndGet(31_000);
+    title.getGrant().getDueMs();
+
+    assertThat(title.isOpen()).isTrue();
+  }
+
+  @Test
+  void staleWithdrawalBindsIfNoTrackerOverrulesIt() throws Exception {
+    OpenTitle title = openWithStaleWithdrawal();
+
+    suspendedMs.addAndGet(31_000);
+
+    await().until(() -> !title.isOpen());
+  }
+
+  @Test
+  void staleWithdrawalBindsSoonerWithoutTheAccountService() throws Exception {
+    OpenTitle title = openWithStaleWithdrawal();
+
+    isAccountReachable = false;
+    suspendedMs.addAndGet(5_000);
+
+    await().atMost(Duration.ofSeconds(15)).until(() -> !title.isOpen());
+  }
+
+  private OpenTitle openWithStaleWithdrawal() throws IOException {
+    startServer(Behavior.HONEST);
+    OpenTitle title = startViewer().openTitle("title");
+    title.getGrant().recordReply(createRefusal(RefusalReason.TITLE_WITHDRAWN).withStaleCatalogue());
+    return title;
+  }
+
+  private static Reply createRefusal(RefusalReason reason) {
+    return new Reply(0, 1, 1, null, null, new Refusal(reason, 0), null);
   }
 
   @Test
