@@ -15,6 +15,6 @@ Found by a model writing [windows-and-traversal-review.md](../windows-and-traver
 
 **A failed attempt.** The first version joined the group on the interface that has the local address. The lab's homes have their addresses by a route alone, so both pairs behind one router took all 100 pieces from servers. Such an address now uses the loopback interface.
 
-**Cost.** One more socket for an uploader behind NAT, and one local round trip. Viewers with one public address lose their local path if they are on different links, if multicast is blocked, or if the source runs an older SDK. The binding for Windows was not run.
+**Cost.** One more socket for a viewer behind NAT, and one local round trip. Viewers with one public address lose their local path if they are on different links, if multicast is blocked, or if the source runs an older SDK ([peers-4](peers-4.md)). The binding for Windows was not run.
 
 **Tests.** `PathTableTest.localEndpointThatNoPeerHasProvedGetsNoHandshake`. `RouterPairTest`, unchanged, shows that two viewers behind one router connect.

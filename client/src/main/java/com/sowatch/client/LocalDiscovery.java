@@ -11,6 +11,9 @@ import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,12 +30,22 @@ final class LocalDiscovery {
   /** In RFC 2365's local scope. The default hop limit of 1 keeps queries on the link. */
   private static final InetSocketAddress GROUP = new InetSocketAddress("239.255.83.87", 21_335);
 
+  private static final int CHECK_INTERVAL_MS = 2_000;
+  private static final int NO_INTERFACE = Integer.MIN_VALUE;
+
   private final PeerSockets sockets;
   private final LongSupplier peerId;
+  private final BiConsumer<Long, Endpoint> answerListener;
   private @Nullable Endpoint localEndpoint;
   private @Nullable UdpSocket groupSocket;
+  private @Nullable Future<?> checkTimer;
+  private int joinedInterfaceIndex = NO_INTERFACE;
+  private boolean hasWarned;
 
-  LocalDiscovery(PeerSockets sockets, LongSupplier peerId) {
+  /** {@code answerListener} gets the nonce and origin of each answer that is sent to the group. */
+  LocalDiscovery(
+      PeerSockets sockets, LongSupplier peerId, BiConsumer<Long, Endpoint> answerListener) {
+    this.answerListener = answerListener;
     this.sockets = sockets;
     this.peerId = peerId;
   }
@@ -44,26 +57,44 @@ final class LocalDiscovery {
     sockets.udp().flush();
   }
 
-  /** Answers queries on the interface of {@code newEndpoint}, or on none if it is null. */
+  /** Listens on the interface of {@code newEndpoint}, or on none if it is null. */
   void setLocalEndpoint(@Nullable Endpoint newEndpoint) {
     if (Objects.equals(newEndpoint, localEndpoint)) {
       return;
     }
     localEndpoint = newEndpoint;
-    if (groupSocket != null) {
-      var unused = groupSocket.getChannel().close();
-      groupSocket = null;
+    leaveGroup();
+    if (checkTimer != null) {
+      checkTimer.cancel(false);
     }
     if (newEndpoint != null) {
-      try {
-        joinGroup(newEndpoint.toSocketAddress().getAddress());
-      } catch (IOException e) {
-        logFailure(e);
-      }
+      InetAddress address = newEndpoint.toSocketAddress().getAddress();
+      checkMembership(address);
+      checkTimer =
+          sockets
+              .eventLoop()
+              .scheduleWithFixedDelay(
+                  () -> checkMembership(address),
+                  CHECK_INTERVAL_MS,
+                  CHECK_INTERVAL_MS,
+                  TimeUnit.MILLISECONDS);
     }
   }
 
-  private void joinGroup(InetAddress address) throws IOException {
+  /** A membership ends with its interface, and a new interface may get the same address. */
+  private void checkMembership(InetAddress address) {
+    try {
+      NetworkInterface networkInterface = findInterface(address);
+      if (networkInterface.getIndex() != joinedInterfaceIndex) {
+        leaveGroup();
+        joinGroup(address, networkInterface);
+      }
+    } catch (IOException e) {
+      recordFailure(e);
+    }
+  }
+
+  private static NetworkInterface findInterface(InetAddress address) throws IOException {
     NetworkInterface networkInterface = NetworkInterface.getByInetAddress(address);
     if (networkInterface == null) {
       // Linux sends from an address that is local only by a route through the loopback interface.
@@ -72,16 +103,30 @@ final class LocalDiscovery {
     if (networkInterface == null) {
       throw new IOException("no interface has the address " + address.getHostAddress());
     }
+    return networkInterface;
+  }
+
+  private void joinGroup(InetAddress address, NetworkInterface networkInterface)
+      throws IOException {
     groupSocket = bindGroupSocket(address);
-    groupSocket.startReceiving(this::answerQuery);
+    groupSocket.startReceiving(this::receiveDatagram);
+    joinedInterfaceIndex = networkInterface.getIndex();
     var unused =
         ((DatagramChannel) groupSocket.getChannel())
             .joinGroup(GROUP, networkInterface)
             .addListener(result -> {
               if (!result.isSuccess()) {
-                logFailure(result.cause());
+                recordFailure(result.cause());
               }
             });
+  }
+
+  private void leaveGroup() {
+    joinedInterfaceIndex = NO_INTERFACE;
+    if (groupSocket != null) {
+      var unused = groupSocket.getChannel().close();
+      groupSocket = null;
+    }
   }
 
   private UdpSocket bindGroupSocket(InetAddress address) throws IOException {
@@ -94,19 +139,38 @@ final class LocalDiscovery {
     }
   }
 
-  private void answerQuery(ByteBuffer query, InetSocketAddress sender) {
+  private void receiveDatagram(ByteBuffer datagram, InetSocketAddress sender) {
+    Endpoint origin = Endpoint.fromSocketAddress(sender);
+    if (!Connectivity.isLocalEndpoint(origin)) {
+      return;
+    }
+    if (Punches.isPunch(datagram)) {
+      answerListener.accept(Punches.decodeLeaseId(datagram), origin);
+    } else {
+      answerQuery(datagram, origin);
+    }
+  }
+
+  private void answerQuery(ByteBuffer query, Endpoint origin) {
     int idIndex = query.limit() - Long.BYTES;
     if (idIndex < query.position() || query.getLong(idIndex) != peerId.getAsLong()) {
       return;
     }
     ByteBuffer punch = query.duplicate().limit(idIndex);
-    Endpoint origin = Endpoint.fromSocketAddress(sender);
-    if (Punches.isPunch(punch) && Connectivity.isLocalEndpoint(origin)) {
-      sockets.sendPunch(origin, Punches.decodeLeaseId(punch), false);
+    if (Punches.isPunch(punch)) {
+      // Unicast is more reliable on Wi-Fi, but a stateful firewall does not relate it to the query.
+      long nonce = Punches.decodeLeaseId(punch);
+      sockets.sendPunch(origin, nonce, false);
+      sockets.sendPunch(Endpoint.fromSocketAddress(GROUP), nonce, false);
     }
   }
 
-  private static void logFailure(Throwable cause) {
-    LOGGER.warn("Viewers on this network cannot find this one at {}: {}", GROUP, cause.toString());
+  private void recordFailure(Throwable cause) {
+    leaveGroup();
+    if (!hasWarned) {
+      hasWarned = true;
+      LOGGER.warn(
+          "Viewers on this network cannot find this one at {}: {}", GROUP, cause.toString());
+    }
   }
 }

@@ -31,7 +31,6 @@ import com.sowatch.source.http.UploadAdmission;
 import com.sowatch.source.net.FallbackTransport;
 import com.sowatch.source.net.LogThrottle;
 import com.sowatch.source.net.ReplyListener;
-import com.sowatch.source.quic.QuicSocket;
 import com.sowatch.source.runtime.AgentDriver;
 import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.source.storage.StoredPiece;
@@ -73,7 +72,7 @@ final class ViewerSession
   private final ManifestProvider manifests;
   private final PeerSockets sockets;
   private final LocalDiscovery discovery;
-  private final CompletableFuture<Optional<QuicSocket>> quic;
+  private final PeerNetwork network;
   private final PeerPaths paths;
   private final PieceServer server;
   private final Uploader uploader;
@@ -83,7 +82,6 @@ final class ViewerSession
   private final TrackerTransport agentTransport;
   private final LogThrottle damageThrottle = new LogThrottle();
   private volatile double downlinkLimitBytesPerMs = Double.POSITIVE_INFINITY;
-
   private final SilenceTimer silenceTimer = new SilenceTimer(new SplittableRandom());
 
   /** Null until the first descriptor names the trackers. */
@@ -122,7 +120,7 @@ final class ViewerSession
     }
     cache.loadRetentionValues().forEach(inventory::putRetentionValue);
     sockets = network.sockets();
-    discovery = new LocalDiscovery(sockets, credentials::getPeerId);
+    discovery = new LocalDiscovery(sockets, credentials::getPeerId, this::onPunch);
     eventLoop = sockets.eventLoop();
     driver = new AgentDriver(eventLoop, this::pollAgent);
     cacheWriter =
@@ -151,7 +149,7 @@ final class ViewerSession
             options.slotCount,
             options.interceptor.acceptsConnections(),
             this::offerSlots);
-    quic = network.quic();
+    this.network = network;
     copyGrants = new CopyGrants(options.selectAccount(), manifests::loadManifest, eventLoop);
     transport =
         new FallbackTransport(
@@ -186,7 +184,7 @@ final class ViewerSession
                 settings.slotBitsPerSecond(),
                 ViewerSettings.estimateSlotRate(options.uplinkBitsPerSecond, options.slotCount)));
         agent.setStartDirect(options.isStartFromServer);
-        if (quic.join().isEmpty()) {
+        if (network.quic().join().isEmpty()) {
           agent.disableUdpTransfers();
         }
         uploader.onTitleJoined();
@@ -344,6 +342,9 @@ final class ViewerSession
         && reply.sequence() >= firstTitleSequence
         && !copyGrants.mayAnswerCopy(reply)) {
       playing.title().getGrant().recordReply(reply);
+      if (TitleGrant.isStaleWithdrawal(reply)) {
+        return; // As after a lost reply, the agent asks the other replicas.
+      }
     }
     options.interceptor.interceptReply(
         reply, passed -> driver.postEvent(nowMs -> applyReply(passed, nowMs)));
@@ -380,7 +381,7 @@ final class ViewerSession
 
   @Override
   public void answerLocalQueries(@Nullable Endpoint localEndpoint) {
-    discovery.setLocalEndpoint(options.slotCount > 0 ? localEndpoint : null);
+    discovery.setLocalEndpoint(localEndpoint);
   }
 
   @Override
