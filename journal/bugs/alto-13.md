@@ -4,6 +4,6 @@ Status: fixed
 
 Found by a model testing maps and their connectors. It compared the active version with that number minus one, which a restore or `--as-version` skips.
 
-**Fix.** A version without a parent is compared with the one before it in the answering tracker's history.
+**Fix.** It is compared with its recorded predecessor. The first fix searched the answering tracker's history, which may have a gap ([feeds-3](feeds-3.md)).
 
 **Test.** `MapReplicationTest.diffComparesANumberedPushWithThePreviousVersion` failed before the fix.

@@ -1,11 +1,11 @@
-# alto-16: a trusted Ed25519 client certificate got 401
+# alto-16: a trusted Ed25519 client certificate gets 401
 
-Status: fixed
+Status: open
 
-Found by a model testing maps and their connectors. Other key types worked.
+Found by a model testing maps and their connectors. RSA and ECDSA keys work.
 
-**Cause.** BoringSSL does not offer that signature algorithm to clients, so they send no certificate.
+**Cause.** BoringSSL does not offer that signature algorithm to clients, so they send no certificate. Netty's binding has no setter for the list.
 
-**Fix.** A listener with `alto_client_trust_file` uses the JDK's TLS. Its handshakes are slower, but viewers never use that listener.
+**Failed attempt.** With the JDK's TLS on that listener the certificate worked, but other clients no longer did ([feeds-6](feeds-6.md)).
 
-**Test.** `TlsFilesTest.clientCertificateMayHaveAnEd25519Key` failed before the fix.
+**Test.** `TlsFilesTest.clientCertificateMayHaveAnEd25519Key` is an expected failure.

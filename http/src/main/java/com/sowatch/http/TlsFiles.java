@@ -55,11 +55,7 @@ public record TlsFiles(Path certificateFile, Path keyFile) {
         InputStream key = openPemText(Files.readString(keyFile, ISO_8859_1))) {
       SslContext context =
           SslContextBuilder.forServer(certificates, key)
-              // BoringSSL asks clients for no Ed25519 certificate.
-              .sslProvider(
-                  OpenSsl.isAvailable() && clientAnchors == null
-                      ? SslProvider.OPENSSL
-                      : SslProvider.JDK)
+              .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
               .clientAuth(clientAnchors == null ? ClientAuth.NONE : ClientAuth.OPTIONAL)
               .trustManager(clientAnchors)
               .build();

@@ -32,7 +32,7 @@ final class CsvTable {
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|', ' ');
 
   /** Excludes a name such as #1, and a spreadsheet's error such as #REF!. */
-  private static final Pattern COMMENT_MARKER = Pattern.compile("#(?!\\d|[A-Z]+!)|//|;");
+  private static final Pattern COMMENT_MARKER = Pattern.compile("#(?!\\d+$|[A-Z/0]+[!?]|N/A)|//|;");
 
   private static final Pattern ADDRESS =
       Pattern.compile("(\\d+\\.[\\d.]+|\\p{XDigit}*:\\p{XDigit}*:[\\p{XDigit}:.]*)(/\\d*)?");
@@ -128,8 +128,9 @@ final class CsvTable {
           columnNames.getLast().equals("cost")
               ? header.separator() != ' '
                   && !cells.contains("")
-                  && NUMBER.matcher(cells.getLast()).matches()
-              : InetAddresses.isInetAddress(values.getFirst().replaceFirst("/\\d+$", ""));
+                  && cells.getLast().matches("\\d+([.,]\\d+)?")
+              : !(isTitle && values.contains(""))
+                  && InetAddresses.isInetAddress(values.getFirst().replaceFirst("/\\d+$", ""));
       if (isRow) {
         throw AltoException.forSyntax(
             "the line resembles a row, but has another separator, is quoted as a whole, or precedes"
@@ -165,8 +166,7 @@ final class CsvTable {
       throw AltoException.forSyntax("the row has more values than the header has columns");
     }
     // Names lose their punctuation, so the row would count as if it had no marker.
-    if (header.columnIndexes().contains(0)
-        && COMMENT_MARKER.matcher(trimValue(fields.getFirst())).lookingAt()) {
+    if (COMMENT_MARKER.matcher(trimValue(fields.getFirst())).lookingAt()) {
       throw AltoException.forSyntax(
           "the line may be a row or a comment; start a comment with '# ', or remove the marker");
     }

@@ -161,9 +161,10 @@ public final class PrefixImporter {
   private String parseOrigin(String text) {
     String digits = normalizeDigits(text);
     Matcher origins = ORIGINS.matcher(digits);
-    // Only CAIDA's table, which has a length column, writes a set of origins like that.
+    // Only CAIDA's table, with a length column and no header, writes a set of origins like that.
     if (!origins.matches()
-        || (columns.length() == null && GROUPED_DIGITS.matcher(digits).matches())) {
+        || ((columns.length() == null || !isNumeric(columns.length()))
+            && GROUPED_DIGITS.matcher(digits).matches())) {
       throw AltoException.forFieldValue(
           "isp", text, "is not an AS number in plain digits, such as 64500 or AS64500");
     }

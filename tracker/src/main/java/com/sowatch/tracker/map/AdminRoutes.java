@@ -102,7 +102,7 @@ record AdminRoutes(
     call.checkQueryNames(List.of("from", "to", "limit"));
     long to = selectVersion(call, "to");
     long from =
-        Objects.requireNonNullElse(findNumber(call, "from"), replica.findPreviousVersion(to));
+        Objects.requireNonNullElse(findNumber(call, "from"), publisher.findPreviousVersion(to));
     long limit = Objects.requireNonNullElse(findNumber(call, "limit"), 0L);
     try {
       pins.reserveMatrices(

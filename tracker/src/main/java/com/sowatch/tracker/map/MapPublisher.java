@@ -27,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class MapPublisher {
   static final String HEAD_KEY = "maps/head";
 
+  private static final String SEND_FAILURE_KEY = "maps/send-failure";
+
+  /** For each version that skipped numbers, the version before it. */
+  private static final String PREDECESSOR_PREFIX = "maps/predecessors/";
+
   private static final int MAX_ATTEMPT_COUNT = 5;
 
   /** Long enough for the control group's leadership, and with it following, to move away. */
@@ -208,7 +213,8 @@ final class MapPublisher {
       // The control group has just answered, so other trackers run.
       if (!peers.isEmpty()
           && getStorageProblem().isEmpty()
-          && peers.stream().noneMatch(peerClient::isReachable)) {
+          && peers.stream().noneMatch(peerClient::isReachable)
+          && claimSendFailure(info.version())) {
         String problem = "cannot send map version " + info.version() + " to any admin listener";
         storageFailure = new StorageFailure(problem, System.nanoTime());
       }
@@ -230,6 +236,10 @@ final class MapPublisher {
             }
             hook.prepareCommit(table, info);
             table.putValue(HEAD_KEY, info.formatTag());
+            long previousVersion = VersionInfo.parseVersion(head);
+            if (previousVersion + 1 < info.version()) {
+              table.putValue(PREDECESSOR_PREFIX + info.version(), Long.toString(previousVersion));
+            }
             return true;
           });
       if (isCommitted) {
@@ -245,6 +255,24 @@ final class MapPublisher {
           "version %d may or may not be committed; see 'sowatch map history': %s"
               .formatted(info.version(), e.getMessage()));
     }
+  }
+
+  /** If a second tracker cannot send {@code version} either, moving leaderships does not help. */
+  private boolean claimSendFailure(long version) throws IOException {
+    String value = Long.toString(version);
+    return cluster.runTransaction(table -> {
+      if (value.equals(table.getValue(SEND_FAILURE_KEY))) {
+        return false;
+      }
+      table.putValue(SEND_FAILURE_KEY, value);
+      return true;
+    });
+  }
+
+  long findPreviousVersion(long version) {
+    String key = PREDECESSOR_PREFIX + version;
+    String value = cluster.readLocalValues(key).get(key);
+    return value == null ? Math.max(0, version - 1) : Long.parseLong(value);
   }
 
   private void stageOnMajority(

@@ -180,17 +180,6 @@ final class MapReplica {
     }
   }
 
-  /** A restore or a numbered push skips numbers, and has no parent. */
-  long findPreviousVersion(long version) {
-    List<VersionInfo> history = store.listVersions();
-    for (int index = 1; index < history.size(); index++) {
-      if (history.get(index).version() == version && history.get(index).parentId() == 0) {
-        return history.get(index - 1).version();
-      }
-    }
-    return Math.max(0, version - 1);
-  }
-
   /** Returns the sources of a version in this tracker's history. */
   MapSources loadSources(long version) throws IOException {
     MapVersion current = active;

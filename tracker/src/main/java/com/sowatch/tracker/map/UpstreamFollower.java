@@ -119,13 +119,13 @@ final class UpstreamFollower {
       stream.publishUpdates();
       throw new IOException("the server closed the update stream");
     } catch (IOException e) {
-      boolean isIncomplete = stream != null && !stream.client.hasConsistentMaps();
-      if (stream != null && stream.hasReceivedMaps && !isIncomplete) {
+      if (stream != null && stream.hasReceivedMaps && stream.client.hasConsistentMaps()) {
         throw e;
       }
       // A server may advertise a stream that it refuses, or that a proxy blocks or buffers.
       if (System.nanoTime() - nextPollNs >= 0) {
         SourceMaps maps = connection.fetchMaps(connection.readDirectory());
+        boolean isIncomplete = !maps.maps().equals(selectResumeBase().maps());
         publishMaps(isIncomplete ? FollowedMaps.markIncompleteStream(maps) : maps);
         nextPollNs = computeNextPollNs();
       }
@@ -155,6 +155,8 @@ final class UpstreamFollower {
     private final UpdateStreamClient client;
     private boolean hasReceivedMaps;
     private long inconsistentWaitNs;
+    private @Nullable Thread directoryReader;
+    private volatile boolean isDirectoryChanged;
     private long nextDirectoryReadNs = computeNextPollNs();
 
     MonitoredStream(InputStream input, UpstreamConnection connection, UpstreamResources resources) {
@@ -182,10 +184,15 @@ final class UpstreamFollower {
               Math.min(subscription.pollIntervalSeconds(), MAX_INCONSISTENT_SECONDS))) {
         throw new IOException("the update stream delivers no network map with matching costs");
       }
-      if (System.nanoTime() - nextDirectoryReadNs >= 0) {
-        if (hasDirectoryChanged(connection, resources)) {
-          throw new IOException("the server's directory has changed");
-        }
+      if (isDirectoryChanged) {
+        throw new IOException("the server's directory has changed");
+      }
+      if (System.nanoTime() - nextDirectoryReadNs >= 0
+          && (directoryReader == null || !directoryReader.isAlive())) {
+        // A stalled request must not delay the stream.
+        directoryReader =
+            Thread.startVirtualThread(
+                () -> isDirectoryChanged = hasDirectoryChanged(connection, resources));
         nextDirectoryReadNs = computeNextPollNs();
       }
       long startNs = System.nanoTime();

@@ -24,11 +24,13 @@ import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,6 +44,8 @@ class MapFollowTest {
   private final Map<String, String> documents = new ConcurrentHashMap<>();
   private TestCluster cluster;
   private Node node;
+  private final CountDownLatch directoryStall = new CountDownLatch(1);
+  private volatile boolean isDirectoryStalled;
 
   @BeforeEach
   void startCluster() throws IOException {
@@ -107,6 +111,10 @@ class MapFollowTest {
         "/{name}",
         Access.PUBLIC,
         call -> {
+          if (call.getPathParameter("name").equals("directory") && isDirectoryStalled) {
+            directoryStall.countDown();
+            Thread.sleep(Long.MAX_VALUE);
+          }
           String json = documents.get(call.getPathParameter("name")).replace('\'', '"');
           call.sendBytes(200, "application/json", json.getBytes(UTF_8));
         });
@@ -121,9 +129,9 @@ class MapFollowTest {
         Access.PUBLIC,
         call -> {
           var output = call.startStream("text/event-stream");
-          output.write(documents.getOrDefault("events", "").replace('\'', '"').getBytes(UTF_8));
           while (true) {
-            output.write(":\n".getBytes(UTF_8));
+            String events = Objects.requireNonNullElse(documents.remove("events"), ":\n");
+            output.write(events.replace('\'', '"').getBytes(UTF_8));
             output.flush();
             Thread.sleep(100);
           }
@@ -258,10 +266,7 @@ class MapFollowTest {
   @ParameterizedTest
   @ValueSource(strings = {"", IDLE_STREAM})
   void changedDirectoryIsFollowed(String streamResource) throws Exception {
-    documents.put(
-        "events",
-        "event: application/json,n\ndata: %s\n\nevent: application/json,c\ndata: %s\n\n"
-            .formatted(NETWORK.replace('\n', ' '), formatCosts(3).replace('\n', ' ')));
+    queueFullMapEvents(3);
     try (var _ = followStaticServer(streamResource)) {
       cluster.assertConverges(1, 3);
       documents.put("d", formatCosts(5));
@@ -297,6 +302,37 @@ class MapFollowTest {
                   .getLocalStatus(MapSources.OPERATOR)
                   .startsWith("retrying"));
       cluster.assertConverges(2, 9);
+    }
+  }
+
+  private void queueFullMapEvents(int cost) {
+    documents.put(
+        "events",
+        "event: application/json,n\ndata: %s\n\nevent: application/json,c\ndata: %s\n\n"
+            .formatted(NETWORK.replace('\n', ' '), formatCosts(cost).replace('\n', ' ')));
+  }
+
+  @Test
+  @Timeout(40)
+  void stalledDirectoryDoesNotDelayTheStream() throws Exception {
+    queueFullMapEvents(3);
+    try (var _ = followStaticServer(IDLE_STREAM)) {
+      cluster.assertConverges(1, 3);
+      isDirectoryStalled = true;
+      directoryStall.await();
+      queueFullMapEvents(5);
+      cluster.assertConverges(2, 5);
+    }
+  }
+
+  @Test
+  void pollingContinuesIfARefusedStreamThenDeliversOnlyKeepAlives() throws Exception {
+    try (var _ = followStaticServer(IDLE_STREAM.replace("idle/stream", "refused"))) {
+      cluster.assertConverges(1, 3);
+      documents.put("directory", documents.get("directory").replace("refused", "idle/stream"));
+      waitUntil(() -> getFollowStatus().equals("streaming"));
+      documents.put("c", formatCosts(5));
+      cluster.assertConverges(2, 5);
     }
   }
 }

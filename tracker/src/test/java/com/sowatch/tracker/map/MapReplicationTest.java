@@ -441,4 +441,33 @@ class MapReplicationTest {
     assertThatThrownBy(() -> first.pushCostPatch(4)).hasMessageContaining("only 1 of 3 trackers");
     TestCluster.waitUntil(() -> first.problem.startsWith("cannot send map version 2"));
   }
+
+  @Test
+  void onlyOneTrackerReportsThatItCannotSendAVersion() throws Exception {
+    second.stopNode();
+    third.stopNode();
+    assertThatThrownBy(() -> first.pushCostPatch(4)).hasMessageContaining("only 1 of 3 trackers");
+    first.stopNode();
+    second.startNode();
+
+    assertThatThrownBy(() -> second.pushCostPatch(4)).hasMessageContaining("only 1 of 3 trackers");
+    Thread.sleep(500);
+    assertThat(second.problem).isEmpty();
+  }
+
+  @Test
+  void trackerThatMissedThePreviousVersionDoesNotCompareWithAnOlderOne() throws Exception {
+    third.stopNode();
+    first.pushCostPatch(4);
+    first.client.pushMaps(
+        createDocument(NETWORK, false),
+        createDocument(formatCosts(3), false),
+        null,
+        new ChangeOptions(null, 100L, null));
+    third.startNode();
+    cluster.assertConverges(100, 3);
+
+    assertThatThrownBy(() -> third.client.listChanges(null, null, 5))
+        .hasMessageContaining("version 2 is not in this tracker's history");
+  }
 }
