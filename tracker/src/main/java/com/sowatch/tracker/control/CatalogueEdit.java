@@ -1,6 +1,5 @@
 package com.sowatch.tracker.control;
 
-import com.google.common.collect.Lists;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
@@ -443,7 +442,12 @@ final class CatalogueEdit {
 
   private void updateLaterPublications(TitleRecord returned) {
     String name = returned.entry().name();
-    updateLaterPublications(name, Lists.transform(index.listRecords(name), TitleRecord::getId));
+    updateLaterPublications(
+        name,
+        index.listRecords(name).stream()
+            .filter(record -> record.state() != TitleRecord.State.DELETED)
+            .map(TitleRecord::getId)
+            .toList());
     markIfYielded(returned);
   }
 

@@ -31,7 +31,7 @@ public final class ControlBackup {
   /** The status of a restore that would replace maps or a policy without {@code overwrite}. */
   public static final int OVERWRITE_STATUS = 428;
 
-  private static final int NAMES_PER_TRANSACTION = 200;
+  private static final int RECORDS_PER_TRANSACTION = 500;
   private static final String MAP_HEAD_KEY = "maps/head";
   private static final String SUBJECT = "restore";
 
@@ -93,24 +93,27 @@ public final class ControlBackup {
     WriteGuard laterGuard = guard.rebaseOnSubject(store, SUBJECT);
     Map<String, List<TitleRecord>> recordsByName =
         records.stream().collect(Collectors.groupingBy(record -> record.entry().name()));
-    for (var batch : Iterables.partition(recordsByName.entrySet(), NAMES_PER_TRANSACTION)) {
+    for (List<TitleRecord> batch :
+        Iterables.partition(Iterables.concat(recordsByName.values()), RECORDS_PER_TRANSACTION)) {
       catalogue.runEdit(edit -> {
-        batch.forEach(each -> restoreName(store, edit, each.getKey(), each.getValue()));
+        var restorer = new DecisionRestorer(table, edit);
+        for (TitleRecord record : batch) {
+          if (!edit.mergeRecord(record, restorer.hasDecisions(record))) {
+            throw describeConflict(requireNonNull(edit.findRecord(record.getId())));
+          }
+        }
+        for (TitleRecord record : batch) {
+          restorer.restoreTitle(record);
+          String name = record.entry().name();
+          List<TitleRecord> nameRecords = requireNonNull(recordsByName.get(name));
+          if (record.equals(nameRecords.getLast())) {
+            restorer.restoreName(name, nameRecords, store.getCatalogueIndex().listRecords(name));
+          }
+        }
         return true;
       });
     }
     return laterGuard;
-  }
-
-  private void restoreName(
-      ControlStore store, CatalogueEdit edit, String name, List<TitleRecord> nameRecords) {
-    var restorer = new DecisionRestorer(table, edit);
-    for (TitleRecord record : nameRecords) {
-      if (!edit.mergeRecord(record, restorer.hasDecisions(record))) {
-        throw describeConflict(requireNonNull(edit.findRecord(record.getId())));
-      }
-    }
-    restorer.restoreName(name, nameRecords, store.getCatalogueIndex().listRecords(name));
   }
 
   /** Splits again the titles whose pins have not ended, over as many shards as there are. */

@@ -38,7 +38,7 @@ final class DecisionReader {
   long findNextTimeMs(String name) {
     long latestMs = findLatestDecision(name).timeMs();
     for (TitleRecord record : index.listRecords(name)) {
-      if (record.state() != TitleRecord.State.DELETED) {
+      if (record.isCurrent()) {
         latestMs = Math.max(latestMs, findPublication(record).timeMs());
       }
     }

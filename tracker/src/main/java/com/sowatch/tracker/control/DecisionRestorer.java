@@ -10,6 +10,7 @@ import static com.sowatch.tracker.control.CatalogueEdit.YIELDED_PREFIX;
 
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.Json;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -26,6 +27,7 @@ final class DecisionRestorer {
 
   private final ControlTable backup;
   private final CatalogueEdit edit;
+  private final Set<String> publishedNames = new HashSet<>();
 
   DecisionRestorer(ControlTable backup, CatalogueEdit edit) {
     this.backup = backup;
@@ -41,19 +43,23 @@ final class DecisionRestorer {
         .anyMatch(timeMs -> timeMs > 0 && timeMs + MAX_VERSION_INCREMENT >= record.version());
   }
 
-  /** Call after merging the backup's {@code records} of one name into its {@code known} ones. */
-  void restoreName(String name, List<TitleRecord> records, List<TitleRecord> known) {
-    boolean hasNewDecision = false;
-    for (TitleRecord record : records) {
-      hasNewDecision |= copyIfLater(PUBLICATION_PREFIX + record.getId());
-      for (String prefix :
-          List.of(Catalogue.SERVED_PREFIX, RETENTION_PREFIX, YIELDED_PREFIX, UNVERIFIED_PREFIX)) {
-        String value = backup.getEntry(prefix + record.getId()).value();
-        if (value != null && edit.readValue(prefix + record.getId()) == null) {
-          edit.writeValue(prefix + record.getId(), value);
-        }
+  /** Call after merging {@code record}. */
+  void restoreTitle(TitleRecord record) {
+    if (copyIfLater(PUBLICATION_PREFIX + record.getId())) {
+      publishedNames.add(record.entry().name());
+    }
+    for (String prefix :
+        List.of(Catalogue.SERVED_PREFIX, RETENTION_PREFIX, YIELDED_PREFIX, UNVERIFIED_PREFIX)) {
+      String value = backup.getEntry(prefix + record.getId()).value();
+      if (value != null && edit.readValue(prefix + record.getId()) == null) {
+        edit.writeValue(prefix + record.getId(), value);
       }
     }
+  }
+
+  /** Call after restoring all of a name's {@code records}; {@code known} are the catalogue's. */
+  void restoreName(String name, List<TitleRecord> records, List<TitleRecord> known) {
+    boolean hasNewDecision = publishedNames.contains(name);
     hasNewDecision |= copyIfLater(WITHDRAWAL_PREFIX + name);
     hasNewDecision |= copyIfLater(DELETION_PREFIX + name);
     long returnedVersion = edit.decisions.findDecision(RETURNED_PREFIX, name).timeMs();
@@ -63,7 +69,7 @@ final class DecisionRestorer {
       edit.clearValue(RETURNED_PREFIX + name); // The backup has that record, so it was not lost.
     }
     hasNewDecision |= copyIfLater(RETURNED_PREFIX + name);
-    if (hasNewDecision && !records.containsAll(known)) {
+    if (hasNewDecision && !Set.copyOf(records).containsAll(known)) {
       Set<Integer> titleIds = new TreeSet<>();
       records.forEach(record -> titleIds.add(record.getId()));
       known.forEach(record -> titleIds.add(record.getId()));

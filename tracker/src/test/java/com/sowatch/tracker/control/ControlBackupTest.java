@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -359,6 +360,26 @@ class ControlBackupTest {
     node.returnRecord(new TitleRecord(first, WITHDRAWN, 0, 1_000));
 
     assertThat(node.readStates("film")).containsExactly(DELETED, WITHDRAWN);
+  }
+
+  @Test
+  void restoreDividesANameWithManyTitlesAmongTransactions() throws Exception {
+    for (int count = 0; count < 3; count++) {
+      node.catalogue.registerTitles(
+          node.createGuard(),
+          IntStream.range(0, 500)
+              .mapToObj(index -> MockControlGroup.createRegistration("film", index % 2))
+              .toList(),
+          Duration.ofDays(1));
+    }
+    List<TitleRecord> expected = node.catalogue.listRecords("film");
+    ControlBackup backup = node.createBackup();
+    loseGroup();
+
+    restoreBackup(backup);
+
+    assertThat(node.catalogue.listRecords("film")).hasSize(1_500).isEqualTo(expected);
+    assertThat(node.maxRequestBytes).hasValueLessThan(500_000);
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** A control leader's table, and real stores that reach it through messengers with faults. */
@@ -30,6 +31,7 @@ final class MockControlGroup implements AutoCloseable {
     final ControlStore store;
     final Catalogue catalogue;
     volatile boolean isPartitioned;
+    final AtomicInteger maxRequestBytes = new AtomicInteger();
     private final AtomicReference<Callable<?>> responseLoss = new AtomicReference<>();
 
     private Node() throws IOException {
@@ -101,6 +103,7 @@ final class MockControlGroup implements AutoCloseable {
             Json.MAPPER.readValue(request, ControlServer.FetchRequest.class).afterRevision();
         return new ControlServer.FetchResponse(true, table.readPage(revision, Long.MAX_VALUE));
       }
+      maxRequestBytes.accumulateAndGet(request.length, Math::max);
       Transaction transaction = Json.MAPPER.readValue(request, Transaction.class);
       boolean isApplied = table.applyTransaction(transaction);
       Callable<?> action =
