@@ -86,6 +86,8 @@ class MembershipFaultTest {
     cluster.getTracker(5).start();
 
     waitForTrackers(5);
+    // No revision of the second founding's only epoch reaches this.
+    assertThat(cluster.waitUntilReady().routingVersion()).isGreaterThan(1L << 32);
     for (LocalTracker tracker : cluster.getTrackers()) {
       try (AdminClient client = createClient(tracker)) {
         assertThat(client.listTitles()).containsExactly(first, second);

@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class ControlPlane implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ControlPlane.class);
   public static final String LAYOUT_KEY = "layout";
+  public static final String FOUNDING_ID_KEY = TermOpening.FOUNDING_ID_KEY;
 
   static final String POLICY_KEY = "policy";
 
@@ -91,7 +92,7 @@ public final class ControlPlane implements AutoCloseable {
             new RepeatingTask("controller", STEP_INTERVAL, controller::runStep),
             new RepeatingTask(
                 "founding-merger",
-                Duration.ofSeconds(2),
+                Duration.ofMillis(500),
                 () -> merger.mergeFoundings(controller.getUnreachableIds())),
             new RepeatingTask("registration", Duration.ofMillis(500), this::registerNode),
             new RepeatingTask("announcer", Duration.ofMillis(500), this::announceNode),

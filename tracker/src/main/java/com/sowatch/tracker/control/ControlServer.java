@@ -30,18 +30,22 @@ final class ControlServer {
 
   private static final Logger LOG = LoggerFactory.getLogger(ControlServer.class);
   private static final int PAGE_CHAR_COUNT = 256 << 10;
+  private static final Duration SUSPENSION_DURATION = Duration.ofSeconds(10);
   private static final int LONG_POLL_MS = 1_000;
 
   private final ControlTable copy;
   private final AtomicReference<CompletableFuture<Boolean>> nextChange =
       new AtomicReference<>(new CompletableFuture<>());
   private volatile @Nullable Voter voter;
+  private volatile Suspension suspension = new Suspension("", 0);
   private volatile @Nullable ReplicationHost guardedHost;
 
   /** With {@code waitsForChange}, a leader that has nothing new holds the request for a while. */
   record FetchRequest(long afterRevision, boolean waitsForChange) {}
 
   record FetchResponse(boolean isLeader, ControlTable.Page page) {}
+
+  private record Suspension(String cause, long endNs) {}
 
   /** {@code openTerm} is the last term in which {@link #openLeadership} completed. */
   private record Voter(ControlMachine machine, Replica replica, long openTerm) {
@@ -85,14 +89,25 @@ final class ControlServer {
     return commitUnlessSealed(new Transaction(Map.of(), Map.of(SEAL_KEY, targetId)));
   }
 
-  /** Describes a second founding that has called this node, or returns an empty string. */
+  /** Refuses writes for a while, since the operator may keep another founding. */
+  void suspendWrites(String cause) {
+    suspension = new Suspension(cause, System.nanoTime() + SUSPENSION_DURATION.toNanos());
+  }
+
+  /** Describes another founding because of which writes are refused, or returns an empty string. */
   String findFoundingConflict() {
     if (copy.getEntry(SEAL_KEY).value() != null) {
       return "the cluster was founded twice, and this node waits to join the other founding";
     }
+    Suspension current = suspension;
+    if (!current.cause.isEmpty() && System.nanoTime() - current.endNs < 0) {
+      return current.cause;
+    }
     ReplicationHost host = guardedHost;
     Integer nodeId = host == null ? null : host.findConflictingNodeId();
-    return nodeId == null
+    // FoundingMerger decides about this cluster's own members.
+    Layout layout = nodeId == null ? null : ControlBackup.parseLayout(copy);
+    return nodeId == null || (layout != null && layout.getMemberIds().contains(nodeId))
         ? ""
         : "the cluster was founded twice, and node " + nodeId + " belongs to the other founding";
   }

@@ -1,5 +1,6 @@
 package com.sowatch.tracker.control;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.sowatch.protocol.Limits;
 import com.sowatch.replication.ReplicationException;
 import java.time.Duration;
@@ -32,7 +33,11 @@ final class FoundingMerger {
   private final Setting<Layout> layout;
   private final NodeRpc crossFoundingRpc;
 
-  private record FoundingStatus(@Nullable String foundingId, boolean isLeader) {}
+  /** Each attempt fetches a whole table. */
+  private final RateLimiter attempts = RateLimiter.create(0.5);
+
+  private record FoundingStatus(
+      @Nullable String foundingId, boolean isLeader, SecondFounding.Summary summary) {}
 
   /** The ids of the founding that ends, and of the one that remains. */
   private record Merge(String sourceId, String targetId) {}
@@ -66,7 +71,12 @@ final class FoundingMerger {
   void registerHandlers(NodeRpc rpc, Consumer<String> mergeListener) {
     ControlServer server = store.getServer();
     rpc.registerHandler(
-        GET_STATUS, _ -> new FoundingStatus(server.findFoundingId(), server.isLeader()));
+        GET_STATUS,
+        _ ->
+            new FoundingStatus(
+                server.findFoundingId(),
+                server.isLeader(),
+                SecondFounding.Summary.fromTable(store.getCopy())));
     rpc.registerHandler(
         SEAL,
         merge ->
@@ -91,7 +101,10 @@ final class FoundingMerger {
       String otherId = each.getValue().foundingId;
       if (otherId != null && !otherId.equals(ownId)) {
         var merge = new Merge(otherId, ownId);
-        if (each.getValue().isLeader && !isCommitted(merge)) {
+        String ambiguity = each.getValue().summary.findAmbiguity(layout.getValue());
+        if (!ambiguity.isEmpty()) {
+          store.getServer().suspendWrites(SecondFounding.REFUSAL_PREFIX + ambiguity);
+        } else if (each.getValue().isLeader && !isCommitted(merge) && attempts.tryAcquire()) {
           commitMerge(each.getKey(), merge);
         }
         if (isCommitted(merge)) {
@@ -117,6 +130,9 @@ final class FoundingMerger {
     }
     new SecondFounding(sealed).mergeTitles(store, layout.getValue());
     store.runTransaction(draft -> {
+      // Clients ignore a lower routing version than the second founding gave them.
+      RoutingVersion.writeRestoredVersion(
+          draft, store.getCopy(), sealed, System.currentTimeMillis());
       draft.putValue(MERGED_PREFIX + merge.sourceId, "");
       return true;
     });

@@ -13,11 +13,35 @@ import java.util.Set;
  * merges only if each of them is to a title name that this cluster lacks or agrees on.
  */
 final class SecondFounding {
+  static final String REFUSAL_PREFIX =
+      "the cluster was founded twice, and cannot merge the other founding: ";
+
   private static final String TITLE_GUARD_PREFIX = WriteGuard.KEY_PREFIX + "titles/";
   private static final int NAMES_PER_TRANSACTION = 200;
 
   private final ControlTable table;
   private final CatalogueIndex index;
+
+  record Summary(List<Integer> memberIds, long epoch) {
+    static Summary fromTable(ControlTable table) {
+      Layout layout = ControlBackup.parseLayout(table);
+      return new Summary(
+          layout == null ? List.of() : layout.getMemberIds(),
+          ControlTable.getEpoch(table.getRevision()));
+    }
+
+    /** Returns why this founding may be the one that the operator keeps, or an empty string. */
+    String findAmbiguity(Layout targetLayout) {
+      if (epoch > 0) {
+        return "it was restored or recovered";
+      }
+      // A proper subset, so that two foundings cannot each end the other.
+      List<Integer> targetIds = targetLayout.getMemberIds();
+      return targetIds.containsAll(memberIds) && targetIds.size() > memberIds.size()
+          ? ""
+          : "its members are " + memberIds;
+    }
+  }
 
   SecondFounding(ControlTable table) {
     this.table = table;
@@ -38,9 +62,11 @@ final class SecondFounding {
           .runEdit(edit -> {
             for (String name : names) {
               edit.findCurrentRecord(name); // A concurrent registration then fails the transaction.
-              for (TitleRecord record : listMissingRecords(name, target.getCatalogueIndex())) {
+              List<TitleRecord> records = listMissingRecords(name, target.getCatalogueIndex());
+              for (TitleRecord record : records) {
                 checkCondition(edit.mergeRecord(record), "both use title id " + record.getId());
               }
+              records.forEach(record -> edit.copyHistory(table, record));
             }
             return true;
           });
@@ -48,14 +74,8 @@ final class SecondFounding {
   }
 
   private void checkSettings(Layout targetLayout) {
-    Layout layout = ControlBackup.parseLayout(table);
-    List<Integer> memberIds = layout == null ? List.of() : layout.getMemberIds();
-    List<Integer> targetIds = targetLayout.getMemberIds();
-    // A proper subset, so that two foundings cannot each end the other.
-    checkCondition(
-        targetIds.containsAll(memberIds) && targetIds.size() > memberIds.size(),
-        "its members are " + memberIds);
-    checkCondition(ControlTable.getEpoch(table.getRevision()) == 0, "it was restored or recovered");
+    String cause = Summary.fromTable(table).findAmbiguity(targetLayout);
+    checkCondition(cause.isEmpty(), cause);
     ShardPolicy policy = PolicyMirror.parsePolicy(table.getEntry(ControlPlane.POLICY_KEY).value());
     checkCondition(
         table.getEntry(ControlMapCluster.HEAD_KEY).value() == null
@@ -93,8 +113,7 @@ final class SecondFounding {
 
   private static void checkCondition(boolean isMet, String cause) {
     if (!isMet) {
-      throw new ReplicationException(
-          "the cluster was founded twice, and cannot merge the other founding: " + cause);
+      throw new ReplicationException(REFUSAL_PREFIX + cause);
     }
   }
 }

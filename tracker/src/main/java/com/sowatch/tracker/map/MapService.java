@@ -54,7 +54,7 @@ public final class MapService implements AutoCloseable {
   public MapService(
       Path directory, MapCluster cluster, AdminClient client, Consumer<Topology> listener)
       throws IOException {
-    peerClient = new ReplicaClient(client);
+    peerClient = new ReplicaClient(client, cluster);
     this.cluster = cluster;
     store = new MapStore(directory);
     replica = new MapReplica(store, listener);

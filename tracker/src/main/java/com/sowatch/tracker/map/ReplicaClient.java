@@ -2,27 +2,33 @@ package com.sowatch.tracker.map;
 
 import com.google.common.util.concurrent.RateLimiter;
 import com.sowatch.admin.AdminClient;
+import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.IdleWatchdog;
+import com.sowatch.tracker.control.ControlPlane;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the replication routes of other trackers. */
-record ReplicaClient(AdminClient client) {
+record ReplicaClient(AdminClient client, MapCluster cluster) {
   static final String CANDIDATE_PATH = "/v1/maps/replica/candidate";
   static final String UPDATE_PATH = "/v1/maps/replica/update";
   static final Duration STAGE_TIMEOUT = Duration.ofSeconds(60);
 
+  private static final String FOUNDING_ID_HEADER = "Sowatch-Founding-Id";
+  private static final int OTHER_FOUNDING_STATUS = 421;
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
 
   /** Shorter, because the publisher then sends the file itself. */
@@ -44,9 +50,7 @@ record ReplicaClient(AdminClient client) {
   }
 
   private void putCandidate(URI peer, String query, BodyPublisher body) throws IOException {
-    client
-        .sendRequest(
-            peer, CANDIDATE_PATH + query, request -> request.PUT(body).timeout(STAGE_TIMEOUT))
+    sendRequest(peer, CANDIDATE_PATH + query, request -> request.PUT(body).timeout(STAGE_TIMEOUT))
         .body()
         .close();
   }
@@ -70,7 +74,7 @@ record ReplicaClient(AdminClient client) {
   InputStream fetchCandidate(URI parent, String tag) throws IOException {
     String path = CANDIDATE_PATH + "?tag=" + AdminClient.encodeText(tag);
     HttpResponse<InputStream> response =
-        IdleWatchdog.runWithTimeout(RELAY_TIMEOUT, () -> client.sendRequest(parent, path, _ -> {}));
+        IdleWatchdog.runWithTimeout(RELAY_TIMEOUT, () -> sendRequest(parent, path, _ -> {}));
     return IdleWatchdog.guardInput(response.body(), RELAY_TIMEOUT);
   }
 
@@ -79,8 +83,7 @@ record ReplicaClient(AdminClient client) {
     // The timeout applies to each wait, since a snapshot may take long on a slow link.
     HttpResponse<InputStream> response =
         IdleWatchdog.runWithTimeout(
-            FETCH_TIMEOUT,
-            () -> client.sendRequest(peer, UPDATE_PATH + "?after=" + version, _ -> {}));
+            FETCH_TIMEOUT, () -> sendRequest(peer, UPDATE_PATH + "?after=" + version, _ -> {}));
     if (response.statusCode() == 204) {
       response.body().close();
       return null;
@@ -103,7 +106,7 @@ record ReplicaClient(AdminClient client) {
     try (var _ = fetchUpdate(peer, Long.MAX_VALUE)) {
       return true;
     } catch (IOException e) {
-      return e instanceof HttpError;
+      return e instanceof HttpError error && error.getStatus() != OTHER_FOUNDING_STATUS;
     }
   }
 
@@ -111,7 +114,31 @@ record ReplicaClient(AdminClient client) {
   InputStream fetchSnapshot(URI peer, long version) throws IOException {
     String path = UPDATE_PATH + "?after=" + (version - 1) + "&version=" + version;
     return IdleWatchdog.guardInput(
-        client.sendRequest(peer, path, request -> request.timeout(STAGE_TIMEOUT)).body(),
-        FETCH_TIMEOUT);
+        sendRequest(peer, path, request -> request.timeout(STAGE_TIMEOUT)).body(), FETCH_TIMEOUT);
+  }
+
+  /** Refuses a caller of another founding, whose version numbers name other maps. */
+  void checkFounding(HttpCall call) throws HttpError {
+    String ownId = findFoundingId();
+    String callerId = call.findRequestHeader(FOUNDING_ID_HEADER);
+    if (ownId != null && callerId != null && !ownId.equals(callerId)) {
+      throw new HttpError(
+          OTHER_FOUNDING_STATUS, "this tracker belongs to a cluster that was founded separately");
+    }
+  }
+
+  private HttpResponse<InputStream> sendRequest(
+      URI peer, String path, Consumer<HttpRequest.Builder> customizer) throws IOException {
+    String foundingId = findFoundingId();
+    return client.sendRequest(
+        peer,
+        path,
+        foundingId == null
+            ? customizer
+            : customizer.andThen(request -> request.header(FOUNDING_ID_HEADER, foundingId)));
+  }
+
+  private @Nullable String findFoundingId() {
+    return cluster.readLocalValues(ControlPlane.FOUNDING_ID_KEY).get(ControlPlane.FOUNDING_ID_KEY);
   }
 }

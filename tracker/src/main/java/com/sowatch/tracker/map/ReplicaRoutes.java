@@ -18,28 +18,39 @@ record ReplicaRoutes(
   private static final int MAX_CALLS_PER_ROUTE = 4;
 
   void addRoutes(HttpService http, ExecutorService executor) {
-    http.addRoute(
+    addRoute(
+        http,
         "PUT",
         ReplicaClient.CANDIDATE_PATH,
-        Access.OPERATOR,
         new HandlerPool(executor, MAX_CALLS_PER_ROUTE).wrapHandler(this::receiveCandidate));
-    http.addRoute(
+    addRoute(
+        http,
         "GET",
         ReplicaClient.CANDIDATE_PATH,
-        Access.OPERATOR,
         new HandlerPool(executor, MAX_CALLS_PER_ROUTE).wrapHandler(this::relayCandidate));
     Handler sendUpdate =
         new HandlerPool(executor, MAX_CALLS_PER_ROUTE).wrapHandler(this::sendUpdate);
-    http.addRoute(
+    addRoute(
+        http,
         "GET",
         ReplicaClient.UPDATE_PATH,
-        Access.OPERATOR,
         call -> {
           if (AdminRoutes.getNumber(call, "after") < replica.getActive().getVersion()) {
             sendUpdate.handleCall(call);
           } else {
             call.sendHeaders(204, 0);
           }
+        });
+  }
+
+  private void addRoute(HttpService http, String method, String path, Handler handler) {
+    http.addRoute(
+        method,
+        path,
+        Access.OPERATOR,
+        call -> {
+          peerClient.checkFounding(call);
+          handler.handleCall(call);
         });
   }
 

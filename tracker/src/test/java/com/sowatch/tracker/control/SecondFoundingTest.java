@@ -59,6 +59,8 @@ class SecondFoundingTest extends ModelCluster {
         .hasSize(3)
         .isEqualTo(second.catalogue.listRecords("series"));
     assertThat(first.catalogue.findTitle("series")).isEqualTo(second.catalogue.findTitle("series"));
+    int replacedId = second.catalogue.listReplacedRecords("series").getFirst().getId();
+    assertThat(first.catalogue.findRetentionSeconds(replacedId)).isEqualTo(86_400);
     assertThat(first.publishTitle("later", 5).title().id())
         .isGreaterThan(second.catalogue.listRecords("series").getLast().getId());
   }

@@ -9,6 +9,7 @@ import com.sowatch.alto.MapSources;
 import com.sowatch.alto.MapTopology;
 import com.sowatch.alto.SourceMaps;
 import com.sowatch.alto.json.MapWriter;
+import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.map.MapClient.ChangeOptions;
 import com.sowatch.tracker.map.MapClient.Document;
 import com.sowatch.tracker.map.TestCluster.Node;
@@ -19,6 +20,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.channels.Channels;
 import java.nio.channels.Pipe;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -43,7 +45,7 @@ class CandidateRelayTest {
   @BeforeEach
   void startCluster(@TempDir Path directory) throws IOException {
     cluster = new TestCluster(directory, 7);
-    client = new ReplicaClient(cluster.nodes.getFirst().admin);
+    client = new ReplicaClient(cluster.nodes.getFirst().admin, cluster.nodes.getFirst());
     parent = cluster.nodes.get(1);
     child = cluster.nodes.get(3);
   }
@@ -52,6 +54,18 @@ class CandidateRelayTest {
   void stopCluster() {
     executor.shutdownNow();
     cluster.close();
+  }
+
+  @Test
+  void trackerOfAnotherFoundingGetsNoVersion() throws Exception {
+    cluster.table.put(ControlPlane.FOUNDING_ID_KEY, "first");
+    parent.pushFullMaps(5);
+    assertThat(client.offersUpdate(parent.url, 0)).isTrue();
+
+    cluster.nodes.getFirst().staleTable = Map.of(ControlPlane.FOUNDING_ID_KEY, "second");
+
+    assertThat(client.offersUpdate(parent.url, 0)).isFalse();
+    assertThat(client.isReachable(parent.url)).isFalse();
   }
 
   @Test
