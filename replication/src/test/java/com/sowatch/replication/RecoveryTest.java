@@ -352,6 +352,9 @@ class RecoveryTest extends ClusterFixture {
     cluster.commitEntries(1);
     cluster.waitForConvergence(1, 2, 3);
     cluster.moveLeadership(2);
+    cluster.waitUntil(
+        "node 2 has stored the first incarnations",
+        () -> Files.exists(cluster.getGroupDirectory(2).resolve("incarnations")));
     TestCluster.Node replaced = cluster.getNode(3);
     TestCluster.Node replacement =
         cluster.startNode(3, TestCluster.FOUNDER_IDS, new RecordingStateMachine(), newDirectory);
@@ -360,9 +363,6 @@ class RecoveryTest extends ClusterFixture {
       cluster.waitForConvergence(3);
       if (restartsMembers) {
         // Node 2 reads the superseded incarnation from its disk, and tells node 1.
-        cluster.waitUntil(
-            "node 2 has stored it",
-            () -> Files.exists(cluster.getGroupDirectory(2).resolve("incarnations")));
         cluster.stopNodes(1, 2, 3);
         cluster.eraseDisk(1);
         cluster.startNodes(1, 2);

@@ -33,6 +33,8 @@ final class IncarnationGuard {
   /** By node id and incarnation, whether that is superseded. */
   private final Map<Integer, SequencedMap<Long, Boolean>> incarnations = new HashMap<>();
 
+  private Runnable listener = () -> {};
+
   /** Returns the sender's incarnation, which an earlier release omits. */
   static Optional<Long> findIncarnation(Message message) {
     List<Long> values = message.getUnknownFields().getField(FIELD_NUMBER).getFixed64List();
@@ -53,12 +55,14 @@ final class IncarnationGuard {
     return !mergeEntry(nodeId, incarnation, false);
   }
 
-  /** Returns whether that changes any. */
-  synchronized boolean supersedeOthers(int nodeId, long incarnation) {
-    Map<Long, Boolean> entries = getEntries(nodeId);
-    Map<Long, Boolean> previous = Map.copyOf(entries);
-    entries.replaceAll((each, isSuperseded) -> isSuperseded || each != incarnation);
-    return !entries.equals(previous);
+  synchronized void supersedeOthers(int nodeId, long incarnation) {
+    List.copyOf(getEntries(nodeId).keySet())
+        .forEach(each -> mergeEntry(nodeId, each, each != incarnation));
+  }
+
+  /** {@code listener} runs after each change of the entries, and must not block. */
+  synchronized void setListener(Runnable listener) {
+    this.listener = listener;
   }
 
   /** Returns the input of {@link #mergeEntries}. */
@@ -79,9 +83,13 @@ final class IncarnationGuard {
 
   private synchronized boolean mergeEntry(int nodeId, long incarnation, boolean isSuperseded) {
     SequencedMap<Long, Boolean> entries = getEntries(nodeId);
+    Boolean previous = entries.get(incarnation);
     boolean result = entries.merge(incarnation, isSuperseded, Boolean::logicalOr);
     if (entries.size() > MAX_INCARNATIONS_PER_NODE) {
       entries.pollFirstEntry();
+    }
+    if (previous == null || previous != result) {
+      listener.run();
     }
     return result;
   }

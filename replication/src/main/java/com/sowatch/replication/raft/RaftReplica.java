@@ -26,6 +26,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +51,7 @@ public final class RaftReplica implements Replica {
   private final ApplyAdapter applier;
   private final Recovery recovery;
   private final GroupOperations operations;
+  private final AtomicBoolean isIncarnationWritePending = new AtomicBoolean();
   private volatile boolean isStopped;
 
   private interface BlockingAction {
@@ -67,6 +69,7 @@ public final class RaftReplica implements Replica {
     members = new MemberClient(groupId, host.transport());
     Optional.ofNullable(storage.getIncarnationFile().getInitialContent())
         .ifPresent(members.getIncarnations()::mergeEntries);
+    members.getIncarnations().setListener(this::scheduleIncarnationWrite);
     this.groupId = groupId;
     this.host = host;
     this.storage = storage;
@@ -235,17 +238,21 @@ public final class RaftReplica implements Replica {
     return members;
   }
 
-  /** The survey does not wait for the disk, which may be slow or full. */
-  void recordSurvey(int nodeId, long incarnation) {
-    members.checkIncarnation(nodeId, incarnation);
-    if (members.getIncarnations().supersedeOthers(nodeId, incarnation)) {
+  /** No request waits for the disk, which may be slow or full. */
+  private void scheduleIncarnationWrite() {
+    if (!isIncarnationWritePending.getAndSet(true)) {
       host.workers().execute(this::storeIncarnations);
     }
   }
 
   private void storeIncarnations() {
     try {
-      storage.getIncarnationFile().writeContent(members.getIncarnations()::encodeEntries);
+      storage
+          .getIncarnationFile()
+          .writeContent(() -> {
+            isIncarnationWritePending.set(false);
+            return members.getIncarnations().encodeEntries();
+          });
     } catch (IOException e) {
       LOGGER.warn("Group {}: cannot store the superseded incarnations: {}", groupId, e.toString());
     }

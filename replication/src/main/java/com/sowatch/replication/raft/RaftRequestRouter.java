@@ -134,7 +134,8 @@ public final class RaftRequestRouter {
     var request = MemberClient.IncarnationRequest.decode(bytes);
     RaftReplica replica = findReplica(request.groupId(), senderId);
     IncarnationGuard incarnations = replica.getMembers().getIncarnations();
-    replica.recordSurvey(senderId, request.incarnation());
+    replica.getMembers().checkIncarnation(senderId, request.incarnation());
+    incarnations.supersedeOthers(senderId, request.incarnation());
     return runBlocking(() ->
         completedFuture(
             ArrayUtils.addAll(incarnations.encodeEntries(), replica.readMemberState().encode())));

@@ -60,13 +60,18 @@ final class SecondFounding {
     for (List<String> names : Lists.partition(listNames(), NAMES_PER_TRANSACTION)) {
       new Catalogue(target)
           .runEdit(edit -> {
+            var restorer = new DecisionRestorer(table, edit);
             for (String name : names) {
               edit.findCurrentRecord(name); // A concurrent registration then fails the transaction.
               List<TitleRecord> records = listMissingRecords(name, target.getCatalogueIndex());
               for (TitleRecord record : records) {
-                checkCondition(edit.mergeRecord(record), "both use title id " + record.getId());
+                checkCondition(
+                    edit.mergeRecord(record, restorer.hasDecisions(record)),
+                    "both use title id " + record.getId());
               }
-              records.forEach(record -> edit.copyHistory(table, record));
+              if (!records.isEmpty()) {
+                restorer.restoreName(name, records, List.of());
+              }
             }
             return true;
           });
