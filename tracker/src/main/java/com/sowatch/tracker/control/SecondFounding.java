@@ -69,6 +69,7 @@ final class SecondFounding {
                     edit.mergeRecord(record, restorer.hasDecisions(record)),
                     "both use title id " + record.getId());
               }
+              records.forEach(restorer::restoreTitle);
               if (!records.isEmpty()) {
                 restorer.restoreName(name, records, List.of());
               }
