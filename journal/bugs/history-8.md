@@ -6,6 +6,10 @@ Found by a model testing histories of restores. It is what [delivery-5](delivery
 
 **Cause.** The follower sees exactly what it sees when its own cluster has been restored from an older backup, and then it must return the deletion. Both clusters descend from one backup, so a lineage id would not tell them apart either. Only the operator knows.
 
+**Why no rule can decide it.** Take these steps: restore backup X, delete a title, stop those trackers, restore X on empty ones, and start the first cluster's server. If the first cluster was production, the deletion must be returned. If it was a drill, it must not. Keys, `cluster_id`, backup, records and times can all be equal, and addresses may differ in both cases.
+
+**Considered, not built.** Trackers could refuse a deletion that is older than their backup, or newer than their restore. That stops some drills, but not the steps above, nor a deletion that reaches empty trackers. It would also refuse real ones: from a follower that was down through two restores, or after a later forced recovery.
+
 **What to do.** Give a drill its own `cluster_id` ([catalogue-15](catalogue-15.md)), or delete its servers' `.catalogue-ID.gz` before they join production.
 
 **Test.** `ReturnedRecordsTest.drillsDeletionDoesNotReachAProductionClusterThatWasRestoredLater`. Its steps are also those of a real restore, so a fix must add a step that marks the drill.
