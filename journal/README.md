@@ -108,12 +108,9 @@ One file for each design decision: the problem, every option with its numbers, a
 
 ### Open
 
+- [alto-16: a trusted Ed25519 client certificate gets 401](bugs/alto-16.md)
 - [control-1: emptied founders found a second cluster](bugs/control-1.md)
 - [delivery-2: a server that cannot poll the catalogue serves a withdrawn title](bugs/delivery-2.md)
-- [delivery-6: after a rotation and a restore, `--undo` and `publish` cannot revive a title](bugs/delivery-6.md)
-- [final-1: two publications after a restore erase a returned withdrawal](bugs/final-1.md)
-- [final-2: a returned withdrawal misses an intermediate title](bugs/final-2.md)
-- [history-6: returned records undo a `publish` of the backup's own content](bugs/history-6.md)
 - [history-8: a drill's deletion destroys a file of a production cluster that was itself restored](bugs/history-8.md)
 - [K3: a forced recovery replaces a newer copy, and a sole survivor's old disk leads](bugs/K3.md)
 - [K5: unexplained violations in runs with a lagging generator](bugs/K5.md)
@@ -123,8 +120,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [K13: a death after a fencing stops the group](bugs/K13.md)
 - [K15: an overload outlasts the faults of some loaded schedules](bugs/K15.md)
 - [K18: overload control was not tried against real CPU saturation](bugs/K18.md)
-- [K20: a stranger behind the same NAT chooses where a viewer sends handshakes](bugs/K20.md)
-- [K21: the account service has more power than it needs](bugs/K21.md)
 - [K22: an account service without trackers issues passes for a withdrawn title](bugs/K22.md)
 - [K24: a viewer can starve after more than 64 servers have answered 429](bugs/K24.md)
 - [K25: servers and titles are lost to viewers during a tracker outage](bugs/K25.md)
@@ -133,16 +128,32 @@ One file for each design decision: the problem, every option with its numbers, a
 - [K29: pieces are late at round trips of 200 ms and more](bugs/K29.md)
 - [K30: close followers take their pieces from servers](bugs/K30.md)
 - [K31: `mass-return` misses the gate, and a full-size simulation filled its heap](bugs/K31.md)
-- [K34: readiness, replication keys and join rates are weaker than they appear](bugs/K34.md)
+- [late-shard: one shard with late commits stays on its tracker](bugs/late-shard.md)
 - [load-3: real CPU saturation takes goodput to 0 (K18)](bugs/load-3.md)
 - [plain-write-delay: a write without headers that a proxy delays can run after a later one](bugs/plain-write-delay.md)
+- [two-losses: writes that two restores have lost are not ordered against each other](bugs/two-losses.md)
 - [W1: the demo's timing was made easier](bugs/W1.md)
 - [W2: needs without a reply counted as explicit overload](bugs/W2.md)
-- [W8: the checks of bans and starvation were weaker than the promises](bugs/W8.md)
 - [W9: tests of real processes fail now and then under contention](bugs/W9.md)
 
 ### Fixed
 
+- [admin-addresses: only the first address of a tracker's host name was used](bugs/admin-addresses.md)
+- [alto-1: `map import` dropped rows of a pipe](bugs/alto-1.md)
+- [alto-2: `map import` dropped rows with another separator](bugs/alto-2.md)
+- [alto-3: a commented cost row was applied](bugs/alto-3.md)
+- [alto-4: AS numbers with thousands separators were truncated](bugs/alto-4.md)
+- [alto-5: a nested address range lost its AS](bugs/alto-5.md)
+- [alto-6: a follower quoted one resource's tag for another](bugs/alto-6.md)
+- [alto-7: a streamed prefix move was held back forever](bugs/alto-7.md)
+- [alto-8: a stream of keep-alives was never replaced by polling](bugs/alto-8.md)
+- [alto-9: a follower ignored a changed directory](bugs/alto-9.md)
+- [alto-10: a follower quoted a stale network tag](bugs/alto-10.md)
+- [alto-11: in a rolling upgrade, a resumed follower overwrote an acknowledged push](bugs/alto-11.md)
+- [alto-12: slow downloads crashed a tracker whose map has feeds](bugs/alto-12.md)
+- [alto-13: `map diff` failed after a restore](bugs/alto-13.md)
+- [alto-14: `follow --stop` accepted a misspelled ISP](bugs/alto-14.md)
+- [alto-15: following stopped while the control leader could not send maps](bugs/alto-15.md)
 - [alto-stream-credential: an ALTO update stream outlasted its credential](bugs/alto-stream-credential.md)
 - [catalogue-1: a resumed tracker ran abandoned writes, which deleted a later title](bugs/catalogue-1.md)
 - [catalogue-2: `publish` exited with 0 and registered nothing](bugs/catalogue-2.md)
@@ -161,6 +172,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [catalogue-16: after a brief unmount, a server treats intact titles as damaged](bugs/catalogue-16.md)
 - [catalogue-17: during a tracker outage, viewers of a replaced title cannot renew their pass](bugs/catalogue-17.md)
 - [clients-1: the SDK dropped the path of the account service's URL](bugs/clients-1.md)
+- [close-waits-for-account: `Viewer.close` waits for a silent account service](bugs/close-waits-for-account.md)
 - [control-2: one DELETE request deleted two titles](bugs/control-2.md)
 - [control-3: one flipped bit in `control-table.gz` dropped a write](bugs/control-3.md)
 - [control-4: a tracker on a new address is never found](bugs/control-4.md)
@@ -182,12 +194,25 @@ One file for each design decision: the problem, every option with its numbers, a
 - [core-10: renewed lists named a peer behind NAT over TCP](bugs/core-10.md)
 - [core-11: NO_SOURCE although a free window fits](bugs/core-11.md)
 - [core-12: traversal off listed a peer behind NAT](bugs/core-12.md)
+- [decayed-successor: a replaced title expires although its successor is corrupt on disk](bugs/decayed-successor.md)
 - [delivery-1: `publish` omits whole renditions of an HLS title](bugs/delivery-1.md)
 - [delivery-3: a removed key still yields a server's TLS key](bugs/delivery-3.md)
 - [delivery-5: a drill's deletion reaches production when both have the default `cluster_id`](bugs/delivery-5.md)
+- [delivery-6: after a rotation and a restore, `--undo` and `publish` cannot revive a title](bugs/delivery-6.md)
 - [delivery-7: the account service's withdrawal probe fails open, and calls a live name withdrawn](bugs/delivery-7.md)
 - [delivery-8: a returned older title replaced a newer one](bugs/delivery-8.md)
+- [disks-1: members that restart forget a frozen tracker](bugs/disks-1.md)
+- [disks-2: a backup with many titles for each name cannot be restored](bugs/disks-2.md)
 - [downlink-near-slot-rate: pieces were late on a downlink just below the slot rate](bugs/downlink-near-slot-rate.md)
+- [duplicate-node-id: a second process with a running tracker's id joins the cluster](bugs/duplicate-node-id.md)
+- [empty-forwarded-hop: an empty element in a forwarded header hides the viewer's address](bugs/empty-forwarded-hop.md)
+- [feeds-1: an outage of all admin listeners made every tracker unready](bugs/feeds-1.md)
+- [feeds-2: a refused second process forms a quorum after a pause of the first](bugs/feeds-2.md)
+- [feeds-3: `map diff` compared with the wrong version](bugs/feeds-3.md)
+- [feeds-4: a stalled directory request delayed a healthy update stream](bugs/feeds-4.md)
+- [feeds-5: a stream of keep-alives ended polling if it was refused first](bugs/feeds-5.md)
+- [feeds-6: a listener with client certificates refused some host names and ciphers](bugs/feeds-6.md)
+- [feeds-7: `map import` refused valid title rows, and still misread three inputs](bugs/feeds-7.md)
 - [field-1: an `Error` during the start leaves a tracker half started](bugs/field-1.md)
 - [field-2: an IPv6-only viewer could not start](bugs/field-2.md)
 - [field-3: losing the first of two account services stopped all playback](bugs/field-3.md)
@@ -196,6 +221,13 @@ One file for each design decision: the problem, every option with its numbers, a
 - [field-6: references in DASH descriptors are neither published nor refused](bugs/field-6.md)
 - [field-7: a dead tracker's host name blocks the others' restart](bugs/field-7.md)
 - [field-8: a server copies from another ISP beside an idle server in its own PID](bugs/field-8.md)
+- [final-1: two publications after a restore erase a returned withdrawal](bugs/final-1.md)
+- [final-2: a returned withdrawal misses an intermediate title](bugs/final-2.md)
+- [founding-1: a second founding's maps replace the first's](bugs/founding-1.md)
+- [founding-2: leftover trackers acknowledge writes beside a restored cluster](bugs/founding-2.md)
+- [founding-3: a second founding that calls its seeds stops all writes](bugs/founding-3.md)
+- [founding-4: a merge lowers the routing version](bugs/founding-4.md)
+- [founding-5: a merge drops a replaced title's retention](bugs/founding-5.md)
 - [guards-2: a copier that turned to HTTPS made the leader throw](bugs/guards-2.md)
 - [guards-3: the runbook's certificate renewal stops every tracker](bugs/guards-3.md)
 - [guards-4: a renewed credential changes a server's TLS key at its next restart](bugs/guards-4.md)
@@ -207,6 +239,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [history-3: followers drop their withdrawals when an outdated one reaches empty trackers first](bugs/history-3.md)
 - [history-4: after a rollback, replaced names lost their current title](bugs/history-4.md)
 - [history-5: writes-5 remained with `publish --each`](bugs/history-5.md)
+- [history-6: returned records undo a `publish` of the backup's own content](bugs/history-6.md)
 - [history-7: `publish --replace` after a restore erased a withdrawal that was returned later](bugs/history-7.md)
 - [history-9: after a restore, a replaced title is never deleted](bugs/history-9.md)
 - [impossible-titles: an impossible title name or id looks like a tracker outage](bugs/impossible-titles.md)
@@ -219,11 +252,23 @@ One file for each design decision: the problem, every option with its numbers, a
 - [K16: a QUIC transfer could wait without end](bugs/K16.md)
 - [K17: a stalled log read quarantines a leader, and a damaged `identity` stops a start](bugs/K17.md)
 - [K19: viewers without a lease banned any peer](bugs/K19.md)
+- [K20: a stranger behind the same NAT chooses where a viewer sends handshakes](bugs/K20.md)
+- [K21: the account service has more power than it needs](bugs/K21.md)
 - [K23: one client address could take a listener's connections or a server's slots](bugs/K23.md)
 - [K28: with drifting clocks, late pieces rose steadily](bugs/K28.md)
 - [K32: a copy loses its file lock, and republishing hides a withdrawal](bugs/K32.md)
 - [K33: terms shorter than a lease never freed a dead viewer's slot](bugs/K33.md)
+- [K34: readiness, replication keys and join rates are weaker than they appear](bugs/K34.md)
+- [late-recovery: an abandoned forced recovery runs later](bugs/late-recovery.md)
 - [lease-renewals: valid renewals were refused](bugs/lease-renewals.md)
+- [lists-1: NO_SOURCE beside a server whose idle slots another shard held](bugs/lists-1.md)
+- [lists-2: a new leader renewed leases beyond a lower limit](bugs/lists-2.md)
+- [lists-3: lists cycled through seven unreachable servers](bugs/lists-3.md)
+- [lists-4: an outage of all servers makes healthy trackers count as unreachable](bugs/lists-4.md)
+- [lists-5: a slow disk causes endless transfers](bugs/lists-5.md)
+- [lists-6: a leader behind a slow link keeps its shards](bugs/lists-6.md)
+- [lists-7: NO_SOURCE although a peer's free window fits](bugs/lists-7.md)
+- [lists-8: a change of leader ended a peer's backoff](bugs/lists-8.md)
 - [load-1: a lagging generator made the checker report silence that did not happen](bugs/load-1.md)
 - [load-2: a run with random faults passed although it never recovered](bugs/load-2.md)
 - [maps-1: adding one PID crashed a tracker with open update streams](bugs/maps-1.md)
@@ -259,6 +304,12 @@ One file for each design decision: the problem, every option with its numbers, a
 - [operator-3: a restore soon after a key rotation loses titles and undoes withdrawals](bugs/operator-3.md)
 - [operator-4: a cost patch after renaming 10,000 PIDs crashed two trackers](bugs/operator-4.md)
 - [operator-5: concurrent map patches were refused](bugs/operator-5.md)
+- [peers-1: a server that polls only a stale tracker serves a withdrawn title](bugs/peers-1.md)
+- [peers-2: a restart forgets a withdrawal that a server learned without the catalogue](bugs/peers-2.md)
+- [peers-3: a server with a rejected credential misses an undo](bugs/peers-3.md)
+- [peers-4: viewers in one home lost their local path after the fix of K20](bugs/peers-4.md)
+- [peers-6: one accuser banned a peer during an upgrade](bugs/peers-6.md)
+- [pem-trailing-blanks: a listener refuses a certificate whose lines end in spaces](bugs/pem-trailing-blanks.md)
 - [playback-1: after a change of title, a read returned the previous title's bytes](bugs/playback-1.md)
 - [playback-2: one seek disabled server comparisons](bugs/playback-2.md)
 - [playback-3: with a read timeout below 4 s, no stall counted as late](bugs/playback-3.md)
@@ -275,7 +326,15 @@ One file for each design decision: the problem, every option with its numbers, a
 - [restore-6: after a restore on other addresses, running servers never register again](bugs/restore-6.md)
 - [restore-7: viewers stayed with a shard that a restore had removed](bugs/restore-7.md)
 - [restore-9: `restore` refused a table that was copied during an append](bugs/restore-9.md)
+- [restore-disk: a restore does not leave a tracker whose disk has failed](bugs/restore-disk.md)
 - [restore-leads: a restore skipped its confirmation, and forgot pinned splits](bugs/restore-leads.md)
+- [runbook-1: a restore revives a replaced title, and shortens its retention](bugs/runbook-1.md)
+- [runbook-2: a tracker that missed a key rotation captures its clients](bugs/runbook-2.md)
+- [runbook-3: after an undone withdrawal, a name gives the title that it replaced](bugs/runbook-3.md)
+- [runbook-4: after a restore, a name goes back to the title that it replaced](bugs/runbook-4.md)
+- [runbook-5: a replaced title expires while its successor's only server is dead](bugs/runbook-5.md)
+- [runbook-6: no server copies a title from a drained server](bugs/runbook-6.md)
+- [runbook-7: a change of leader forgot a failed pair](bugs/runbook-7.md)
 - [sdk-1: a manifest download that slowed down was never replaced](bugs/sdk-1.md)
 - [sdk-2: no viewer started while the first account service answered 503](bugs/sdk-2.md)
 - [sdk-3: a search's requests starved each other on a throttled downlink](bugs/sdk-3.md)
@@ -285,6 +344,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [silent-upstream-stream: an update stream that delivered nothing was never replaced by polling](bugs/silent-upstream-stream.md)
 - [slow-copies: a copy or a manifest on a slow path never completes](bugs/slow-copies.md)
 - [stale-pacing: the gateway paced cached segments by an old estimate](bugs/stale-pacing.md)
+- [start-1: a starting tracker answered without its policy or its routes](bugs/start-1.md)
 - [state-read-error: a read error at a viewer's start deleted its credential](bugs/state-read-error.md)
 - [swarm-1: a renewed and restarted server is useless during a later tracker outage](bugs/swarm-1.md)
 - [swarm-2: a viewer whose uploads resumed on a fallback shard fell silent](bugs/swarm-2.md)
@@ -293,6 +353,13 @@ One file for each design decision: the problem, every option with its numbers, a
 - [swarm-9: copies made the playing title late](bugs/swarm-9.md)
 - [swarm-10: at 128 kbit/s, no piece arrived](bugs/swarm-10.md)
 - [swarm-11: the search had other rates than documented](bugs/swarm-11.md)
+- [titles-1: a displaced title counts as a successor](bugs/titles-1.md)
+- [titles-2: a restore omits the decisions in its backup](bugs/titles-2.md)
+- [titles-3: an expiry erases a lost withdrawal](bugs/titles-3.md)
+- [titles-4: an undo revives a deleted name's lost title](bugs/titles-4.md)
+- [titles-5: a replaced tracker that resumes forms a second quorum](bugs/titles-5.md)
+- [titles-6: a forced recovery voids later decisions](bugs/titles-6.md)
+- [titles-7: a restore forgets a replaced title's retention](bugs/titles-7.md)
 - [tls-key-mismatch: a listener started with the key of another certificate](bugs/tls-key-mismatch.md)
 - [undo-hold-clock: the hold after an undo compared two trackers' clocks](bugs/undo-hold-clock.md)
 - [uplink-longer-route: a longer route stopped uploads for up to two hours](bugs/uplink-longer-route.md)
@@ -317,6 +384,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [W5: the client's fault tests had been weakened](bugs/W5.md)
 - [W6: tests turned off the default of a first piece from a server](bugs/W6.md)
 - [W7: four overload checks were weakened](bugs/W7.md)
+- [W8: the checks of bans and starvation were weaker than the promises](bugs/W8.md)
 - [writes-1: a refused write got 200 when it was repeated](bugs/writes-1.md)
 - [writes-2: a tracker with an old map denied a committed PID](bugs/writes-2.md)
 - [writes-3: during an upgrade, a late write reversed one that an old tracker had acknowledged](bugs/writes-3.md)
