@@ -2,6 +2,7 @@ package com.sowatch.client.transfer;
 
 import com.sowatch.client.logic.RequestPace;
 import com.sowatch.protocol.FailureKind;
+import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.FileIndex;
@@ -34,6 +35,9 @@ public final class ManifestFetcher {
 
   /** A slow link pauses for seconds after a loss, and more requests would only cause the next. */
   private static final int STALL_MS = 6_000;
+
+  /** After this much of a pause, a cancelled server is asked as soon as a new one would be. */
+  private static final int PAUSE_MS = 2_000;
 
   private static final int RATE_WINDOW_MS = 500;
   private static final int MAX_COMPARISON_SPACING_MS = 4_000;
@@ -119,9 +123,13 @@ public final class ManifestFetcher {
   }
 
   private long computeNextRequestMs(boolean isReceiving) {
-    int receivingSpacingMs = unaskedServers.isEmpty() ? REPEAT_SPACING_MS : comparisonSpacingMs;
-    return lastRequestMs
-        + (isReceiving ? receivingSpacingMs : RequestPace.computeSpacingMs(requestCount));
+    if (!isReceiving) {
+      return lastRequestMs + RequestPace.computeSpacingMs(requestCount);
+    }
+    int repeatSpacingMs =
+        Numbers.clamp(
+            lastProgressMs + PAUSE_MS - lastRequestMs, MAX_COMPARISON_SPACING_MS, REPEAT_SPACING_MS);
+    return lastRequestMs + (unaskedServers.isEmpty() ? repeatSpacingMs : comparisonSpacingMs);
   }
 
   private void measureProgress(long nowMs) {

@@ -74,7 +74,7 @@ class ManifestFetcherTest {
     if (isDisconnected) {
       running.get(0).end(FailureKind.UNREACHABLE);
     }
-    runUntil(20_000);
+    runUntil(16_000);
 
     assertThat(result).isCompleted();
   }
