@@ -11,3 +11,5 @@ From the journal of [title grants](../title-grants.md).
 **Fixed: passes appeared in `exchange_urls`,** and so in a proxy's log, from which anyone could fetch that title for up to an hour. A header would break the released HTTPS clients, which only append to the URL. So the URL has the pass with a hash of its MAC. The exchange listener turns that back into the pass, which counts only with its viewer's credential; servers refuse it.
 
 Trackers must be upgraded before the account service, as the upgrade steps already say. An SDK of ec8b68cd still works, but goes on writing the pass itself into its URLs. The current one does so only if its descriptor lacks the new form. Each HTTPS exchange costs a few more HMACs, which was not measured; datagrams cost none. `ServerOperationTest.exchangeUrlsHoldNoAccessPass` fails without the fix, and `HttpsExchangeTest.exchangeFormGrantsOnlyWhatItsPassGrants` covers the tracker.
+
+A model reading that fix found that a copier's URL still held its pass, because only the playing title's descriptor was consulted. The copy's own now decides (`CopyPassTest`).

@@ -56,6 +56,10 @@ final class TitleGrant extends RenewalTask {
   /** When a stale tracker's withdrawal binds, unless a current tracker accepts the pass first. */
   private long staleWithdrawalMs = Long.MAX_VALUE;
 
+  /** When a current tracker last accepted the pass. */
+  private long confirmedMs = Long.MIN_VALUE;
+
+  private boolean hasStaleWithdrawal;
   private long holdEndMs = Long.MIN_VALUE;
   private long requestCount;
   private @Nullable String lastFailure;
@@ -124,7 +128,11 @@ final class TitleGrant extends RenewalTask {
     RefusalReason reason = reply.refusal() == null ? null : reply.refusal().reason();
     long nowMs = clockMs.getAsLong();
     if (isStaleWithdrawal(reply)) {
-      staleWithdrawalMs = Math.min(staleWithdrawalMs, nowMs + STALE_WITHDRAWAL_DELAY_MS);
+      // What a current tracker has just contradicted is left to the account service.
+      if (!hasStaleWithdrawal && confirmedMs < nowMs - MAX_CHECK_INTERVAL_MS) {
+        staleWithdrawalMs = nowMs + STALE_WITHDRAWAL_DELAY_MS;
+      }
+      hasStaleWithdrawal = true;
       requestRenewal();
       limitBackoff(MIN_REQUEST_SPACING_MS);
     } else if (reason == RefusalReason.TITLE_WITHDRAWN) {
@@ -137,6 +145,8 @@ final class TitleGrant extends RenewalTask {
         && !detectGap(nowMs)) {
       // A non-leader may be cut off from the cluster, and after a gap the reply may predate it.
       checkedMs = nowMs;
+      confirmedMs = nowMs;
+      hasStaleWithdrawal = false;
       staleWithdrawalMs = Long.MAX_VALUE;
     }
   }
@@ -215,7 +225,7 @@ final class TitleGrant extends RenewalTask {
     } catch (IOException e) {
       synchronized (this) {
         lastFailure = e.getMessage();
-        if (staleWithdrawalMs != Long.MAX_VALUE) {
+        if (hasStaleWithdrawal) {
           recordWithdrawal();
         }
       }

@@ -441,7 +441,7 @@ final class ViewerSession
         credentials.getCredential(),
         grant ->
             driver.postEvent(nowMs -> {
-              transport.setCopyPass(grant.pass());
+              transport.setCopyPass(grant.pass(), grant.descriptor().exchangeUrls());
               cacheWriter.prepareTitle(titleId, grant.manifest());
               getAgent().onCopyGranted(grant.descriptor().title(), nowMs);
             }));

@@ -117,6 +117,7 @@ class ViewerAccessTest extends ViewerFixture {
     OpenTitle title = openWithStaleWithdrawal();
 
     title.getGrant().recordReply(createRefusal(RefusalReason.NO_SOURCE));
+    title.getGrant().recordReply(createRefusal(RefusalReason.TITLE_WITHDRAWN).withStaleCatalogue());
     suspendedMs.addAndGet(31_000);
     title.getGrant().getDueMs();
 

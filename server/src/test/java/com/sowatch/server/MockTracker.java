@@ -132,6 +132,9 @@ public final class MockTracker implements AutoCloseable {
             .filter(each -> idText == null ? each.isCurrent() : idText.equals("" + each.getId()))
             .findFirst()
             .orElseThrow(() -> new HttpError(404, "the title is not in the catalogue"));
+    if (record.state() == TitleRecord.State.WITHDRAWN) {
+      throw new HttpError(410, record.describeState());
+    }
     Endpoint address = Endpoint.fromAddress(InetAddress.getLoopbackAddress(), serverPort);
     call.sendJson(
         new TitleLocation(

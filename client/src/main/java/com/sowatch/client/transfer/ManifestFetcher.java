@@ -128,7 +128,9 @@ public final class ManifestFetcher {
     }
     int repeatSpacingMs =
         Numbers.clamp(
-            lastProgressMs + PAUSE_MS - lastRequestMs, MAX_COMPARISON_SPACING_MS, REPEAT_SPACING_MS);
+            lastProgressMs + PAUSE_MS - lastRequestMs,
+            MAX_COMPARISON_SPACING_MS,
+            REPEAT_SPACING_MS);
     return lastRequestMs + (unaskedServers.isEmpty() ? repeatSpacingMs : comparisonSpacingMs);
   }
 

@@ -217,14 +217,16 @@ final class LocationCache implements AutoCloseable {
     }
   }
 
-  /** Returns whether the trackers deny a known title, as they do until it has been restored. */
+  /**
+   * Returns whether the trackers deny a known title: it is not restored yet, or one missed an undo.
+   */
   private boolean isContradicted(TitleSelector title, HttpError error) {
     TitleRecord record =
         title.titleId() == null
             ? catalogue.findLatestRecord(title.name())
             : catalogue.findRecord(title.titleId());
-    return error.getStatus() == 404
-        && record != null
+    return record != null
+        && (error.getStatus() == 404 || (error.getStatus() == 410 && record.version() > 0))
         && record.isAvailable()
         && record.entry().name().equals(title.name());
   }

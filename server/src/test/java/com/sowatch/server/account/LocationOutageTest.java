@@ -103,6 +103,19 @@ class LocationOutageTest {
   }
 
   @Test
+  void trackerThatMissedAnUndoWithdrawsNothing() throws Exception {
+    tracker.changeTitle(0, TitleRecord.State.WITHDRAWN, 0);
+    TitleRecord withdrawn = tracker.records.get(0);
+    tracker.changeTitle(0, TitleRecord.State.AVAILABLE, 0);
+    catalogue.requestPoll(MockTracker.TIMEOUT);
+    locateTitle("film", null);
+    tracker.isCurrent = false;
+    tracker.records.put(0, withdrawn);
+
+    assertThat(locateTitle("film", 0).servers()).hasSize(1);
+  }
+
+  @Test
   void deletedNameIsUnknownAtOnce() {
     tracker.changeTitle(0, TitleRecord.State.DELETED, 0);
 

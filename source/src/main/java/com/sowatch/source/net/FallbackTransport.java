@@ -52,6 +52,10 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
   private volatile boolean isClosed;
   private @Nullable AccessPass accessPass;
   private @Nullable AccessPass copyPass;
+
+  /** The form of {@link #copyPass} for a URL, which a proxy may log. */
+  private @Nullable AccessPass copyUrlPass;
+
   private int unansweredCount;
   private long silentSinceMs;
   private long nextProbeMs;
@@ -96,9 +100,13 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
     accessPass = pass;
   }
 
-  /** Sets the pass that goes with a copier's demand instead. */
-  public void setCopyPass(AccessPass pass) {
+  /** Sets the pass that goes with a copier's demand instead, and its descriptor's URLs. */
+  public void setCopyPass(AccessPass pass, List<URI> exchangeUrls) {
     copyPass = pass;
+    AccessPass exchangePass = pass.deriveExchangePass();
+    boolean isAccepted =
+        exchangeUrls.stream().anyMatch(url -> url.toString().endsWith(exchangePass.toText()));
+    copyUrlPass = isAccepted ? exchangePass : pass;
   }
 
   @Override
@@ -112,11 +120,11 @@ public final class FallbackTransport implements TrackerTransport, AutoCloseable 
     if (probeTargets.size() > MAX_PROBE_TARGET_COUNT) {
       probeTargets.remove(probeTargets.iterator().next());
     }
-    AccessPass pass = exchange.isCopier() && exchange.demand() != null ? copyPass : accessPass;
-    udp.setAccessPass(pass);
+    boolean isCopy = exchange.isCopier() && exchange.demand() != null;
+    udp.setAccessPass(isCopy ? copyPass : accessPass);
     boolean isSilent =
         unansweredCount >= MIN_UNANSWERED_COUNT && nowMs - silentSinceMs >= MIN_SILENCE_MS;
-    if (!isSilent || !https.trySend(credential, pass, exchange)) {
+    if (!isSilent || !https.trySend(credential, isCopy ? copyUrlPass : accessPass, exchange)) {
       unansweredCount = Math.min(unansweredCount + 1, MIN_UNANSWERED_COUNT);
       udp.send(tracker, exchange);
       watchFirstListRequest(exchange);
