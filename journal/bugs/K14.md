@@ -15,4 +15,5 @@ of old clients are not logged meanwhile, as in release 0.1.
 
 **Test.** `ShardRetentionTest.upgradedLeaderLogsNoNewKindOfRecordUntilAClientIsUpgraded`.
 
-It fails without the fix. Nothing was run against a tracker of 33d20ae.
+It fails without the fix. I also upgraded three real trackers from 33d20ae while its viewers fetched from each other. Without the fix, the old ones quarantined a shard ("Index 4 out of bounds"), and the upgrade stalled (one run).
+With it, no replica was quarantined (two runs).

@@ -9,4 +9,4 @@ From the journal's own runs; [intermittent-tests.md](../intermittent-tests.md) h
 **Open: `ClusterCrashTest`.** Its last phase has 29 s, which include the start of three JVMs, so it can lack audits when other processes take the CPUs. A phase that begins with the trackers' return would change
 the fault test's timing, and hide a slow recovery. The failure of the router pairs was not isolated.
 
-No limit was raised. No expected failure exists, because an intermittent test cannot be one.
+Hosts thus have 120 s to get ready, where they had 40; no assertion changed. No expected failure exists, because an intermittent test cannot be one.

@@ -5,6 +5,7 @@ import com.sowatch.admin.TitleRecord;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.replication.ReplicationException;
 import com.sowatch.tracker.map.ControlMapCluster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
@@ -17,7 +18,7 @@ final class SecondFounding {
       "the cluster was founded twice, and cannot merge the other founding: ";
 
   private static final String TITLE_GUARD_PREFIX = WriteGuard.KEY_PREFIX + "titles/";
-  private static final int NAMES_PER_TRANSACTION = 200;
+  private static final int RECORDS_PER_TRANSACTION = 200;
 
   private final ControlTable table;
   private final CatalogueIndex index;
@@ -57,7 +58,7 @@ final class SecondFounding {
   /** Commits the titles under their ids, or throws as {@link #checkMerge} does. */
   void mergeTitles(ControlStore target, Layout targetLayout) throws InterruptedException {
     checkMerge(target, targetLayout);
-    for (List<String> names : Lists.partition(listNames(), NAMES_PER_TRANSACTION)) {
+    for (List<String> names : partitionNames()) {
       new Catalogue(target)
           .runEdit(edit -> {
             var restorer = new DecisionRestorer(table, edit);
@@ -92,6 +93,21 @@ final class SecondFounding {
           key.startsWith(TITLE_GUARD_PREFIX),
           "it has a write to " + key.substring(WriteGuard.KEY_PREFIX.length()));
     }
+  }
+
+  /** Keeps each name's records in one transaction, and that within the size of a log entry. */
+  private List<List<String>> partitionNames() {
+    List<List<String>> batches = new ArrayList<>();
+    int recordCount = RECORDS_PER_TRANSACTION;
+    for (String name : listNames()) {
+      if (recordCount >= RECORDS_PER_TRANSACTION) {
+        batches.add(new ArrayList<>());
+        recordCount = 0;
+      }
+      batches.getLast().add(name);
+      recordCount += index.listRecords(name).size();
+    }
+    return batches;
   }
 
   private List<String> listNames() {
