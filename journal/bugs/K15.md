@@ -2,18 +2,24 @@
 
 Status: open
 
-Found by `lab faults scenarios/fault-loaded.yaml`, in 3 of 10,002 schedules, while `RecoveryCheck` excused any pace above 85% load. Without that excuse, and with the fixes of [core-3](core-3.md) and [core-4](core-4.md):
+Found by `lab faults scenarios/fault-loaded.yaml`, in 3 of 10,002 schedules, while `RecoveryCheck` excused any pace above 85% load. Each traced schedule has a crowd of 1,000 viewers beside 500, and a tracker at its true limit.
 
-| Seeds | Still paced in the last 30 s |
-|---|---|
-| 102985, 103986, 104203 | The first and the last: 61% and 26% of the needs |
-| 100001 to 100300 | 7, with 21 to 45% paced and up to 2% unanswered; no violation |
-| 100001 to 100200 | 5, and 5 with the estimator of ec8b68cd |
+**Cause, from a trace of each sender's first exchange.**
 
-**Cause, from traces of 102985 and 104203.** The estimate is right: the tracker is at its true limit. The four failing schedules that were read each have a crowd of 1,000 viewers beside 500. In 102985 the busiest shard ends with
-1,470 members, against 1,250 without faults, where refused joins hold it at 85% of the limit. So the faults let in more viewers than admission would have; how was not traced. Members are never refused, so the
-pace lasts until enough have left. It is 4 to 6 s, against an interval of 4.5 s.
+1. While a shard is down, fallback shards admit its crowd. Those viewers probe their home with heartbeats, which admission never refused, and return with the first acknowledgement. In 102985 the shard had about 1,000 senders after 40 s, of which under 30 had joined.
+2. A short pace admits a few joins to replace the viewers that leave. A waiting crowd takes them all, so the pace never ends.
+3. During a loss, and just after an outage, the load understates the demand, so too many joins pass.
 
-**Not tried.** Evicting members would trade a pace of a second for refusals. Admitting no replacements under a long pace did not help [earlier](../return-times.md#what-the-loaded-schedules-found).
+**Partial fix.** An unknown viewer's heartbeat without a demand counts as a join. Beyond a burst of 1 s it is refused, with a retry time that grows to between 30 and 60 s, and the viewer stays on its fallback.
+A short pace admits no joins while more are refused than it would admit. No fix was tried for the third cause.
 
-**Test.** `FaultScheduleTest.overloadEndsWithTheFaultsOfSchedulesWithACrowd`, an expected failure.
+| Seeds | Paced in the last 30 s, before | After |
+|---|---|---|
+| 102985, 103986, 104203 | 2 | 0 |
+| The five of 100001 to 100200 that failed, with only the first fix | 5 | 2 |
+| 100001 to 100300 | 7, with 21 to 45% of the needs | 3, with 11 to 17%; the check allows 10% |
+
+**Cost.** At an overloaded shard, a viewer that it has forgotten, and that needs no piece at that moment, also waits that long, and meanwhile asks servers directly.
+
+**Tests.** `FaultScheduleTest.overloadEndsWithTheFaultsOfSchedulesWithACrowd` and `PacerTest.waitingCrowdReplacesNoViewerUnderAShortPace` pass.
+`FaultScheduleTest.overloadEndsAfterACrowdHasJoinedDuringFaults` is an expected failure.

@@ -26,13 +26,14 @@ Released leases used to wait for their expiry uncounted, up to 5,000 for each vi
 | 262,144 ids at heaps of 256 MiB, then a kill | No exit |
 | This build on data directories on which two trackers of ec8b68cd had just exited | No exit; the holdings are audited; every shard gives a list |
 | Then 300 ids with passes and 2,048 real titles of 2^20 pieces, in 48,000 datagrams, and a kill | No exit; every shard gives a list |
+| The last two again on c4fe875f, then 300 ids without passes, in 112,000 datagrams, and a kill | No exit; 81 audits found no loss; every shard gives a list |
 
 **Documented scale.** `ShardCapacityTest` fills a twentieth of the largest documented shard, 200,000 viewers with two leases and two ranges, in a seventh of 6 GB. Nothing was run at full size. In `sim`, a shard of `homes` at
 scale 0.005 had 6,300 members, 8,700 ranges and 2,300 leases. By extrapolation, 2M such viewers need about twice the documented heap to keep every dormant peer. The sizing table predates dormant peers.
 
 **Cost.** `ListBenchmark` with 100,000 holders, four alternating runs on an idle machine: a median of 3.0 µs a list (2.9 to 3.1) with this fix and [K10](K10.md)'s, against 3.2 (2.6 to 5.5) at ec8b68cd. That does not resolve a difference below 15%.
 
-**What remains.** Ids that have passes can fill a shard, which then refuses new viewers. Peers with over 256 ranges share one rate for logging and one for indexing, which one of them can use up.
+**What remains.** Ids that have passes can fill a shard, which then refuses new viewers. Peers with over 256 ranges share one rate for logging ([core-7](core-7.md)), which about 20 of them can use up, and one for indexing.
 One viewer can hold 32 leases in each shard, also on servers; a lower limit would only take more ids.
 
 **Tests.** `ShardCapacityTest` and `ExtremeExchangeTest`.

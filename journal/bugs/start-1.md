@@ -12,4 +12,4 @@ and a forwarding tracker ignores a refusal that has no route.
 
 **Cost.** A tracker that starts while the control group is down answers datagrams 3 s later.
 
-**Tests.** `DataPlaneTest.startingTrackerWaitsBrieflyForAConfirmedPolicy` and `HttpsExchangeTest.trackerWithoutARoutingTableGivesNoRefusalWithoutARoute`. Only the audit covers the order of the two calls.
+**Tests.** `DataPlaneTest.startingTrackerWaitsBrieflyForAConfirmedPolicy` and `HttpsExchangeTest.trackerWithoutARoutingTableGivesNoRefusalWithoutARoute`. Only the audit covers the order of the two calls; it passed with three new seeds.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.ScenarioLoader;
+import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,10 +37,20 @@ class FaultScheduleTest {
 
   @Test
   void overloadEndsWithTheFaultsOfSchedulesWithACrowd() throws IOException {
+    assertLoadedSchedulesPass(102_985, 103_986, 104_203);
+  }
+
+  @ExpectedFailure("K15")
+  @Test
+  void overloadEndsAfterACrowdHasJoinedDuringFaults() throws IOException {
+    assertLoadedSchedulesPass(100_067, 100_137, 100_200);
+  }
+
+  private static void assertLoadedSchedulesPass(long... seeds) throws IOException {
     Scenario base = ScenarioLoader.loadScenario(Path.of("../scenarios/fault-loaded.yaml"));
 
     assertThat(
-            LongStream.of(102_985, 103_986, 104_203)
+            LongStream.of(seeds)
                 .parallel()
                 .mapToObj(seed -> FaultRun.runSchedule(base, seed))
                 .flatMap(run -> run.failures().stream())
