@@ -8,6 +8,19 @@ Found by a model running the demo ([nat-lab.md](../nat-lab.md#the-demo)), whose 
 
 **Cause,** from a log of each transfer. A viewer on a server fetches 6 s ahead, and reports a piece up to 4 s later. One that is 2 s behind therefore asks for each piece before it is reported, and stays on a server. The second and third viewers did so for the whole title. The lockstep detector needs more shortages than so few viewers cause.
 
-No fix was tried. It means tuning the trackers' leads, which decide the delivery cost of every scenario; only server bytes are at stake.
+**What regressed.** No single change. The first release gave 81% twice, with two viewers' worth of bytes from servers. Later features were switched off in the viewer, with the first release's timing and up to three demos on three cores:
+
+| Switched off | Peers' share |
+|---|---|
+| Nothing | 52, 59% |
+| The first piece from a server | 65% |
+| Lease windows | 57, 65% |
+| The lead of 2 s from costly sources (6 s instead) | 58, 69% |
+| Windows and that lead | 63, 67% |
+| All three | 69% |
+
+In the logs, most of the rest follows the leader's death: sources return to its successor over several seconds ([return-times.md](../return-times.md)), and viewers get servers meanwhile. Each of the four was chosen for its gain at scale.
+
+**A failed attempt.** A viewer on a server got a lead of 2 s if another had needed a server for the same or the next piece within 4.5 s, so that it fell behind far enough to follow. That passed the test below, but the demo gave 51, 59, 53 and 45%. It was removed, without measuring the scenarios. Only server bytes are at stake.
 
 **Test.** `CloseFollowerTest.followerGetsMostPiecesFromAViewerTwoSecondsAhead` is an expected failure. The demo with that timing fails only in some runs, so it cannot be one.
