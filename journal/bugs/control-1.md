@@ -40,3 +40,4 @@ as the answer of an empty disk.
 
 **Tests.** `TransportTest.establishedConnectionEndsOnceFoundingIdsDiffer` and `MembershipFaultTest.secondFoundingIsReportedAndRefusesWrites` fail if ids are not compared.
 `MembershipFaultTest.secondFoundingRejoinsFirstWithItsTitles` fails without the merge. `SecondFoundingTest` has the refusals, and expected failures for a policy lever and for founders without a common zone.
+The reproduction passes in 4 of 4 runs of each variant.

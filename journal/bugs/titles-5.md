@@ -17,4 +17,10 @@ My first version kept the incarnations only in memory, so a restart of all other
 **Cost and limits.** 10 bytes in each Raft message, and one file write for each group at another member's restart. The survey does not wait for that write, so a power loss of all members just then loses it.
 Trackers of earlier releases neither send nor check them.
 
+**Leads, neither reproduced nor fixed.** A model testing this fix found them by reading, too late for a change:
+
+- A member keeps 64 incarnations for each node. A replacement that restarts that often, as on a disk that is full for minutes, evicts the frozen host's entry, which is then admitted again.
+- A failed write of the file is repeated only at the next change.
+- An append that was admitted just before a survey can be stored after its answer.
+
 **Tests.** Both cases of `RecoveryTest.replacedReplicaThatStillRunsFormsNoQuorum` fail if nothing is superseded. The reproduction passes.
