@@ -66,7 +66,10 @@ final class Download extends Alarm {
     bytesPerMs = progress.bytesPerMs();
     setAlarm(
         viewer.group.wheel,
-        FairShare.computeEndMs(baseMs, transfer.getLength() - baseBytes, bytesPerMs));
+        // A piece that waits for a paused viewer stays complete, whatever becomes of its source.
+        receivedBytes == transfer.getLength()
+            ? baseMs
+            : FairShare.computeEndMs(baseMs, transfer.getLength() - baseBytes, bytesPerMs));
   }
 
   /** Fixes the received bytes at their current value. */
