@@ -35,6 +35,9 @@ final class ServerComparison {
   private @Nullable Transfer request;
   private double comparedBytesPerMs;
 
+  /** The latest request reached no server, so it says nothing about the downlink. */
+  private boolean wasUnconnected;
+
   /** The request's start, or the last check at which it had no byte. */
   private long silentUntilMs;
 
@@ -54,8 +57,11 @@ final class ServerComparison {
   void tryStart(PieceJob job, Transfer transfer, long nowMs) {
     if (request != null
         || budgetMs > nowMs + BURST_MS
-        || job.comparisonCount >= servers.getServerCount()) {
+        || (job.comparisonCount >= servers.getServerCount() && !wasUnconnected)) {
       return;
+    }
+    if (wasUnconnected && job.comparisonCount > 0 && servers.tryRequestDescriptor(nowMs)) {
+      environment.requestDescriptor();
     }
     Source server = servers.selectAlternative(transfer.getSource());
     if (server == null) {
@@ -126,6 +132,8 @@ final class ServerComparison {
     long delayMs = nowMs - silentUntilMs - (long) usefulMs;
     budgetMs = Math.max(budgetMs, nowMs) + Math.max(MIN_COST_MS, DELAY_COST_FACTOR * delayMs);
     servers.recordSlowServer(request.getSource());
+    wasUnconnected =
+        environment.getProgressBytes(request) == 0 && !environment.isConnected(request);
     if (transfer == compared) {
       environment.cancelTransfer(request);
     }

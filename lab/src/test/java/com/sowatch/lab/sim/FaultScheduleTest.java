@@ -15,7 +15,7 @@ class FaultScheduleTest {
   /** See journal/fault-schedules.md. */
   private static final long[] REGRESSION_SEEDS = {
     85, 797, 894, 1_015, 1_202, 1_282, 1_585, 1_829, 2_189, 2_258, 2_787, 5_892, 8_051, 9_745,
-    701_669
+    701_669, 702_263
   };
 
   @Test
