@@ -464,6 +464,8 @@ class MapReplicationTest {
         createDocument(formatCosts(3), false),
         null,
         new ChangeOptions(null, 100L, null));
+    // A peer that is still at version 2 would send it.
+    TestCluster.waitUntil(() -> second.getTopology().getVersion() == 100);
     third.startNode();
     cluster.assertConverges(100, 3);
 
