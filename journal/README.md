@@ -304,10 +304,12 @@ One file for each design decision: the problem, every option with its numbers, a
 - [operator-3: a restore soon after a key rotation loses titles and undoes withdrawals](bugs/operator-3.md)
 - [operator-4: a cost patch after renaming 10,000 PIDs crashed two trackers](bugs/operator-4.md)
 - [operator-5: concurrent map patches were refused](bugs/operator-5.md)
+- [paused-download: the simulator never finished a download that completed during a pause](bugs/paused-download.md)
 - [peers-1: a server that polls only a stale tracker serves a withdrawn title](bugs/peers-1.md)
 - [peers-2: a restart forgets a withdrawal that a server learned without the catalogue](bugs/peers-2.md)
 - [peers-3: a server with a rejected credential misses an undo](bugs/peers-3.md)
 - [peers-4: viewers in one home lost their local path after the fix of K20](bugs/peers-4.md)
+- [peers-5: a tracker that missed an undo ends the playback of an available title](bugs/peers-5.md)
 - [peers-6: one accuser banned a peer during an upgrade](bugs/peers-6.md)
 - [pem-trailing-blanks: a listener refuses a certificate whose lines end in spaces](bugs/pem-trailing-blanks.md)
 - [playback-1: after a change of title, a read returned the previous title's bytes](bugs/playback-1.md)
@@ -361,6 +363,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [titles-6: a forced recovery voids later decisions](bugs/titles-6.md)
 - [titles-7: a restore forgets a replaced title's retention](bugs/titles-7.md)
 - [tls-key-mismatch: a listener started with the key of another certificate](bugs/tls-key-mismatch.md)
+- [trickling-peer: a viewer stays on a trickling peer after its servers have moved](bugs/trickling-peer.md)
 - [undo-hold-clock: the hold after an undo compared two trackers' clocks](bugs/undo-hold-clock.md)
 - [uplink-longer-route: a longer route stopped uploads for up to two hours](bugs/uplink-longer-route.md)
 - [viewer-1: at a round trip of 1 s, no byte arrived](bugs/viewer-1.md)
