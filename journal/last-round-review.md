@@ -65,3 +65,56 @@ No fault test's limits, timing, workload or seed were eased.
 | K31 | Fails with a rise of 50 points, not the bug's 4, so a fix might leave it failing |
 | history-1, restore-3, K5, W8, W9 | Open without one |
 | K8, K15, K18, K23, K27, K29, load-3 | Neither an expected failure nor a journal file yet. K7 and K26 lack the file |
+
+## Second review
+
+By another model that wrote none of the changes, up to 403aa9b6: checks from afe3f3ad, fixes from b1a40228, and documents from ec8b68cd.
+Verdicts come from reading, except where a run is named. No expected failure was run.
+
+### Changed checks
+
+| Check | Verdict |
+|---|---|
+| `RestoreModelTest` | **Eased** in f8b8ae6b, from 3 rounds to 2, while it gained two kinds of loss and a stricter check. It passed with 3 at e3d12c6a (one run) |
+| `MassReturnTest` | **Removed** in 60b7d053, since it failed by chance. Nothing replaces it |
+| `ReturnedRecordsTest` | Narrower: a78c0b80 raised the epochs from 5 to 500,000, because the guard now ignores a lead of up to a day. Recorded in delivery-5 and history-8 |
+| `ManifestFetcherTest` | f4eb9e03 raised a limit from 16 to 20 s. 149bdf2a restored it by changing the product |
+| `ShardReachabilityTest`, `ShardAnswerTest` | Rightly inverted: the old assertions contradicted C13. core-10 records the cost |
+| `VoteWindowTest`, the survey delay in `RecoveryTest`, `votes.pml` | Removed or changed with their mechanism. `VoteConfirmationTest` and the model have the same counterexample |
+| `ServerOperationTest` | K21 is stricter. delivery-2 waits A2's 60 s in place of 6. K34 now measures real services, but passes if any interval of 2 s does |
+| `RecoveryTest`'s other cases, `CatalogueFollowerTest`, `PacerTest` | Stricter |
+| `OpenApiTest` | One new field, `served_id`, is exempt from being seen; no former one is |
+| `MultiHostBytesTest` | Accepted. Its setup may take 120 s in place of 40; the run and the assertions are unchanged |
+| W8's checker | Stricter. A transfer at 5% of the bitrate still counts as delivering |
+| `TlsFilesTest` | Now alto-16's expected failure. It asserts that a certificate arrives, no longer which |
+| Other fixtures and tests | Extended, or adapted to new signatures and setups |
+
+The files W1 to W9 are true. W7 and W9 were corrected during the review.
+
+`tools/check-forced-recovery` is as strict as the reproduction of restore-1, with the same faults and final condition. Only a count that it prints uses `allow_stale`, and it lacks the run without the trigger.
+It passed at a37340d0 (one run). At ec8b68cd, two runs lost the write, and one failed in the setup, which needs a particular control leader.
+
+### Documents
+
+| Rows | Verdict |
+|---|---|
+| S5, S6, S13, S19, V21, M12, M15 | Accepted: stronger, more precise, or an explicit error for doubtful input |
+| C13 | Now holds for renewals too |
+| C17, A2 | Had been weakened to match the code. Both texts are restored, and late-shard and delivery-2 are open |
+| A3, C16, C18, S14, V7, V16, V27 | The documents describe less than the row, mostly as the cost of a fix. The README's known issues now say so |
+| X12, X13, X14, X16, X20, X21 | Settled |
+| A replaced replica "counts in no quorum" | `replication.md` states no assumption, although titles-5 and the README list exceptions |
+| An undo that a stale tracker missed | A viewer that never reached a current tracker, or a server's probe, still refuses the title (peers-1, peers-5). The README omits this |
+
+### Fixes
+
+| Id | Verdict |
+|---|---|
+| control-1 | **Fitted to its reproduction:** only titles merge, and ids differ only if all founders share a named zone, which is not the default. Its file and the README say so, and it stays open |
+| delivery-2, K15 | Partial: they passed with one title and with the three known seeds. Both are open, with expected failures for the rest |
+| The others | None was found to be fitted to a script. Several that are marked fixed have limits, which their files state |
+
+### Expected failures
+
+All 23 assert the promised result. Those of control-1 now use mocks, and assert a merge in place of showing the loss on processes. That of history-8 cannot pass without a new step.
+K31, K5 and W9 are open without one. K18, W1 and W2 share those of load-3, K30 and K26.
