@@ -103,12 +103,14 @@ One file for each design decision: the problem, every option with its numbers, a
 - [The duration of `.ci/run` on two cores](test-duration.md)
 - [Checking admin writes under faults](admin-write-check.md)
 - [A review of the last round's changes to checks and documents](last-round-review.md)
+- [An audit after the fixes](closing-audit.md)
 
 ## Bugs
 
 ### Open
 
 - [alto-16: a trusted Ed25519 client certificate gets 401](bugs/alto-16.md)
+- [audit-1: a withdrawal that only stale trackers report does not stop cached playback](bugs/audit-1.md)
 - [control-1: emptied founders found a second cluster](bugs/control-1.md)
 - [delivery-2: a server that cannot poll the catalogue serves a withdrawn title](bugs/delivery-2.md)
 - [history-8: a drill's deletion destroys a file of a production cluster that was itself restored](bugs/history-8.md)

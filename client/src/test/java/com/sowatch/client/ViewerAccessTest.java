@@ -8,6 +8,7 @@ import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
+import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SeekableByteChannel;
@@ -141,6 +142,20 @@ class ViewerAccessTest extends ViewerFixture {
     suspendedMs.addAndGet(5_000);
 
     await().atMost(Duration.ofSeconds(15)).until(() -> !title.isOpen());
+  }
+
+  @Test
+  @ExpectedFailure("audit-1")
+  void staleWithdrawalBindsAfterARecentConfirmation() throws Exception {
+    startServer(Behavior.HONEST);
+    OpenTitle title = startViewer().openTitle("title");
+    title.getGrant().recordReply(createRefusal(RefusalReason.NO_SOURCE));
+    title.getGrant().recordReply(createRefusal(RefusalReason.TITLE_WITHDRAWN).withStaleCatalogue());
+
+    suspendedMs.addAndGet(61_000);
+    Thread.sleep(3_000);
+
+    assertThat(title.isOpen()).isFalse();
   }
 
   private OpenTitle openWithStaleWithdrawal() throws IOException {

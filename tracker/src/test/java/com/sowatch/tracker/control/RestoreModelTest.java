@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * of different ages return in any order. Each name must end as if no write had been lost.
  */
 class RestoreModelTest {
-  private static final int ROUND_COUNT = Integer.getInteger("sowatch.restore.rounds", 2);
+  private static final int ROUND_COUNT = Integer.getInteger("sowatch.restore.rounds", 3);
   private static final int NAMES_PER_ROUND = 100;
 
   private enum Loss {
