@@ -2,6 +2,7 @@ package com.sowatch.client;
 
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.content.TitleDescriptor;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.net.SocketTimeoutException;
 import java.nio.channels.AsynchronousCloseException;
 import java.nio.channels.Channel;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +36,12 @@ final class TitleGrant extends RenewalTask {
   /** The time to reach a current tracker after a stale one's refusal, also across a failover. */
   private static final int STALE_WITHDRAWAL_DELAY_MS = 30_000;
 
+  /** A viewer that was playing at a withdrawal must stop within 60 s of it. */
+  private static final int MAX_WITHDRAWAL_AGE_MS = 50_000;
+
+  /** A tracker that does not flag its catalogue as stale knows every withdrawal of this age. */
+  private static final int MAX_CATALOGUE_LAG_MS = 11_000;
+
   private static final int MIN_REQUEST_SPACING_MS = 5_000;
   private static final int URGENT_REQUEST_SPACING_MS = 2_000;
 
@@ -41,6 +49,7 @@ final class TitleGrant extends RenewalTask {
   private final CredentialRenewer credentials;
   private final long checkIntervalMs =
       MIN_CHECK_INTERVAL_MS + drawJitterMs(MAX_CHECK_INTERVAL_MS - MIN_CHECK_INTERVAL_MS);
+  private final long openedMs;
   private volatile TitleDescriptor descriptor;
   private volatile AccessPass pass;
   private volatile boolean isWithdrawn;
@@ -56,10 +65,11 @@ final class TitleGrant extends RenewalTask {
   /** When a stale tracker's withdrawal binds, unless a current tracker accepts the pass first. */
   private long staleWithdrawalMs = Long.MAX_VALUE;
 
-  /** When a current tracker last accepted the pass. */
+  /** When the latest exchange that a current tracker accepted was first sent. */
   private long confirmedMs = Long.MIN_VALUE;
 
-  private boolean hasStaleWithdrawal;
+  private long sentSequence;
+  private long sentMs;
   private long holdEndMs = Long.MIN_VALUE;
   private long requestCount;
   private @Nullable String lastFailure;
@@ -71,6 +81,8 @@ final class TitleGrant extends RenewalTask {
     this.credentials = credentials;
     CredentialRenewer.TimedCredential credential = credentials.getUnexpiredCredential();
     long requestMs = clockMs.getAsLong();
+    openedMs = requestMs;
+    sentMs = requestMs;
     try {
       descriptor = account.fetchDescriptor(name, credential.credential());
     } catch (CredentialRejectedException e) {
@@ -123,18 +135,21 @@ final class TitleGrant extends RenewalTask {
     notifyAll();
   }
 
+  /** Call before each transmission of an exchange. */
+  synchronized void recordExchange(long sequence) {
+    if (sequence > sentSequence) {
+      sentSequence = sequence;
+      sentMs = clockMs.getAsLong();
+    }
+  }
+
   /** Handles the reply to an exchange that carried the pass. */
   synchronized void recordReply(Reply reply) {
     RefusalReason reason = reply.refusal() == null ? null : reply.refusal().reason();
     long nowMs = clockMs.getAsLong();
     if (isStaleWithdrawal(reply)) {
-      // What a current tracker has just contradicted is left to the account service.
-      if (!hasStaleWithdrawal && confirmedMs < nowMs - MAX_CHECK_INTERVAL_MS) {
-        staleWithdrawalMs = nowMs + STALE_WITHDRAWAL_DELAY_MS;
-      }
-      hasStaleWithdrawal = true;
-      requestRenewal();
-      limitBackoff(MIN_REQUEST_SPACING_MS);
+      long ageMs = Objects.requireNonNull(reply.refusal()).stamp().timeMs();
+      recordStaleWithdrawal(nowMs - Timing.discountDrift(ageMs), nowMs);
     } else if (reason == RefusalReason.TITLE_WITHDRAWN) {
       recordWithdrawal();
     } else if (reason == RefusalReason.NOT_GRANTED) {
@@ -145,10 +160,23 @@ final class TitleGrant extends RenewalTask {
         && !detectGap(nowMs)) {
       // A non-leader may be cut off from the cluster, and after a gap the reply may predate it.
       checkedMs = nowMs;
-      confirmedMs = nowMs;
-      hasStaleWithdrawal = false;
+      confirmedMs = reply.sequence() >= sentSequence ? sentMs : confirmedMs;
       staleWithdrawalMs = Long.MAX_VALUE;
     }
+  }
+
+  /** Handles a withdrawal from no later than {@code withdrawnMs}, which may have been undone. */
+  private void recordStaleWithdrawal(long withdrawnMs, long nowMs) {
+    if (confirmedMs > withdrawnMs + MAX_CATALOGUE_LAG_MS) {
+      return; // A current tracker has accepted the pass since, which proves the undo.
+    }
+    long deadlineMs = nowMs + STALE_WITHDRAWAL_DELAY_MS;
+    if (openedMs <= withdrawnMs) {
+      deadlineMs = Math.min(deadlineMs, withdrawnMs + MAX_WITHDRAWAL_AGE_MS);
+    }
+    staleWithdrawalMs = Math.min(staleWithdrawalMs, deadlineMs);
+    requestRenewal();
+    limitBackoff(MIN_REQUEST_SPACING_MS);
   }
 
   /** Returns whether {@code reply} is a withdrawal from a tracker that may have missed its undo. */
@@ -202,7 +230,7 @@ final class TitleGrant extends RenewalTask {
   }
 
   @Override
-  long getDueMs() {
+  synchronized long getDueMs() {
     long nowMs = clockMs.getAsLong();
     if (nowMs >= staleWithdrawalMs) {
       recordWithdrawal();
@@ -225,7 +253,7 @@ final class TitleGrant extends RenewalTask {
     } catch (IOException e) {
       synchronized (this) {
         lastFailure = e.getMessage();
-        if (hasStaleWithdrawal) {
+        if (staleWithdrawalMs != Long.MAX_VALUE) {
           recordWithdrawal();
         }
       }

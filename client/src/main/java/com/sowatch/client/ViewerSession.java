@@ -330,6 +330,9 @@ final class ViewerSession
     }
     highestSentSequence = Math.max(highestSentSequence, exchange.sequence());
     copyGrants.recordExchange(exchange);
+    if (playing != null) {
+      playing.title().getGrant().recordExchange(exchange.sequence());
+    }
     uploader.onExchangeSent(tracker, exchange, transfers.isIdle());
     agentTransport.send(tracker, exchange);
   }
@@ -414,10 +417,7 @@ final class ViewerSession
       state.writeMapVersion(mapVersion);
     } catch (IOException e) {
       if (damageThrottle.tryAcquire()) {
-        LOGGER.warn(
-            "Fetching from servers until map version {} can be stored: {}",
-            mapVersion,
-            e.toString());
+        LOGGER.warn("Using servers until map version {} is stored: {}", mapVersion, e.toString());
       }
       throw new UncheckedIOException("cannot store map version " + mapVersion, e);
     }

@@ -8,7 +8,6 @@ import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
-import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SeekableByteChannel;
@@ -118,8 +117,8 @@ class ViewerAccessTest extends ViewerFixture {
     OpenTitle title = openWithStaleWithdrawal();
 
     title.getGrant().recordReply(createRefusal(RefusalReason.NO_SOURCE));
-    title.getGrant().recordReply(createRefusal(RefusalReason.TITLE_WITHDRAWN).withStaleCatalogue());
-    suspendedMs.addAndGet(31_000);
+    title.getGrant().recordReply(createStaleWithdrawal(120_000));
+    suspendedMs.addAndGet(61_000);
     title.getGrant().getDueMs();
 
     assertThat(title.isOpen()).isTrue();
@@ -145,7 +144,6 @@ class ViewerAccessTest extends ViewerFixture {
   }
 
   @Test
-  @ExpectedFailure("audit-1")
   void staleWithdrawalBindsAfterARecentConfirmation() throws Exception {
     startServer(Behavior.HONEST);
     OpenTitle title = startViewer().openTitle("title");
@@ -158,6 +156,24 @@ class ViewerAccessTest extends ViewerFixture {
     assertThat(title.isOpen()).isFalse();
   }
 
+  @Test
+  void staleWithdrawalThatIsReportedLateBindsWithin60SecondsOfIt() throws Exception {
+    startServer(Behavior.HONEST);
+    OpenTitle title = startViewer().openTitle("title");
+    suspendedMs.addAndGet(45_000);
+
+    title.getGrant().recordReply(createStaleWithdrawal(44_000));
+    suspendedMs.addAndGet(15_000);
+    title.getGrant().getDueMs();
+
+    assertThatThrownBy(title.getGrant()::checkNotWithdrawn)
+        .isInstanceOf(TitleWithdrawnException.class);
+  }
+
+  private static Reply createStaleWithdrawal(long ageMs) {
+    return createReply(Refusal.createWithdrawal(0, ageMs)).withStaleCatalogue();
+  }
+
   private OpenTitle openWithStaleWithdrawal() throws IOException {
     startServer(Behavior.HONEST);
     OpenTitle title = startViewer().openTitle("title");
@@ -166,7 +182,11 @@ class ViewerAccessTest extends ViewerFixture {
   }
 
   private static Reply createRefusal(RefusalReason reason) {
-    return new Reply(0, 1, 1, null, null, new Refusal(reason, 0), null);
+    return createReply(new Refusal(reason, 0));
+  }
+
+  private static Reply createReply(Refusal refusal) {
+    return new Reply(0, 1, Long.MAX_VALUE, null, null, refusal, null);
   }
 
   @Test

@@ -3,7 +3,8 @@ package com.sowatch.protocol;
 /**
  * An explicit refusal.
  *
- * @param stamp the stamp to echo for {@link RefusalReason#ECHO_REQUIRED}, else {@link Stamp#NONE}
+ * @param stamp the stamp to echo for {@link RefusalReason#ECHO_REQUIRED}; it carries the age of a
+ *     withdrawal, and is otherwise {@link Stamp#NONE}
  */
 public record Refusal(RefusalReason reason, int retryAfterMs, Stamp stamp) {
   public Refusal {
@@ -12,5 +13,10 @@ public record Refusal(RefusalReason reason, int retryAfterMs, Stamp stamp) {
 
   public Refusal(RefusalReason reason, int retryAfterMs) {
     this(reason, retryAfterMs, Stamp.NONE);
+  }
+
+  /** Returns a refusal of a title that has been withdrawn for at least {@code ageMs}. */
+  public static Refusal createWithdrawal(int retryAfterMs, long ageMs) {
+    return new Refusal(RefusalReason.TITLE_WITHDRAWN, retryAfterMs, new Stamp(0, ageMs, 0));
   }
 }

@@ -162,9 +162,7 @@ final class CodecThread {
   }
 
   private boolean checkGrant(AuthorizedExchange request, Consumer<Reply> onRefused) {
-    Refusal denial =
-        grants.findRefusal(
-            request, node.context.policy.withdrawnTitleIds(), System.currentTimeMillis() / 1_000);
+    Refusal denial = grants.findRefusal(request, node, System.currentTimeMillis() / 1_000);
     if (denial != null) {
       Reply reply = node.flagIfPolicyIsStale(Reply.refuse(request.getExchange(), denial, null));
       node.metrics.recordReply(reply);

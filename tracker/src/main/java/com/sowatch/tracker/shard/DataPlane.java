@@ -168,7 +168,7 @@ public final class DataPlane implements AutoCloseable {
   }
 
   public void setPolicy(ShardPolicy policy) {
-    node.context.policy = policy;
+    node.setPolicy(policy);
   }
 
   /**

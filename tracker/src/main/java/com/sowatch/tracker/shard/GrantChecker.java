@@ -8,7 +8,6 @@ import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.PassSigner;
 import com.sowatch.protocol.auth.RejectedException;
 import com.sowatch.protocol.wire.AuthorizedExchange;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +19,6 @@ final class GrantChecker {
   private static final int RETRY_MS = 2_000;
 
   private static final Refusal NOT_GRANTED = new Refusal(RefusalReason.NOT_GRANTED, RETRY_MS);
-  private static final Refusal WITHDRAWN = new Refusal(RefusalReason.TITLE_WITHDRAWN, RETRY_MS);
 
   private final PassSigner signer;
 
@@ -32,11 +30,10 @@ final class GrantChecker {
    * Call before any other check. Every other reply then tells a viewer, also one that plays from
    * its cache and has no demand, that the title of its pass is not withdrawn.
    */
-  @Nullable Refusal findRefusal(
-      AuthorizedExchange request, Set<Integer> withdrawnTitleIds, long nowEpochSecond) {
+  @Nullable Refusal findRefusal(AuthorizedExchange request, NodeState node, long nowEpochSecond) {
     AccessPass pass = request.getAccessPass();
-    if (pass != null && withdrawnTitleIds.contains(pass.titleId())) {
-      return WITHDRAWN;
+    if (pass != null && node.context.policy.withdrawnTitleIds().contains(pass.titleId())) {
+      return Refusal.createWithdrawal(RETRY_MS, node.getWithdrawalAgeMs());
     }
     Demand demand = request.getExchange().demand();
     if (demand == null) {

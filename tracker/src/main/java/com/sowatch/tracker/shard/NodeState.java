@@ -1,5 +1,6 @@
 package com.sowatch.tracker.shard;
 
+import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.runtime.LeaderHint;
 import com.sowatch.core.runtime.NodeContext;
 import com.sowatch.protocol.Endpoint;
@@ -25,6 +26,8 @@ final class NodeState {
   /** From then on, the policy may lack a withdrawal. */
   volatile long policyExpiryMs = Long.MAX_VALUE;
 
+  private volatile long withdrawalsChangedMs = MonotonicClock.readMs();
+
   NodeState(DataPlaneSettings settings, KeyRing keyRing) {
     this.keyRing = keyRing;
     context = new NodeContext(settings.batchIntervalMs(), this::findHint, MonotonicClock.readMs());
@@ -32,6 +35,19 @@ final class NodeState {
     if (limit != null) {
       context.limitAdmission(limit);
     }
+  }
+
+  void setPolicy(ShardPolicy policy) {
+    if (!policy.withdrawnTitleIds().equals(context.policy.withdrawnTitleIds())) {
+      withdrawalsChangedMs = MonotonicClock.readMs();
+    }
+    context.policy = policy;
+  }
+
+  /** Returns a lower bound on the age of each withdrawal in the policy. Read the policy first. */
+  long getWithdrawalAgeMs() {
+    long changedMs = withdrawalsChangedMs;
+    return MonotonicClock.readMs() - changedMs;
   }
 
   Reply flagIfPolicyIsStale(Reply reply) {

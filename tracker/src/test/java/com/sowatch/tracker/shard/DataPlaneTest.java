@@ -27,6 +27,7 @@ import com.sowatch.protocol.auth.RejectionCause;
 import com.sowatch.protocol.auth.TicketText;
 import com.sowatch.protocol.auth.TicketVerifier;
 import com.sowatch.source.net.RejectionLog;
+import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.tracker.shard.DataPlaneCluster.Node;
 import com.sowatch.tracker.shard.DataPlaneMetrics.DropCause;
 import java.io.IOException;
@@ -143,6 +144,23 @@ class DataPlaneTest {
       assertThat(reply.refusal().reason()).isEqualTo(RefusalReason.TITLE_WITHDRAWN);
       assertThat(reply.isCatalogueStale()).isEqualTo(ageMs > 0);
     }
+  }
+
+  @Test
+  void ageOfAWithdrawalCountsFromItsArrival() throws Exception {
+    startCluster(10_000);
+    TestClient viewer = startClient(1);
+    var follower = cluster.getFollowers().getFirst();
+    ShardPolicy policy = ShardPolicy.DEFAULT.withWithdrawnTitleIds(Set.of(TestClient.TITLE_ID));
+    long startMs = MonotonicClock.readMs();
+    follower.dataPlane().setPolicy(policy, 0);
+    Thread.sleep(100);
+    follower.dataPlane().setPolicy(policy, 10_000);
+
+    Reply reply =
+        viewer.callTracker(follower.getEndpoint(), viewer.createExchange(Purpose.JOIN, null));
+
+    assertThat(reply.refusal().stamp().timeMs()).isBetween(99L, MonotonicClock.readMs() - startMs);
   }
 
   @Test
