@@ -810,6 +810,13 @@ components:
       properties:
         record: {$ref: '#/components/schemas/TitleRecord'}
         signature: {type: string}
+        history:
+          description: The writes that led to the record. Store and return it unchanged.
+          type: object
+          properties:
+            publication_ms: {type: integer}
+            values: {type: object, additionalProperties: {type: string}}
+            signature: {type: string}
     CatalogueChanges:
       type: object
       properties:
@@ -820,6 +827,8 @@ components:
         key_id: {type: integer}
         is_current: {type: boolean}
         cluster_id: {type: string}
+        publication_checksum: {type: string, description: The sum of publication_ms over the whole catalogue.}
+        sample_pass: {type: string, description: An expired access pass under the active key.}
     Title:
       type: object
       properties:

@@ -1,13 +1,22 @@
 # two-losses: writes that two restores have lost are not ordered against each other
 
-Status: open
+Status: fixed
 
-It is what [final-1](final-1.md) and [history-6](history-6.md) leave, found by reading. A withdrawal or deletion is lost, the name is published, and a second loss takes that publication too. All holders of the first record stay down until after the second loss. A replacement then does not inherit the withdrawal, and a title that was published again unchanged is deleted.
+It is what [final-1](final-1.md) and [history-6](history-6.md) left, found by reading. A withdrawal or deletion is lost, the name is published, and a second loss takes that publication too. All holders of the first record stay down until after the second loss. A replacement then did not inherit the withdrawal, and a title that was published again unchanged was deleted.
 
-**Cause.** Only the trackers and their backups have the times of publications. An unchanged one leaves no trace in a follower's record, and a successor's record does not say whether its state was inherited or decided.
+**Cause.** Only the trackers and their backups had the times of publications. An unchanged one left no trace in a follower's record, and a successor's record did not say whether its state was inherited or decided.
 
-**Not tried.** A fix needs those in the signed record, and so a second record format.
+**Fix.** A signed record has an optional `history` with its own MAC: the control table's keys for that title and its name. Trackers merge it with the code that restores a backup. The record's own signed text is unchanged.
 
-**What to do.** Take a new backup after publishing on a restored cluster, or start a server first.
+- A publication counts as a change of its title. A second checksum shows a follower that one was lost.
+- Of two claims to a name the later wins, whichever is returned first.
+- A returned publication revives a title whose earlier deletion was returned before it. The publication's server still has the file.
+- A repeated deletion gets a new version, so that followers store it.
 
-**Expected failures.** `ControlBackupTest.replacementBetweenTwoLossesInheritsAnEarlierLostWithdrawal` and `publicationBetweenTwoLossesOutlastsAnEarlierLostDeletion`.
+**Mixed versions.** A record without a history merges as before, so both groups of followers must have run this release. Trackers of ec8b68cd answer the new field with 400, and then get the records without it.
+
+**Rejected.** Decisions as a separate stream: an upgraded follower's old record would have looked explained by a later publication. Incrementing the version at each publication: 0 and 1 have a meaning for earlier releases.
+
+**Cost.** Larger records, and an unchanged publication now reaches every follower.
+
+**Tests.** `ControlBackupTest.replacementBetweenTwoLossesInheritsAnEarlierLostWithdrawal` and `publicationBetweenTwoLossesOutlastsAnEarlierLostDeletion` were expected failures. They now return signed records, in both orders. `RestoreModelTest` has a case with two losses and six followers, and runs the others with earlier, current and mixed followers. `ReturnedRecordsTest` covers the follower.

@@ -149,7 +149,14 @@ public final class AdminClient implements AutoCloseable {
 
   /** Returns records to a catalogue that has lost them, and returns the ids that it rejects. */
   public List<Integer> returnRecords(List<SignedTitleRecord> records) throws IOException {
-    return List.of(sendUnguardedJson("POST", "/v1/catalogue/records", records, Integer[].class));
+    try {
+      return List.of(sendUnguardedJson("POST", "/v1/catalogue/records", records, Integer[].class));
+    } catch (HttpError e) {
+      if (e.getStatus() != 400 || records.stream().allMatch(each -> each.history() == null)) {
+        throw e;
+      }
+      return returnRecords(records.stream().map(SignedTitleRecord::withoutHistory).toList());
+    }
   }
 
   /**
@@ -174,7 +181,8 @@ public final class AdminClient implements AutoCloseable {
 
   /** Keeps new titles from taking an id up to the record's. Returns whether it is authentic. */
   public boolean reserveIds(SignedTitleRecord record) throws IOException {
-    return sendUnguardedJson("POST", "/v1/catalogue/reservations", record, Boolean.class);
+    return sendUnguardedJson(
+        "POST", "/v1/catalogue/reservations", record.withoutHistory(), Boolean.class);
   }
 
   /** Returns whether {@code credential} is an authentic viewer's, whatever its expiry. */

@@ -1,5 +1,6 @@
 package com.sowatch.admin;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param keyId the key that signed the records
  * @param isCurrent false if this tracker is cut off from the control group's leader
  * @param clusterId the configured {@code cluster_id}; null from a tracker of an earlier release
+ * @param publicationChecksum the sum of {@link TitleHistory#publicationMs} over the whole
+ *     catalogue; null likewise
+ * @param samplePass an expired access pass under the active key; null likewise
  */
 public record CatalogueChanges(
     List<SignedTitleRecord> records,
@@ -19,4 +23,6 @@ public record CatalogueChanges(
     int checksum,
     int keyId,
     boolean isCurrent,
-    @Nullable String clusterId) {}
+    @Nullable String clusterId,
+    @JsonFormat(shape = JsonFormat.Shape.STRING) @Nullable Long publicationChecksum,
+    @Nullable String samplePass) {}

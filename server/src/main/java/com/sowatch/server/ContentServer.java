@@ -248,7 +248,7 @@ public final class ContentServer implements AutoCloseable {
       return "the shards answer, but no withdrawal can be learned from trackers.urls";
     }
     int keyId = catalogue.getActiveKeyId();
-    return keyId == 0 || accessKeys.readValue().containsKey(keyId)
+    return catalogue.includesActiveKey(accessKeys.readValue())
         ? null
         : "access_keys_file lacks the active key %d, so new passes are refused; run `sowatch keys access` again"
             .formatted(keyId);

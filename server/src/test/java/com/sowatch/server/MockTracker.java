@@ -5,6 +5,7 @@ import com.sowatch.admin.AdminSettings;
 import com.sowatch.admin.CatalogueChanges;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleHistory;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.http.Access;
@@ -22,6 +23,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -38,6 +40,11 @@ public final class MockTracker implements AutoCloseable {
   public volatile String clusterId = "production";
   public volatile int keyId = 1;
   public volatile long epoch;
+
+  /** Of every title. While it is null, the tracker is of a release without histories. */
+  public volatile Long publicationMs;
+
+  public final List<Long> returnedPublicationsMs = new CopyOnWriteArrayList<>();
   public volatile boolean isCurrent = true;
   public volatile boolean isDown;
   public volatile int serverPort = 1;
@@ -95,25 +102,35 @@ public final class MockTracker implements AutoCloseable {
   private void sendChanges(HttpCall call) throws IOException {
     List<TitleRecord> all = List.copyOf(records.values());
     long revision = epoch << 32 | Integer.toUnsignedLong(all.hashCode());
+    TitleHistory history =
+        publicationMs == null ? null : new TitleHistory(publicationMs, Map.of(), "");
     boolean isKnown = Long.toString(revision).equals(call.getQueryParameter("after"));
     call.sendJson(
         new CatalogueChanges(
             isKnown
                 ? List.of()
-                : all.stream().map(record -> new SignedTitleRecord(record, "" + keyId)).toList(),
+                : all.stream()
+                    .map(record -> new SignedTitleRecord(record, "" + keyId, history))
+                    .toList(),
             revision,
             true,
             all.stream().mapToInt(TitleRecord::computeChecksum).sum(),
             keyId,
             isCurrent,
-            clusterId));
+            clusterId,
+            publicationMs == null ? null : Long.valueOf(publicationMs * all.size()),
+            null));
   }
 
   private void mergeRecords(HttpCall call) throws IOException {
     List<Integer> rejectedIds = new ArrayList<>();
     for (SignedTitleRecord signed : call.readJson(SignedTitleRecord[].class)) {
       TitleRecord record = signed.record();
+      if (signed.history() != null && publicationMs == null) {
+        throw new HttpError(400, "unknown field history");
+      }
       returnedRecords.add(record);
+      returnedPublicationsMs.add(signed.getPublicationMs());
       TitleRecord known = records.getOrDefault(record.getId(), record);
       if (!signed.signature().equals("" + keyId) || !known.entry().equals(record.entry())) {
         rejectedIds.add(record.getId());

@@ -98,6 +98,15 @@ class ServerOperationTest {
 
   @Test
   @Execution(ExecutionMode.CONCURRENT)
+  void serverIsNotReadyWithAnotherRingsAccessKey() throws IOException {
+    String keys = KeyRing.generate().deriveAccessKeys().toText();
+    SecretFiles.writeSecret(directory.resolve("access.keys"), keys);
+
+    awaitReadiness("lacks the active key 1");
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void serverIsNotReadyWithAnExpiredCredential() throws Exception {
     KeyRing keyRing = SecretFiles.readSecret(single.getKeyFile(), KeyRing::parse);
     SecretFiles.writeSecret(

@@ -29,6 +29,20 @@ public final class AccessKeys {
     return secrets.secrets().containsKey(keyId);
   }
 
+  /** Returns a pass that grants nothing, for {@link #matchesSamplePass}. */
+  public String issueSamplePass() {
+    return issuePass(0, 0, Instant.ofEpochSecond(1));
+  }
+
+  /** Returns whether these keys include the one that signed {@code text}. Key ids can repeat. */
+  public boolean matchesSamplePass(String text) {
+    try {
+      return verifyPass(text, 0, Instant.EPOCH) == 0;
+    } catch (RejectedException e) {
+      return false;
+    }
+  }
+
   /** Returns a signer for one thread. */
   public PassSigner createSigner() {
     return new PassSigner(secrets);

@@ -14,6 +14,7 @@ import com.sowatch.admin.CatalogueChanges;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.http.HttpError;
+import com.sowatch.protocol.auth.AccessKeys;
 import com.sowatch.server.catalogue.CatalogueFile.Hold;
 import com.sowatch.server.catalogue.CatalogueFile.InactiveRecord;
 import com.sowatch.source.net.LogThrottle;
@@ -23,7 +24,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -97,6 +97,7 @@ public final class CatalogueFollower implements AutoCloseable {
   private volatile long confirmedPollNumber;
   private volatile boolean isCredentialRejected;
   private volatile int activeKeyId;
+  private volatile @Nullable String samplePass;
   private volatile boolean isResigningSpread = true;
   private final LogThrottle throttle = new LogThrottle();
   private final Thread thread = Thread.ofVirtual().unstarted(this::pollUntilInterrupted);
@@ -106,6 +107,7 @@ public final class CatalogueFollower implements AutoCloseable {
   private @Nullable String clusterId;
   private long revision;
   private int checksum;
+  private long publicationChecksum;
   private int keyId;
   private long reconciliationMs = Long.MAX_VALUE;
   private long rejectedRetryDelayMs = REJECTED_RETRY_INTERVAL_MS;
@@ -190,6 +192,14 @@ public final class CatalogueFollower implements AutoCloseable {
     return activeKeyId;
   }
 
+  /** Returns false if {@code keys} are known to lack the trackers' active key. */
+  public boolean includesActiveKey(AccessKeys keys) {
+    String pass = samplePass;
+    return pass != null
+        ? keys.matchesSamplePass(pass)
+        : activeKeyId == 0 || keys.containsKey(activeKeyId);
+  }
+
   public @Nullable TitleRecord findRecord(int titleId) {
     SignedTitleRecord signed = records.get(titleId);
     if (signed == null) {
@@ -265,6 +275,7 @@ public final class CatalogueFollower implements AutoCloseable {
     long nowMs = clockMs.getAsLong();
     currentUntilMs = nowMs + 2 * MAX_POLL_INTERVAL_MS;
     activeKeyId = changes.keyId();
+    samplePass = changes.samplePass();
     if (isComplete) {
       keyId = changes.keyId();
     } else if (changes.keyId() != keyId && !isResigning) {
@@ -277,7 +288,10 @@ public final class CatalogueFollower implements AutoCloseable {
               reconciliationMs,
               nowMs + ThreadLocalRandom.current().nextLong(spreadMs + 1) - MAX_POLL_INTERVAL_MS);
     }
-    if (changes.checksum() != checksum || nowMs >= reconciliationMs) {
+    if (changes.checksum() != checksum
+        || Objects.requireNonNullElse(changes.publicationChecksum(), publicationChecksum)
+            != publicationChecksum
+        || nowMs >= reconciliationMs) {
       reconcileRecords();
     }
     confirmedPollNumber = pollNumber;
@@ -362,7 +376,8 @@ public final class CatalogueFollower implements AutoCloseable {
     CatalogueChanges all = fetchCurrentCatalogue(admin);
     adoptChanges(all);
     Map<Integer, SignedTitleRecord> remote = indexRecords(all);
-    Set<Integer> ambiguousIds = findAmbiguousIds(remote);
+    Set<Integer> ambiguousIds =
+        RecordConflicts.findAmbiguousIds(records, listOwnInactiveRecords(), remote);
     ambiguousIds.forEach(titleId -> deactivateRecord(titleId, null));
     returnActiveRecords(remote, keyId != all.keyId());
     long nowMs = clockMs.getAsLong();
@@ -379,22 +394,6 @@ public final class CatalogueFollower implements AutoCloseable {
         hasRejection
             ? Math.min(2 * rejectedRetryDelayMs, MAX_REJECTED_RETRY_INTERVAL_MS)
             : REJECTED_RETRY_INTERVAL_MS;
-  }
-
-  /**
-   * Returns the ids that the catalogue lacks and that have named several titles. A backup may have
-   * either, and returning the other one would make its restore fail.
-   */
-  private Set<Integer> findAmbiguousIds(Map<Integer, SignedTitleRecord> remote) {
-    Map<Integer, SignedTitleRecord> known = new HashMap<>(records);
-    Set<Integer> titleIds = new HashSet<>();
-    for (SignedTitleRecord signed : listOwnInactiveRecords()) {
-      if (isConflict(signed, known) && !remote.containsKey(signed.record().getId())) {
-        titleIds.add(signed.record().getId());
-      }
-      known.putIfAbsent(signed.record().getId(), signed);
-    }
-    return titleIds;
   }
 
   /** Returns the highest id first, so that the catalogue at once stops assigning the others. */
@@ -551,6 +550,7 @@ public final class CatalogueFollower implements AutoCloseable {
     return isOwnCluster(inactive.clusterId())
         && known != null
         && known.record().entry().equals(record.entry())
+        && (hold == null || !RecordConflicts.hasLaterPublication(inactive.signed(), known))
         && (!record.isNewerThan(known.record())
             || (Objects.equals(inactive.hasRemovedKey(), true)
                 && known.record().version() > record.version()));
@@ -577,9 +577,11 @@ public final class CatalogueFollower implements AutoCloseable {
     synchronized (idsByName) {
       if (previous != null) {
         idsByName.remove(previous.record().entry().name(), titleId);
+        publicationChecksum -= previous.getPublicationMs();
       }
       if (signed != null) {
         idsByName.put(signed.record().entry().name(), titleId);
+        publicationChecksum += signed.getPublicationMs();
       }
     }
     checksum += computeChecksum(signed) - computeChecksum(previous);

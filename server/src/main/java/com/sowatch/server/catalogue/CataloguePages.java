@@ -35,7 +35,9 @@ final class CataloguePages {
         page.checksum(),
         page.keyId(),
         page.isCurrent(),
-        page.clusterId());
+        page.clusterId(),
+        page.publicationChecksum(),
+        page.samplePass());
   }
 
   static CatalogueChanges fetchCurrentCatalogue(AdminClient admin) throws IOException {

@@ -4,6 +4,8 @@ import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,7 +30,8 @@ final class RecordConflicts {
 
   /**
    * Returns the {@code known} records that {@code changes} overwrite although they disagree on the
-   * title's replacement. After a loss, they may be all that has its state or its retention.
+   * title's replacement or its publication. After a loss, they may be all that has those, its state
+   * or its retention.
    */
   static List<SignedTitleRecord> listOverwritten(
       List<SignedTitleRecord> changes, Map<Integer, SignedTitleRecord> known) {
@@ -36,21 +39,33 @@ final class RecordConflicts {
     for (SignedTitleRecord change : changes) {
       TitleRecord record = change.record();
       SignedTitleRecord own = known.get(record.getId());
-      if (own != null
+      if (own != null && hasLaterPublication(own, change)) {
+        overwritten.add(own);
+      } else if (own != null
           && own.record().version() > 0
           && (record.state() == TitleRecord.State.DELETED || record.isCurrent())
           && record.isNewerThan(own.record())
-          && record.deletionEpochSecond() != own.record().deletionEpochSecond()) {
+          && (record.deletionEpochSecond() != own.record().deletionEpochSecond()
+              || record.version() < own.record().version())) {
         overwritten.add(own);
       }
     }
     return overwritten;
   }
 
-  /** Returns whether {@code change} overwrites a withdrawal that must be returned first. */
+  static boolean hasLaterPublication(SignedTitleRecord signed, SignedTitleRecord other) {
+    return other.history() != null
+        && signed.getPublicationMs() > other.getPublicationMs()
+        && signed.record().entry().equals(other.record().entry());
+  }
+
+  /**
+   * Returns whether {@code change} overwrites a withdrawal, or only a history, that must be
+   * returned first.
+   */
   static boolean erasesWithdrawal(SignedTitleRecord change, Map<Integer, SignedTitleRecord> known) {
     return listOverwritten(List.of(change), known).stream()
-        .anyMatch(own -> !own.record().isAvailable());
+        .anyMatch(own -> !own.record().isAvailable() || own.record().equals(change.record()));
   }
 
   /** Returns the records that would delete or replace a title of {@code others}. */
@@ -68,8 +83,29 @@ final class RecordConflicts {
           SignedTitleRecord other = others.get(record.getId());
           return other == null
               ? usedNames.contains(record.entry().name())
-              : !record.isCurrent() && !other.record().equals(record);
+              : record.isCurrent()
+                  ? !other.record().isCurrent() && hasLaterPublication(signed, other)
+                  : !other.record().equals(record);
         })
         .toList();
+  }
+
+  /**
+   * Returns the ids that the catalogue lacks and that have named several titles. A backup may have
+   * either, and returning the other one would make its restore fail.
+   */
+  static Set<Integer> findAmbiguousIds(
+      Map<Integer, SignedTitleRecord> records,
+      List<SignedTitleRecord> inactiveRecords,
+      Map<Integer, SignedTitleRecord> remote) {
+    Map<Integer, SignedTitleRecord> known = new HashMap<>(records);
+    Set<Integer> titleIds = new HashSet<>();
+    for (SignedTitleRecord signed : inactiveRecords) {
+      if (isConflict(signed, known) && !remote.containsKey(signed.record().getId())) {
+        titleIds.add(signed.record().getId());
+      }
+      known.putIfAbsent(signed.record().getId(), signed);
+    }
+    return titleIds;
   }
 }

@@ -167,7 +167,9 @@ class CatalogueFollowerTest {
             Arrays.stream(records).mapToInt(TitleRecord::computeChecksum).sum(),
             1,
             isCurrent,
-            "test");
+            "test",
+            null,
+            null);
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     HttpService http = resources.push(new HttpService(address, null, _ -> null));
     http.addRoute("GET", "/v1/catalogue/changes", Access.PUBLIC, call -> call.sendJson(changes));

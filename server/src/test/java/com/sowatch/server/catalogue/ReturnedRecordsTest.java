@@ -252,6 +252,47 @@ class ReturnedRecordsTest {
   }
 
   @Test
+  void lostPublicationOfAnUnchangedRecordIsReturned() {
+    tracker.publicationMs = 2L;
+    pollOnce();
+    tracker.publicationMs = 1L;
+
+    pollOnce();
+    pollOnce();
+
+    assertThat(tracker.returnedPublicationsMs).containsExactly(2L);
+  }
+
+  @Test
+  void drillsPublicationOfAReplacedTitleIsHeld() {
+    tracker.epoch = 500_000;
+    tracker.publicationMs = 2L;
+    pollOnce();
+    tracker.epoch = 0;
+    tracker.publicationMs = 1L;
+    tracker.changeTitle(0, TitleRecord.State.AVAILABLE, 1);
+
+    pollOnce();
+    assertThat(tracker.returnedRecords).isEmpty();
+
+    tracker.epoch = 500_000;
+    pollOnce();
+    assertThat(tracker.returnedPublicationsMs).containsExactly(2L);
+  }
+
+  @Test
+  void trackerOfAnEarlierReleaseGetsRecordsWithoutTheirHistory() {
+    tracker.publicationMs = 1L;
+    pollOnce();
+    tracker.publicationMs = null;
+    tracker.records.clear();
+
+    pollOnce();
+
+    assertThat(tracker.records.values()).containsExactly(film);
+  }
+
+  @Test
   void failedWriteOfTheCopyIsRepeated() throws IOException {
     Files.delete(directory);
     try (var follower = new CatalogueFollower(tracker.client, directory.resolve("copy"))) {

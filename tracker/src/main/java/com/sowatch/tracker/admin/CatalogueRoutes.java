@@ -92,7 +92,10 @@ public final class CatalogueRoutes {
         call -> {
           String after = Objects.requireNonNullElse(call.getQueryParameter("after"), "0");
           return catalogue.readChanges(
-              Routes.parseNumber("after", after, 0, Long.MAX_VALUE), createSigner(), clusterId);
+              Routes.parseNumber("after", after, 0, Long.MAX_VALUE),
+              createSigner(),
+              clusterId,
+              keyRing.get().deriveAccessKeys().issueSamplePass());
         });
   }
 

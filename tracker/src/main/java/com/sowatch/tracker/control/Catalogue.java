@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -109,6 +110,11 @@ public final class Catalogue {
           }
           if (current != null) {
             edit.renewState(current, state);
+          } else {
+            // Followers must store a repeated deletion too, since it ends the name's lost titles.
+            edit.renewState(
+                Objects.requireNonNull(edit.findRecord(listRecords(name).getLast().getId())),
+                state);
           }
           edit.claimName(guard, name);
           edit.recordDecision(name, state);
@@ -170,12 +176,17 @@ public final class Catalogue {
     return index.listReplacedRecords();
   }
 
-  public CatalogueChanges readChanges(long afterRevision, DocumentSigner signer, String clusterId) {
+  public CatalogueChanges readChanges(
+      long afterRevision, DocumentSigner signer, String clusterId, String samplePass) {
     boolean isCurrent = store.isFollowingLeader();
     CatalogueIndex.Page page = index.readPage(afterRevision, PAGE_RECORD_COUNT);
     List<SignedTitleRecord> records =
-        page.records().stream()
-            .map(record -> new SignedTitleRecord(record, signer.signText(formatSignedText(record))))
+        page.changes().stream()
+            .map(change ->
+                new SignedTitleRecord(
+                    change.record(),
+                    signer.signText(formatSignedText(change.record())),
+                    RecordHistories.signHistory(change, store.getCopy(), signer)))
             .toList();
     return new CatalogueChanges(
         records,
@@ -184,7 +195,9 @@ public final class Catalogue {
         page.checksum(),
         signer.getKeyId(),
         isCurrent,
-        clusterId);
+        clusterId,
+        page.publicationChecksum(),
+        samplePass);
   }
 
   /**
@@ -220,7 +233,8 @@ public final class Catalogue {
       }
       return false;
     }
-    TitleRecord merged = edit.mergeRecord(record) ? edit.findRecord(record.getId()) : null;
+    TitleRecord merged =
+        RecordHistories.mergeRecord(edit, signed, signer) ? edit.findRecord(record.getId()) : null;
     return merged != null && (!isDeletion || merged.state() == TitleRecord.State.DELETED);
   }
 
@@ -321,7 +335,7 @@ public final class Catalogue {
   }
 
   /** Signatures are stored, so this form must never change. */
-  private static String formatSignedText(TitleRecord record) {
+  static String formatSignedText(TitleRecord record) {
     CatalogueEntry entry = record.entry();
     return List.of(
             record.getId(),

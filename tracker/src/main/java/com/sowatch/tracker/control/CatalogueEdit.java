@@ -14,8 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -206,6 +209,13 @@ final class CatalogueEdit {
         : findRecord(Json.MAPPER.readValue(text, CatalogueEntry.class).title().id());
   }
 
+  Set<Integer> listTitleIds(String name) {
+    return Stream.concat(index.listRecords(name).stream(), touchedRecords.values().stream())
+        .filter(record -> record.entry().name().equals(name))
+        .map(TitleRecord::getId)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
   /** See {@link Catalogue#registerTitles}. */
   CatalogueEntry registerTitle(TitleRegistration registration, @Nullable Duration retention) {
     String name = registration.name();
@@ -329,7 +339,7 @@ final class CatalogueEdit {
             .max(Comparator.comparingLong(record -> decisions.findPublication(record).claimMs))
             .orElse(null);
     TitleRecord rival = findCurrentRecord(name);
-    if (claimant != null && (rival == null || !decisions.hasLaterClaim(rival))) {
+    if (claimant != null && (rival == null || decisions.hasLaterClaim(claimant, rival))) {
       if (rival != null) {
         displaceRecord(rival, claimant);
       }
@@ -384,7 +394,7 @@ final class CatalogueEdit {
     }
   }
 
-  private void adoptRecord(TitleRecord record, boolean wasCurrent) {
+  void adoptRecord(TitleRecord record, boolean wasCurrent) {
     if (record.isCurrent()) {
       mergeCurrentRecord(record);
     } else if (wasCurrent
@@ -405,9 +415,9 @@ final class CatalogueEdit {
     TitleRecord rival = findCurrentRecord(name);
     if (rival == null || rival.getId() == record.getId()) {
       putRecord(record);
-    } else if (decisions.hasLaterClaim(rival)) {
+    } else if (decisions.hasLaterClaim(rival, record)) {
       displaceRecord(record, rival);
-    } else if (rival.getId() > record.getId()) {
+    } else if (rival.getId() > record.getId() && !decisions.hasLaterClaim(record, rival)) {
       inferReplacement(record, 0);
     } else {
       inferReplacement(rival, readNumber(RETENTION_PREFIX + rival.getId()));
@@ -456,7 +466,6 @@ final class CatalogueEdit {
    * name was deleted before, the last of them has it.
    */
   private void updateLaterPublications(String name, Collection<Integer> titleIds) {
-    Decision returned = decisions.findDecision(RETURNED_PREFIX, name);
     Decision latest = decisions.findLatestDecision(name);
     if (latest.timeMs == 0) {
       return;
@@ -470,8 +479,7 @@ final class CatalogueEdit {
             .sorted(Comparator.comparingLong(record -> decisions.findPublication(record).timeMs))
             .toList();
     for (TitleRecord record : published.reversed()) {
-      boolean takesName =
-          returned.state == TitleRecord.State.DELETED && findCurrentRecord(name) == null;
+      boolean takesName = decisions.followsLostDeletion(record) && findCurrentRecord(name) == null;
       if (takesName || record.state() != state) {
         putRecord(deriveRecord(record, state, takesName ? 0 : record.deletionEpochSecond()));
       }

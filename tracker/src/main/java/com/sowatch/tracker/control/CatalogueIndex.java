@@ -33,9 +33,14 @@ final class CatalogueIndex {
   private static final String POLICY_KEY = ControlPlane.POLICY_KEY;
 
   /** Whole revisions, as in {@link ControlTable.Page}. */
-  record Page(List<TitleRecord> records, long endRevision, boolean isLast, int checksum) {}
+  record Page(
+      List<Change> changes,
+      long endRevision,
+      boolean isLast,
+      int checksum,
+      long publicationChecksum) {}
 
-  private record Change(long revision, int titleId, TitleRecord record) {}
+  record Change(long revision, int titleId, TitleRecord record, long publicationMs) {}
 
   private final ControlTable table;
   private final Map<Integer, Change> changesById = new HashMap<>();
@@ -50,6 +55,7 @@ final class CatalogueIndex {
   private Set<Integer> policyWithdrawnIds = Set.of();
   private long revision;
   private int checksum;
+  private long publicationChecksum;
 
   CatalogueIndex(ControlTable table) {
     this.table = table;
@@ -99,19 +105,19 @@ final class CatalogueIndex {
 
   synchronized Page readPage(long afterRevision, int minRecordCount) {
     applyChanges();
-    List<TitleRecord> records = new ArrayList<>();
+    List<Change> records = new ArrayList<>();
     long endRevision = afterRevision;
     if (afterRevision < revision && !changes.isEmpty()) {
       for (Change change :
-          changes.tailSet(new Change(afterRevision + 1, -1, changes.first().record))) {
+          changes.tailSet(new Change(afterRevision + 1, -1, changes.first().record, 0))) {
         if (records.size() >= minRecordCount && change.revision != endRevision) {
-          return new Page(records, endRevision, false, checksum);
+          return new Page(records, endRevision, false, checksum, publicationChecksum);
         }
-        records.add(change.record);
+        records.add(change);
         endRevision = change.revision;
       }
     }
-    return new Page(records, revision, true, checksum);
+    return new Page(records, revision, true, checksum, publicationChecksum);
   }
 
   private void applyChanges() {
@@ -132,6 +138,7 @@ final class CatalogueIndex {
       unavailableIds.clear();
       unavailableIdsCopy = null;
       checksum = 0;
+      publicationChecksum = 0;
       revision = 0;
     }
     policyWithdrawnIds = withdrawnIds;
@@ -142,7 +149,30 @@ final class CatalogueIndex {
         addEntry(Json.MAPPER.readValue(entry.value(), CatalogueEntry.class), entry.revision());
       }
     }
+    page.entries().forEach(this::addHistory);
     revision = page.endRevision();
+  }
+
+  /** Counts a publication, or the first location of a successor, as a change of the title. */
+  private void addHistory(ControlTable.Entry entry) {
+    String key = entry.key();
+    boolean isPublication = key.startsWith(CatalogueEdit.PUBLICATION_PREFIX);
+    Change previous =
+        isPublication || key.startsWith(Catalogue.SERVED_PREFIX)
+            ? changesById.get(Integer.valueOf(key.substring(key.lastIndexOf('/') + 1)))
+            : null;
+    if (previous != null) {
+      var change =
+          new Change(
+              Math.max(previous.revision, entry.revision()),
+              previous.titleId,
+              previous.record,
+              isPublication ? DecisionRestorer.parseTimeMs(entry.value()) : previous.publicationMs);
+      changes.remove(previous);
+      changes.add(change);
+      changesById.put(change.titleId, change);
+      publicationChecksum += change.publicationMs - previous.publicationMs;
+    }
   }
 
   private static Set<Integer> readPolicyWithdrawals(ControlTable.Page page, Set<Integer> previous) {
@@ -166,7 +196,8 @@ final class CatalogueIndex {
     int titleId = record.getId();
     Change previous = changesById.get(titleId);
     if (previous != null) {
-      if (!record.isNewerThan(previous.record)) {
+      // A returned publication can supersede a returned deletion.
+      if (!record.isNewerThan(previous.record) && record.version() <= previous.record.version()) {
         return;
       }
       if (record.isAvailable() && !previous.record.isAvailable() && previous.revision <= revision) {
@@ -175,7 +206,8 @@ final class CatalogueIndex {
       changes.remove(previous);
       checksum -= previous.record.computeChecksum();
     }
-    var change = new Change(recordRevision, titleId, record);
+    var change =
+        new Change(recordRevision, titleId, record, previous == null ? 0 : previous.publicationMs);
     changesById.put(titleId, change);
     changes.add(change);
     idsByName.put(record.entry().name(), titleId);

@@ -30,7 +30,10 @@ final class DecisionReader {
   }
 
   Publication findPublication(TitleRecord record) {
-    String text = edit.readValue(PUBLICATION_PREFIX + record.getId());
+    return parsePublication(edit.readValue(PUBLICATION_PREFIX + record.getId()));
+  }
+
+  static Publication parsePublication(@Nullable String text) {
     return text == null ? new Publication(0, 0, 0) : Json.MAPPER.readValue(text, Publication.class);
   }
 
@@ -49,6 +52,18 @@ final class DecisionReader {
     return findPublication(record).claimMs() > findSupersedingTimeMs(record.entry().name());
   }
 
+  boolean hasLaterClaim(TitleRecord record, TitleRecord rival) {
+    return hasLaterClaim(record)
+        && findPublication(record).claimMs() > findPublication(rival).claimMs();
+  }
+
+  /** Returns whether a deletion that the title's publisher did not know of has freed its name. */
+  boolean followsLostDeletion(TitleRecord record) {
+    String name = record.entry().name();
+    return findDecision(RETURNED_PREFIX, name).state() == TitleRecord.State.DELETED
+        || findDecision(DELETION_PREFIX, name).timeMs() > findPublication(record).claimMs();
+  }
+
   /** A publication up to this time no longer decides anything. */
   long findSupersedingTimeMs(String name) {
     return Math.max(
@@ -63,7 +78,9 @@ final class DecisionReader {
   TitleRecord.@Nullable State findLaterDecision(String prefix, TitleRecord record) {
     String name = record.entry().name();
     Decision decision = findDecision(prefix, name);
-    return decision.timeMs() > record.version()
+    // A title outlasts a deletion only by a publication, whatever else has raised its version.
+    long publicationMs = prefix.equals(DELETION_PREFIX) ? findPublication(record).timeMs() : 0;
+    return decision.timeMs() > (publicationMs == 0 ? record.version() : publicationMs)
             && !(precedesRecovery(prefix + name) && isUntimedSuccessor(record))
         ? decision.state()
         : null;

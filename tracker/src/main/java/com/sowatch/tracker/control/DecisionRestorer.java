@@ -10,10 +10,11 @@ import static com.sowatch.tracker.control.CatalogueEdit.YIELDED_PREFIX;
 
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.Json;
+import com.sowatch.tracker.control.CatalogueEdit.Publication;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,9 +44,52 @@ final class DecisionRestorer {
         .anyMatch(timeMs -> timeMs > 0 && timeMs + MAX_VERSION_INCREMENT >= record.version());
   }
 
-  /** Call after merging {@code record}. */
+  /**
+   * Merges a returned record, whose history is the backup. Returns false if its id names another
+   * title.
+   */
+  boolean restoreRecord(TitleRecord record) {
+    String name = record.entry().name();
+    TitleRecord known = edit.findRecord(record.getId());
+    if (known != null && !known.entry().equals(record.entry())) {
+      return false;
+    }
+    TitleRecord current = edit.findCurrentRecord(name);
+    if (current != null && isDecidedByEarlierRelease(current)) {
+      edit.recordReturnedState(current);
+    }
+    restoreTitle(record);
+    boolean hasNewDecision = copyDecisions(name, List.of(record));
+    edit.mergeRecord(record, hasDecisions(record));
+    if (hasNewDecision || known == null || record.isNewerThan(known)) {
+      reviveIfPublishedLater(record.getId());
+      edit.reapplyDecisions(name, edit.listTitleIds(name));
+    }
+    return true;
+  }
+
+  private boolean isDecidedByEarlierRelease(TitleRecord record) {
+    return record.version() - MAX_VERSION_INCREMENT
+        > Math.max(
+            edit.decisions.findPublication(record).timeMs(),
+            edit.decisions.findLatestDecision(record.entry().name()).timeMs());
+  }
+
+  /** Only a history that had lost the deletion can have published the same id after it. */
+  private void reviveIfPublishedLater(int titleId) {
+    TitleRecord record = Objects.requireNonNull(edit.findRecord(titleId));
+    if (record.state() == TitleRecord.State.DELETED
+        && edit.decisions.findPublication(record).timeMs() > record.version()
+        && edit.decisions.findLaterDecision(DELETION_PREFIX, record) == null) {
+      edit.adoptRecord(
+          new TitleRecord(record.entry(), TitleRecord.State.AVAILABLE, 0, record.version() + 1),
+          false);
+    }
+  }
+
+  /** Copies the keys of one title id. */
   void restoreTitle(TitleRecord record) {
-    if (copyIfLater(PUBLICATION_PREFIX + record.getId())) {
+    if (mergePublication(record)) {
       publishedNames.add(record.entry().name());
     }
     for (String prefix :
@@ -59,6 +103,13 @@ final class DecisionRestorer {
 
   /** Call after restoring all of a name's {@code records}; {@code known} are the catalogue's. */
   void restoreName(String name, List<TitleRecord> records, List<TitleRecord> known) {
+    if (copyDecisions(name, records) && !Set.copyOf(records).containsAll(known)) {
+      edit.reapplyDecisions(name, edit.listTitleIds(name));
+    }
+  }
+
+  /** Returns whether the backup has a write to {@code name} that the catalogue lacked. */
+  private boolean copyDecisions(String name, List<TitleRecord> records) {
     boolean hasNewDecision = publishedNames.contains(name);
     hasNewDecision |= copyIfLater(WITHDRAWAL_PREFIX + name);
     hasNewDecision |= copyIfLater(DELETION_PREFIX + name);
@@ -69,12 +120,22 @@ final class DecisionRestorer {
       edit.clearValue(RETURNED_PREFIX + name); // The backup has that record, so it was not lost.
     }
     hasNewDecision |= copyIfLater(RETURNED_PREFIX + name);
-    if (hasNewDecision && !Set.copyOf(records).containsAll(known)) {
-      Set<Integer> titleIds = new TreeSet<>();
-      records.forEach(record -> titleIds.add(record.getId()));
-      known.forEach(record -> titleIds.add(record.getId()));
-      edit.reapplyDecisions(name, titleIds);
+    return hasNewDecision;
+  }
+
+  /** The later publication may lack the earlier one's claim. Returns whether anything was new. */
+  private boolean mergePublication(TitleRecord record) {
+    String key = PUBLICATION_PREFIX + record.getId();
+    Publication known = edit.decisions.findPublication(record);
+    Publication restored = DecisionReader.parsePublication(backup.getEntry(key).value());
+    Publication claim = restored.claimMs() > known.claimMs() ? restored : known;
+    var merged =
+        new Publication(
+            Math.max(known.timeMs(), restored.timeMs()), claim.claimMs(), claim.retentionSeconds());
+    if (!merged.equals(known)) {
+      edit.writeValue(key, Json.toText(merged));
     }
+    return !merged.equals(known);
   }
 
   private boolean copyIfLater(String key) {
@@ -86,7 +147,7 @@ final class DecisionRestorer {
     return isLater;
   }
 
-  private static long parseTimeMs(@Nullable String text) {
+  static long parseTimeMs(@Nullable String text) {
     return text == null ? 0 : Json.MAPPER.readTree(text).required("time_ms").asLong();
   }
 }

@@ -316,38 +316,40 @@ class ControlBackupTest {
         .isGreaterThanOrEqualTo(deletionSecond);
   }
 
-  @Test
-  @ExpectedFailure("two-losses")
-  void replacementBetweenTwoLossesInheritsAnEarlierLostWithdrawal() throws Exception {
-    loseDecisionAndPublication(WITHDRAWN, 2);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacementBetweenTwoLossesInheritsAnEarlierLostWithdrawal(boolean isDecisionFirst)
+      throws Exception {
+    loseDecisionAndPublication(WITHDRAWN, 2, isDecisionFirst);
 
     assertThat(node.readStates("film")).containsExactly(WITHDRAWN, WITHDRAWN);
   }
 
-  @Test
-  @ExpectedFailure("two-losses")
-  void publicationBetweenTwoLossesOutlastsAnEarlierLostDeletion() throws Exception {
-    loseDecisionAndPublication(DELETED, 1);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void publicationBetweenTwoLossesOutlastsAnEarlierLostDeletion(boolean isDecisionFirst)
+      throws Exception {
+    loseDecisionAndPublication(DELETED, 1, isDecisionFirst);
 
     assertThat(node.readStates("film")).containsExactly(AVAILABLE);
   }
 
-  private void loseDecisionAndPublication(TitleRecord.State state, int digit) throws Exception {
+  private void loseDecisionAndPublication(
+      TitleRecord.State state, int digit, boolean isDecisionFirst) throws Exception {
     node.publishTitle("film", 1);
     ControlBackup backup = node.createBackup();
     node.changeState("film", state);
-    TitleRecord firstLost = node.catalogue.findRecord(0);
+    var signer = new DocumentSigner(KeyRing.generate(), "catalogue");
+    List<SignedTitleRecord> firstLost = node.catalogue.readChanges(0, signer, "", "").records();
     loseGroup();
     restoreBackup(backup);
-    await().until(() -> System.currentTimeMillis() > firstLost.version());
+    await().until(() -> System.currentTimeMillis() > firstLost.getFirst().record().version());
     node.publishTitle("film", digit);
-    List<TitleRecord> secondLost = node.catalogue.listRecords("film");
+    List<SignedTitleRecord> secondLost = node.catalogue.readChanges(0, signer, "", "").records();
     loseGroup();
     restoreBackup(backup);
-    for (TitleRecord record : secondLost.reversed()) {
-      node.returnRecord(record);
-    }
-    node.returnRecord(firstLost);
+    node.catalogue.mergeRecords(isDecisionFirst ? firstLost : secondLost.reversed(), signer);
+    node.catalogue.mergeRecords(isDecisionFirst ? secondLost.reversed() : firstLost, signer);
   }
 
   @Test

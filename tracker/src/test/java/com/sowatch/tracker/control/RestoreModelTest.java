@@ -6,9 +6,13 @@ import static com.sowatch.admin.TitleRecord.State.WITHDRAWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.admin.AdminClient;
+import com.sowatch.admin.CatalogueChanges;
 import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
+import com.sowatch.protocol.auth.DocumentSigner;
+import com.sowatch.protocol.auth.KeyRing;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +29,11 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Random writes before a backup, after it and after the loss, mixed with the records that followers
@@ -43,22 +50,46 @@ class RestoreModelTest {
     ROLLBACK,
     /** The second restore or recovery of these loses nothing, but the followers are still down. */
     TWO_RESTORES,
-    RESTORE_AND_RECOVERY
+    RESTORE_AND_RECOVERY,
+    /** The second restore loses the writes since the first, which other followers have seen. */
+    TWO_LOSSES
+  }
+
+  /** The release of the followers. Earlier ones drop a record's history. */
+  private enum Release {
+    EARLIER,
+    MIXED,
+    CURRENT
   }
 
   @TempDir private Path directory;
   private Instant now = Instant.parse("2027-01-01T00:00:00Z");
+  private final DocumentSigner signer = new DocumentSigner(KeyRing.generate(), "catalogue");
+  private final Map<Integer, SignedTitleRecord> signedRecords = new HashMap<>();
+  private long signedRevision;
   private MockControlGroup.Node node;
   private Catalogue catalogue;
 
+  static Stream<Arguments> listCases() {
+    return Stream.of(Loss.values())
+        .flatMap(loss ->
+            Stream.of(Release.values())
+                .filter(release -> loss != Loss.TWO_LOSSES || release == Release.CURRENT)
+                .map(release -> Arguments.of(loss, release)));
+  }
+
   @ParameterizedTest
-  @EnumSource
-  void namesEndAsIfNoWriteHadBeenLost(Loss loss) throws Exception {
+  @MethodSource("listCases")
+  void namesEndAsIfNoWriteHadBeenLost(Loss loss, Release release) throws Exception {
     List<String> violations = new ArrayList<>();
-    for (int round = 0; round < ROUND_COUNT; round++) {
+    int roundCount =
+        release == Release.EARLIER || loss == Loss.TWO_LOSSES
+            ? ROUND_COUNT
+            : Math.ceilDiv(ROUND_COUNT, 3);
+    for (int round = 0; round < roundCount; round++) {
       List<History> histories =
           IntStream.range(round * NAMES_PER_ROUND, (round + 1) * NAMES_PER_ROUND)
-              .mapToObj(History::new)
+              .mapToObj(seed -> new History(seed, release))
               .toList();
       try (var lost = new MockControlGroup(directory);
           var restored = new MockControlGroup(directory);
@@ -77,13 +108,22 @@ class RestoreModelTest {
         }
         connectGroup(restored);
         switch (loss) {
-          case RESTORE, TWO_RESTORES, RESTORE_AND_RECOVERY ->
+          case RESTORE, TWO_RESTORES, RESTORE_AND_RECOVERY, TWO_LOSSES ->
               backup.restoreInto(node.store, node.createGuard(), true);
           case FORCED_RECOVERY -> restored.forceRecovery();
           // These reuse ids, which is K7.
           case ROLLBACK, RESTORE_AFTER_A_FOLLOWER -> restored.writeValue("titles/count", "10000");
         }
         node.store.confirmCopy();
+        if (loss == Loss.TWO_LOSSES) {
+          for (History history : histories) {
+            history.runLostWrites();
+          }
+          connectGroup(restoredAgain);
+          // The two random blocks of ids could overlap.
+          restoredAgain.writeValue("titles/count", "200000");
+          backup.restoreInto(node.store, node.createGuard(), true);
+        }
         for (History history : histories) {
           history.runWritesAfterLoss();
         }
@@ -102,7 +142,7 @@ class RestoreModelTest {
           backup.restoreInto(node.store, node.createGuard(), true);
         }
         for (History history : histories) {
-          history.returnRecords(2);
+          history.returnRecords(history.followers.size());
           history.checkResult(violations);
         }
       }
@@ -113,6 +153,8 @@ class RestoreModelTest {
   }
 
   private void connectGroup(MockControlGroup group) throws Exception {
+    signedRecords.clear();
+    signedRevision = 0;
     node = group.addNode();
     node.store.confirmCopy();
     catalogue = new Catalogue(node.store, () -> now = now.plusSeconds(1));
@@ -122,13 +164,17 @@ class RestoreModelTest {
   private final class History {
     private final String name;
     private final Random random;
+    private final Release release;
+    private final SplittableRandom releaseRandom;
     private final List<String> steps = new ArrayList<>();
-    private final List<Map<Integer, TitleRecord>> followers = new ArrayList<>();
+    private final List<Map<Integer, SignedTitleRecord>> followers = new ArrayList<>();
     private final Set<Integer> undeletedIds = new HashSet<>();
     private final Set<TitleRegistration> expectedContents = new HashSet<>();
     private Set<TitleRecord.State> expectedStates = EnumSet.of(AVAILABLE);
 
-    History(int seed) {
+    History(int seed, Release release) {
+      this.release = release;
+      releaseRandom = new SplittableRandom(~seed);
       name = "seed " + seed;
       random = Random.from(new SplittableRandom(seed));
     }
@@ -167,11 +213,13 @@ class RestoreModelTest {
     void returnRecords(int followerCount) throws InterruptedException {
       for (int index = 0; index < followerCount; index++) {
         steps.add("follower starts");
-        List<TitleRecord> lostRecords = pollCatalogue(followers.removeFirst());
+        List<SignedTitleRecord> lostRecords = pollCatalogue(followers.removeFirst());
         Collections.shuffle(lostRecords, random);
-        for (TitleRecord record : lostRecords) {
-          steps.add("return " + describeRecord(record));
-          catalogue.runEdit(edit -> edit.mergeRecord(record));
+        for (SignedTitleRecord signed : lostRecords) {
+          steps.add(
+              (signed.history() == null ? "return without history " : "return ")
+                  + describeRecord(signed.record()));
+          catalogue.mergeRecords(List.of(signed), signer);
           runWrites(random.nextInt(4) / 3);
         }
       }
@@ -250,19 +298,31 @@ class RestoreModelTest {
     }
 
     /** Adopts the catalogue as a follower does, and returns the records that still differ. */
-    private List<TitleRecord> pollCatalogue(Map<Integer, TitleRecord> follower) {
+    private List<SignedTitleRecord> pollCatalogue(Map<Integer, SignedTitleRecord> follower) {
+      boolean keepsHistory =
+          release == Release.CURRENT || (release == Release.MIXED && releaseRandom.nextBoolean());
+      CatalogueChanges changes = catalogue.readChanges(signedRevision, signer, "", "");
+      assertThat(changes.isLast()).isTrue();
+      changes.records().forEach(signed -> signedRecords.put(signed.record().getId(), signed));
+      signedRevision = changes.revision();
       List<TitleRecord> remote = listRecords();
-      List<TitleRecord> differing = new ArrayList<>();
+      List<SignedTitleRecord> differing = new ArrayList<>();
       for (TitleRecord record : remote) {
-        TitleRecord stored = follower.getOrDefault(record.getId(), record);
-        if (record.state() == DELETED
-            && record.deletionEpochSecond() != stored.deletionEpochSecond()) {
+        SignedTitleRecord signed = signedRecords.get(record.getId());
+        SignedTitleRecord stored = follower.getOrDefault(record.getId(), signed);
+        if (stored.getPublicationMs() > signed.getPublicationMs()
+            || (record.state() == DELETED
+                && (record.deletionEpochSecond() != stored.record().deletionEpochSecond()
+                    || record.version() < stored.record().version()))) {
           differing.add(stored);
         }
-        follower.merge(record.getId(), record, (own, _) -> own.isNewerThan(record) ? own : record);
+        if (!stored.record().isNewerThan(record)) {
+          follower.put(record.getId(), keepsHistory ? signed : signed.withoutHistory());
+        }
       }
-      differing.addAll(follower.values());
-      differing.removeAll(remote);
+      follower.values().stream()
+          .filter(own -> !remote.contains(own.record()))
+          .forEach(differing::add);
       return differing;
     }
 

@@ -1,0 +1,20 @@
+package com.sowatch.admin;
+
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The operators' writes that led to a record, which order it against those of other histories.
+ *
+ * @param publicationMs the Unix time of the title's latest publication, or 0 if it is unknown
+ * @param values opaque except to trackers
+ * @param signature a tracker's MAC of the record and {@code values}
+ */
+public record TitleHistory(long publicationMs, Map<String, String> values, String signature) {
+  public TitleHistory {
+    if (values == null || signature == null || values.values().stream().anyMatch(Objects::isNull)) {
+      throw new IllegalArgumentException("a history needs values and a signature");
+    }
+    values = Map.copyOf(values);
+  }
+}

@@ -1,0 +1,62 @@
+package com.sowatch.tracker.control;
+
+import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleHistory;
+import com.sowatch.admin.TitleRecord;
+import com.sowatch.protocol.Json;
+import com.sowatch.protocol.auth.DocumentSigner;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Makes each signed record a backup of the control table's keys for its title and its name. */
+final class RecordHistories {
+  private RecordHistories() {}
+
+  static TitleHistory signHistory(
+      CatalogueIndex.Change change, ControlTable table, DocumentSigner signer) {
+    Map<String, String> values = new HashMap<>();
+    mapFieldsToKeys(change.record())
+        .forEach((field, key) -> values.compute(field, (_, _) -> table.getEntry(key).value()));
+    return new TitleHistory(
+        change.publicationMs(), values, signer.signText(formatSignedText(change.record(), values)));
+  }
+
+  /**
+   * As {@link CatalogueEdit#mergeRecord}, with the history of {@code signed} if it is authentic.
+   */
+  static boolean mergeRecord(CatalogueEdit edit, SignedTitleRecord signed, DocumentSigner signer) {
+    TitleRecord record = signed.record();
+    TitleHistory history = signed.history();
+    if (history == null
+        || !signer.isAuthentic(formatSignedText(record, history.values()), history.signature())) {
+      return edit.mergeRecord(record);
+    }
+    var backup = new ControlTable();
+    mapFieldsToKeys(record)
+        .forEach((field, key) -> {
+          String value = history.values().get(field);
+          if (value != null) {
+            backup.applyTransaction(new Transaction(Map.of(), Map.of(key, value)));
+          }
+        });
+    return new DecisionRestorer(backup, edit).restoreRecord(record);
+  }
+
+  /** Followers store the field names. */
+  private static Map<String, String> mapFieldsToKeys(TitleRecord record) {
+    String name = record.entry().name();
+    return Map.of(
+        "publication", CatalogueEdit.PUBLICATION_PREFIX + record.getId(),
+        "served", Catalogue.SERVED_PREFIX + record.getId(),
+        "retention", CatalogueEdit.RETENTION_PREFIX + record.getId(),
+        "withdrawal", CatalogueEdit.WITHDRAWAL_PREFIX + name,
+        "deletion", CatalogueEdit.DELETION_PREFIX + name,
+        "returned", CatalogueEdit.RETURNED_PREFIX + name);
+  }
+
+  /** Signatures are stored, so this form must never change. */
+  private static String formatSignedText(TitleRecord record, Map<String, String> values) {
+    return Json.toText(new TreeMap<>(values)) + Catalogue.formatSignedText(record);
+  }
+}
