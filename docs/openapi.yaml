@@ -324,7 +324,7 @@ paths:
       x-access: account
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
-        - {name: address, in: query, required: true, schema: {type: string}}
+        - {name: address, in: query, required: true, description: A wildcard stands for the caller's address., schema: {type: string}}
         - {name: id, in: query, description: An earlier title of the name., schema: {type: integer}}
         - {name: include_drained, in: query, description: For a server that copies the title., schema: {type: boolean}}
       responses:

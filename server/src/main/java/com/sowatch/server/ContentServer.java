@@ -241,6 +241,9 @@ public final class ContentServer implements AutoCloseable {
     if (catalogue.isCredentialRejected()) {
       return "the trackers reject the credential; replace credential_file";
     }
+    if (!content.isReadable()) {
+      return "content_directory " + config.contentDirectory() + " cannot be read";
+    }
     RouteMonitor monitor = routes;
     if (monitor != null
         && !monitor.hasSilentShard(MonotonicClock.readMs())
@@ -310,7 +313,7 @@ public final class ContentServer implements AutoCloseable {
     }
   }
 
-  private void reportState() {
+  private synchronized void reportState() {
     Credential current = credential.readValue();
     admission.setSessionKey(current.sessionKey());
     admission.setAccessKeys(accessKeys.readValue());
@@ -323,6 +326,14 @@ public final class ContentServer implements AutoCloseable {
   }
 
   private void startTasks(AdminClient admin) {
+    startTask(
+        "report while a scan is blocked",
+        Duration.ofSeconds(1),
+        () -> {
+          if (!content.isReadable()) {
+            reportState();
+          }
+        });
     startTask(
         "confirm the successors of replaced titles",
         CONFIRMATION_INTERVAL,

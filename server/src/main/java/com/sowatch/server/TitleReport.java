@@ -18,7 +18,7 @@ final class TitleReport {
   private final CatalogueFollower catalogue;
   private volatile int titleCount;
 
-  // Owned by the scanning thread.
+  // Guarded by the caller of selectTitleIds.
   private BitSet previousIntactIds = new BitSet();
 
   TitleReport(ContentDirectory content, CatalogueFollower catalogue) {

@@ -13,6 +13,7 @@ final class MediaTypes {
   private static final Map<String, String> TYPES_BY_EXTENSION =
       Map.ofEntries(
           entry("m3u8", "application/vnd.apple.mpegurl"),
+          entry("m3u", "audio/mpegurl"),
           entry("mpd", "application/dash+xml"),
           entry("ts", "video/mp2t"),
           entry("m2ts", "video/mp2t"),

@@ -10,6 +10,7 @@ import com.sowatch.server.account.AccountService;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -22,21 +23,29 @@ record SingleTrackerRoles(SingleTracker single) {
   }
 
   ContentServer startServer(String healthConfig) throws IOException {
+    return startServer(1, healthConfig, Map.of());
+  }
+
+  ContentServer startServer(int serverId, String healthConfig, Map<String, String> overrides)
+      throws IOException {
+    String credentialName =
+        serverId == 1 ? "server.credential" : "server-" + serverId + ".credential";
     runKeyCommand("access.keys", "keys", "access");
-    runKeyCommand("server.credential", "token", "server", "--id=1");
+    runKeyCommand(credentialName, "token", "server", "--id=" + serverId);
     Files.createDirectories(single.directory.resolve("content"));
     Path file =
         writeConfig(
             "server",
             """
             content_directory: content
-            credential_file: server.credential
+            credential_file: %s
             access_keys_file: access.keys
             drain_seconds: 0
             """
+                    .formatted(credentialName)
                 + healthConfig);
     return ContentServer.start(
-        ConfigLoader.loadConfig(file, ServerConfig.ROLE, ServerConfig.class));
+        ConfigLoader.loadConfig(file, ServerConfig.ROLE, ServerConfig.class, overrides));
   }
 
   AccountService startAccountService(String extraConfig) throws IOException {

@@ -44,6 +44,7 @@ public final class TitleSynchronizer implements AutoCloseable {
   private static final int COPY_THREAD_COUNT = 4;
 
   private static final int ROUND_INTERVAL_MS = 1_000;
+  private static final int CLEANUP_ROUND_COUNT = 10;
   private static final int MIN_BACKOFF_MS = 2_000;
   private static final int MAX_BACKOFF_MS = 120_000;
 
@@ -109,7 +110,10 @@ public final class TitleSynchronizer implements AutoCloseable {
 
   private void planUntilInterrupted() {
     try {
-      while (true) {
+      for (long round = 0; ; round++) {
+        if (round % CLEANUP_ROUND_COUNT == 0) {
+          deleteOrphanedFiles();
+        }
         for (TitleRecord record : catalogue.listRecords()) {
           planTitle(record, settings.fileVersions.apply(record.getId()));
         }
@@ -135,11 +139,32 @@ public final class TitleSynchronizer implements AutoCloseable {
       return;
     }
     unconfirmedDeletions.remove(titleId);
-    if (record.isAvailable()
-        && (file == null || !entry.manifestDigest().equals(file.digest()))
-        && settings.namePattern.matcher(entry.name()).matches()) {
+    if (!isComplete(record, file) && isSelected(record)) {
       pendingIds.add(titleId);
       queue.add(titleId);
+    }
+  }
+
+  private static boolean isComplete(@Nullable TitleRecord record, @Nullable FileVersion file) {
+    return record != null && file != null && record.entry().manifestDigest().equals(file.digest());
+  }
+
+  private boolean isSelected(@Nullable TitleRecord record) {
+    return record != null
+        && record.isAvailable()
+        && settings.namePattern.matcher(record.entry().name()).matches();
+  }
+
+  private void deleteOrphanedFiles() {
+    try {
+      copier.deleteOrphanedFiles(
+          titleId ->
+              isComplete(catalogue.findRecord(titleId), settings.fileVersions.apply(titleId)),
+          titleId -> isSelected(catalogue.findRecord(titleId)));
+    } catch (IOException | RuntimeException e) {
+      if (!executor.isShutdown() && throttle.tryAcquire()) {
+        LOGGER.warn("Cannot delete the files of interrupted copies: {}", e.toString());
+      }
     }
   }
 

@@ -11,11 +11,13 @@ import com.sowatch.source.storage.FileStamp;
 import com.sowatch.source.storage.StoredPiece;
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -28,6 +30,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +48,9 @@ public final class ContentDirectory implements PieceStore {
 
   /** A failing disk must not be hashed in a loop. */
   private static final int READ_RETRY_INTERVAL_MS = 10_000;
+
+  /** A shorter failure, such as a lack of file descriptors, does not move viewers away. */
+  private static final int SCAN_TIMEOUT_MS = 10_000;
 
   /** One version of a file, and the digest of its manifest; each null if it could not be read. */
   public record FileVersion(@Nullable FileStamp stamp, @Nullable String digest) {}
@@ -102,7 +108,11 @@ public final class ContentDirectory implements PieceStore {
               (_, manifest) -> 1_000 + manifest.getEncoding().remaining())
           .build();
 
+  private final LongSupplier clock;
   private Set<Integer> mismatchedTitleIds = Set.of();
+
+  /** When the directory counts as unreadable, unless a scan makes progress first. */
+  private volatile long scanDeadlineMs = Long.MAX_VALUE;
 
   /** Creates a view without a catalogue. */
   public ContentDirectory(Path directory, Executor verifier) {
@@ -118,6 +128,15 @@ public final class ContentDirectory implements PieceStore {
    */
   public ContentDirectory(
       Path directory, Executor verifier, IntFunction<@Nullable String> expectedDigests) {
+    this(directory, verifier, expectedDigests, MonotonicClock::readMs);
+  }
+
+  ContentDirectory(
+      Path directory,
+      Executor verifier,
+      IntFunction<@Nullable String> expectedDigests,
+      LongSupplier clock) {
+    this.clock = clock;
     this.directory = directory;
     this.verifier = verifier;
     this.expectedDigests = expectedDigests;
@@ -126,8 +145,13 @@ public final class ContentDirectory implements PieceStore {
   /** Notices added, changed and removed files. It costs one {@code stat} per unchanged title. */
   public synchronized void scanFiles() throws IOException {
     Set<Integer> presentTitleIds = new HashSet<>();
+    boolean hasPreviousScanFailed = scanDeadlineMs != Long.MAX_VALUE;
+    scanDeadlineMs = Math.min(scanDeadlineMs, clock.getAsLong() + SCAN_TIMEOUT_MS);
     try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory)) {
       for (Path path : paths) {
+        if (!hasPreviousScanFailed) {
+          scanDeadlineMs = clock.getAsLong() + SCAN_TIMEOUT_MS;
+        }
         OptionalInt titleId = TitleFile.parseTitleId(path);
         if (titleId.isPresent() && refreshEntry(titleId.getAsInt(), path)) {
           presentTitleIds.add(titleId.getAsInt());
@@ -135,7 +159,13 @@ public final class ContentDirectory implements PieceStore {
       }
     }
     entries.keySet().retainAll(presentTitleIds);
+    scanDeadlineMs = Long.MAX_VALUE;
     logNewMismatches();
+  }
+
+  /** Returns false once scans have failed, or one has been blocked, for 10 s. */
+  public boolean isReadable() {
+    return clock.getAsLong() < scanDeadlineMs;
   }
 
   /** Returns the titles that may be reported to the trackers. */
@@ -143,7 +173,7 @@ public final class ContentDirectory implements PieceStore {
     BitSet titleIds = new BitSet();
     entries.forEach((titleId, entry) ->
         titleIds.set(titleId, entry.state() == State.INTACT && !isMismatched(titleId, entry)));
-    return titleIds;
+    return isReadable() ? titleIds : new BitSet();
   }
 
   public long countDamagedTitles() {
@@ -176,6 +206,9 @@ public final class ContentDirectory implements PieceStore {
         manifests.put(entry.version(), manifest);
       }
       return manifest;
+    } catch (AccessDeniedException e) {
+      // A change of permissions leaves the stamp as it was, so no scan would notice it.
+      markDamaged(titleId, entry, e);
     } catch (FileSystemException e) {
       // Possibly transient, such as a lack of file descriptors.
       LOGGER.debug("Cannot open the manifest of title {}", titleId, e);
@@ -310,9 +343,38 @@ public final class ContentDirectory implements PieceStore {
   }
 
   private void markDamaged(int titleId, Entry entry, IOException cause) {
-    if (entry.state() != State.DAMAGED
-        && entries.replace(titleId, entry, entry.withFailure(cause))) {
+    Entry damaged = entry.withFailure(cause);
+    if (entry.state() != State.DAMAGED && entries.replace(titleId, entry, damaged)) {
       logDamage(titleId, cause.toString());
+      if (damaged.retryMs() == Long.MAX_VALUE) {
+        invalidateSeal(titleId, damaged);
+      }
+    }
+  }
+
+  /** Otherwise a restarted server, and `publish --each`, would trust the damaged file again. */
+  private void invalidateSeal(int titleId, Entry damaged) {
+    TitleFile file = damaged.file();
+    FileStamp stamp = damaged.version().stamp();
+    try {
+      if (file == null
+          || !file.isSealed()
+          || stamp == null
+          || !stamp.equals(FileStamp.readStamp(file.path()))) {
+        return;
+      }
+      // Some file systems round times to 2 s.
+      FileTime time = FileTime.from(stamp.modifiedTime().toInstant().minusSeconds(2));
+      Files.setLastModifiedTime(file.path(), time);
+      var version =
+          new FileVersion(
+              new FileStamp(stamp.fileKey(), stamp.byteCount(), time), damaged.version().digest());
+      entries.replace(titleId, damaged, new Entry(version, file, State.DAMAGED, Long.MAX_VALUE));
+    } catch (IOException e) {
+      LOGGER.warn(
+          "Cannot invalidate the seal of {}: {}",
+          TitleFile.resolvePath(directory, titleId),
+          e.toString());
     }
   }
 

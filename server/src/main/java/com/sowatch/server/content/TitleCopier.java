@@ -4,6 +4,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Ints;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.protocol.FileMoves;
 import com.sowatch.protocol.content.Manifest;
@@ -11,14 +13,21 @@ import com.sowatch.source.storage.FileIo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
 /** Creates and deletes the title files of a content directory on the catalogue's behalf. */
 public final class TitleCopier {
   /** Copying leaves this much of the disk to others. */
   private static final long MIN_FREE_BYTES = 256 << 20;
+
+  /** Another server that shares the directory retries an interrupted copy well within this time. */
+  private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(5);
 
   /** Returns one piece, which it has checked against the manifest. */
   @FunctionalInterface
@@ -71,15 +80,42 @@ public final class TitleCopier {
   public boolean deleteTitle(CatalogueEntry entry) throws IOException {
     boolean isDeleted = TitlePath.fromEntry(directory, entry).deleteCopy();
     Path partialPath = resolvePartialPath(entry.title().id());
-    if (Files.exists(partialPath)) {
-      try (CopyLock lock = CopyLock.tryAcquire(directory, entry.title().id())) {
-        if (lock == null) {
-          throw new IOException("another server is writing " + partialPath);
-        }
-        Files.deleteIfExists(partialPath);
-      }
+    if (Files.exists(partialPath) && !tryDeletePartialFile(entry.title().id())) {
+      throw new IOException("another server is writing " + partialPath);
     }
     return isDeleted;
+  }
+
+  /**
+   * Deletes the files of interrupted copies that no server will resume, which would take the space
+   * of later ones.
+   *
+   * @param isComplete whether the title's file has arrived in another way
+   * @param isSelected whether this server copies the title
+   */
+  public void deleteOrphanedFiles(IntPredicate isComplete, IntPredicate isSelected)
+      throws IOException {
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "*.partial")) {
+      for (Path path : paths) {
+        Integer titleId = Ints.tryParse(MoreFiles.getNameWithoutExtension(path));
+        boolean isIdle =
+            path.toFile().lastModified() < Instant.now().minus(MAX_IDLE_TIME).toEpochMilli();
+        if (titleId != null
+            && (isComplete.test(titleId) || (isIdle && !isSelected.test(titleId)))) {
+          tryDeletePartialFile(titleId);
+        }
+      }
+    }
+  }
+
+  /** Returns false if a server is writing the file. */
+  private boolean tryDeletePartialFile(int titleId) throws IOException {
+    try (CopyLock lock = CopyLock.tryAcquire(directory, titleId)) {
+      if (lock != null) {
+        Files.deleteIfExists(resolvePartialPath(titleId));
+      }
+      return lock != null;
+    }
   }
 
   private void completeFile(Path partialPath, Manifest manifest, PieceFetcher fetcher)

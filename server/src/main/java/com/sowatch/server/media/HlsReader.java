@@ -22,7 +22,6 @@ import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -46,6 +45,10 @@ final class HlsReader {
 
   private static final Pattern KEY_PATTERN = Pattern.compile("#EXT-X-(SESSION-)?KEY:");
 
+  /** These name a media playlist, whatever its extension is. */
+  private static final Pattern PLAYLIST_TAG_PATTERN =
+      Pattern.compile("#EXT-X-(I-FRAME|IMAGE)-STREAM-INF:");
+
   /** Blank lines, comments and dates name no file, and the parser refuses some valid ones. */
   private static final Pattern IGNORED_LINE_PATTERN =
       Pattern.compile("$|#(?!EXT)|#EXT-X-(PROGRAM-DATE-TIME|DEFINE):");
@@ -66,7 +69,7 @@ final class HlsReader {
   }
 
   static boolean isPlaylist(String path) {
-    return path.toLowerCase(Locale.ROOT).endsWith(".m3u8");
+    return PackageReader.hasExtension(path, ".m3u8") || PackageReader.hasExtension(path, ".m3u");
   }
 
   boolean isMasterPlaylist(String path) throws IOException {
@@ -183,6 +186,8 @@ final class HlsReader {
         String namedPath = PackageDirectory.resolveReference(path, uri);
         if (KEY_PATTERN.matcher(line).lookingAt()) {
           extras.addKeyFile(namedPath);
+        } else if (PLAYLIST_TAG_PATTERN.matcher(line).lookingAt()) {
+          readPlaylist(namedPath, false);
         } else if (!builder.containsPath(namedPath)) {
           addNamedFile(extras, namedPath);
           if (line.contains("X-ASSET-LIST") && !isPlaylist(namedPath)) {

@@ -7,6 +7,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -23,8 +24,8 @@ final class PackageReader {
   }
 
   /**
-   * Reads a directory, or a playlist in it. Of output with both a master playlist and an MPD, both
-   * are published, and the master playlist is first.
+   * Reads a directory, or a playlist in it. Of output with both formats, both are published. The
+   * shallower entry is first, or else the master playlist.
    */
   static TitleSource readPackage(Path path, int pieceBytes) throws IOException {
     boolean isDirectory = Files.isDirectory(path);
@@ -56,19 +57,32 @@ final class PackageReader {
         : String.valueOf(failure.getMessage());
   }
 
+  static boolean hasExtension(String path, String extension) {
+    return path.toLowerCase(Locale.ROOT).endsWith(extension);
+  }
+
   private static boolean isMpd(String path) {
-    return path.toLowerCase(Locale.ROOT).endsWith(".mpd");
+    return hasExtension(path, ".mpd");
   }
 
   private static List<String> findEntryPaths(Path root, HlsReader hls) throws IOException {
+    List<String> mpds = listShallowestPlaylists(root, ".mpd");
+    List<String> playlists = listShallowestPlaylists(root, ".m3u8");
+    if (mpds.isEmpty() && playlists.isEmpty()) {
+      // Beside a package, such a file is more often a desktop player's list than HLS.
+      playlists = listShallowestPlaylists(root, ".m3u");
+    }
+    if (mpds.isEmpty() && playlists.isEmpty()) {
+      throw new IOException("the directory has no .m3u8 or .mpd file");
+    }
     List<String> masters = new ArrayList<>();
-    List<String> mpds = new ArrayList<>();
-    List<String> mediaPlaylists = new ArrayList<>();
-    for (String path : listShallowestPlaylists(root)) {
-      (isMpd(path) ? mpds : hls.isMasterPlaylist(path) ? masters : mediaPlaylists).add(path);
+    for (String path : playlists) {
+      if (hls.isMasterPlaylist(path)) {
+        masters.add(path);
+      }
     }
     List<List<String>> kinds =
-        masters.isEmpty() && mpds.isEmpty() ? List.of(mediaPlaylists) : List.of(masters, mpds);
+        masters.isEmpty() ? List.of(mpds, playlists) : List.of(masters, mpds);
     for (List<String> candidates : kinds) {
       if (candidates.size() > 1) {
         throw new IOException(
@@ -78,17 +92,21 @@ final class PackageReader {
                     PackageDirectory.quoteText(candidates.get(1))));
       }
     }
-    return kinds.stream().flatMap(List::stream).toList();
+    return kinds.stream()
+        .flatMap(List::stream)
+        .sorted(Comparator.comparingInt(path -> Path.of(path).getNameCount()))
+        .toList();
   }
 
-  private static List<String> listShallowestPlaylists(Path root) throws IOException {
+  private static List<String> listShallowestPlaylists(Path root, String extension)
+      throws IOException {
     for (int depth = 1; depth <= MAX_SEARCH_DEPTH; depth++) {
       try (Stream<Path> files = Files.find(root, depth, (_, file) -> !file.isDirectory())) {
         List<String> paths =
             files
                 .map(file -> root.relativize(file).toString().replace(File.separatorChar, '/'))
                 // Hidden files include the ._NAME that macOS leaves beside each file.
-                .filter(path -> isPlaylist(path) && !("/" + path).contains("/."))
+                .filter(path -> hasExtension(path, extension) && !("/" + path).contains("/."))
                 .sorted()
                 .toList();
         if (!paths.isEmpty()) {
@@ -96,6 +114,6 @@ final class PackageReader {
         }
       }
     }
-    throw new IOException("the directory has no .m3u8 or .mpd file");
+    return List.of();
   }
 }

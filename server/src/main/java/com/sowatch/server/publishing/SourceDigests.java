@@ -13,6 +13,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Remembers which manifest each source had, so that a resumed run does not read it again. A source
@@ -20,15 +22,19 @@ import java.util.Set;
  * only time.
  */
 final class SourceDigests {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SourceDigests.class);
+
   private final Path file;
   private final Set<String> lines = new HashSet<>();
 
-  SourceDigests(Path contentDirectory) throws IOException {
+  SourceDigests(Path contentDirectory) {
     file = contentDirectory.resolve(".source-digests");
     try {
       lines.addAll(Files.readAllLines(file, ISO_8859_1));
     } catch (NoSuchFileException _) {
       // No earlier run has published several titles here.
+    } catch (IOException e) {
+      LOGGER.warn("Reading every source again, because {} is unreadable: {}", file, e.toString());
     }
   }
 
@@ -57,7 +63,14 @@ final class SourceDigests {
     return lines.contains(line);
   }
 
-  void appendLines(List<String> newLines) throws IOException {
-    Files.write(file, newLines, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+  void appendLines(List<String> newLines) {
+    try {
+      Files.write(file, newLines, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    } catch (IOException e) {
+      LOGGER.warn(
+          "A later run reads these sources again, because {} is unwritable: {}",
+          file,
+          e.toString());
+    }
   }
 }

@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.HexFormat;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -246,6 +247,38 @@ class ContentDirectoryTest {
     content.scanFiles();
 
     assertThat(content.countDamagedTitles()).isOne();
+  }
+
+  @Test
+  void damageUnderAnIntactSealOutlastsARestart() throws IOException {
+    publishTitle(2_500);
+    flipBit(2_600);
+    content.onPieceDamaged(3, 2);
+    runVerifications();
+
+    var restarted = new ContentDirectory(directory, Runnable::run);
+    restarted.scanFiles();
+
+    assertThat(restarted.getIntactTitleIds().stream()).isEmpty();
+    assertThat(restarted.countDamagedTitles()).isOne();
+  }
+
+  @Test
+  void noTitleIsReportedWhileScansKeepFailing() throws IOException {
+    var nowMs = new AtomicLong();
+    content = new ContentDirectory(directory, verifications::add, _ -> null, nowMs::get);
+    publishTitle(2_500);
+    Path moved = Files.move(directory, temporaryDirectory.resolve("moved"));
+    for (; nowMs.get() < 10_000; nowMs.addAndGet(1_000)) {
+      assertThatThrownBy(content::scanFiles).isInstanceOf(IOException.class);
+      assertThat(content.getIntactTitleIds().stream()).containsExactly(3);
+    }
+    assertThat(content.getIntactTitleIds().stream()).isEmpty();
+
+    Files.move(moved, directory);
+    content.scanFiles();
+    nowMs.addAndGet(60_000);
+    assertThat(content.getIntactTitleIds().stream()).containsExactly(3);
   }
 
   /** Keeps the modification time, as a failing disk does. */

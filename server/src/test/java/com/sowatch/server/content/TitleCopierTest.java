@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -130,6 +131,23 @@ class TitleCopierTest {
                 }))
         .hasMessageContaining("bytes free");
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void onlyPartialFilesThatNoServerResumesAreDeleted() throws IOException {
+    for (String name : List.of("1", "2", "3", "4", "5", "notes")) {
+      Path file = Files.writeString(directory.resolve(name + ".partial"), "bytes");
+      if (!List.of("1", "2").contains(name)) {
+        Files.setLastModifiedTime(file, FileTime.fromMillis(1_000));
+      }
+    }
+
+    try (var _ = CopyLock.tryAcquire(directory, 5)) {
+      new TitleCopier(directory).deleteOrphanedFiles(id -> id == 1, id -> id == 1 || id == 3);
+    }
+
+    assertThat(directory.toFile().list())
+        .containsExactlyInAnyOrder("2.partial", "3.partial", "5.partial", "notes.partial");
   }
 
   private String[] listInodeFields() throws IOException {

@@ -40,6 +40,41 @@ class TitleSourceTest {
   }
 
   @Test
+  void playlistsMayHaveOtherExtensions() throws IOException {
+    writeText(
+        "master.m3u",
+        """
+        #EXTM3U
+        #EXT-X-STREAM-INF:BANDWIDTH=1000
+        video.m3u
+        #EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=100,URI="frames"
+        """);
+    writePlaylist("video.m3u", "#EXTINF:4,\nv.ts");
+    writePlaylist("frames", "#EXT-X-I-FRAMES-ONLY\n#EXTINF:4,\nf.ts");
+    writeFiles(5_000, "v.ts", "f.ts");
+
+    assertThat(listPathsInPieces(publishDirectory())).contains("v.ts", "f.ts");
+    assertThat(
+            listPathsInPieces(
+                TitleSource.readPath(root.resolve("master.m3u"), PIECE_BYTES).index()))
+        .contains("v.ts", "f.ts");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "hls/"})
+  void mediaPlaylistBesideAnMpdIsPublishedSecond(String prefix) throws IOException {
+    writeMpd("<SegmentTemplate media=\"$Number$.m4s\" duration=\"10\"/>");
+    writePlaylist(prefix + "index.m3u8", "#EXTINF:4,\nv.ts");
+    writeText("desktop.m3u", "/home/films/other.mp4");
+    writeFiles(5_000, "1.m4s", prefix + "v.ts");
+
+    assertThat(publishDirectory().files())
+        .extracting(FileIndex.Entry::path)
+        .startsWith("a.mpd")
+        .contains("1.m4s", prefix + "v.ts");
+  }
+
+  @Test
   void renditionsBecomeTracksWithTheirOwnPace() throws IOException {
     writeText(
         "master.m3u8",

@@ -95,6 +95,16 @@ class PublisherTest {
     assertThat(directory.resolve("content/11.title")).exists();
   }
 
+  @Test
+  void libraryIsPublishedWithoutAUsableDigestCache() throws IOException {
+    Files.write(directory.resolve("series"), new byte[2_000]);
+    // Unlike a lack of permissions, this also stops root.
+    Files.createDirectory(directory.resolve("content/.source-digests"));
+
+    assertThat(publishLibrary()).hasSize(2);
+    assertThat(directory.resolve("content/1.title")).exists();
+  }
+
   private List<Publisher.Result> publishLibrary() throws IOException {
     List<Publisher.Result> results = new ArrayList<>();
     new Publisher(client, directory.resolve("content"), null)

@@ -270,7 +270,10 @@ public final class TitleRoutes {
   private static Endpoint parseAddress(HttpCall call) {
     String text = Objects.requireNonNullElse(call.getQueryParameter("address"), "");
     try {
-      return Endpoint.fromAddress(InetAddress.ofLiteral(text), 0);
+      InetAddress address = InetAddress.ofLiteral(text);
+      // A server that listens on a wildcard does not know its own address.
+      return Endpoint.fromAddress(
+          address.isAnyLocalAddress() ? call.getRemoteAddress().getAddress() : address, 0);
     } catch (IllegalArgumentException _) {
       throw new IllegalArgumentException("address is \"" + text + "\"; expected an IP address");
     }
