@@ -55,7 +55,8 @@ class ServerCopyTest {
   void wildcardIsLocatedAtTheCallersAddress() throws IOException {
     Path table =
         Files.writeString(
-            directory.resolve("prefixes.csv"), "prefix,group,metro,isp\n127.0.1.0/24,a,a,far\n127.0.0.0/24,b,b,near\n");
+            directory.resolve("prefixes.csv"),
+            "prefix,group,metro,isp\n127.0.1.0/24,a,a,far\n127.0.0.0/24,b,b,near\n");
     Path maps = directory.resolve("maps");
     runLocal("map", "import", table, "--output-directory", maps);
     single.runner.runCommand(
@@ -63,7 +64,9 @@ class ServerCopyTest {
     var roles = new SingleTrackerRoles(single);
     resources.push(
         roles.startServer(
-            2, "health_address: 127.0.0.1:0", Map.of("SOWATCH_SERVER_LISTEN_ADDRESS", "127.0.1.2:0")));
+            2,
+            "health_address: 127.0.0.1:0",
+            Map.of("SOWATCH_SERVER_LISTEN_ADDRESS", "127.0.1.2:0")));
     await().atMost(TIMEOUT).until(() -> listServers("127.0.0.1").size() == 1);
     ContentServer near = resources.push(roles.startServer());
     await().atMost(TIMEOUT).until(() -> listServers("127.0.0.1").size() == 2);
