@@ -128,6 +128,18 @@ class ShardAnswerTest {
   }
 
   @Test
+  void titleWithLargerPiecesDoesNotHideAPeersFreeWindow() {
+    ScriptedClient peer = fixture.addPeer(0, 1, 0, 50);
+    peer.slotKilobitsPerSecond = 8_000;
+    peer.sendHeartbeat();
+    for (int pieceBytes : List.of(5_000_000, 1_000_000)) {
+      ScriptedClient viewer = fixture.addViewer(0);
+      viewer.cadence = new Cadence(pieceBytes, 8_000, 30_000, 100, 20, 150, 0);
+      assertThat(viewer.requestList(Purpose.JOIN, 5).list()).isNotNull();
+    }
+  }
+
+  @Test
   void backoffOutlastsElectionsDoublesAndEnds() {
     long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
     List<ScriptedClient> viewers = List.of(joinViewer(), joinViewer(), joinViewer());

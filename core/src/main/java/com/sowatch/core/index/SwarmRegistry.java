@@ -50,7 +50,7 @@ public final class SwarmRegistry {
   }
 
   /**
-   * Keeps a peer in the indexes exactly while it has a free or a claimable slot. After a change of
+   * Keeps a peer in the indexes exactly while it has a free cell or a claimable slot. After a change of
    * locations, each peer moves to its new key here, which spreads the work over one heartbeat.
    */
   public void updateIndexes(Member source, long nowMs) {
@@ -59,7 +59,7 @@ public final class SwarmRegistry {
         !source.isServer
             && source.path.reachability != Reachability.UDP_BLOCKED
             && source.isListable(nowMs)
-            && (!isBusy || source.isClaimable(nowMs));
+            && (!isBusy || source.isClaimable(nowMs) || source.hasFreeRun(1));
     if (isIndexed) {
       locator.locateMember(source);
     }

@@ -78,6 +78,9 @@ final class LeaseSelector {
           missingCount, minCount, gap == null ? windows.getStartMs() : gap.startMs(), false);
       Lease lease = findHeldLease(minCount);
       lease = lease == null ? grantLease(findSource()) : improveLease(lease);
+      if (lease == null && selected.isEmpty()) {
+        lease = grantLease(ranker.findBusyPeerWithWindow());
+      }
       if (lease == null) {
         return;
       }

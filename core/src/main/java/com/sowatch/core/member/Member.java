@@ -89,11 +89,15 @@ public final class Member {
     return reputation != null && reputation.isBackedOff(nowMs);
   }
 
-  /** A peer that has been backed off gets one lease until a transfer succeeds. */
   public boolean hasFreeSlot() {
+    return hasFreeRun(supply.minWindowCellCount);
+  }
+
+  /** A peer that has been backed off gets one lease until a transfer succeeds. */
+  public boolean hasFreeRun(int cellCount) {
     boolean isOnProbation = !isServer && reputation != null && reputation.isOnProbation();
     return !(isOnProbation && account.getEndpointLeasedTime().getMaxCount() > 0)
-        && WindowPlanner.findRuns(findFreeCells(), supply.minWindowCellCount) != 0;
+        && WindowPlanner.findRuns(findFreeCells(), cellCount) != 0;
   }
 
   /** Returns the cells in which the budget allows another lease. */

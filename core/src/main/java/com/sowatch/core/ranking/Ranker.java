@@ -13,6 +13,7 @@ import com.sowatch.core.lease.ClaimBroker;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.reachability.PairRules;
 import com.sowatch.protocol.Demand;
+import com.sowatch.protocol.Hashing;
 import com.sowatch.protocol.Reachability;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -279,6 +280,29 @@ public final class Ranker implements HolderIndex.Visitor {
     return searchHolders(true, scoreLimit);
   }
 
+  /**
+   * Returns a peer that is busy for pieces of the size of its latest lease, but has the sought
+   * window. Few have, so the search is short, and a repetition starts elsewhere.
+   */
+  public @Nullable Member findBusyPeerWithWindow() {
+    bestPeer = null;
+    searchIndexes(
+        true,
+        Hashing.mixBits(viewer.peerId + nowMs),
+        (entry, _) -> {
+          Member peer = entry.holder;
+          if (bestPeer == null
+              && peer.hasFreeRun(1)
+              && windows.findWindow(peer) != null
+              && isEligible(peer)
+              && !peer.isKeptFrom(viewer, nowMs)) {
+            bestPeer = peer;
+          }
+          return true;
+        });
+    return bestPeer;
+  }
+
   private @Nullable Member searchHolders(boolean isClaimable, float scoreLimit) {
     bestPeer = null;
     bestScore = scoreLimit;
@@ -286,7 +310,7 @@ public final class Ranker implements HolderIndex.Visitor {
       if (!isClaimable) {
         searchNeighbours();
       }
-      searchIndexes(isClaimable, this);
+      searchIndexes(isClaimable, viewer.location.localityKey, this);
     }
     // Silence is noticed here, not by a timer for each peer.
     staleHolders.forEach(swarms::removeFromIndexes);
@@ -294,14 +318,14 @@ public final class Ranker implements HolderIndex.Visitor {
     return bestPeer;
   }
 
-  private void searchIndexes(boolean isClaimable, HolderIndex.Visitor visitor) {
+  private void searchIndexes(boolean isClaimable, long localityKey, HolderIndex.Visitor visitor) {
     for (Reachability sourceClass : SOURCE_CLASSES) {
       HolderIndex holders = swarm.findHolders(viewer.family, sourceClass, isClaimable);
       if (holders != null && pairRules.canPair(viewerClass, sourceClass)) {
         classPrice = getClassPrice(sourceClass);
         if (visitor != this || classPrice < bestScore) {
           holders.search(
-              viewer.location.localityKey, demand.firstPiece(), demand.getEndPiece(), visitor);
+              localityKey, demand.firstPiece(), demand.getEndPiece(), visitor);
         }
       }
     }
@@ -357,12 +381,12 @@ public final class Ranker implements HolderIndex.Visitor {
     Member holder = entry.holder;
     float score = rangeScore + (scoreLoad(holder) + scoreSlot(holder, rangeScore));
     // A holder also loses its free slot to a lease on another source at the same endpoint.
-    if (!holder.isListable(nowMs)
-        || !(holder.index.isIndexedAsClaimable
-            ? holder.isClaimable(nowMs)
-            : holder.hasFreeSlot())) {
+    boolean isBusy = holder.index.isIndexedAsClaimable;
+    boolean isCandidate = isBusy ? holder.isClaimable(nowMs) : holder.hasFreeSlot();
+    if (!holder.isListable(nowMs) || !(isCandidate || (isBusy && holder.hasFreeRun(1)))) {
       staleHolders.add(holder);
-    } else if (score < bestScore
+    } else if (isCandidate
+        && score < bestScore
         && holder != skippedPeer
         && isEligible(holder)
         && !holder.isKeptFrom(viewer, nowMs)) {
@@ -431,6 +455,7 @@ public final class Ranker implements HolderIndex.Visitor {
     List<Member> candidates = new ArrayList<>();
     searchIndexes(
         false,
+        viewer.location.localityKey,
         (entry, _) ->
             isEligible(entry.holder) ? candidates.add(entry.holder) : !candidates.isEmpty());
     for (ServerIndex.Site site : servers.findSites(swarm)) {
