@@ -14,6 +14,7 @@ public record ShardCapacity(long heapBytes) {
   public static final int LEASE_BYTES = 240;
   public static final int RANGE_BYTES = 160;
   public static final int INDEXED_TITLE_BYTES = 512;
+  public static final int HISTORY_ENTRY_BYTES = 8;
 
   /**
    * Returns the state from which an exchange adds none. The rest of the heap is for snapshots, maps
@@ -41,6 +42,11 @@ public record ShardCapacity(long heapBytes) {
   /** Returns the most titles that holdings alone add to one index. */
   public long getMaxIndexedTitleCount() {
     return heapBytes / 8_192;
+  }
+
+  /** Returns the most entries that long lease histories have beyond each one's own room. */
+  public long getMaxExtraHistoryCount() {
+    return heapBytes / 32 / HISTORY_ENTRY_BYTES;
   }
 
   public long getMaxCensusBytes() {

@@ -15,6 +15,7 @@ record StateLimiter(
             + members.getRangeCount() * ShardCapacity.RANGE_BYTES
             + (long) ledger.getLeaseCount() * ShardCapacity.LEASE_BYTES
             + (long) swarms.getSwarmCount() * ShardCapacity.INDEXED_TITLE_BYTES
+            + members.getExtraHistoryCount() * ShardCapacity.HISTORY_ENTRY_BYTES
             + caches.estimateBytes();
     long freeBytes = Math.max(0, capacity.getMaxStateBytes(hasDemand) - stateBytes);
     members.setMaxRangeCount(
@@ -29,6 +30,8 @@ record StateLimiter(
         Math.min(
             capacity.getMaxLeaseCount(),
             ledger.getLeaseCount() + freeBytes / ShardCapacity.LEASE_BYTES));
+    // A full shard keeps its evidence, which has a small share.
+    members.setMaxExtraHistoryCount(capacity.getMaxExtraHistoryCount());
     caches.setCapacity(capacity, freeBytes);
     return stateBytes;
   }

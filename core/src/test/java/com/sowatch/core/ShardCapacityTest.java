@@ -171,6 +171,29 @@ class ShardCapacityTest {
   }
 
   @Test
+  void longLeaseHistoriesStayWithinTheirShareOfTheHeapAndTheLog() {
+    var capacity = new ShardCapacity(256 << 10);
+    fixture.shard.setCapacity(capacity);
+    fixture.addPeer(0, 1, 0, 50);
+    var viewers = IntStream.range(0, 80).mapToObj(_ -> fixture.addViewer(0)).toList();
+    for (int i = 0; i < 3_000; i++) {
+      ScriptedClient viewer = viewers.get(i % viewers.size());
+      viewer.requestList(Purpose.JOIN, 5);
+      viewer.leases = List.of();
+      viewer.sendHeartbeat();
+    }
+    long entryCount = fixture.shard.limiter.members().getExtraHistoryCount();
+    assertThat(entryCount).isBetween(400L, capacity.getMaxExtraHistoryCount());
+    assertThat(fixture.loggedBytes).isLessThan(3_000 * 200);
+
+    fixture.electLeader();
+    assertThat(fixture.shard.limiter.members().getExtraHistoryCount()).isEqualTo(entryCount);
+    fixture.sources.clear();
+    fixture.advanceTime(400_000);
+    assertThat(fixture.shard.limiter.members().getExtraHistoryCount()).isZero();
+  }
+
+  @Test
   void newLeaderLoadsReportsOfTheLongestTitlesInLittleMemory() {
     IntStream.range(0, 4).forEach(_ -> addCachePeer(2_048, RangeSet.of(0, Limits.MAX_PIECE_COUNT)));
     fixture.electLeader();

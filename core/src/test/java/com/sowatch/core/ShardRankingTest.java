@@ -198,7 +198,7 @@ class ShardRankingTest {
     List<ScriptedClient> viewers = endLeases(LeaseHistory.MAX_VIEWER_COUNT + 1);
     fixture.advanceTime(600_000);
     fixture.electLeader();
-    for (int index : List.of(0, 1, 1)) { // The first viewer has left the history.
+    for (int index : List.of(0, 0)) {
       viewers.get(index).reportFailure(peerId, FailureKind.CORRUPT, 99);
     }
     fixture.advanceTime(60_000);
@@ -211,22 +211,21 @@ class ShardRankingTest {
   }
 
   @Test
-  void fourAccusersBanAPeerEvenIfTheirLeasesAreForgotten() {
+  void peerWithThousandsOfViewersIsBannedByTwoOfTheFirstAndByNoStranger() {
     long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
-    List<ScriptedClient> viewers = endLeases(2 * LeaseHistory.MAX_VIEWER_COUNT);
-    for (int i = 0; i < 3; i++) {
-      viewers.get(i).reportFailure(peerId, FailureKind.CORRUPT, 99);
-      viewers.get(i).reportFailure(peerId, FailureKind.CORRUPT, 99);
-    }
-    for (int i = 0; i < 8; i++) {
+    List<ScriptedClient> viewers = endLeases(3_000);
+    viewers.get(3).reportFailure(peerId, FailureKind.CORRUPT, 99);
+    viewers.get(3).reportFailure(peerId, FailureKind.CORRUPT, 99);
+    for (int i = 0; i < 1_000; i++) {
       fixture.addViewer(0).reportFailure(peerId, FailureKind.CORRUPT, 99);
     }
     fixture.electLeader();
     fixture.advanceTime(14_000);
     assertThat(fixture.findSourceId(0, 5)).isEqualTo(peerId);
 
-    viewers.get(3).reportFailure(peerId, FailureKind.CORRUPT, 99);
+    viewers.get(100).reportFailure(peerId, FailureKind.CORRUPT, 99);
 
+    fixture.advanceTime(60_000);
     assertThat(fixture.findSourceId(0, 5)).isZero();
   }
 

@@ -13,6 +13,8 @@ public final class LoggedMembers {
   /** Of all peers' records. */
   long rangeCount;
 
+  long extraHistoryCount;
+
   public LoggedMembers(int expectedCount) {
     members = new Long2ObjectHashMap<>(2 * expectedCount, 0.65f);
   }
@@ -61,7 +63,10 @@ public final class LoggedMembers {
   /** Reads a {@link LeaseHistory}'s record, and ignores an endpoint's. */
   public void putHistory(ByteBuffer value) {
     if (LeaseHistory.isHistoryRecord(value)) {
-      getOrAddMember(value.getLong()).record.getOrAddHistory().readRecord(value);
+      LeaseHistory history = getOrAddMember(value.getLong()).record.getOrAddHistory();
+      extraHistoryCount -= history.getExtraCount();
+      history.readRecord(value);
+      extraHistoryCount += history.getExtraCount();
     }
   }
 
@@ -69,6 +74,7 @@ public final class LoggedMembers {
   public void removeHistory(ByteBuffer value) {
     if (LeaseHistory.isHistoryRecord(value)) {
       Member peer = getOrAddMember(value.getLong());
+      extraHistoryCount -= peer.record.getExtraHistoryCount();
       peer.record.history = null;
       removeIfUnused(peer);
     }

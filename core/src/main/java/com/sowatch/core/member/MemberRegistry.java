@@ -67,6 +67,11 @@ public final class MemberRegistry {
   /** Of all peers' records. */
   private long rangeCount;
 
+  /** The sum of {@link LeaseHistory#getExtraCount} over all peers. */
+  private long extraHistoryCount;
+
+  private long maxExtraHistoryCount = Long.MAX_VALUE;
+
   private record RecordSize(int titleCount, int rangeCount) {}
 
   public MemberRegistry(
@@ -85,6 +90,7 @@ public final class MemberRegistry {
     this.servers = servers;
     members = loggedMembers.members;
     rangeCount = loggedMembers.rangeCount;
+    extraHistoryCount = loggedMembers.extraHistoryCount;
     expiries = new ExpiryWheel<>(nowMs);
     epoch = new RetentionEpoch(table, writer, nowMs);
     termStartMs = nowMs;
@@ -152,6 +158,14 @@ public final class MemberRegistry {
   /** Returns the ranges in all peers' records. */
   public long getRangeCount() {
     return rangeCount;
+  }
+
+  public long getExtraHistoryCount() {
+    return extraHistoryCount;
+  }
+
+  public void setMaxExtraHistoryCount(long count) {
+    maxExtraHistoryCount = count;
   }
 
   public void setMaxRangeCount(long count) {
@@ -283,7 +297,9 @@ public final class MemberRegistry {
   /** Lets {@code viewer} accuse {@code peer} after its lease has ended, as after a partition. */
   public void recordEndedLease(Member peer, Member viewer) {
     LeaseHistory history = peer.record.getOrAddHistory();
-    if (history.addViewer(viewer.peerId)) {
+    int previousCount = history.getExtraCount();
+    if (history.addViewer(viewer.peerId, extraHistoryCount < maxExtraHistoryCount)) {
+      extraHistoryCount += history.getExtraCount() - previousCount;
       history.writeRecord(peer.peerId, writer);
     }
   }
@@ -291,10 +307,10 @@ public final class MemberRegistry {
   /**
    * Bans {@code peer} once enough viewers have reported it. Successes in between do not excuse it.
    */
-  public void recordCorruption(Member peer, Member accuser, boolean isLeaseProven) {
+  public void recordCorruption(Member peer, Member accuser) {
     LeaseHistory history = peer.record.getOrAddHistory();
-    if (!history.isBanJustified(accuser.peerId, isLeaseProven)) {
-      if (history.addAccuser(accuser.peerId, isLeaseProven)) {
+    if (!history.isBanJustified(accuser.peerId)) {
+      if (history.addAccuser(accuser.peerId)) {
         history.writeRecord(peer.peerId, writer);
       }
     } else if (!peer.record.isBanned) {
@@ -364,6 +380,7 @@ public final class MemberRegistry {
 
   private void deleteRecords(Member member) {
     rangeCount -= member.record.ranges.length;
+    extraHistoryCount -= member.record.getExtraHistoryCount();
     silentOffenderIds.remove(member.peerId);
     ClaimBroker.withdrawClaim(member);
     FailureRecords.deleteRecord(member, writer);

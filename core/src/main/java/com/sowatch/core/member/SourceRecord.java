@@ -32,9 +32,8 @@ public final class SourceRecord {
     return history != null && history.containsViewer(viewerId);
   }
 
-  /** Returns whether the viewer may be among the earlier ones. */
-  public boolean mayHaveEndedLeaseOf(long viewerId) {
-    return history != null && history.mayContainDisplacedViewer(viewerId);
+  int getExtraHistoryCount() {
+    return history == null ? 0 : history.getExtraCount();
   }
 
   /** Forgets a peer's state. */

@@ -14,9 +14,14 @@ public final class RecordWriter {
     hasOnlyOriginalKinds = isSet;
   }
 
+  /** Returns whether records of {@code kind} are not stored, and so cannot be patched. */
+  public boolean isDiscarding(ShardTable.Kind kind) {
+    return hasOnlyOriginalKinds && kind.isOptional();
+  }
+
   /** Starts a record. The caller writes exactly {@code length} bytes to the result. */
   public ByteBuffer putRecord(ShardTable.Kind kind, long key, int length) {
-    if (hasOnlyOriginalKinds && kind.isOptional()) {
+    if (isDiscarding(kind)) {
       return ByteBuffer.allocate(Math.max(0, length));
     }
     return startRecord(kind.code, key, length);
