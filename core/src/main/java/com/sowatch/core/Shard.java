@@ -327,6 +327,9 @@ public final class Shard {
   public void setPolicy(ShardPolicy policy) {
     listService.setPolicy(policy);
     caches.setPolicy(policy);
+    if (swarms.setServerOnlyIsps(policy.serverOnlyIsps())) {
+      members.updateAllIndexes(lastActiveMs);
+    }
   }
 
   public void setCapacity(ShardCapacity newCapacity) {

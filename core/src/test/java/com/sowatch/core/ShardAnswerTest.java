@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -137,6 +138,23 @@ class ShardAnswerTest {
       viewer.cadence = new Cadence(pieceBytes, 8_000, 30_000, 100, 20, 150, 0);
       assertThat(viewer.requestList(Purpose.JOIN, 5).list()).isNotNull();
     }
+  }
+
+  /** The search meets one of the two ISPs first. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void peersOfAServerOnlyIspHideNoOtherPeerAndReturnWithTheUndo(int group) {
+    for (int i = 0; i < 3_000; i++) {
+      fixture.addPeer(group, 1, 0, 50);
+    }
+    long peerId = fixture.addPeer(2 - group, 1, 0, 50).peerId;
+    fixture.shard.setPolicy(
+        new ShardPolicy(2, Set.of(), Set.of(), Set.of("isp" + group / 2), Set.of()));
+    fixture.advanceTime(2_000);
+    assertThat(fixture.findSourceId(4, 5)).isEqualTo(peerId);
+
+    fixture.shard.setPolicy(ShardPolicy.DEFAULT);
+    assertThat(fixture.findSourceId(4, 5)).isBetween(1L, 3_000L);
   }
 
   @Test

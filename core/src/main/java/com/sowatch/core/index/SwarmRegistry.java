@@ -25,6 +25,7 @@ public final class SwarmRegistry {
   private final Int2ObjectHashMap<Swarm> swarms = new Int2ObjectHashMap<>();
   private final LargeRecordLimiter largeRecords = new LargeRecordLimiter();
   private long maxSwarmCount = Long.MAX_VALUE;
+  private Set<String> serverOnlyIsps = Set.of();
   private long loadWindowStartMs;
 
   public SwarmRegistry(Locator locator, long nowMs) {
@@ -35,6 +36,21 @@ public final class SwarmRegistry {
   /** Beyond {@code count} swarms, only a demand adds one, which takes an access pass. */
   public void setMaxSwarmCount(long count) {
     maxSwarmCount = count;
+  }
+
+  /**
+   * Keeps the peers of {@code ispNames} out of the indexes, where they would exhaust a search.
+   *
+   * @return whether an ISP has been removed, whose peers the caller must index again
+   */
+  public boolean setServerOnlyIsps(Set<String> ispNames) {
+    boolean isAnyRemoved = !ispNames.containsAll(serverOnlyIsps);
+    serverOnlyIsps = ispNames;
+    return isAnyRemoved;
+  }
+
+  public boolean isServerOnly(Member peer) {
+    return !serverOnlyIsps.isEmpty() && serverOnlyIsps.contains(locator.findIspName(peer));
   }
 
   public Swarm getSwarm(int titleId) {
@@ -59,7 +75,8 @@ public final class SwarmRegistry {
         !source.isServer
             && source.path.reachability != Reachability.UDP_BLOCKED
             && source.isListable(nowMs)
-            && (!isBusy || source.isClaimable(nowMs) || source.hasFreeRun(1));
+            && (!isBusy || source.isClaimable(nowMs) || source.hasFreeRun(1))
+ && !isServerOnly(source);
     if (isIndexed) {
       locator.locateMember(source);
     }

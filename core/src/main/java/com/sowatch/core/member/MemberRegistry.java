@@ -151,6 +151,10 @@ public final class MemberRegistry {
     }
   }
 
+  public void updateAllIndexes(long nowMs) {
+    members.values().forEach(member -> swarms.updateIndexes(member, nowMs));
+  }
+
   public int getMemberCount() {
     return members.size();
   }

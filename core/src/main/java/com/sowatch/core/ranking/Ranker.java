@@ -131,7 +131,7 @@ public final class Ranker implements HolderIndex.Visitor {
 
   /** Returns a viewer that lacks a near source, and that this viewer could be one for. */
   public @Nullable Member findRelayTarget(Predicate<Member> isSuitable) {
-    return swarm.relayCandidates == null || isServerOnly(viewer) || isExcluded(viewer)
+    return swarm.relayCandidates == null || swarms.isServerOnly(viewer) || isExcluded(viewer)
         ? null
         : swarm.relayCandidates.findViewer(
             locator.findIspName(viewer),
@@ -178,7 +178,7 @@ public final class Ranker implements HolderIndex.Visitor {
       return false;
     }
     return source.isServer
-        || !(viewer.isAvoiding(source, nowMs) || isServerOnly(source) || isServerOnly(viewer));
+        || !(viewer.isAvoiding(source, nowMs) || swarms.isServerOnly(source) || swarms.isServerOnly(viewer));
   }
 
   /** A copy comes only from a peer in the copier's ISP. */
@@ -271,8 +271,8 @@ public final class Ranker implements HolderIndex.Visitor {
         && !(peer.isBackedOff(nowMs) || viewer.isAvoiding(peer, nowMs))
         && !(isExcluded(peer)
             || isBeyondCopier(peer)
-            || isServerOnly(peer)
-            || isServerOnly(viewer));
+            || swarms.isServerOnly(peer)
+            || swarms.isServerOnly(viewer));
   }
 
   /** Returns the best busy peer whose score plus claim price is below {@code scoreLimit}. */
@@ -306,7 +306,7 @@ public final class Ranker implements HolderIndex.Visitor {
   private @Nullable Member searchHolders(boolean isClaimable, float scoreLimit) {
     bestPeer = null;
     bestScore = scoreLimit;
-    if (!isServerOnly(viewer)) {
+    if (!swarms.isServerOnly(viewer)) {
       if (!isClaimable) {
         searchNeighbours();
       }
@@ -383,7 +383,7 @@ public final class Ranker implements HolderIndex.Visitor {
     // A holder also loses its free slot to a lease on another source at the same endpoint.
     boolean isBusy = holder.index.isIndexedAsClaimable;
     boolean isCandidate = isBusy ? holder.isClaimable(nowMs) : holder.hasFreeSlot();
-    if (!holder.isListable(nowMs) || !(isCandidate || (isBusy && holder.hasFreeRun(1)))) {
+    if (!holder.isListable(nowMs) || swarms.isServerOnly(holder) || !(isCandidate || (isBusy && holder.hasFreeRun(1)))) {
       staleHolders.add(holder);
     } else if (isCandidate
         && score < bestScore
@@ -542,10 +542,5 @@ public final class Ranker implements HolderIndex.Visitor {
         && policy
             .drainedGroupNames()
             .contains(locator.getTopology().getGroupName(locator.locateMember(server)));
-  }
-
-  private boolean isServerOnly(Member peer) {
-    return !policy.serverOnlyIsps().isEmpty()
-        && policy.serverOnlyIsps().contains(locator.findIspName(peer));
   }
 }
