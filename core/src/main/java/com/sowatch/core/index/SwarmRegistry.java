@@ -66,8 +66,9 @@ public final class SwarmRegistry {
   }
 
   /**
-   * Keeps a peer in the indexes exactly while it has a free cell or a claimable slot. After a change of
-   * locations, each peer moves to its new key here, which spreads the work over one heartbeat.
+   * Keeps a peer in the indexes exactly while it has a free cell or a claimable slot. After a
+   * change of locations, each peer moves to its new key here, which spreads the work over one
+   * heartbeat.
    */
   public void updateIndexes(Member source, long nowMs) {
     boolean isBusy = !source.hasFreeSlot();
@@ -76,7 +77,7 @@ public final class SwarmRegistry {
             && source.path.reachability != Reachability.UDP_BLOCKED
             && source.isListable(nowMs)
             && (!isBusy || source.isClaimable(nowMs) || source.hasFreeRun(1))
- && !isServerOnly(source);
+            && !isServerOnly(source);
     if (isIndexed) {
       locator.locateMember(source);
     }

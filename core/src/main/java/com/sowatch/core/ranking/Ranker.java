@@ -178,7 +178,9 @@ public final class Ranker implements HolderIndex.Visitor {
       return false;
     }
     return source.isServer
-        || !(viewer.isAvoiding(source, nowMs) || swarms.isServerOnly(source) || swarms.isServerOnly(viewer));
+        || !(viewer.isAvoiding(source, nowMs)
+            || swarms.isServerOnly(source)
+            || swarms.isServerOnly(viewer));
   }
 
   /** A copy comes only from a peer in the copier's ISP. */
@@ -324,8 +326,7 @@ public final class Ranker implements HolderIndex.Visitor {
       if (holders != null && pairRules.canPair(viewerClass, sourceClass)) {
         classPrice = getClassPrice(sourceClass);
         if (visitor != this || classPrice < bestScore) {
-          holders.search(
-              localityKey, demand.firstPiece(), demand.getEndPiece(), visitor);
+          holders.search(localityKey, demand.firstPiece(), demand.getEndPiece(), visitor);
         }
       }
     }
@@ -383,7 +384,9 @@ public final class Ranker implements HolderIndex.Visitor {
     // A holder also loses its free slot to a lease on another source at the same endpoint.
     boolean isBusy = holder.index.isIndexedAsClaimable;
     boolean isCandidate = isBusy ? holder.isClaimable(nowMs) : holder.hasFreeSlot();
-    if (!holder.isListable(nowMs) || swarms.isServerOnly(holder) || !(isCandidate || (isBusy && holder.hasFreeRun(1)))) {
+    if (!holder.isListable(nowMs)
+        || swarms.isServerOnly(holder)
+        || !(isCandidate || (isBusy && holder.hasFreeRun(1)))) {
       staleHolders.add(holder);
     } else if (isCandidate
         && score < bestScore

@@ -3,6 +3,8 @@ package com.sowatch.core.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.sowatch.testing.ExpectedFailure;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -171,6 +173,24 @@ class PacerTest {
     assertThat(admission.paceMs()).isZero();
     assertThat(admission.joinAllowance()).isPositive();
     assertThat(admission.joinsPerSecond()).isPositive();
+  }
+
+  @ExpectedFailure("K15")
+  @Test
+  void crowdLeavesRoomForMembersThatReturnFromAnOutage() {
+    int memberCount = MEMBER_CAPACITY * 7 / 10;
+    addMembers(memberCount);
+    runSeconds(60, 0);
+    Arrays.fill(dueCounts, 0);
+    runSeconds(10, 0);
+    for (int i = 0; i < memberCount; i++) {
+      dueCounts[cycle + i % (16 * CYCLES_PER_SECOND)]++;
+    }
+
+    runSeconds(15, 4);
+    runSeconds(75, 0);
+
+    assertThat(admission.paceMs()).isZero();
   }
 
   private void addMembers(int count) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.lab.scenario.Scenario;
 import com.sowatch.lab.scenario.ScenarioLoader;
-import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -41,7 +40,6 @@ class FaultScheduleTest {
     assertLoadedSchedulesPass(102_985, 103_986, 104_203);
   }
 
-  @ExpectedFailure("K15")
   @Test
   void overloadEndsAfterACrowdHasJoinedDuringFaults() throws IOException {
     assertLoadedSchedulesPass(100_067, 100_137, 100_200);
