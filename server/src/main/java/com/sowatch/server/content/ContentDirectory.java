@@ -73,13 +73,12 @@ public final class ContentDirectory implements PieceStore {
     }
 
     /** Only wrong bytes are permanent. A volume may return, and so may file descriptors. */
-    Entry withFailure(IOException cause) {
-      if (cause instanceof StoredPiece.DamagedException
-          || cause instanceof TitleFile.FormatException) {
+    Entry withFailure(IOException cause, long nowMs) {
+      if (isPermanent(cause)) {
         return withState(State.DAMAGED);
       }
-      int delayMs = cause instanceof FileSystemException ? 0 : READ_RETRY_INTERVAL_MS;
-      return new Entry(version, file, State.DAMAGED, MonotonicClock.readMs() + delayMs);
+      int delayMs = isReadError(cause) ? READ_RETRY_INTERVAL_MS : 0;
+      return new Entry(version, file, State.DAMAGED, nowMs + delayMs);
     }
   }
 
@@ -95,6 +94,9 @@ public final class ContentDirectory implements PieceStore {
   private final Executor verifier;
   private final IntFunction<@Nullable String> expectedDigests;
   private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
+
+  /** The piece with a read error in each title. A retry must read it, even under a seal. */
+  private final Map<Integer, Integer> failedPieces = new ConcurrentHashMap<>();
 
   /** The least remaining work goes first, so a large file delays no smaller one. */
   private final Queue<Verification> verifications =
@@ -266,6 +268,14 @@ public final class ContentDirectory implements PieceStore {
     }
   }
 
+  private static boolean isPermanent(IOException cause) {
+    return cause instanceof StoredPiece.DamagedException || cause instanceof TitleFile.FormatException;
+  }
+
+  private static boolean isReadError(IOException cause) {
+    return !isPermanent(cause) && !(cause instanceof FileSystemException);
+  }
+
   private boolean isMismatched(int titleId, Entry entry) {
     String expected = expectedDigests.apply(titleId);
     String actual = entry.version().digest();
@@ -280,21 +290,24 @@ public final class ContentDirectory implements PieceStore {
       stamp = FileStamp.readStamp(path);
       if (known == null
           || !stamp.equals(known.version().stamp())
-          || MonotonicClock.readMs() >= known.retryMs()) {
+          || clock.getAsLong() >= known.retryMs()) {
         TitleFile file = TitleFile.readHeader(path);
-        State state = file.isSealed() ? State.INTACT : State.UNVERIFIED;
+        int failedPiece = failedPieces.getOrDefault(titleId, Integer.MAX_VALUE);
+        int pieceCount = file.layout().getPieceCount();
+        State state = file.isSealed() && failedPiece >= pieceCount ? State.INTACT : State.UNVERIFIED;
         var entry =
             new Entry(new FileVersion(stamp, file.readDigest()), file, state, Long.MAX_VALUE);
         entries.put(titleId, entry);
         if (!file.isSealed()) {
-          scheduleVerification(
-              new Verification(titleId, entry, file, 0, file.layout().getPieceCount()));
+          scheduleVerification(new Verification(titleId, entry, file, 0, pieceCount));
+        } else if (state == State.UNVERIFIED) {
+          scheduleVerification(new Verification(titleId, entry, file, failedPiece, failedPiece + 1));
         }
       }
     } catch (NoSuchFileException e) {
       return false;
     } catch (IOException e) {
-      Entry entry = new Entry(new FileVersion(stamp, null), null, State.DAMAGED, 0).withFailure(e);
+      Entry entry = new Entry(new FileVersion(stamp, null), null, State.DAMAGED, 0).withFailure(e, clock.getAsLong());
       entries.put(titleId, entry);
       if (known == null || !known.version().equals(entry.version())) {
         logDamage(titleId, e.toString());
@@ -333,17 +346,21 @@ public final class ContentDirectory implements PieceStore {
             new Verification(titleId, entry, file, piece + 1, verification.endPiece()));
       } else {
         file.readManifest();
+        failedPieces.remove(titleId);
         entries.replace(titleId, entry, entry.withState(State.INTACT));
       }
     } catch (ClosedByInterruptException | RejectedExecutionException e) {
       LOGGER.debug("The verification of title {} ends with the server", titleId);
     } catch (IOException e) {
+      if (isReadError(e)) {
+        failedPieces.put(titleId, piece);
+      }
       markDamaged(titleId, entry, e);
     }
   }
 
   private void markDamaged(int titleId, Entry entry, IOException cause) {
-    Entry damaged = entry.withFailure(cause);
+    Entry damaged = entry.withFailure(cause, clock.getAsLong());
     if (entry.state() != State.DAMAGED && entries.replace(titleId, entry, damaged)) {
       logDamage(titleId, cause.toString());
       if (damaged.retryMs() == Long.MAX_VALUE) {

@@ -281,6 +281,29 @@ class ContentDirectoryTest {
     assertThat(content.getIntactTitleIds().stream()).containsExactly(3);
   }
 
+  @Test
+  void sealedTitleWithAReadErrorIsReportedOnlyAfterThatPieceIsRead() throws IOException {
+    var nowMs = new AtomicLong();
+    content = new ContentDirectory(directory, verifications::add, _ -> null, nowMs::get);
+    publishTitle(1);
+    // A directory opens, and then fails each read. Its entries make it as large as the file.
+    Path moved = Files.move(titleFile, temporaryDirectory.resolve("moved"));
+    for (int index = 0; index < 20; index++) {
+      Files.createDirectories(titleFile.resolve("entry-" + index));
+    }
+    content.onPieceDamaged(3, 0);
+    runVerifications();
+    Files.move(titleFile, temporaryDirectory.resolve("unreadable"));
+    Files.move(moved, titleFile);
+
+    nowMs.set(10_000);
+    content.scanFiles();
+
+    assertThat(content.getIntactTitleIds().stream()).isEmpty();
+    runVerifications();
+    assertThat(content.getIntactTitleIds().stream()).containsExactly(3);
+  }
+
   /** Keeps the modification time, as a failing disk does. */
   private void flipBit(int offset) throws IOException {
     FileTime time = Files.getLastModifiedTime(titleFile);

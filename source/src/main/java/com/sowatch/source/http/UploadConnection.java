@@ -2,6 +2,9 @@ package com.sowatch.source.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.FileSystemException;
+import java.nio.file.AccessDeniedException;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.content.Manifest;
@@ -319,8 +322,11 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
         server.store().onPieceDamaged(titleId, piece.index());
         channel.eventLoop().execute(() -> failUpload(404, "the piece is missing or damaged"));
       } catch (IOException e) {
-        // Possibly transient, such as a lack of file descriptors, so the piece stays held.
         LOGGER.debug("Cannot read {}", piece.path(), e);
+        // Other failures to open, such as a lack of descriptors, say nothing about the file.
+        if (e instanceof AccessDeniedException || !(e instanceof FileSystemException || e instanceof ClosedChannelException)) {
+          server.store().onPieceDamaged(titleId, piece.index());
+        }
         channel.eventLoop().execute(() -> failUpload(500, "the piece cannot be read"));
       }
     }

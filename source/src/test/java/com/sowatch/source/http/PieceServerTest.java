@@ -67,6 +67,7 @@ class PieceServerTest {
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(tlsContext).build();
   private final List<Socket> sockets = new ArrayList<>();
+  private volatile boolean hasReadError;
   private Path file;
   private Manifest manifest;
   private PieceStore store;
@@ -90,6 +91,9 @@ class PieceServerTest {
 
           @Override
           public StoredPiece findPiece(int titleId, int piece) {
+            if (hasReadError) {
+              return new StoredPiece(0, PIECE_BYTES, file, 0, (_, _) -> { throw new IOException("Input/output error"); });
+            }
             return piece == 0 ? new StoredPiece(manifest, 0, file, 0) : null;
           }
 
@@ -240,6 +244,14 @@ class PieceServerTest {
     assertThat(fetchPiece(createPass()).statusCode()).isEqualTo(404);
     assertThat(damagedPieces).containsExactly(0);
     assertThat(admission.getStatistics().activeCount()).isZero();
+  }
+
+  @Test
+  void readErrorIsReportedToTheStore() throws Exception {
+    hasReadError = true;
+
+    assertThat(fetchPiece(createPass()).statusCode()).isEqualTo(500);
+    assertThat(damagedPieces).containsExactly(0);
   }
 
   @Test
