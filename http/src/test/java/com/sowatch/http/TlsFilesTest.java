@@ -110,13 +110,35 @@ class TlsFilesTest {
                 .build()
                 .newHandler(ByteBufAllocator.DEFAULT, "127.0.0.1", 443));
 
+    exchangeMessages(client, server);
+
+    assertThatCode(handler.engine().getSession()::getPeerCertificates).doesNotThrowAnyException();
+  }
+
+  @Test
+  void listenerWithClientCertificatesAcceptsChaCha20() throws Exception {
+    TlsFiles files = generateFiles("tls");
+    SslHandler server =
+        files.createServerContext(files.certificateFile()).newHandler(ByteBufAllocator.DEFAULT);
+    SslHandler client =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .ciphers(List.of("TLS_CHACHA20_POLY1305_SHA256"))
+            .trustManager(files.certificateFile().toFile())
+            .build()
+            .newHandler(ByteBufAllocator.DEFAULT, "127.0.0.1", 443);
+
+    exchangeMessages(new EmbeddedChannel(client), new EmbeddedChannel(server));
+
+    assertThat(server.handshakeFuture().isSuccess()).isTrue();
+  }
+
+  private static void exchangeMessages(EmbeddedChannel client, EmbeddedChannel server) {
     while (!client.outboundMessages().isEmpty()) {
       server.writeInbound(client.outboundMessages().remove());
       while (!server.outboundMessages().isEmpty()) {
         client.writeInbound(server.outboundMessages().remove());
       }
     }
-
-    assertThatCode(handler.engine().getSession()::getPeerCertificates).doesNotThrowAnyException();
   }
 }

@@ -269,7 +269,8 @@ public final class ContentDirectory implements PieceStore {
   }
 
   private static boolean isPermanent(IOException cause) {
-    return cause instanceof StoredPiece.DamagedException || cause instanceof TitleFile.FormatException;
+    return cause instanceof StoredPiece.DamagedException
+        || cause instanceof TitleFile.FormatException;
   }
 
   private static boolean isReadError(IOException cause) {
@@ -294,20 +295,24 @@ public final class ContentDirectory implements PieceStore {
         TitleFile file = TitleFile.readHeader(path);
         int failedPiece = failedPieces.getOrDefault(titleId, Integer.MAX_VALUE);
         int pieceCount = file.layout().getPieceCount();
-        State state = file.isSealed() && failedPiece >= pieceCount ? State.INTACT : State.UNVERIFIED;
+        State state =
+            file.isSealed() && failedPiece >= pieceCount ? State.INTACT : State.UNVERIFIED;
         var entry =
             new Entry(new FileVersion(stamp, file.readDigest()), file, state, Long.MAX_VALUE);
         entries.put(titleId, entry);
         if (!file.isSealed()) {
           scheduleVerification(new Verification(titleId, entry, file, 0, pieceCount));
         } else if (state == State.UNVERIFIED) {
-          scheduleVerification(new Verification(titleId, entry, file, failedPiece, failedPiece + 1));
+          scheduleVerification(
+              new Verification(titleId, entry, file, failedPiece, failedPiece + 1));
         }
       }
     } catch (NoSuchFileException e) {
       return false;
     } catch (IOException e) {
-      Entry entry = new Entry(new FileVersion(stamp, null), null, State.DAMAGED, 0).withFailure(e, clock.getAsLong());
+      Entry entry =
+          new Entry(new FileVersion(stamp, null), null, State.DAMAGED, 0)
+              .withFailure(e, clock.getAsLong());
       entries.put(titleId, entry);
       if (known == null || !known.version().equals(entry.version())) {
         logDamage(titleId, e.toString());

@@ -2,9 +2,6 @@ package com.sowatch.source.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.channels.ClosedChannelException;
-import java.nio.file.FileSystemException;
-import java.nio.file.AccessDeniedException;
 import com.sowatch.protocol.Ticket;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.content.Manifest;
@@ -32,7 +29,10 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 import java.util.concurrent.ScheduledFuture;
@@ -324,7 +324,8 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
       } catch (IOException e) {
         LOGGER.debug("Cannot read {}", piece.path(), e);
         // Other failures to open, such as a lack of descriptors, say nothing about the file.
-        if (e instanceof AccessDeniedException || !(e instanceof FileSystemException || e instanceof ClosedChannelException)) {
+        if (e instanceof AccessDeniedException
+            || !(e instanceof FileSystemException || e instanceof ClosedChannelException)) {
           server.store().onPieceDamaged(titleId, piece.index());
         }
         channel.eventLoop().execute(() -> failUpload(500, "the piece cannot be read"));

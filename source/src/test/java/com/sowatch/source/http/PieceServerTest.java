@@ -92,7 +92,14 @@ class PieceServerTest {
           @Override
           public StoredPiece findPiece(int titleId, int piece) {
             if (hasReadError) {
-              return new StoredPiece(0, PIECE_BYTES, file, 0, (_, _) -> { throw new IOException("Input/output error"); });
+              return new StoredPiece(
+                  0,
+                  PIECE_BYTES,
+                  file,
+                  0,
+                  (_, _) -> {
+                    throw new IOException("Input/output error");
+                  });
             }
             return piece == 0 ? new StoredPiece(manifest, 0, file, 0) : null;
           }

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sowatch.alto.MapSources;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpService;
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.tracker.map.MapClient.ChangeOptions;
 import com.sowatch.tracker.map.TestCluster.Node;
 import java.io.BufferedReader;
@@ -302,6 +303,22 @@ class MapFollowTest {
                   .getLocalStatus(MapSources.OPERATOR)
                   .startsWith("retrying"));
       cluster.assertConverges(2, 9);
+    }
+  }
+
+  @Test
+  void streamedPrefixMoveWithoutNewCostsIsPublished() throws Exception {
+    queueFullMapEvents(3);
+    try (var _ = followStaticServer(IDLE_STREAM)) {
+      cluster.assertConverges(1, 3);
+      String moved = NETWORK.replace("192.0.2.0/25", "198.51.100.0/25");
+      documents.put("n", moved);
+      documents.put("events", "event: application/json,n\ndata: " + moved + "\n\n");
+
+      cluster.assertConverges(2, 3);
+      Endpoint address = Endpoint.fromAddress(InetAddress.ofLiteral("198.51.100.1"), 0);
+      assertThat(node.getTopology().findGroup(address.addressHigh(), address.addressLow()))
+          .isZero();
     }
   }
 
