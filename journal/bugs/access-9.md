@@ -1,4 +1,4 @@
-# access-8: a title with an unreadable sector stays reported
+# access-9: a title with an unreadable sector stays reported
 
 Status: fixed
 
