@@ -2,6 +2,8 @@ package com.sowatch.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sowatch.configuration.ConfigLoader;
+import java.nio.file.Path;
 import com.sowatch.cli.demo.DemoCommand;
 import com.sowatch.cli.lab.MissingLabCommand;
 import com.sowatch.cli.map.MapCommand;
@@ -108,6 +110,7 @@ public final class Main {
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .registerConverter(Path.class, Main::parsePath)
         .registerConverter(URI.class, Main::parseUrl)
         .setParameterExceptionHandler(Main::reportUsageError)
         .setExecutionExceptionHandler(Main::reportFailure);
@@ -117,7 +120,15 @@ public final class Main {
     if (!text.matches("https?://.+")) {
       throw new TypeConversionException("'" + text + "' must start with https:// or http://");
     }
-    return URI.create(text);
+    return ConfigLoader.parseUrl(text);
+  }
+
+  /** An empty value, as from an unset shell variable, would mean the working directory. */
+  private static Path parsePath(String text) {
+    if (text.isEmpty()) {
+      throw new TypeConversionException("the path is empty");
+    }
+    return Path.of(text);
   }
 
   private static int reportUsageError(ParameterException error, String[] arguments) {

@@ -1,5 +1,7 @@
 package com.sowatch.configuration;
 
+import com.sowatch.protocol.Arguments;
+import java.util.regex.Pattern;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Json;
 import java.io.IOException;
@@ -30,6 +32,8 @@ import tools.jackson.dataformat.yaml.YAMLWriteFeature;
  * against the file's directory.
  */
 public final class ConfigLoader extends RecordBinder {
+  private static final Pattern ENDPOINT_PATTERN = Pattern.compile("(\\[.+]|[^:]+):\\d+");
+
   private final Path file;
   private final Map<String, String> environment;
   private final Set<String> knownVariables = new HashSet<>();
@@ -82,14 +86,26 @@ public final class ConfigLoader extends RecordBinder {
         .writeValueAsString(tree);
   }
 
+  /** Like {@link URI#create}, which accepts any port. */
+  public static URI parseUrl(String text) {
+    URI url = URI.create(text);
+    if (url.getPort() != -1) {
+      Arguments.checkRange("port", url.getPort(), 1, 65_535);
+    }
+    return url;
+  }
+
   @Override
   protected Object bindClass(String key, Class<?> type, @Nullable Range range, Node node) {
     if (type == Path.class) {
+      if (YamlNodes.getText(key, node).isEmpty()) {
+        throw createValueError(key, node, "a path");
+      }
       return parseScalar(
           key, node, "a path", text -> file.toAbsolutePath().resolveSibling(text).normalize());
     }
     if (type == URI.class) {
-      return parseScalar(key, node, "a URL", URI::create);
+      return parseScalar(key, node, "a URL", ConfigLoader::parseUrl);
     }
     return type == Endpoint.class
         ? bindEndpoint(key, node)
@@ -98,7 +114,8 @@ public final class ConfigLoader extends RecordBinder {
 
   private static Endpoint bindEndpoint(String key, Node node) {
     String text = YamlNodes.getText(key, node);
-    if (text.isBlank()) {
+    // Jackson reads a missing port as 0, for which a listener would choose a random one.
+    if (!ENDPOINT_PATTERN.matcher(text.strip()).matches()) {
       throw createValueError(key, node, "HOST:PORT");
     }
     try {

@@ -132,7 +132,16 @@ public final class KeysCommand {
     Arguments.checkRange("--days", dayCount, 1, 36_500);
     checkAbsent(certificateFile);
     checkAbsent(keyFile);
-    new TlsFiles(certificateFile, keyFile).generateSelfSigned(hosts, Duration.ofDays(dayCount));
+    try {
+      new TlsFiles(certificateFile, keyFile).generateSelfSigned(hosts, Duration.ofDays(dayCount));
+      if (Files.isSameFile(certificateFile, keyFile)) {
+        throw new IllegalArgumentException("CERTIFICATE_FILE and TLS_KEY_FILE are both " + keyFile);
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      // A key without its certificate would only block the next attempt.
+      Files.deleteIfExists(keyFile);
+      throw e;
+    }
   }
 
   /** Keeps a mistyped option from overwriting the key ring, which cannot be recreated. */
