@@ -9,3 +9,5 @@ Found by a model testing configuration errors. A server with `listen_address: 12
 **Fix.** The configuration loader and the command line refuse these values for every key and option. A failed `keys certificate` leaves no key.
 
 **Tests.** `InvalidArgumentTest` and three cases of `ConfigLoaderTest` fail without the fix. The reproduction passes.
+
+**Nearly a regression.** An empty `SOWATCH_TRUST_FILE` counts as unset, and my first version refused it. A test now covers that.

@@ -1,13 +1,13 @@
-# access-7: `publish` omits `.m3u` playlists, or one of two formats
+# access-7: `publish` omits playlists that do not end in `.m3u8`
 
 Status: fixed
 
-Found by a model testing publishing and servers. Each of four valid packages was published with exit status 0 and without some of its files.
+Found by a model testing publishing and servers. Such packages were published with exit status 0 and without their segments.
 
-**Cause.** Only `.m3u8` counted as a playlist, although RFC 8216 allows `.m3u`, and any name for an I-frame playlist. The search for entries stopped at the first depth with either format, and ignored a media playlist beside an MPD.
+**Cause.** Only `.m3u8` counted as a playlist, although RFC 8216 allows `.m3u`, and any name for an I-frame playlist.
 
-**Fix.** The tag decides for I-frame and image playlists, and each format is searched on its own. The shallower entry is the one that `watch` prints, so that a trailer in a subdirectory does not displace the film. A directory's `.m3u` files count only if it has no other entry, since desktop players write them too.
+**Fix.** `.m3u` counts too, and the tag decides for I-frame and image playlists. A directory's `.m3u` files are entries only if it has no other, since desktop players write them too.
 
-**Cost.** Such a title has a new digest. A second format with several entries is now an error that names them.
+**Not changed.** The finder also noted, as arguable, that HLS in a subdirectory below an MPD is left out. Including it caused [access-11](access-11.md). The manual now says which files are entries.
 
-**Tests.** `TitleSourceTest.playlistsMayHaveOtherExtensions` and `mediaPlaylistBesideAnMpdIsPublishedSecond` fail without the fix. The reproduction passes.
+**Test.** `TitleSourceTest.playlistsMayHaveOtherExtensions` fails without the fix.

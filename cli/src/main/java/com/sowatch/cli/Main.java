@@ -2,8 +2,6 @@ package com.sowatch.cli;
 
 import static java.util.Objects.requireNonNull;
 
-import com.sowatch.configuration.ConfigLoader;
-import java.nio.file.Path;
 import com.sowatch.cli.demo.DemoCommand;
 import com.sowatch.cli.lab.MissingLabCommand;
 import com.sowatch.cli.map.MapCommand;
@@ -23,6 +21,7 @@ import com.sowatch.cli.tracker.StatusCommand;
 import com.sowatch.cli.tracker.TitleCommand;
 import com.sowatch.cli.tracker.TokenCommand;
 import com.sowatch.cli.tracker.TrackerCommand;
+import com.sowatch.configuration.ConfigLoader;
 import com.sowatch.replication.ReplicationException;
 import com.sowatch.server.publishing.InvalidTitlesException;
 import java.io.IOException;
@@ -32,6 +31,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;

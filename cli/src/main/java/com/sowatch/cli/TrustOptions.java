@@ -11,10 +11,10 @@ public final class TrustOptions {
       paramLabel = "FILE",
       defaultValue = "${env:SOWATCH_TRUST_FILE}",
       description = "PEM certificates to trust. Default: SOWATCH_TRUST_FILE, or the JDK's.")
-  @Nullable Path file;
+  @Nullable String file;
 
   /** Returns null for the JDK's certificates. An empty variable counts as unset. */
   public @Nullable Path getFile() {
-    return file == null || file.toString().isEmpty() ? null : file;
+    return file == null || file.isEmpty() ? null : Path.of(file);
   }
 }

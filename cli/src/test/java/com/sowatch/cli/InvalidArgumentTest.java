@@ -16,6 +16,12 @@ class InvalidArgumentTest {
   }
 
   @Test
+  void emptyTrustFileCountsAsUnset() {
+    assertThat(tryLocal("watch", "film", "--account=http://127.0.0.1:1", "--trust-file=").errors())
+        .contains("cannot connect");
+  }
+
+  @Test
   void urlNeedsAValidPort() {
     assertThat(tryLocal("watch", "film", "--account=http://127.0.0.1:74020").errors())
         .contains("--account", "port is 74020");
@@ -25,7 +31,8 @@ class InvalidArgumentTest {
   void certificateDoesNotOverwriteItsKey() {
     Path file = directory.resolve("tls.pem");
 
-    assertThat(tryLocal("keys", "certificate", file, file, "--host=a").errors()).contains("are both");
+    assertThat(tryLocal("keys", "certificate", file, file, "--host=a").errors())
+        .contains("are both");
     assertThat(directory).isEmptyDirectory();
   }
 
@@ -33,7 +40,14 @@ class InvalidArgumentTest {
   void failedCertificateLeavesNoKey() {
     Path certificateFile = directory.resolve("missing/tls.pem");
 
-    assertThat(tryLocal("keys", "certificate", certificateFile, directory.resolve("tls.key"), "--host=a").errors())
+    assertThat(
+            tryLocal(
+                    "keys",
+                    "certificate",
+                    certificateFile,
+                    directory.resolve("tls.key"),
+                    "--host=a")
+                .errors())
         .contains("no such file");
     assertThat(directory).isEmptyDirectory();
   }

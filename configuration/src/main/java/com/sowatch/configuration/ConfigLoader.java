@@ -1,7 +1,6 @@
 package com.sowatch.configuration;
 
 import com.sowatch.protocol.Arguments;
-import java.util.regex.Pattern;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Json;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.nodes.Node;
 import org.snakeyaml.engine.v2.nodes.NodeTuple;

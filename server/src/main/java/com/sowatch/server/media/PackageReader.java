@@ -7,10 +7,10 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Finds the playlists that players open in a packager's output, and reads what they name. */
@@ -24,8 +24,8 @@ final class PackageReader {
   }
 
   /**
-   * Reads a directory, or a playlist in it. Of output with both formats, both are published. The
-   * shallower entry is first, or else the master playlist.
+   * Reads a directory, or a playlist in it. Of output with both a master playlist and an MPD, both
+   * are published, and the master playlist is first.
    */
   static TitleSource readPackage(Path path, int pieceBytes) throws IOException {
     boolean isDirectory = Files.isDirectory(path);
@@ -66,23 +66,23 @@ final class PackageReader {
   }
 
   private static List<String> findEntryPaths(Path root, HlsReader hls) throws IOException {
-    List<String> mpds = listShallowestPlaylists(root, ".mpd");
-    List<String> playlists = listShallowestPlaylists(root, ".m3u8");
-    if (mpds.isEmpty() && playlists.isEmpty()) {
-      // Beside a package, such a file is more often a desktop player's list than HLS.
-      playlists = listShallowestPlaylists(root, ".m3u");
+    List<String> masters = new ArrayList<>();
+    List<String> mpds = new ArrayList<>();
+    List<String> mediaPlaylists = new ArrayList<>();
+    // Beside a package, an .m3u file is more often a desktop player's list than HLS.
+    List<String> paths =
+        listShallowestPlaylists(root, path -> isPlaylist(path) && !hasExtension(path, ".m3u"));
+    if (paths.isEmpty()) {
+      paths = listShallowestPlaylists(root, PackageReader::isPlaylist);
     }
-    if (mpds.isEmpty() && playlists.isEmpty()) {
+    if (paths.isEmpty()) {
       throw new IOException("the directory has no .m3u8 or .mpd file");
     }
-    List<String> masters = new ArrayList<>();
-    for (String path : playlists) {
-      if (hls.isMasterPlaylist(path)) {
-        masters.add(path);
-      }
+    for (String path : paths) {
+      (isMpd(path) ? mpds : hls.isMasterPlaylist(path) ? masters : mediaPlaylists).add(path);
     }
     List<List<String>> kinds =
-        masters.isEmpty() ? List.of(mpds, playlists) : List.of(masters, mpds);
+        masters.isEmpty() && mpds.isEmpty() ? List.of(mediaPlaylists) : List.of(masters, mpds);
     for (List<String> candidates : kinds) {
       if (candidates.size() > 1) {
         throw new IOException(
@@ -92,13 +92,10 @@ final class PackageReader {
                     PackageDirectory.quoteText(candidates.get(1))));
       }
     }
-    return kinds.stream()
-        .flatMap(List::stream)
-        .sorted(Comparator.comparingInt(path -> Path.of(path).getNameCount()))
-        .toList();
+    return kinds.stream().flatMap(List::stream).toList();
   }
 
-  private static List<String> listShallowestPlaylists(Path root, String extension)
+  private static List<String> listShallowestPlaylists(Path root, Predicate<String> filter)
       throws IOException {
     for (int depth = 1; depth <= MAX_SEARCH_DEPTH; depth++) {
       try (Stream<Path> files = Files.find(root, depth, (_, file) -> !file.isDirectory())) {
@@ -106,7 +103,7 @@ final class PackageReader {
             files
                 .map(file -> root.relativize(file).toString().replace(File.separatorChar, '/'))
                 // Hidden files include the ._NAME that macOS leaves beside each file.
-                .filter(path -> hasExtension(path, extension) && !("/" + path).contains("/."))
+                .filter(path -> filter.test(path) && !("/" + path).contains("/."))
                 .sorted()
                 .toList();
         if (!paths.isEmpty()) {

@@ -62,16 +62,16 @@ class TitleSourceTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", "hls/"})
-  void mediaPlaylistBesideAnMpdIsPublishedSecond(String prefix) throws IOException {
+  void playlistsWithoutAMasterDoNotChangeADashTitle(String prefix) throws IOException {
     writeMpd("<SegmentTemplate media=\"$Number$.m4s\" duration=\"10\"/>");
-    writePlaylist(prefix + "index.m3u8", "#EXTINF:4,\nv.ts");
+    writePlaylist(prefix + "low.m3u8", "#EXTINF:4,\nv.ts");
+    writePlaylist(prefix + "high.m3u8", "#EXTINF:4,\nv.ts");
     writeText("desktop.m3u", "/home/films/other.mp4");
     writeFiles(5_000, "1.m4s", prefix + "v.ts");
 
     assertThat(publishDirectory().files())
         .extracting(FileIndex.Entry::path)
-        .startsWith("a.mpd")
-        .contains("1.m4s", prefix + "v.ts");
+        .containsExactly("a.mpd", "1.m4s");
   }
 
   @Test
