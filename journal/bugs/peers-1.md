@@ -10,6 +10,6 @@ Found by a model that tried to break the fix of [delivery-2](delivery-2.md). The
 
 **Cost.** While the control group has no quorum, every server sends its 5 probes a second.
 
-**Limit.** By reading, such a server also believes a stale tracker that missed an undo, until another one answers. Ignoring that refusal would serve a title that was withdrawn just before the control group lost its quorum.
+**Sibling.** Such a server also believed a stale tracker that had missed an undo. It now keeps the highest version of each title. Test: `WithdrawalFallbackTest.staleTrackerDoesNotReverseAnUndo`.
 
 **Test.** `WithdrawalFallbackTest.shardsAreAskedWhileOnlyAStaleTrackerAnswers` fails without the fix.

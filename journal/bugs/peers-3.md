@@ -10,6 +10,6 @@ Found by a model that tried to break the fix of [delivery-2](delivery-2.md). The
 
 **Cost.** One query parameter.
 
-**Limit.** Datagram replies have no version, so a server that reaches only that port keeps a withdrawal from its catalogue.
+**Sibling.** A server that reached only the datagram port missed the undo too, until the pages of [delivery-2](delivery-2.md) gave it versions. Test: `WithdrawalFallbackTest.onlyALaterVersionUndoesAWithdrawalFromTheCatalogue`.
 
 **Tests.** `ServerOperationTest.serverWithARejectedCredentialLearnsOfAnUndo` fails without the fix. `AdminApiTest.lostWithdrawalIsNotReportedAsUndone` covers the lost record.

@@ -269,4 +269,23 @@
     <field id="4" name="issuedMs" type="int64"/>
     <field id="5" name="viewerEndpoint" type="Endpoint"/>
   </sbe:message>
+
+  <sbe:message name="TitleStateQuery" id="7">
+    <field id="1" name="queryId" type="int32"/>
+    <field id="2" name="afterRevision" type="int64"/>
+    <field id="3" name="afterTitleId" type="int32"/>
+  </sbe:message>
+
+  <sbe:message name="TitleStatePage" id="8">
+    <field id="1" name="queryId" type="int32"/>
+    <field id="2" name="endRevision" type="int64"/>
+    <field id="3" name="endTitleId" type="int32"/>
+    <field id="4" name="isLast" type="BooleanCode"/>
+    <field id="5" name="isStale" type="BooleanCode"/>
+    <group id="6" name="states">
+      <field id="7" name="titleId" type="int32"/>
+      <field id="8" name="recordVersion" type="int64"/>
+      <field id="9" name="isAvailable" type="BooleanCode"/>
+    </group>
+  </sbe:message>
 </sbe:messageSchema>

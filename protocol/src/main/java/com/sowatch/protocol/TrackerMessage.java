@@ -1,4 +1,5 @@
 package com.sowatch.protocol;
 
 /** What a tracker sends to a client. */
-public sealed interface TrackerMessage permits Reply, RendezvousNotice, Reflection {}
+public sealed interface TrackerMessage
+    permits Reply, RendezvousNotice, Reflection, TitleStatePage {}

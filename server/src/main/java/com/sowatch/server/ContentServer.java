@@ -116,23 +116,14 @@ public final class ContentServer implements AutoCloseable {
     content = new ContentDirectory(config.contentDirectory(), verifier, this::findDigest);
     content.scanFiles();
     report = new TitleReport(content, catalogue);
+    Path stateDirectory = StateDirectory.resolvePath(config.credentialFile());
     withdrawalFallback =
         new WithdrawalFallback(
             catalogue,
             admin,
-            content,
             accessKeys::readValue,
-            catalogueFile.resolveSibling(".withdrawals-" + serverId + ".gz"));
-    runStep("learn of withdrawals before serving", () -> withdrawalFallback.runStep(_ -> {}));
+            (Files.isWritable(stateDirectory) ? stateDirectory : config.contentDirectory()).resolve(".withdrawals-" + serverId + ".gz"));
     InetSocketAddress address = config.listenAddress().toSocketAddress();
-    identity = loadIdentity();
-    SslContext tlsContext = identity.createServerContext();
-    var pieceServer =
-        resources.push(
-            new PieceServer(
-                config.slotCount(), content, admission, threads.getDiskExecutor(), interceptor));
-    listener = resources.push(new TcpListener(threads.getEventLoops(), address));
-    pieceServer.serveTcp(listener, tlsContext);
     EventLoop eventLoop = threads.getEventLoops().next();
     session =
         resources.push(
@@ -141,7 +132,18 @@ public final class ContentServer implements AutoCloseable {
                 address.getAddress(),
                 credential.readValue(),
                 interceptor,
-                withdrawalFallback::recordAnswer));
+                withdrawalFallback));
+    runStep(
+        "learn of withdrawals before serving",
+        () -> withdrawalFallback.runStartSteps(session::sendQuery));
+    identity = loadIdentity();
+    SslContext tlsContext = identity.createServerContext();
+    var pieceServer =
+        resources.push(
+            new PieceServer(
+                config.slotCount(), content, admission, threads.getDiskExecutor(), interceptor));
+    listener = resources.push(new TcpListener(threads.getEventLoops(), address));
+    pieceServer.serveTcp(listener, tlsContext);
     HttpService health =
         resources.push(
             new HttpService(
@@ -341,7 +343,7 @@ public final class ContentServer implements AutoCloseable {
     startTask(
         "learn of withdrawals without the catalogue",
         WithdrawalFallback.STEP_INTERVAL,
-        () -> withdrawalFallback.runStep(session::sendWithdrawalProbe));
+        () -> withdrawalFallback.runStep(session::sendQuery));
   }
 
   /** Repeats {@code step} on a platform thread until the server closes. */

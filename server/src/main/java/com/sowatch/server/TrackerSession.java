@@ -1,16 +1,12 @@
 package com.sowatch.server;
 
 import com.sowatch.protocol.Endpoint;
-import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.KeyFingerprint;
-import com.sowatch.protocol.Limits;
-import com.sowatch.protocol.Purpose;
-import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
-import com.sowatch.protocol.Stamp;
+import com.sowatch.protocol.TitleStatePage;
+import com.sowatch.protocol.TitleStateQuery;
 import com.sowatch.protocol.TrackerDirectory;
-import com.sowatch.protocol.Usage;
-import com.sowatch.protocol.auth.AccessPass;
+import com.sowatch.protocol.TrackerMessage;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.source.ServerAgent;
 import com.sowatch.source.TrackerTransport;
@@ -26,13 +22,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,10 +34,7 @@ import org.slf4j.LoggerFactory;
 final class TrackerSession implements ReplyListener, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TrackerSession.class);
 
-  /** Marks a withdrawal probe, whose sequence is its title id plus one. */
-  private static final long PROBE_INCARNATION = 0;
-
-  private final BiConsumer<Integer, Boolean> withdrawalListener;
+  private final WithdrawalFallback withdrawalFallback;
   private final AgentDriver driver;
   private final UdpTrackerTransport transport;
   private final SourceInterceptor interceptor;
@@ -54,8 +44,6 @@ final class TrackerSession implements ReplyListener, AutoCloseable {
   private volatile boolean isRegistered;
 
   // Owned by the event loop.
-  private final Map<Integer, Endpoint> trackersByShardId = new HashMap<>();
-  private @Nullable Endpoint answeringTracker;
   private @Nullable ServerAgent agent;
   private @Nullable RouteMonitor monitor;
   private boolean isDraining;
@@ -65,9 +53,9 @@ final class TrackerSession implements ReplyListener, AutoCloseable {
       InetAddress localAddress,
       Credential credential,
       SourceInterceptor interceptor,
-      BiConsumer<Integer, Boolean> withdrawalListener)
+      WithdrawalFallback withdrawalFallback)
       throws IOException {
-    this.withdrawalListener = withdrawalListener;
+    this.withdrawalFallback = withdrawalFallback;
     this.interceptor = interceptor;
     driver = new AgentDriver(eventLoop, this::pollAgent);
     transport =
@@ -85,11 +73,11 @@ final class TrackerSession implements ReplyListener, AutoCloseable {
       int slotCount,
       int slotMbit,
       TrackerDirectory directory) {
+    withdrawalFallback.setDirectory(directory);
     var newMonitor = new RouteMonitor(directory);
     TrackerTransport monitored =
         (tracker, exchange) -> {
           newMonitor.recordSend(exchange.shardId(), tracker, MonotonicClock.readMs());
-          trackersByShardId.put(exchange.shardId(), tracker);
           agentTransport.send(tracker, exchange);
         };
     driver.postEvent(nowMs -> {
@@ -118,33 +106,8 @@ final class TrackerSession implements ReplyListener, AutoCloseable {
     });
   }
 
-  /**
-   * Asks whether the title of {@code pass} is withdrawn. A tracker checks that before it looks for
-   * the shard, so the probe names an unused one and changes no state.
-   */
-  void sendWithdrawalProbe(AccessPass pass) {
-    var probe =
-        new Exchange(
-            Limits.MAX_SHARD_COUNT - 1,
-            PROBE_INCARNATION,
-            pass.titleId() + 1L,
-            Purpose.AUDIT,
-            Stamp.NONE,
-            0,
-            null,
-            null,
-            Usage.NONE,
-            0);
-    driver.postEvent(_ -> {
-      if (answeringTracker != null) {
-        transport.setAccessPass(pass);
-        try {
-          transport.send(answeringTracker, probe);
-        } finally {
-          transport.setAccessPass(null);
-        }
-      }
-    });
+  void sendQuery(Endpoint tracker, TitleStateQuery query) {
+    driver.postEvent(_ -> transport.sendQuery(tracker, query));
   }
 
   /** Returns whether every shard has confirmed this server, and it is not draining. */
@@ -172,6 +135,13 @@ final class TrackerSession implements ReplyListener, AutoCloseable {
   }
 
   @Override
+  public void onTraversalMessage(TrackerMessage message) {
+    if (message instanceof TitleStatePage page) {
+      withdrawalFallback.recordPage(page);
+    }
+  }
+
+  @Override
   public void onCredentialRejected() {
     if (throttle.tryAcquire()) {
       LOGGER.error("The trackers no longer accept the credential; replace credential_file");
@@ -185,16 +155,10 @@ final class TrackerSession implements ReplyListener, AutoCloseable {
   }
 
   private void handleReply(Reply reply, long nowMs) {
-    if (reply.incarnation() == PROBE_INCARNATION) {
-      boolean isWithdrawn =
-          reply.refusal() != null && reply.refusal().reason() == RefusalReason.TITLE_WITHDRAWN;
-      if (isWithdrawn || !reply.isCatalogueStale()) {
-        withdrawalListener.accept((int) reply.sequence() - 1, isWithdrawn);
-      }
-      return;
+    if (reply.route() != null) {
+      withdrawalFallback.recordRoute(reply.route());
     }
     if (reply.acknowledgement() != null) {
-      answeringTracker = trackersByShardId.get(reply.shardId());
       Objects.requireNonNull(monitor).recordAcknowledgement(reply.shardId());
     }
     Objects.requireNonNull(agent).onReply(reply, nowMs);

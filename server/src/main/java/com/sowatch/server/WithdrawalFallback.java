@@ -1,32 +1,39 @@
 package com.sowatch.server;
 
+import java.time.Instant;
+import com.google.common.collect.Comparators;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.TitleRecord;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Route;
+import com.sowatch.protocol.TitleState;
+import com.sowatch.protocol.TitleStatePage;
+import com.sowatch.protocol.TitleStateQuery;
+import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.auth.AccessKeys;
-import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.server.catalogue.StoredCopy;
-import com.sowatch.server.content.ContentDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.BitSet;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Learns of withdrawals while a server cannot poll the catalogue. If its credential is rejected, it
- * presents an access pass to the admin API. If that API is silent or stale, it asks the datagram
- * port about one title in each step. One thread runs the steps; the other methods are thread-safe.
+ * presents an access pass to the admin API. If that API is silent or stale, it asks a datagram port
+ * for a page of changed titles in each step. One thread runs the steps; the other methods are
+ * thread-safe.
  */
 final class WithdrawalFallback {
   /** 3,000 servers then add at most 15,000 datagrams a second to the trackers' load. */
@@ -34,77 +41,155 @@ final class WithdrawalFallback {
 
   private static final int STEPS_PER_FETCH = 20;
 
-  /** The other steps prefer the titles that viewers request. */
-  private static final int STEPS_PER_IDLE_TITLE = 5;
+  /** The other steps ask for the latest changes. */
+  private static final int STEPS_PER_SCAN_PAGE = 5;
+
+  private static final int LATEST_QUERY_ID = 0;
+
+  /** A scan of all states finds those that a rollback has put before the latest position. */
+  private static final TitleStateQuery FIRST_SCAN_QUERY = new TitleStateQuery(1, 0, 0);
+
+  private static final int START_STEP_COUNT = 50;
+  private static final Duration START_STEP_INTERVAL = Duration.ofMillis(20);
 
   /** Bounds the URL that asks which of the stored withdrawals were undone. */
   private static final int MAX_KNOWN_RECORD_COUNT = 100;
 
+  /** What a restart without the admin API needs. */
+  private record Content(
+      Set<Integer> unavailableIds,
+      Set<TitleState> states,
+      Map<Integer, List<Endpoint>> trackersByShardId) {}
+
   private final CatalogueFollower catalogue;
   private final AdminClient admin;
-  private final ContentDirectory content;
   private final Supplier<AccessKeys> accessKeys;
   private final Set<Integer> unavailableIds = ConcurrentHashMap.newKeySet();
-  private final SequencedSet<Integer> requestedIds = new LinkedHashSet<>();
-  private final StoredCopy<Integer[]> file;
+
+  /** The states from datagrams that were newer than the catalogue's records. */
+  private final Map<Integer, TitleState> statesById = new ConcurrentHashMap<>();
+
+  private final Map<Integer, List<Endpoint>> trackersByShardId = new ConcurrentHashMap<>();
+  private final StoredCopy<Content> file;
   private volatile Set<TitleRecord> undoneRecords = Set.of();
-  private Set<Integer> storedIds;
+  private volatile TitleStateQuery latestQuery;
+  private volatile TitleStateQuery scanQuery = FIRST_SCAN_QUERY;
+  private volatile boolean hasCurrentAnswer;
+  private Content storedContent;
   private long stepCount;
-  private int idleTitleId = -1;
 
   WithdrawalFallback(
-      CatalogueFollower catalogue,
-      AdminClient admin,
-      ContentDirectory content,
-      Supplier<AccessKeys> accessKeys,
-      Path path) {
+      CatalogueFollower catalogue, AdminClient admin, Supplier<AccessKeys> accessKeys, Path path) {
     this.catalogue = catalogue;
     this.admin = admin;
-    this.content = content;
     this.accessKeys = accessKeys;
-    file = new StoredCopy<>(path, "sowatch-withdrawals/1", Integer[].class);
-    storedIds = Set.of(Objects.requireNonNullElse(file.readContent(), new Integer[0]));
-    unavailableIds.addAll(storedIds);
+    file = new StoredCopy<>(path, "sowatch-withdrawals/2", Content.class);
+    storedContent =
+        Objects.requireNonNullElse(file.readContent(), new Content(Set.of(), Set.of(), Map.of()));
+    unavailableIds.addAll(storedContent.unavailableIds);
+    storedContent.states.forEach(state -> statesById.put(state.titleId(), state));
+    trackersByShardId.putAll(storedContent.trackersByShardId);
+    latestQuery = new TitleStateQuery(LATEST_QUERY_ID, catalogue.getRevision(), 0);
   }
 
   /** Returns whether a requested title is known to be withdrawn or deleted. */
   boolean checkTitle(int titleId) {
-    if (!catalogue.isCurrent()) {
-      synchronized (requestedIds) {
-        requestedIds.add(titleId);
-      }
+    if (unavailableIds.contains(titleId)) {
+      return true;
+    }
+    TitleState state = statesById.get(titleId);
+    if (state != null && isNewerThanRecord(state)) {
+      return !state.isAvailable();
     }
     TitleRecord record = catalogue.findRecord(titleId);
-    return unavailableIds.contains(titleId)
-        || (record != null && !record.isAvailable() && !undoneRecords.contains(record));
+    return record != null && !record.isAvailable() && !undoneRecords.contains(record);
   }
 
-  void recordAnswer(int titleId, boolean isUnavailable) {
-    var _ = isUnavailable ? unavailableIds.add(titleId) : unavailableIds.remove(titleId);
+  void setDirectory(TrackerDirectory directory) {
+    trackersByShardId.keySet().removeIf(shardId -> shardId >= directory.getShardCount());
+    IntStream.range(0, directory.getShardCount())
+        .mapToObj(directory::getRoute)
+        .forEach(this::recordRoute);
   }
 
-  /**
-   * {@code probeSender} presents a pass to a tracker, whose reply goes to {@link #recordAnswer}.
-   */
-  void runStep(Consumer<AccessPass> probeSender) throws IOException {
+  void recordRoute(Route route) {
+    trackersByShardId.merge(
+        route.shardId(), route.replicas(), (old, added) -> old.containsAll(added) ? old : added);
+  }
+
+  /** Call from one thread. Versions order the states, so a stale tracker's page does no harm. */
+  void recordPage(TitleStatePage page) {
+    for (TitleState state : page.states()) {
+      if (state.isAvailable() && !page.isStale()) {
+        unavailableIds.remove(state.titleId());
+      }
+      if (isNewerThanRecord(state)) {
+        statesById.merge(
+            state.titleId(), state, (old, added) -> added.version() > old.version() ? added : old);
+      }
+    }
+    TitleStateQuery next = page.nextQuery();
+    if (next.id() == LATEST_QUERY_ID) {
+      latestQuery = selectQuery(latestQuery, page);
+      if (page.isLast() && !page.isStale()) {
+        hasCurrentAnswer = true;
+      }
+    } else {
+      scanQuery =
+          page.isLast() && !page.isStale() ? FIRST_SCAN_QUERY : selectQuery(scanQuery, page);
+    }
+  }
+
+  /** Runs steps for up to a second, until a current tracker has answered. Call before serving. */
+  void runStartSteps(BiConsumer<Endpoint, TitleStateQuery> querySender) throws IOException {
+    runStep(querySender);
+    while (stepCount < START_STEP_COUNT && !hasCurrentAnswer && !trackersByShardId.isEmpty()) {
+      LockSupport.parkNanos(START_STEP_INTERVAL.toNanos());
+      runStep(querySender);
+    }
+  }
+
+  /** The answers to {@code querySender} must go to {@link #recordPage}. */
+  void runStep(BiConsumer<Endpoint, TitleStateQuery> querySender) throws IOException {
     stepCount++;
-    if (catalogue.isCredentialRejected()) {
-      if (stepCount % STEPS_PER_FETCH == 1) {
+    if (catalogue.isCurrent() && !catalogue.isCredentialRejected()) {
+      unavailableIds.clear();
+      statesById.clear();
+      undoneRecords = Set.of();
+      latestQuery = new TitleStateQuery(LATEST_QUERY_ID, catalogue.getRevision(), 0);
+      hasCurrentAnswer = true;
+    } else {
+      List<Endpoint> trackers = trackersByShardId.values().stream().flatMap(List::stream).toList();
+      if (!trackers.isEmpty()) {
+        querySender.accept(
+            trackers.get(ThreadLocalRandom.current().nextInt(trackers.size())),
+            stepCount % STEPS_PER_SCAN_PAGE == 0 ? scanQuery : latestQuery);
+      }
+      if (catalogue.isCredentialRejected() && stepCount % STEPS_PER_FETCH == 1) {
         fetchUnavailableIds();
       }
-    } else if (catalogue.isCurrent()) {
-      unavailableIds.clear();
-      undoneRecords = Set.of();
-    } else {
-      int titleId = selectTitleId();
-      if (titleId >= 0) {
-        probeSender.accept(issuePass(titleId));
-      }
     }
-    Set<Integer> titleIds = Set.copyOf(unavailableIds);
-    if (!titleIds.equals(storedIds) && file.writeContent(titleIds.toArray(Integer[]::new))) {
-      storedIds = titleIds;
+    var content =
+        new Content(
+            Set.copyOf(unavailableIds),
+            Set.copyOf(statesById.values()),
+            Map.copyOf(trackersByShardId));
+    if (!content.equals(storedContent) && file.writeContent(content)) {
+      storedContent = content;
     }
+  }
+
+  /** Only a current tracker can move a position back, as after a rollback. */
+  private static TitleStateQuery selectQuery(TitleStateQuery query, TitleStatePage page) {
+    return page.isStale()
+        ? Comparators.max(query, page.nextQuery(), TitleStateQuery.POSITION_ORDER)
+        : page.nextQuery();
+  }
+
+  private boolean isNewerThanRecord(TitleState state) {
+    TitleRecord record = catalogue.findRecord(state.titleId());
+    return record == null
+        || (record.state() != TitleRecord.State.DELETED && state.version() > record.version());
   }
 
   private void fetchUnavailableIds() throws IOException {
@@ -114,31 +199,17 @@ final class WithdrawalFallback {
             .sorted(Comparator.comparingLong(TitleRecord::version).reversed())
             .limit(MAX_KNOWN_RECORD_COUNT)
             .toList();
-    Set<Integer> titleIds = admin.fetchUnavailableIds(issuePass(0).toText(), withdrawn);
+    String pass = accessKeys.get().issuePass(0, 0, Instant.now().plusSeconds(600));
+    Set<Integer> titleIds = admin.fetchUnavailableIds(pass, withdrawn);
     unavailableIds.addAll(titleIds);
     unavailableIds.retainAll(titleIds);
+    statesById
+        .values()
+        .removeIf(state -> !state.isAvailable() && !titleIds.contains(state.titleId()));
+    hasCurrentAnswer = true;
     undoneRecords =
         withdrawn.stream()
             .filter(record -> !titleIds.contains(record.getId()))
             .collect(Collectors.toSet());
-  }
-
-  private int selectTitleId() {
-    synchronized (requestedIds) {
-      if (!requestedIds.isEmpty() && stepCount % STEPS_PER_IDLE_TITLE != 0) {
-        return requestedIds.removeFirst();
-      }
-    }
-    BitSet titleIds = content.getIntactTitleIds();
-    int nextId = titleIds.nextSetBit(idleTitleId + 1);
-    idleTitleId = nextId >= 0 ? nextId : titleIds.nextSetBit(0);
-    return idleTitleId;
-  }
-
-  private AccessPass issuePass(int titleId) {
-    return accessKeys
-        .get()
-        .createSigner()
-        .signPass(0, titleId, Instant.now().getEpochSecond() + 600);
   }
 }

@@ -2,18 +2,28 @@ package com.sowatch.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.admin.TitleRecord;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.TitleState;
+import com.sowatch.protocol.TitleStateLog;
+import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.server.catalogue.CatalogueFollower;
-import com.sowatch.server.content.ContentDirectory;
 import com.sowatch.source.runtime.CloseStack;
-import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class WithdrawalFallbackTest {
+  private static final TrackerDirectory TRACKERS =
+      new TrackerDirectory(
+          1, List.of(List.of(Endpoint.fromAddress(InetAddress.getLoopbackAddress(), 1))));
+
   private final CloseStack resources = new CloseStack();
   @TempDir private Path directory;
 
@@ -25,9 +35,10 @@ class WithdrawalFallbackTest {
   @Test
   void shardsAreAskedWhileOnlyAStaleTrackerAnswers() throws IOException {
     WithdrawalFallback fallback = startFallback(false);
+    fallback.setDirectory(TRACKERS);
     assertThat(fallback.checkTitle(0)).isFalse();
 
-    fallback.runStep(pass -> fallback.recordAnswer(pass.titleId(), true));
+    runStep(fallback, createLog(1, 1, false), false);
 
     assertThat(fallback.checkTitle(0)).isTrue();
   }
@@ -35,41 +46,76 @@ class WithdrawalFallbackTest {
   @Test
   void withdrawalSurvivesARestartUntilTheCatalogueIsCurrent() throws IOException {
     WithdrawalFallback first = startFallback(false);
-    first.recordAnswer(0, true);
-    first.runStep(_ -> {});
+    first.setDirectory(TRACKERS);
+    runStep(first, createLog(1, 1, false), false);
     assertThat(startFallback(false).checkTitle(0)).isTrue();
 
-    startFallback(true).runStep(_ -> {});
+    startFallback(true).runStep((_, _) -> {});
     assertThat(startFallback(false).checkTitle(0)).isFalse();
   }
 
   @Test
-  @ExpectedFailure("delivery-2")
   void everyTitleOfALargeServerIsCheckedWithinAMinute() throws IOException {
     WithdrawalFallback fallback = startFallback(false);
-    int withdrawnId = 4_000;
-    for (int titleId = 0; titleId <= withdrawnId; titleId++) {
-      var _ = fallback.checkTitle(titleId);
-    }
+    fallback.setDirectory(TRACKERS);
+    int titleCount = 4_001;
+    TitleStateLog log = createLog(titleCount, 1, false);
 
     for (int step = 0; step < 60_000 / WithdrawalFallback.STEP_INTERVAL.toMillis(); step++) {
-      fallback.runStep(
-          pass -> fallback.recordAnswer(pass.titleId(), pass.titleId() == withdrawnId));
+      boolean isStale = step % 2 == 0;
+      runStep(fallback, isStale ? createLog(0, 1, false) : log, isStale);
     }
 
-    assertThat(fallback.checkTitle(withdrawnId)).isTrue();
+    assertThat(IntStream.range(0, titleCount).filter(fallback::checkTitle)).hasSize(titleCount);
+  }
+
+  @Test
+  void staleTrackerDoesNotReverseAnUndo() throws IOException {
+    WithdrawalFallback fallback = startFallback(false);
+    fallback.setDirectory(TRACKERS);
+
+    runStep(fallback, createLog(1, 2, true), false);
+    runStep(fallback, createLog(1, 1, false), true);
+
+    assertThat(fallback.checkTitle(0)).isFalse();
+  }
+
+  @Test
+  void onlyALaterVersionUndoesAWithdrawalFromTheCatalogue() throws IOException {
+    WithdrawalFallback fallback = startFallback(false);
+    fallback.setDirectory(TRACKERS);
+
+    runStep(fallback, createLog(2, 1, true), false);
+    assertThat(fallback.checkTitle(1)).isTrue();
+
+    runStep(fallback, createLog(2, 2, true), false);
+    assertThat(fallback.checkTitle(1)).isFalse();
+  }
+
+  private static TitleStateLog createLog(int titleCount, long version, boolean isAvailable) {
+    return new TitleStateLog(
+        IntStream.range(0, titleCount)
+            .mapToObj(titleId ->
+                new TitleStateLog.Entry(version, new TitleState(titleId, version, isAvailable)))
+            .toList());
+  }
+
+  private static void runStep(WithdrawalFallback fallback, TitleStateLog log, boolean isStale)
+      throws IOException {
+    fallback.runStep((_, query) -> fallback.recordPage(log.readPage(query, isStale)));
   }
 
   private WithdrawalFallback startFallback(boolean isTrackerCurrent) throws IOException {
     MockTracker tracker = resources.push(new MockTracker());
     tracker.addTitle(0, "film");
+    tracker.addTitle(1, "withdrawn");
+    tracker.changeTitle(1, TitleRecord.State.WITHDRAWN, 0);
     tracker.isCurrent = isTrackerCurrent;
     var catalogue = resources.push(new CatalogueFollower(tracker.client, null));
     catalogue.startPolling(MockTracker.TIMEOUT);
     return new WithdrawalFallback(
         catalogue,
         tracker.client,
-        new ContentDirectory(directory, Runnable::run),
         KeyRing.generate()::deriveAccessKeys,
         directory.resolve("withdrawals.gz"));
   }

@@ -33,6 +33,7 @@ import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Title;
+import com.sowatch.protocol.TitleStatePage;
 import com.sowatch.protocol.TrackerMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -521,7 +522,7 @@ final class ViewerHost extends Host implements ViewerEnvironment {
                   .geography()
                   .getEndpoint(notice.viewerId())
                   .withPort(notice.viewerEndpoint().port()));
-      case Reply _ -> message;
+      case Reply _, TitleStatePage _ -> message;
     };
   }
 

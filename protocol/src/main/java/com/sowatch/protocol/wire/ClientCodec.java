@@ -4,6 +4,7 @@ import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Numbers;
 import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.TitleStateQuery;
 import com.sowatch.protocol.TrackerMessage;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.Credential;
@@ -23,6 +24,7 @@ public final class ClientCodec {
   private final ExchangeFormat exchangeFormat = new ExchangeFormat();
   private final ReplyFormat replyFormat = new ReplyFormat();
   private final TraversalFormat traversalFormat = new TraversalFormat();
+  private final TitleStateFormat titleStateFormat = new TitleStateFormat();
 
   public ClientCodec() {
     this(NonceSequence.startAtRandom());
@@ -57,6 +59,13 @@ public final class ClientCodec {
     return cipher.sealDatagram(credential.sessionKey(), length, 0);
   }
 
+  /** Returns the datagram, in a buffer that the next call overwrites. */
+  public ByteBuffer sealQuery(Credential credential, TitleStateQuery query) {
+    credential.token().encode(cipher.startHeader(Datagrams.TO_TRACKER));
+    int length = titleStateFormat.encodeQuery(query, cipher.startPlaintext());
+    return cipher.sealDatagram(credential.sessionKey(), length, TitleStateFormat.MIN_QUERY_BYTES);
+  }
+
   /** Returns the peer id that selects the key for {@link #openMessage}, which authenticates it. */
   public static long readRecipientId(ByteBuffer datagram) throws RejectedException {
     Datagrams.checkHeader(datagram, Datagrams.TO_CLIENT);
@@ -74,6 +83,9 @@ public final class ClientCodec {
     DirectBuffer plaintext = cipher.openDatagram(key);
     try {
       TrackerMessage message = traversalFormat.decodeMessage(plaintext);
+      if (message == null) {
+        message = titleStateFormat.decodePage(plaintext);
+      }
       return message == null ? replyFormat.decodeReply(plaintext) : message;
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       throw RejectedException.fromParseFailure(e);

@@ -6,6 +6,9 @@ import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.Reflection;
 import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Role;
+import com.sowatch.protocol.TitleStatePage;
+import com.sowatch.protocol.TitleStateQuery;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
@@ -23,6 +26,7 @@ public final class TrackerCodec {
   private final ExchangeFormat exchangeFormat = new ExchangeFormat();
   private final ReplyFormat replyFormat = new ReplyFormat();
   private final TraversalFormat traversalFormat = new TraversalFormat();
+  private final TitleStateFormat titleStateFormat = new TitleStateFormat();
   private final SessionKeyDeriver deriver;
 
   public TrackerCodec(KeyRing keyRing) {
@@ -51,6 +55,10 @@ public final class TrackerCodec {
       Probe probe = traversalFormat.decodeProbe(plaintext);
       if (probe != null) {
         return new AuthenticProbe(credential, probe);
+      }
+      TitleStateQuery query = titleStateFormat.decodeQuery(plaintext);
+      if (query != null) {
+        return authorizeQuery(credential, query, datagram.remaining());
       }
       exchange = exchangeFormat.decodeExchange(plaintext);
       pass = exchangeFormat.getAccessPass();
@@ -94,6 +102,13 @@ public final class TrackerCodec {
     return cipher.sealDatagram(key, replyFormat.encodeReply(reply, cipher.startPlaintext()), 0);
   }
 
+  /** Returns the datagram, in a buffer that the next sealing overwrites. */
+  public ByteBuffer sealPage(Credential recipient, TitleStatePage page) {
+    cipher.startHeader(Datagrams.TO_CLIENT).putLong(recipient.token().peerId());
+    int length = titleStateFormat.encodePage(page, cipher.startPlaintext());
+    return cipher.sealDatagram(recipient.sessionKey(), length, 0);
+  }
+
   /** Returns the answer to a request that {@link #openRequest} rejected as expired. */
   public ByteBuffer sealExpiryNotice(ByteBuffer request) {
     Credential credential;
@@ -105,6 +120,17 @@ public final class TrackerCodec {
     cipher.startHeader(Datagrams.TO_CLIENT).putLong(credential.token().peerId());
     int length = replyFormat.encodeExpiryNotice(cipher.startPlaintext());
     return cipher.sealDatagram(credential.sessionKey(), length, 0);
+  }
+
+  private static AuthorizedQuery authorizeQuery(
+      Credential credential, TitleStateQuery query, int datagramLength) throws RejectedException {
+    Arguments.checkRange(
+        "padded length", datagramLength, TitleStateFormat.MIN_QUERY_BYTES, Datagrams.MAX_BYTES);
+    if (credential.token().role() != Role.SERVER) {
+      throw new RejectedException(
+          RejectionCause.WRONG_ROLE, "only a server may query title states");
+    }
+    return new AuthorizedQuery(credential, query);
   }
 
   private Credential loadCredential(ByteBuffer datagram) throws RejectedException {

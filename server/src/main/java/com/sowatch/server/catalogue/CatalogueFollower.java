@@ -93,6 +93,7 @@ public final class CatalogueFollower implements AutoCloseable {
   private volatile CountDownLatch nextPoll = new CountDownLatch(1);
   private volatile long currentUntilMs = Long.MIN_VALUE;
   private volatile long answerMs;
+  private volatile long revision;
   private final AtomicLong startedPollCount = new AtomicLong();
   private volatile long confirmedPollNumber;
   private volatile boolean isCredentialRejected;
@@ -105,7 +106,6 @@ public final class CatalogueFollower implements AutoCloseable {
   // Owned by the polling thread.
   private final SequencedSet<InactiveRecord> inactiveRecords = new LinkedHashSet<>();
   private @Nullable String clusterId;
-  private long revision;
   private int checksum;
   private long publicationChecksum;
   private int keyId;
@@ -181,6 +181,10 @@ public final class CatalogueFollower implements AutoCloseable {
   /** Returns the time since any tracker answered a poll, or since the start. */
   public Duration getSilence() {
     return Duration.ofMillis(clockMs.getAsLong() - answerMs);
+  }
+
+  public long getRevision() {
+    return revision;
   }
 
   public boolean isCredentialRejected() {

@@ -11,7 +11,7 @@ public interface ReplyListener {
   /** A tracker no longer accepts the credential. Called for each exchange until it is renewed. */
   void onCredentialRejected();
 
-  /** An authenticated message that is not a reply. Only viewers get these. */
+  /** An authenticated message that is not a reply. */
   default void onTraversalMessage(TrackerMessage message) {}
 
   /** A peer's punch, which is not authenticated. */

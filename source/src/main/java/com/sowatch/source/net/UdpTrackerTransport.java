@@ -4,6 +4,7 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
 import com.sowatch.protocol.Probe;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.TitleStateQuery;
 import com.sowatch.protocol.TrackerMessage;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.Credential;
@@ -68,6 +69,11 @@ public final class UdpTrackerTransport implements TrackerTransport, AutoCloseabl
 
   public void sendProbe(Endpoint tracker, Probe probe) {
     socket.write(codec.sealProbe(credential, probe), tracker.toSocketAddress());
+    socket.flush();
+  }
+
+  public void sendQuery(Endpoint tracker, TitleStateQuery query) {
+    socket.write(codec.sealQuery(credential, query), tracker.toSocketAddress());
     socket.flush();
   }
 

@@ -7,6 +7,8 @@ import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.protocol.Json;
+import com.sowatch.protocol.TitleState;
+import com.sowatch.protocol.TitleStateLog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -52,6 +54,7 @@ final class CatalogueIndex {
   private final Set<Integer> unavailableIds = new HashSet<>();
   private final Map<Integer, Long> undoTimesNs = new HashMap<>();
   private @Nullable Set<Integer> unavailableIdsCopy;
+  private @Nullable TitleStateLog stateLog;
   private Set<Integer> policyWithdrawnIds = Set.of();
   private long revision;
   private int checksum;
@@ -103,6 +106,25 @@ final class CatalogueIndex {
     return unavailableIdsCopy;
   }
 
+  synchronized TitleStateLog getStateLog() {
+    applyChanges();
+    if (stateLog == null) {
+      stateLog =
+          new TitleStateLog(
+              changes.stream()
+                  .filter(change -> change.record.version() > 0)
+                  .map(change ->
+                      new TitleStateLog.Entry(
+                          change.revision,
+                          new TitleState(
+                              change.titleId,
+                              change.record.version(),
+                              change.record.isAvailable())))
+                  .toList());
+    }
+    return stateLog;
+  }
+
   synchronized Page readPage(long afterRevision, int minRecordCount) {
     applyChanges();
     List<Change> records = new ArrayList<>();
@@ -137,6 +159,7 @@ final class CatalogueIndex {
       replacedIds.clear();
       unavailableIds.clear();
       unavailableIdsCopy = null;
+      stateLog = null;
       checksum = 0;
       publicationChecksum = 0;
       revision = 0;
@@ -212,6 +235,9 @@ final class CatalogueIndex {
     changes.add(change);
     idsByName.put(record.entry().name(), titleId);
     checksum += record.computeChecksum();
+    if (record.version() > 0) {
+      stateLog = null;
+    }
     if (record.isAvailable() ? unavailableIds.remove(titleId) : unavailableIds.add(titleId)) {
       unavailableIdsCopy = null;
     }

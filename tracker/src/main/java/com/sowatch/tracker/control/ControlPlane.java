@@ -246,6 +246,7 @@ public final class ControlPlane implements AutoCloseable {
     Setting.Revision<Layout> current = layout.getRevision();
     // Read first, so that the policy is at least as new as this age says.
     long ageMs = store.getConfirmationAgeMs();
+    dataPlane.setTitleStates(store.getCatalogueIndex().getStateLog());
     dataPlane.setPolicy(
         policy.getValue().withWithdrawnTitleIds(store.getCatalogueIndex().getUnavailableIds()),
         ageMs);

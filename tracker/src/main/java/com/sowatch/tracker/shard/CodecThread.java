@@ -8,6 +8,7 @@ import com.sowatch.protocol.Reflection;
 import com.sowatch.protocol.Refusal;
 import com.sowatch.protocol.RendezvousNotice;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.TitleStateQuery;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.auth.RejectedException;
@@ -16,6 +17,7 @@ import com.sowatch.protocol.auth.Token;
 import com.sowatch.protocol.wire.AuthenticProbe;
 import com.sowatch.protocol.wire.AuthenticRequest;
 import com.sowatch.protocol.wire.AuthorizedExchange;
+import com.sowatch.protocol.wire.AuthorizedQuery;
 import com.sowatch.protocol.wire.Datagrams;
 import com.sowatch.protocol.wire.TrackerCodec;
 import com.sowatch.source.net.UdpSocket;
@@ -31,7 +33,8 @@ import java.util.function.Consumer;
 
 /**
  * Opens and seals the datagrams of one {@link ServingThread}, between that and its {@link
- * SocketThread}. It answers what needs no shard: probes, expired tokens and missing grants.
+ * SocketThread}. It answers what needs no shard: probes, queries, expired tokens and missing
+ * grants.
  */
 final class CodecThread {
   /** An authenticated and granted exchange. */
@@ -147,6 +150,13 @@ final class CodecThread {
         if (checkGrant(request, refusal -> sealReply(sender, refusal))) {
           requests.add(new Request(sender, request.getExchange(), receivedMs));
         }
+      }
+      case AuthorizedQuery(Credential credential, TitleStateQuery query) -> {
+        boolean isStale = node.isPolicyStale();
+        addResponse(
+            codec.sealPage(credential, node.titleStates.readPage(query, isStale)),
+            origin,
+            datagram.socket());
       }
       case AuthenticProbe request -> {
         node.metrics.probeCount.increment();

@@ -12,6 +12,7 @@ import com.sowatch.core.runtime.ThreadLoad;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.TitleStateLog;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.protocol.wire.AuthorizedExchange;
 import com.sowatch.replication.Messenger;
@@ -180,6 +181,11 @@ public final class DataPlane implements AutoCloseable {
     node.policyExpiryMs =
         MonotonicClock.readMs() + Math.max(0, NodeState.MAX_POLICY_AGE_MS - ageMs);
     startReceivingIfReady();
+  }
+
+  /** Call before the {@link #setPolicy} whose age applies to {@code log} too. */
+  public void setTitleStates(TitleStateLog log) {
+    node.titleStates = log;
   }
 
   public void setKeyRing(KeyRing keyRing) {

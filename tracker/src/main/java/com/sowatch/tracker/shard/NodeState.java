@@ -5,6 +5,7 @@ import com.sowatch.core.runtime.LeaderHint;
 import com.sowatch.core.runtime.NodeContext;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.TitleStateLog;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.util.List;
@@ -21,6 +22,7 @@ final class NodeState {
   final DataPlaneMetrics metrics = new DataPlaneMetrics();
   final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
   volatile KeyRing keyRing;
+  volatile TitleStateLog titleStates = new TitleStateLog(List.of());
   volatile Map<Integer, List<Endpoint>> endpointsByNodeId = Map.of();
 
   /** From then on, the policy may lack a withdrawal. */
@@ -51,7 +53,11 @@ final class NodeState {
   }
 
   Reply flagIfPolicyIsStale(Reply reply) {
-    return MonotonicClock.readMs() < policyExpiryMs ? reply : reply.withStaleCatalogue();
+    return isPolicyStale() ? reply.withStaleCatalogue() : reply;
+  }
+
+  boolean isPolicyStale() {
+    return MonotonicClock.readMs() >= policyExpiryMs;
   }
 
   private @Nullable LeaderHint findHint(int shardId) {
