@@ -395,6 +395,17 @@ paths:
           description: OK
           content: {application/json: {schema: {type: array, items: {type: string}}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/recovery/revision:
+    get:
+      summary: The base revision for a recovery. It needs no quorum.
+      description: >
+        Send it as the header Sowatch-Base-Revision. The recovery then gets 409 after a later restore, recovery of the
+        control group or change of a node's state. While that group has no leader, it gets 409 after any later write.
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: integer}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/policy:
     get:
       summary: The policy.

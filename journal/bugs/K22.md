@@ -8,6 +8,8 @@ From the journal of [title grants](../title-grants.md), which called it unavoida
 
 **Open where none does.** If no server that the service reaches has heard of the withdrawal, it issues passes without a time limit. Everything that it sees is then the same as in an outage without a withdrawal, in which it has promised to issue them, so no fix can keep both promises. Stop such a service. Test: `TitleLifecycleTest.accountServiceThatReachesNobodyWhoKnowsRefusesAWithdrawnTitle`.
 
+A second model checked that argument, and it stands. The other way out is on the writer's side: a withdrawal could fail unless every account service confirms it. Trackers have no list of those services, and one dead service would block every withdrawal. The same holds for a server that reaches only trackers without the withdrawal, except that its passes expire within an hour. Servers that reach only the datagram ports now know of withdrawals whatever the size of the catalogue ([delivery-2](delivery-2.md)).
+
 The first version of the probe had two faults of its own: [delivery-7](delivery-7.md).
 
 **Cost.** During an outage a descriptor can wait 500 ms for a probe. The load was not measured.

@@ -8,8 +8,13 @@ From the journal. After every tracker's disk is rolled back, only a hold of 7 s 
 
 **Narrowed again.** A server's content directory holds its copy of the catalogue, also while it is stopped. Before `publish` registers a new title, it sends the signed record of the highest id there, and trackers that lack it skip a block. The record is not merged, since it may be a drill's. File names were rejected as evidence: any stray `999999.title` would use up the ids. This costs one read of those copies for each run. `ServerOperationTest.publicationOnEmptyTrackersSkipsTheIdsOfAStoppedServer` fails without it, as the reproduction on real processes did.
 
-**What remains.** No server or account service runs, and the registration comes from a directory without a recent copy, or through the API. Trackers whose disks were all rolled back are then in a state that they were once rightly in, and get a request that they could have got then. So they assign the next id again. Skipping a block at every start would use up the 2^20 ids: each skip takes at least a sixteenth of the rest.
+**Narrowed for rollbacks.** An earlier argument held that rolled-back trackers cannot know their state, and that skipping a sixteenth of the ids at every start would use them up. Neither rules out a small skip, made only when all trackers have been down at once. A starting tracker now asks the others whether one has kept running (`ColdStartDetector`). If none has, the next registration skips a random 1 to 2 in 1,024 of the remaining ids. By calculation, 470 such starts with a publication after each use half of the ids. `StoredDataTest` expected the next id after such a start, and now expects the gap.
 
-**What to do.** Start a server before publishing, or run `node recover --accept-data-loss`, which starts an epoch.
+**What remains.** No server or account service runs, the registration comes from a directory without a recent copy or through the API, and one of these holds:
 
-**Test.** `ControlBackupTest.rolledBackDisksDoNotReuseAnIdThatNoFollowerReturns` is an expected failure.
+- The trackers have no title. They cannot tell a loss from a first start, and begin at id 0. A random first id would make a collision unlikely, but existing scripts expect `0.title`.
+- The rollback lost more ids than the gap, at first about 1,000, or two random gaps from one copy nearly coincide.
+
+**What to do.** Restore, or start a server, before publishing.
+
+**Test.** `ControlBackupTest.emptyTrackersDoNotReuseAnIdThatNoFollowerReturns` is an expected failure.

@@ -56,6 +56,7 @@ public final class AdminClient implements AutoCloseable {
   private static final Duration MAX_CONCURRENT_ATTEMPT = Duration.ofSeconds(10);
 
   private static final int MAX_CONFLICT_COUNT = 200;
+  private static final int MAX_RECOVERY_CONFLICT_COUNT = 3;
   private static final int MAX_ERROR_BYTES = 16_384;
 
   private final Supplier<String> credential;
@@ -276,7 +277,7 @@ public final class AdminClient implements AutoCloseable {
   public HttpResponse<InputStream> sendWrite(String path, Consumer<HttpRequest.Builder> customizer)
       throws IOException {
     for (int conflictCount = 1; ; conflictCount++) {
-      Consumer<HttpRequest.Builder> guarded = customizer.andThen(fetchGuardHeaders());
+      Consumer<HttpRequest.Builder> guarded = customizer.andThen(fetchGuardHeaders("/v1/revision"));
       long deadlineNs = System.nanoTime() + MAX_CONCURRENT_ATTEMPT.toNanos();
       List<String> failures = new ArrayList<>();
       try {
@@ -293,13 +294,30 @@ public final class AdminClient implements AutoCloseable {
     }
   }
 
-  private Consumer<HttpRequest.Builder> fetchGuardHeaders() throws IOException {
+  /**
+   * Returns the ids of the forced groups. A recovery plans from the current state, so it starts
+   * again after any conflict, which may be with its own earlier attempt.
+   */
+  public List<String> forceRecovery(Object request) throws IOException {
+    for (int conflictCount = 1; ; conflictCount++) {
+      var guarded =
+          createJsonRequest("POST", request).andThen(fetchGuardHeaders("/v1/recovery/revision"));
+      try {
+        return List.of(readJson(sendRequest("/v1/recovery", guarded), String[].class));
+      } catch (HttpError e) {
+        if (!e.isRetryable() || conflictCount == MAX_RECOVERY_CONFLICT_COUNT) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private Consumer<HttpRequest.Builder> fetchGuardHeaders(String revisionPath) throws IOException {
     long baseRevision;
     try {
       baseRevision =
           readJson(
-              sendRequest("/v1/revision", request -> request.timeout(REVISION_TIMEOUT)),
-              Long.class);
+              sendRequest(revisionPath, request -> request.timeout(REVISION_TIMEOUT)), Long.class);
     } catch (HttpError e) {
       if (e.getStatus() != 404) {
         throw e;

@@ -122,7 +122,8 @@ public final class ContentServer implements AutoCloseable {
             catalogue,
             admin,
             accessKeys::readValue,
-            (Files.isWritable(stateDirectory) ? stateDirectory : config.contentDirectory()).resolve(".withdrawals-" + serverId + ".gz"));
+            (Files.isWritable(stateDirectory) ? stateDirectory : config.contentDirectory())
+                .resolve(".withdrawals-" + serverId + ".gz"));
     InetSocketAddress address = config.listenAddress().toSocketAddress();
     EventLoop eventLoop = threads.getEventLoops().next();
     session =

@@ -1,6 +1,5 @@
 package com.sowatch.server;
 
-import java.time.Instant;
 import com.google.common.collect.Comparators;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.TitleRecord;
@@ -16,6 +15,7 @@ import com.sowatch.server.catalogue.StoredCopy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -81,8 +81,7 @@ public final class NodeCommand {
     try (AdminClient client = admin.createClient()) {
       var request =
           new ClusterRoutes.RecoveryRequest(lostIds == null ? Set.of() : Set.copyOf(lostIds));
-      List<String> groupIds =
-          List.of(client.sendUnguardedJson("POST", "/v1/recovery", request, String[].class));
+      List<String> groupIds = client.forceRecovery(request);
       output.printResult(
           groupIds,
           groupIds.isEmpty()

@@ -7,11 +7,16 @@ import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.ClusterStatus;
+import com.sowatch.cli.CommandRunner;
+import com.sowatch.http.Access;
 import com.sowatch.http.HttpError;
+import com.sowatch.http.HttpService;
 import com.sowatch.testing.ExpectedFailure;
 import com.sowatch.tracker.admin.BackupRoutes;
 import com.sowatch.tracker.map.MapClient;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublisher;
@@ -24,6 +29,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -91,6 +97,45 @@ class AdminWriteTest {
 
     assertThat(sendAndClose("POST /v1/recovery", "{\"lost_node_ids\": []}")).contains(" 503 ");
     assertThat(single.client.getJson("/v1/revision", Long.class) >>> 32).isEqualTo(epoch);
+  }
+
+  @Test
+  void recoveryThatAProxyDelayedDoesNotRunAfterALaterWrite() throws IOException {
+    var baseText = new AtomicReference<String>();
+    try (var proxy =
+        new HttpService(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, _ -> null)) {
+      String path = "/v1/recovery/revision";
+      proxy.addRoute(
+          "GET",
+          path,
+          Access.PUBLIC,
+          call -> call.sendJson(single.client.getJson(path, Long.class)));
+      proxy.addRoute(
+          "POST",
+          "/v1/recovery",
+          Access.PUBLIC,
+          call -> {
+            baseText.set(call.findRequestHeader(AdminClient.BASE_REVISION_HEADER));
+            throw new HttpError(504, "the proxy holds the request");
+          });
+      proxy.start();
+      URI url = URI.create("http://127.0.0.1:" + proxy.getLocalAddress().getPort());
+      var runner = new CommandRunner(List.of(url), single.runner.credentialFile(), null);
+      assertThat(runner.tryCommand("node", "recover", "--accept-data-loss").status()).isOne();
+    }
+    single.runner.runCommand("node", "resume", 1, "--wait=0");
+
+    assertThatThrownBy(() ->
+            single.client.sendRequest(
+                "/v1/recovery",
+                request -> {
+                  request.POST(BodyPublishers.ofString("{\"lost_node_ids\": []}"));
+                  if (baseText.get() != null) {
+                    request.header(AdminClient.BASE_REVISION_HEADER, baseText.get());
+                  }
+                }))
+        .hasMessageContaining("has changed since this recovery");
   }
 
   private static String sendAndClose(String route, String body) throws IOException {

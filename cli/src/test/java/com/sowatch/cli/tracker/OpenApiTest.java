@@ -331,6 +331,7 @@ class OpenApiTest {
         "GET /v1/servers",
         "GET /v1/trackers",
         "GET /v1/revision",
+        "GET /v1/recovery/revision",
         "GET /v1/join-rates",
         "GET /v1/traffic",
         "GET /v1/directory");

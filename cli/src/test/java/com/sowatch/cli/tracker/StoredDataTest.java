@@ -29,13 +29,10 @@ class StoredDataTest {
     Directories.deleteTree(directory.resolve("data").resolve(lostName));
 
     try (var single = new SingleTracker(directory, false)) {
-      assertThat(
-              single
-                  .client
-                  .registerTitle(ControlFailureTest.createRegistration("new"))
-                  .title()
-                  .id())
-          .isOne();
+      // The directory may be an old copy, so the ids that a later one can have are skipped.
+      int firstId = registerTitle(single, "new");
+      assertThat(firstId).isBetween(1_024, 2_048);
+      assertThat(registerTitle(single, "next")).isEqualTo(firstId + 1);
       assertThat(single.client.getTitle("stored").title().id()).isZero();
       assertThat(single.runner.runCommand("policy", "show")).contains("server_price: 3.5");
       assertThat(single.client.getStatus().nodes().getFirst().mapVersion()).isOne();
@@ -51,5 +48,9 @@ class StoredDataTest {
 
     assertThatThrownBy(() -> new SingleTracker(directory, false))
         .hasMessageContaining(file + ": format \"sowatch-control-table/2\" is unknown");
+  }
+
+  private static int registerTitle(SingleTracker single, String name) throws IOException {
+    return single.client.registerTitle(ControlFailureTest.createRegistration(name)).title().id();
   }
 }

@@ -17,8 +17,8 @@ import com.sowatch.tracker.control.NodeReport;
 import com.sowatch.tracker.control.NodeRpc;
 import com.sowatch.tracker.control.Operations;
 import com.sowatch.tracker.control.Placement;
+import com.sowatch.tracker.control.RecoveryGuard;
 import com.sowatch.tracker.control.TrackerNode;
-import com.sowatch.tracker.control.WriteGuard;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -113,7 +113,13 @@ public final class ClusterRoutes {
         call ->
             operations.recoverQuorum(
                 call.readJson(RecoveryRequest.class).lostNodeIds,
-                () -> WriteGuard.checkClientWaits(call)));
+                RecoveryGuard.createCheck(call, control.getStore())));
+    addJsonRoute(
+        http,
+        "GET",
+        "/v1/recovery/revision",
+        Access.OPERATOR,
+        _ -> RecoveryGuard.findBaseRevision(control));
   }
 
   private ClusterStatus collectStatus() throws InterruptedException {

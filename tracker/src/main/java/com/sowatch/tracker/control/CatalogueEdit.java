@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -41,7 +40,7 @@ final class CatalogueEdit {
   /** By id, the retention of a replaced title in seconds. */
   static final String RETENTION_PREFIX = "titles/retention/";
 
-  private static final String NEXT_ID_KEY = "titles/count";
+  static final String NEXT_ID_KEY = "titles/count";
 
   /** The control table's epoch in which the latest id was assigned; -1 if it was returned. */
   private static final String EPOCH_KEY = "titles/epoch";
@@ -563,15 +562,17 @@ final class CatalogueEdit {
 
   /**
    * A new epoch means a restore or a forced recovery, which may have lost ids that only viewers'
-   * caches remember. The skipped range is random, since one backup can be restored twice.
+   * caches remember.
    */
   private int allocateId() {
     int titleId = (int) readNumber(NEXT_ID_KEY);
     if (readNumber(EPOCH_KEY) != epoch) {
-      int minGap = Math.max(0, Limits.MAX_TITLE_ID - titleId) / 16;
-      titleId += minGap + ThreadLocalRandom.current().nextInt(minGap + 1);
+      titleId += TitleIdGaps.drawAfterLoss(titleId);
       writeValue(EPOCH_KEY, Long.toString(epoch));
+    } else if (readValue(TitleIdGaps.COLD_START_KEY) != null) {
+      titleId += TitleIdGaps.drawAfterColdStart(titleId);
     }
+    clearValue(TitleIdGaps.COLD_START_KEY);
     if (titleId > Limits.MAX_TITLE_ID) {
       throw new IllegalArgumentException(
           "the catalogue has used every title id up to " + Limits.MAX_TITLE_ID);

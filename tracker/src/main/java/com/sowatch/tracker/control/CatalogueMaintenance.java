@@ -14,12 +14,14 @@ public final class CatalogueMaintenance {
   private final ControlStore store;
   private final Catalogue catalogue;
   private final RegistrationHold hold;
+  private final ColdStartDetector coldStartDetector;
   private Set<Integer> mirroredIds = Set.of();
 
   /** {@code isRestart} is whether the tracker has started with data. */
   public CatalogueMaintenance(ControlStore store, boolean isRestart) {
     this.store = store;
     catalogue = new Catalogue(store);
+    coldStartDetector = new ColdStartDetector(store);
     hold = new RegistrationHold(isRestart, System.nanoTime());
   }
 
@@ -29,6 +31,7 @@ public final class CatalogueMaintenance {
       return;
     }
     observeEpoch();
+    coldStartDetector.checkStart();
     catalogue.adoptEarlierRelease();
     Set<Integer> unavailableIds = catalogue.getUnavailableIds();
     if (store.isLeader() && !unavailableIds.equals(mirroredIds)) {
@@ -43,6 +46,7 @@ public final class CatalogueMaintenance {
       store.readLatestRevision();
     }
     observeEpoch();
+    coldStartDetector.checkStart();
     TimeUnit.NANOSECONDS.sleep(hold.getRemainingNs(System.nanoTime()));
   }
 

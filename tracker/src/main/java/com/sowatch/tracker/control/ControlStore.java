@@ -240,6 +240,10 @@ public final class ControlStore implements AutoCloseable {
     return pauseMonitor;
   }
 
+  NodeRpc getRpc() {
+    return rpc;
+  }
+
   ControlServer getServer() {
     return server;
   }

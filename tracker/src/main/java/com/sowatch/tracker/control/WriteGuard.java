@@ -82,16 +82,20 @@ public final class WriteGuard {
         requestId.matches("[\\w-]{1,64}"),
         "%s must have 1 to 64 letters, digits, hyphens or underscores",
         AdminClient.REQUEST_ID_HEADER);
-    checkArgument(
-        baseText.matches("\\d{1,18}"),
-        "%s must be the number that GET /v1/revision returned",
-        AdminClient.BASE_REVISION_HEADER);
-    long baseRevision = Long.parseLong(baseText);
+    long baseRevision = parseBaseRevision(baseText);
     if (baseRevision > store.getCopy().getRevision() && baseRevision > store.readLatestRevision()) {
       throw new HttpError(
           409, "this cluster has not reached the request's base revision " + baseRevision);
     }
     return fromBase(requestId, baseRevision);
+  }
+
+  static long parseBaseRevision(String baseText) {
+    checkArgument(
+        baseText.matches("\\d{1,18}"),
+        "%s must be the number that GET /v1/revision returned",
+        AdminClient.BASE_REVISION_HEADER);
+    return Long.parseLong(baseText);
   }
 
   /**

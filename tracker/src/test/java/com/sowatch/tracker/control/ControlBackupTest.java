@@ -404,12 +404,9 @@ class ControlBackupTest {
 
   @Test
   @ExpectedFailure("K7")
-  void rolledBackDisksDoNotReuseAnIdThatNoFollowerReturns() throws Exception {
-    node.publishTitle("series", 1);
-    ControlTable.Page diskCopy = group.table.readAll();
+  void emptyTrackersDoNotReuseAnIdThatNoFollowerReturns() throws Exception {
     int lostId = node.publishTitle("film", 2).title().id();
     loseGroup();
-    group.table.applyPage(diskCopy, true);
 
     assertThat(node.publishTitle("episode", 3).title().id()).isNotEqualTo(lostId);
   }
