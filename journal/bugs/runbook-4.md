@@ -8,6 +8,8 @@ Found by a model that followed the runbook. A server that had missed a replaceme
 
 **Fix.** It copies `titles/served/` before the records.
 
-**Limit.** For a successor that was first served after the backup, no mark exists. Until one of its servers is back, it counts as an interrupted replacement, except at account services that remember it.
+**Sibling.** A mark from after the backup was lost. Every follower now stores it in the record's history ([two-losses](two-losses.md)), and returns it with a lost successor. Test: `ControlBackupTest.returnedSuccessorIsKnownToHaveBeenServed`.
+
+**Limit.** Until a follower that saw the replacement is back, nothing that runs knows of it. A backup from between a successor's registration and its first location needs one of that title's servers.
 
 **Test.** `ServerOperationTest.restoredNameDoesNotReturnToAReplacedTitle` fails without the fix.

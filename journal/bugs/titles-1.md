@@ -8,6 +8,6 @@ Found by a model that tried to break the fix of [final-1](final-1.md), in 2 of 2
 
 **Fix.** The catalogue marks a title that yields to a lower id, and orders it first. Account services note the same in their cache.
 
-**Limit,** by reading. An account service that does not see the catalogue between B's return and C's registration can give out B until a server has C.
+**Sibling.** An account service that did not see the catalogue between B's return and C's registration gave out B until a server had C. It now follows a tracker that names A, if A's publication is the later one ([two-losses](two-losses.md)). `LocationOutageTest.lostTitleDoesNotTakeTheNameIfItsYieldingWasMissed` fails without that.
 
 **Tests.** `ControlBackupTest.lostTitlePrecedesTheOneThatItYieldedTo` and `LocationOutageTest.replacedTitleWithAHigherIdDoesNotTakeTheNameAfterTheNextReplacement`. The reproduction passes.

@@ -35,6 +35,10 @@ public record TitleRecord(
     return new TitleRecord(entry, State.AVAILABLE, 0, 0);
   }
 
+  public TitleRecord withState(State newState) {
+    return new TitleRecord(entry, newState, deletionEpochSecond, version);
+  }
+
   public int getId() {
     return entry.title().id();
   }

@@ -41,12 +41,14 @@ public final class MockTracker implements AutoCloseable {
   public volatile int keyId = 1;
   public volatile long epoch;
 
-  /** Of every title. While it is null, the tracker is of a release without histories. */
+  /** By default. While it is null, the tracker is of a release without histories. */
   public volatile Long publicationMs;
 
   public final List<Long> returnedPublicationsMs = new CopyOnWriteArrayList<>();
   public volatile boolean isCurrent = true;
   public volatile boolean isDown;
+  public final Map<Integer, TitleHistory> historiesById = new ConcurrentSkipListMap<>();
+  public volatile Integer servedId;
   public volatile int serverPort = 1;
 
   private final HttpService http;
@@ -102,15 +104,13 @@ public final class MockTracker implements AutoCloseable {
   private void sendChanges(HttpCall call) throws IOException {
     List<TitleRecord> all = List.copyOf(records.values());
     long revision = epoch << 32 | Integer.toUnsignedLong(all.hashCode());
-    TitleHistory history =
-        publicationMs == null ? null : new TitleHistory(publicationMs, Map.of(), "");
     boolean isKnown = Long.toString(revision).equals(call.getQueryParameter("after"));
     call.sendJson(
         new CatalogueChanges(
             isKnown
                 ? List.of()
                 : all.stream()
-                    .map(record -> new SignedTitleRecord(record, "" + keyId, history))
+                    .map(record -> new SignedTitleRecord(record, "" + keyId, createHistory(record)))
                     .toList(),
             revision,
             true,
@@ -118,8 +118,20 @@ public final class MockTracker implements AutoCloseable {
             keyId,
             isCurrent,
             clusterId,
-            publicationMs == null ? null : Long.valueOf(publicationMs * all.size()),
+            publicationMs == null
+                ? null
+                : Long.valueOf(
+                    all.stream()
+                        .map(this::createHistory)
+                        .mapToLong(TitleHistory::publicationMs)
+                        .sum()),
             null));
+  }
+
+  private TitleHistory createHistory(TitleRecord record) {
+    return publicationMs == null
+        ? null
+        : historiesById.getOrDefault(record.getId(), new TitleHistory(publicationMs, Map.of(), ""));
   }
 
   private void mergeRecords(HttpCall call) throws IOException {
@@ -160,6 +172,7 @@ public final class MockTracker implements AutoCloseable {
             unreportedIds.contains(record.getId())
                 ? List.of()
                 : List.of(new ServerAddress(1, address)),
-            record.version()));
+            record.version(),
+            servedId));
   }
 }

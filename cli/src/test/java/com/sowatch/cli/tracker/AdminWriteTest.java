@@ -138,6 +138,22 @@ class AdminWriteTest {
         .hasMessageContaining("has changed since this recovery");
   }
 
+  @Test
+  void trackerThatCannotStoreABackupLetsTheCommandTryAnother(@TempDir Path otherDirectory)
+      throws IOException {
+    Path backup = otherDirectory.resolve("backup.zip");
+    single.runner.runCommand("backup", backup);
+    Path link =
+        Files.createSymbolicLink(
+            directory.resolve("data/restore"), otherDirectory.resolve("missing"));
+    try {
+      assertThat(single.runner.tryCommand("restore", backup, "--yes").errors())
+          .contains("no tracker could answer", "tracker 1 cannot store the backup");
+    } finally {
+      Files.delete(link);
+    }
+  }
+
   private static String sendAndClose(String route, String body) throws IOException {
     URI url = single.settings.urls().getFirst();
     String credential = Files.readString(single.runner.credentialFile()).strip();

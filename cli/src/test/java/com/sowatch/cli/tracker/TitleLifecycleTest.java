@@ -148,6 +148,7 @@ class TitleLifecycleTest {
     single.startTracker();
     single.waitUntilReady();
     publishTitle("later", 2);
+    int laterId = single.client.getTitle("later").title().id();
     single.runner.runCommand("policy", "withdraw-title", "film");
     awaitCondition().until(() -> requestStatus(server, film, "manifest") == 410);
 
@@ -167,7 +168,7 @@ class TitleLifecycleTest {
             assertThat(single.runner.runCommand("title", "list", "--withdrawn")).contains("film"));
     assertThatThrownBy(() -> account.fetchDescriptor("film", credential))
         .isInstanceOf(TitleWithdrawnException.class);
-    assertThat(single.client.getTitle("later").title().id()).isOne();
+    assertThat(single.client.getTitle("later").title().id()).isEqualTo(laterId);
   }
 
   @Test

@@ -268,15 +268,16 @@ public final class AccountService implements AutoCloseable {
   /** A cached location, or a restored tracker's, may be that of a withdrawn title. */
   private TitleLocation locateTitle(String name, @Nullable Integer titleId, InetAddress address)
       throws IOException, InterruptedException {
-    TitleRecord record =
-        titleId == null ? catalogue.findLatestRecord(name) : catalogue.findRecord(titleId);
-    // The name of a deleted title may just have been reused, which only the trackers know.
-    boolean isFreeName =
-        titleId == null && record != null && record.state() == TitleRecord.State.DELETED;
-    if (record != null && record.entry().name().equals(name) && !isFreeName) {
-      checkAvailable(record.getId());
+    var title = new TitleSelector(name, titleId);
+    TitleRecord record = findStoppedRecord(title);
+    if (record != null) {
+      catalogue.requestPoll(POLL_TIMEOUT);
+      record = findStoppedRecord(title);
     }
-    TitleLocation location = locations.locateTitle(new TitleSelector(name, titleId), address);
+    if (record != null) {
+      throw new HttpError(410, record.describeState());
+    }
+    TitleLocation location = locations.locateTitle(title, address);
     checkAvailable(location.entry().title().id());
     if (catalogue.isCurrent()) {
       withdrawalProbe.discardResults();
@@ -291,6 +292,16 @@ public final class AccountService implements AutoCloseable {
       throw new HttpError(410, new TitleRecord(location.entry(), state, 0, 0).describeState());
     }
     return location;
+  }
+
+  private @Nullable TitleRecord findStoppedRecord(TitleSelector title) {
+    TitleRecord record = title.findRecord(catalogue);
+    // The name of a deleted title may just have been reused, which only the trackers know.
+    return record == null
+            || record.isAvailable()
+            || (title.titleId() == null && record.state() == TitleRecord.State.DELETED)
+        ? null
+        : record;
   }
 
   private void checkAvailable(int titleId) throws HttpError {

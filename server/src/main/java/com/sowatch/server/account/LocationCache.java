@@ -2,6 +2,7 @@ package com.sowatch.server.account;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.TitleHistory;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.http.HttpError;
@@ -221,14 +222,10 @@ final class LocationCache implements AutoCloseable {
    * Returns whether the trackers deny a known title: it is not restored yet, or one missed an undo.
    */
   private boolean isContradicted(TitleSelector title, HttpError error) {
-    TitleRecord record =
-        title.titleId() == null
-            ? catalogue.findLatestRecord(title.name())
-            : catalogue.findRecord(title.titleId());
+    TitleRecord record = title.findRecord(catalogue);
     return record != null
         && (error.getStatus() == 404 || (error.getStatus() == 410 && record.version() > 0))
-        && record.isAvailable()
-        && record.entry().name().equals(title.name());
+        && record.isAvailable();
   }
 
   private TitleLocation queryOrReadCache(TitleSelector title, InetAddress viewerAddress)
@@ -474,14 +471,34 @@ final class LocationCache implements AutoCloseable {
     }
     Integer servedId = location.servedId();
     if (servedId != null) {
+      CachedTitle served = titlesById.get(servedId);
+      if (served != null) {
+        servedIds.computeIfPresent(
+            served.entry(),
+            (_, laterId) ->
+                laterId > servedId && precedesTitle(laterId, servedId) ? null : laterId);
+      }
       Stream.concat(
               Stream.of(location.entry()), titlesById.values().stream().map(CachedTitle::entry))
-          .filter(entry -> entry.title().id() < servedId && !servedIds.containsKey(entry))
+          .filter(
+              entry -> precedesTitle(entry.title().id(), servedId) && !servedIds.containsKey(entry))
           .forEach(entry -> {
             servedIds.put(entry, servedId);
             isChanged.set(true);
           });
     }
+  }
+
+  /** A lost title precedes a lower id that was published again after the restore. */
+  private boolean precedesTitle(int titleId, int otherId) {
+    TitleHistory history = catalogue.findHistory(titleId);
+    TitleHistory other = catalogue.findHistory(otherId);
+    return titleId < otherId
+        || (isReplaced(titleId)
+            && history != null
+            && other != null
+            && history.publicationMs() > 0
+            && history.publicationMs() < other.publicationMs());
   }
 
   /** A replacement changes the record's version too, but not its servers. */

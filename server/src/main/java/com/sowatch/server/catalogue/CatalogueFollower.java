@@ -12,6 +12,7 @@ import com.google.common.collect.SetMultimap;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueChanges;
 import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleHistory;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.http.HttpError;
 import com.sowatch.protocol.auth.AccessKeys;
@@ -216,6 +217,11 @@ public final class CatalogueFollower implements AutoCloseable {
             && withdrawal.version() > signed.record().version()
         ? withdrawal
         : signed.record();
+  }
+
+  public @Nullable TitleHistory findHistory(int titleId) {
+    SignedTitleRecord signed = records.get(titleId);
+    return signed == null ? null : signed.history();
   }
 
   /** Returns the record of the last title that had {@code name}, in any state. */
@@ -484,11 +490,7 @@ public final class CatalogueFollower implements AutoCloseable {
         && !record.isAvailable()) {
       unverifiedWithdrawals.merge(
           record.getId(),
-          new TitleRecord(
-              record.entry(),
-              TitleRecord.State.WITHDRAWN,
-              record.deletionEpochSecond(),
-              record.version()),
+          record.withState(TitleRecord.State.WITHDRAWN),
           (old, added) -> old.version() > added.version() ? old : added);
     }
   }
@@ -581,20 +583,17 @@ public final class CatalogueFollower implements AutoCloseable {
     synchronized (idsByName) {
       if (previous != null) {
         idsByName.remove(previous.record().entry().name(), titleId);
+        checksum -= previous.record().computeChecksum();
         publicationChecksum -= previous.getPublicationMs();
       }
       if (signed != null) {
         idsByName.put(signed.record().entry().name(), titleId);
+        checksum += signed.record().computeChecksum();
         publicationChecksum += signed.getPublicationMs();
       }
     }
-    checksum += computeChecksum(signed) - computeChecksum(previous);
     if (signed == null || !signed.equals(previous)) {
       isChanged = true;
     }
-  }
-
-  private static int computeChecksum(@Nullable SignedTitleRecord signed) {
-    return signed == null ? 0 : signed.record().computeChecksum();
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.TitleHistory;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.Title;
@@ -13,6 +14,7 @@ import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.net.InetAddress;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +92,26 @@ class LocationOutageTest {
     tracker.addTitle(2, "film");
     catalogue.requestPoll(MockTracker.TIMEOUT);
     tracker.isDown = true;
+
+    assertThat(locateTitle("film", null).entry().title().id()).isZero();
+  }
+
+  @Test
+  void lostTitleDoesNotTakeTheNameIfItsYieldingWasMissed() throws Exception {
+    tracker.addTitle(1, "film");
+    locateTitle("film", 1);
+    tracker.isDown = true;
+    tracker.publicationMs = 1L;
+    tracker.historiesById.put(0, new TitleHistory(2, Map.of(), ""));
+    tracker.servedId = 0;
+    tracker.unreportedIds.add(2);
+    tracker.addTitle(2, "film");
+    tracker.changeTitle(0, TitleRecord.State.AVAILABLE, 1);
+    tracker.changeTitle(1, TitleRecord.State.AVAILABLE, 1);
+    tracker.isDown = false;
+    catalogue.requestPoll(MockTracker.TIMEOUT);
+
+    cache.fetchLocation(new TitleSelector("film", null), InetAddress.getLoopbackAddress());
 
     assertThat(locateTitle("film", null).entry().title().id()).isZero();
   }

@@ -130,13 +130,13 @@ public final class BackupRoutes {
   }
 
   private void extractArchive(InputStream body) throws IOException {
-    deleteStagingDirectory();
-    Files.createDirectories(stagingDirectory.resolve(MapBackup.DIRECTORY_NAME));
     InputStream input = new BufferedInputStream(body);
     var archive = new ZipInputStream(input);
     // A file that this truncates fails its checksum.
     InputStream content = ByteStreams.limit(archive, MAX_EXTRACTED_BYTES);
     try {
+      deleteStagingDirectory();
+      Files.createDirectories(stagingDirectory.resolve(MapBackup.DIRECTORY_NAME));
       for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
         if (ENTRY_NAME.matcher(entry.getName()).matches()) {
           Files.copy(
@@ -147,6 +147,10 @@ public final class BackupRoutes {
       }
     } catch (ZipException | EOFException e) {
       throw describeUnusableBackup(e);
+    } catch (HttpError e) {
+      throw e;
+    } catch (IOException e) {
+      throw new HttpError(503, "tracker " + control.getNodeId() + " cannot store the backup: " + e);
     } finally {
       discardBody(input);
     }

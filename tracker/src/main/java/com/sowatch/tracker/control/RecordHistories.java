@@ -49,6 +49,7 @@ final class RecordHistories {
     return Map.of(
         "publication", CatalogueEdit.PUBLICATION_PREFIX + record.getId(),
         "served", Catalogue.SERVED_PREFIX + record.getId(),
+        "yielded", CatalogueEdit.YIELDED_PREFIX + record.getId(),
         "retention", CatalogueEdit.RETENTION_PREFIX + record.getId(),
         "withdrawal", CatalogueEdit.WITHDRAWAL_PREFIX + name,
         "deletion", CatalogueEdit.DELETION_PREFIX + name,

@@ -275,6 +275,24 @@ class ControlBackupTest {
   }
 
   @Test
+  void returnedSuccessorIsKnownToHaveBeenServed() throws Exception {
+    node.publishTitle("film", 1);
+    ControlBackup backup = node.createBackup();
+    node.publishTitle("film", 2);
+    long revision = node.store.readLatestRevision();
+    group.writeValue(Catalogue.SERVED_PREFIX + 1, "5");
+    node.store.confirmCopy();
+    var signer = new DocumentSigner(KeyRing.generate(), "catalogue");
+    List<SignedTitleRecord> lost = node.catalogue.readChanges(revision, signer, "", "").records();
+    loseGroup();
+    restoreBackup(backup);
+
+    node.catalogue.mergeRecords(lost, signer);
+
+    assertThat(node.store.getValue(Catalogue.SERVED_PREFIX + 1)).isEqualTo("5");
+  }
+
+  @Test
   void restoreKeepsTheRetentionOfAReplacedTitle() throws Exception {
     node.publishTitle("film", 1);
     node.publishTitle("film", 2);
