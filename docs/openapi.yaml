@@ -988,6 +988,7 @@ components:
         drained_count: {type: integer}
         slot_count: {type: integer}
         lease_count: {type: integer}
+        is_unknown: {type: boolean, description: No shard has answered. The other fields are then empty.}
         unserved_title_count: {type: integer}
         unserved_title_names: {type: array, items: {type: string}}
         servers: {type: array, items: {$ref: '#/components/schemas/FleetServer'}}

@@ -1,5 +1,7 @@
 package com.sowatch.admin;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.sowatch.protocol.Endpoint;
 import java.util.List;
 
@@ -10,6 +12,7 @@ import java.util.List;
  * @param unservedTitleCount the titles on offer that no live server holds
  * @param unservedTitleNames the first of them
  * @param servers those that are not live first; possibly only the first of them
+ * @param isUnknown whether no shard has answered, so that the other fields are empty
  */
 public record FleetStatus(
     int liveCount,
@@ -19,8 +22,12 @@ public record FleetStatus(
     long leaseCount,
     int unservedTitleCount,
     List<String> unservedTitleNames,
-    List<Server> servers) {
-  public static final FleetStatus EMPTY = new FleetStatus(0, 0, 0, 0, 0, 0, List.of(), List.of());
+    List<Server> servers,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean isUnknown) {
+  public static final FleetStatus EMPTY =
+      new FleetStatus(0, 0, 0, 0, 0, 0, List.of(), List.of(), false);
+  public static final FleetStatus UNKNOWN =
+      new FleetStatus(0, 0, 0, 0, 0, 0, List.of(), List.of(), true);
 
   /** Drained takes precedence, since the operator has taken such a server out. */
   public enum State {
@@ -53,6 +60,7 @@ public record FleetStatus(
         leaseCount,
         unservedTitleCount,
         unservedTitleNames,
-        servers.stream().limit(maxCount).toList());
+        servers.stream().limit(maxCount).toList(),
+        isUnknown);
   }
 }

@@ -11,10 +11,17 @@ import java.util.Objects;
  * @param signature a tracker's MAC of the record and {@code values}
  */
 public record TitleHistory(long publicationMs, Map<String, String> values, String signature) {
+  public static final String RETURNED_DELETION_FIELD = "returned_deletion";
+
   public TitleHistory {
     if (values == null || signature == null || values.values().stream().anyMatch(Objects::isNull)) {
       throw new IllegalArgumentException("a history needs values and a signature");
     }
     values = Map.copyOf(values);
+  }
+
+  /** Returns whether the deletion came from a follower, and so possibly from another cluster. */
+  public boolean hasReturnedDeletion() {
+    return values.containsKey(RETURNED_DELETION_FIELD);
   }
 }

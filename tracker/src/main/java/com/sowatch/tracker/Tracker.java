@@ -183,7 +183,7 @@ public final class Tracker implements AutoCloseable {
     new CatalogueRoutes(config.clusterId(), plane, keys::getKeyRing, maintenance).addRoutes(http);
     JoinRateRoutes.addRoutes(http, plane, dataPlane);
     CredentialRoutes.addRoutes(http, keys::getKeyRing);
-    FleetMonitor fleet = addPart(new FleetMonitor(plane, dataPlane));
+    FleetMonitor fleet = addPart(new FleetMonitor(plane, dataPlane, maps::getTopology));
     var warnings = new NodeWarnings(plane, config.shardCount(), readCertificateExpiries());
     new ClusterRoutes(config.clusterId(), plane, fleet, warnings).addRoutes(http);
     new BackupRoutes(plane, maps, config.dataDirectory().resolve("restore")).addRoutes(http);

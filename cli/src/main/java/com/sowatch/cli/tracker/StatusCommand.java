@@ -80,6 +80,9 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private static String formatFleet(FleetStatus fleet) {
+    if (fleet.isUnknown()) {
+      return "servers: unknown while no shard has a leader\n";
+    }
     int omittedCount =
         fleet.liveCount() + fleet.downCount() + fleet.drainedCount() - fleet.servers().size();
     return "servers: %d live, %d down, %d drained; %d of %d slots are leased\n"

@@ -64,7 +64,11 @@ class ControlFailureTest {
     cluster.waitForStatus(status ->
         status.groups().getLast().roles().get(3).equals("recovering")
             && status.groups().getFirst().roles().get(3).equals("recovering"));
-    assertThat(runner.tryCommand("status").status()).isEqualTo(3);
+    CommandRunner.Result degraded = runner.tryCommand("status");
+    assertThat(degraded.status()).isEqualTo(3);
+    assertThat(degraded.output())
+        .contains("servers: unknown")
+        .doesNotContain("without a live server");
     assertThat(runner.runCommand("node", "recover", 1, 2, "--accept-data-loss"))
         .contains("[shard-0, shard-1, control]");
 

@@ -33,6 +33,18 @@ import org.junit.jupiter.api.io.TempDir;
 class FleetTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
+  private static final String NETWORK_MAP =
+      """
+      {"meta": {"vtag": {"resource-id": "map", "tag": "1"}},
+       "network-map": {"isp:city:rack": {"ipv4": ["127.0.0.0/8"]}}}
+      """;
+  private static final String COST_MAP =
+      """
+      {"meta": {"dependent-vtags": [{"resource-id": "map", "tag": "1"}],
+                "cost-type": {"cost-mode": "numerical", "cost-metric": "routingcost"}},
+       "cost-map": {"isp:city:rack": {"isp:city:rack": 1}}}
+      """;
+
   private final CloseStack resources = new CloseStack();
   @TempDir Path directory;
   private SingleTracker single;
@@ -88,6 +100,17 @@ class FleetTest {
                 .contains(
                     "sowatch_tracker_servers{state=\"down\"} 1",
                     "sowatch_tracker_unserved_titles 1"));
+    String oldGroup = single.client.getStatus().fleet().servers().getFirst().group();
+    Path map = Files.writeString(directory.resolve("network.json"), NETWORK_MAP);
+    Path costs = Files.writeString(directory.resolve("costs.json"), COST_MAP);
+    single.runner.runCommand("map", "push", map, costs);
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() ->
+            assertThat(single.client.getStatus().fleet().servers().getFirst().group())
+                .isNotEqualTo(oldGroup)
+                .endsWith("rack"));
+
     single.runner.runCommand("policy", "drain-server", 1);
     assertThat(single.runner.runCommand("status")).contains("0 down, 1 drained");
   }

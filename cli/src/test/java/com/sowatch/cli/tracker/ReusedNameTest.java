@@ -1,17 +1,29 @@
 package com.sowatch.cli.tracker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.sowatch.admin.RegistrationBatch;
+import com.sowatch.admin.TitleRegistration;
 import com.sowatch.client.HttpAccountClient;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 @Timeout(180)
+@Execution(ExecutionMode.CONCURRENT)
 class ReusedNameTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
   @Test
   void withdrawnNameThatIsDeletedAndPublishedBetweenTwoPollsPlays(@TempDir Path directory)
       throws Exception {
@@ -27,6 +39,59 @@ class ReusedNameTest {
 
         assertThat(account.fetchDescriptor("film", credential).title().id()).isOne();
       }
+    }
+  }
+
+  @Test
+  void titleThatADrillHasDeletedCanBeRegisteredAgainFromItsFile(
+      @TempDir Path directory, @TempDir Path drillDirectory) throws Exception {
+    try (var single = new SingleTracker(directory, false);
+        var drill = new SingleTracker(drillDirectory, false);
+        var _ = new SingleTrackerRoles(single).startServer()) {
+      publishFilm(single, "first");
+      publishFilm(drill, "first");
+      drill.runner.runCommand("title", "delete", "film");
+      Files.copy(single.getKeyFile(), drill.getKeyFile(), StandardCopyOption.REPLACE_EXISTING);
+      var registration = TitleRegistration.fromEntry(single.client.getTitle("film"));
+      try (var client = drill.createClient(Files.readString(single.runner.credentialFile()))) {
+        await()
+            .atMost(TIMEOUT)
+            .ignoreExceptions()
+            .until(() ->
+                single.client.returnRecords(client.fetchCatalogueChanges(0).records()).isEmpty());
+      }
+      Path content = directory.resolve("content");
+      await().atMost(TIMEOUT).until(() -> Files.notExists(content.resolve("0.title")));
+
+      int titleId = single.client.registerTitle(registration).title().id();
+      try (var paths = Files.newDirectoryStream(content, "0.title.*.deleted")) {
+        Files.move(paths.iterator().next(), content.resolve(titleId + ".title"));
+      }
+
+      InetAddress viewer = InetAddress.getLoopbackAddress();
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> !single.client.locateTitle("film", viewer).servers().isEmpty());
+    }
+  }
+
+  @Test
+  void replacementInheritsAPinnedSplit(@TempDir Path directory) throws Exception {
+    try (var single = new SingleTracker(directory, false)) {
+      single.client.registerTitle(ControlFailureTest.createRegistration("premiere"));
+      single.runner.runCommand("title", "split", "premiere", "--partitions", 2);
+
+      var successor = new TitleRegistration("premiere", "7".repeat(64), 5_000, 1_000, 2_000);
+      int titleId =
+          single
+              .client
+              .registerTitles(new RegistrationBatch(List.of(successor), 60))
+              .getFirst()
+              .title()
+              .id();
+
+      assertThat(single.client.getStatus().hotTitles())
+          .anyMatch(title -> title.id() == titleId && title.partitionCount() == 2);
     }
   }
 

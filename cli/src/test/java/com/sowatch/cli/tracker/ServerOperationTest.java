@@ -44,7 +44,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -218,11 +217,9 @@ class ServerOperationTest {
     var credential = services.getFirst().fetchCredential(null).credential();
     int shardId =
         services.getFirst().fetchDescriptor("film", credential).trackers().findShard(0, 0);
-    double wholeRate =
-        await()
-            .atMost(TIMEOUT)
-            .until(
-                () -> single.client.getJoinRates().ratesByShardId().get(shardId), Objects::nonNull);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> single.client.getJoinRates().ratesByShardId().containsKey(shardId));
 
     // The first interval includes the bursts, and the time in which the services learn the rate.
     await()
@@ -245,6 +242,7 @@ class ServerOperationTest {
                   });
             }
           }
+          double wholeRate = single.client.getJoinRates().ratesByShardId().get(shardId);
           assertThat(delayedCount.get() / 2.0).isGreaterThan(2 * wholeRate);
           assertThat(admittedCount.get() / 2.0).isBetween(0.8 * wholeRate, 1.5 * wholeRate);
         });

@@ -2,6 +2,7 @@ package com.sowatch.server.catalogue;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.TitleHistory;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.ServerAddress;
@@ -13,6 +14,7 @@ import com.sowatch.source.net.LogThrottle;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -157,13 +159,15 @@ public final class TitleSynchronizer implements AutoCloseable {
 
   private void deleteOrphanedFiles() {
     try {
+      copier.deleteRetainedFiles(Instant.now());
       copier.deleteOrphanedFiles(
           titleId ->
               isComplete(catalogue.findRecord(titleId), settings.fileVersions.apply(titleId)),
           titleId -> isSelected(catalogue.findRecord(titleId)));
     } catch (IOException | RuntimeException e) {
       if (!executor.isShutdown() && throttle.tryAcquire()) {
-        LOGGER.warn("Cannot delete the files of interrupted copies: {}", e.toString());
+        LOGGER.warn(
+            "Cannot delete the files of interrupted copies or deleted titles: {}", e.toString());
       }
     }
   }
@@ -185,6 +189,17 @@ public final class TitleSynchronizer implements AutoCloseable {
     CatalogueEntry entry = deletion.entry();
     int titleId = entry.title().id();
     try {
+      TitleHistory history = catalogue.findHistory(titleId);
+      Path retainedPath =
+          history != null && history.hasReturnedDeletion()
+              ? copier.retainTitle(entry, Instant.now())
+              : null;
+      if (retainedPath != null) {
+        LOGGER.warn(
+            "The deletion of \"{}\" was returned to the trackers, so its file is now {}",
+            entry.name(),
+            retainedPath);
+      }
       if (copier.deleteTitle(entry)) {
         LOGGER.info("Deleted the file of title {}", titleId);
       }

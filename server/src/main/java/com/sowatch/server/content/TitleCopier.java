@@ -20,6 +20,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Creates and deletes the title files of a content directory on the catalogue's behalf. */
 public final class TitleCopier {
@@ -28,6 +31,12 @@ public final class TitleCopier {
 
   /** Another server that shares the directory retries an interrupted copy well within this time. */
   private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(5);
+
+  /** Time for an operator to notice that a deletion came from another cluster. */
+  private static final Duration DELETED_FILE_RETENTION = Duration.ofDays(7);
+
+  private static final Pattern RETAINED_NAME =
+      Pattern.compile("\\d+\\.title\\.(\\d{1,18})\\.deleted");
 
   /** Returns one piece, which it has checked against the manifest. */
   @FunctionalInterface
@@ -84,6 +93,28 @@ public final class TitleCopier {
       throw new IOException("another server is writing " + partialPath);
     }
     return isDeleted;
+  }
+
+  /** Renames the title's file, unless that holds other content. Returns its new path, or null. */
+  public @Nullable Path retainTitle(CatalogueEntry entry, Instant now) throws IOException {
+    TitlePath title = TitlePath.fromEntry(directory, entry);
+    long expiryEpochSecond = now.plus(DELETED_FILE_RETENTION).getEpochSecond();
+    String name = title.path().getFileName() + "." + expiryEpochSecond + ".deleted";
+    return title.classifyFile() == TitlePath.Match.COPY
+        ? Files.move(title.path(), directory.resolve(name))
+        : null;
+  }
+
+  /** Deletes the files of {@link #retainTitle} whose retention has ended. */
+  public void deleteRetainedFiles(Instant now) throws IOException {
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "*.deleted")) {
+      for (Path path : paths) {
+        Matcher name = RETAINED_NAME.matcher(path.getFileName().toString());
+        if (name.matches() && Long.parseLong(name.group(1)) <= now.getEpochSecond()) {
+          Files.deleteIfExists(path);
+        }
+      }
+    }
   }
 
   /**

@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -71,6 +72,20 @@ class TitleCopierTest {
     assertThat(copier.deleteTitle(new CatalogueEntry("other", title, "0".repeat(64)))).isFalse();
     assertThat(copier.deleteTitle(new CatalogueEntry("film", title, manifest.getDigest())))
         .isTrue();
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void retainedFileIsDeletedAfterSevenDays() throws Exception {
+    var copier = new TitleCopier(directory);
+    copier.copyTitle(7, manifest, PIECES::get);
+    var entry = new CatalogueEntry("film", new Title(7, 5, 2, 1_000), manifest.getDigest());
+
+    Path path = copier.retainTitle(entry, Instant.EPOCH);
+
+    copier.deleteRetainedFiles(Instant.ofEpochSecond(7 * 86_400 - 1));
+    assertThat(path).exists();
+    copier.deleteRetainedFiles(Instant.ofEpochSecond(7 * 86_400));
     assertThat(directory).isEmptyDirectory();
   }
 

@@ -2,6 +2,7 @@ package com.sowatch.tracker.admin;
 
 import com.google.common.base.Suppliers;
 import com.sowatch.admin.FleetStatus;
+import com.sowatch.alto.Topology;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.ranking.ServerInspector;
 import com.sowatch.core.ranking.ServerState;
@@ -44,6 +45,7 @@ public final class FleetMonitor implements AutoCloseable {
 
   private final ControlPlane control;
   private final DataPlane dataPlane;
+  private final Supplier<Topology> topologies;
   private final ServerRegistry registry;
   private final Catalogue catalogue;
   private final Supplier<Sample> localSample =
@@ -69,7 +71,8 @@ public final class FleetMonitor implements AutoCloseable {
     }
   }
 
-  public FleetMonitor(ControlPlane control, DataPlane dataPlane) {
+  public FleetMonitor(ControlPlane control, DataPlane dataPlane, Supplier<Topology> topologies) {
+    this.topologies = topologies;
     this.control = control;
     this.dataPlane = dataPlane;
     registry = new ServerRegistry(control.getStore());
@@ -83,7 +86,8 @@ public final class FleetMonitor implements AutoCloseable {
   }
 
   FleetStatus collectStatus() throws InterruptedException {
-    return describeFleet(collectSample());
+    Sample sample = collectSample();
+    return sample.shardCount == 0 ? FleetStatus.UNKNOWN : describeFleet(sample);
   }
 
   /** Returns the fleet as the shards that this tracker leads see it, or null if it leads none. */
@@ -147,13 +151,13 @@ public final class FleetMonitor implements AutoCloseable {
     registry
         .readEntries()
         .forEach((id, entry) -> {
+          String group = findGroupName(entry);
           boolean isDrained =
-              policy.excludedSourceIds().contains(id)
-                  || policy.drainedGroupNames().contains(entry.group());
+              policy.excludedSourceIds().contains(id) || policy.drainedGroupNames().contains(group);
           serversById.put(
               id,
               describeServer(
-                  new ServerState(id, entry.address(), entry.group(), false, isDrained, 0, 0, 0)));
+                  new ServerState(id, entry.address(), group, false, isDrained, 0, 0, 0)));
         });
     sample.servers.forEach(server -> serversById.put(server.id(), describeServer(server)));
     List<FleetStatus.Server> servers = serversById.values().stream().sorted(SERVER_ORDER).toList();
@@ -174,7 +178,17 @@ public final class FleetMonitor implements AutoCloseable {
             .limit(MAX_NAME_COUNT)
             .mapToObj(id -> String.valueOf(catalogue.findName(id)))
             .toList(),
-        servers);
+        servers,
+        false);
+  }
+
+  /** The map may have changed since the server was last live. */
+  private String findGroupName(ServerRegistry.Entry entry) {
+    Topology topology = topologies.get();
+    return topology.getVersion() == 0
+        ? entry.group()
+        : topology.getGroupName(
+            topology.findGroup(entry.address().addressHigh(), entry.address().addressLow()));
   }
 
   static FleetStatus.Server describeServer(ServerState server) {

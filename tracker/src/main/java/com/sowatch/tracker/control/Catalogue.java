@@ -14,7 +14,9 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -58,8 +60,20 @@ public final class Catalogue {
   public List<CatalogueEntry> registerTitles(
       WriteGuard guard, List<TitleRegistration> registrations, @Nullable Duration retention)
       throws InterruptedException {
-    return runEdit(edit ->
-        registrations.stream().map(each -> registerTitle(edit, guard, each, retention)).toList());
+    return runEdit(edit -> {
+      List<CatalogueEntry> entries = new ArrayList<>();
+      Map<Integer, Integer> successorIds = new LinkedHashMap<>();
+      for (TitleRegistration registration : registrations) {
+        TitleRecord previous = edit.findCurrentRecord(registration.name());
+        entries.add(registerTitle(edit, guard, registration, retention));
+        TitleRecord current = edit.findCurrentRecord(registration.name());
+        if (previous != null && current != null && current.getId() != previous.getId()) {
+          successorIds.put(previous.getId(), current.getId());
+        }
+      }
+      SplitInheritor.inheritSplits(store, edit.getDraft(), successorIds);
+      return entries;
+    });
   }
 
   /** A refused registration claims nothing, or its repetition would count as committed. */

@@ -8,9 +8,13 @@ import com.sowatch.protocol.auth.DocumentSigner;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Makes each signed record a backup of the control table's keys for its title and its name. */
 final class RecordHistories {
+  /** By id, marks a title whose latest deletion a follower has returned. */
+  private static final String RETURNED_DELETION_PREFIX = "titles/returned-deletion/";
+
   private RecordHistories() {}
 
   static TitleHistory signHistory(
@@ -27,7 +31,24 @@ final class RecordHistories {
    */
   static boolean mergeRecord(CatalogueEdit edit, SignedTitleRecord signed, DocumentSigner signer) {
     TitleRecord record = signed.record();
-    TitleHistory history = signed.history();
+    boolean wasDeleted = isDeleted(edit, record.getId());
+    boolean isMerged = mergeHistory(edit, record, signed.history(), signer);
+    if (isDeleted(edit, record.getId()) != wasDeleted) {
+      edit.writeValue(RETURNED_DELETION_PREFIX + record.getId(), wasDeleted ? null : "");
+    }
+    return isMerged;
+  }
+
+  private static boolean isDeleted(CatalogueEdit edit, int titleId) {
+    TitleRecord record = edit.findRecord(titleId);
+    return record != null && record.state() == TitleRecord.State.DELETED;
+  }
+
+  private static boolean mergeHistory(
+      CatalogueEdit edit,
+      TitleRecord record,
+      @Nullable TitleHistory history,
+      DocumentSigner signer) {
     if (history == null
         || !signer.isAuthentic(formatSignedText(record, history.values()), history.signature())) {
       return edit.mergeRecord(record);
@@ -47,13 +68,22 @@ final class RecordHistories {
   private static Map<String, String> mapFieldsToKeys(TitleRecord record) {
     String name = record.entry().name();
     return Map.of(
-        "publication", CatalogueEdit.PUBLICATION_PREFIX + record.getId(),
-        "served", Catalogue.SERVED_PREFIX + record.getId(),
-        "yielded", CatalogueEdit.YIELDED_PREFIX + record.getId(),
-        "retention", CatalogueEdit.RETENTION_PREFIX + record.getId(),
-        "withdrawal", CatalogueEdit.WITHDRAWAL_PREFIX + name,
-        "deletion", CatalogueEdit.DELETION_PREFIX + name,
-        "returned", CatalogueEdit.RETURNED_PREFIX + name);
+        "publication",
+        CatalogueEdit.PUBLICATION_PREFIX + record.getId(),
+        "served",
+        Catalogue.SERVED_PREFIX + record.getId(),
+        "yielded",
+        CatalogueEdit.YIELDED_PREFIX + record.getId(),
+        TitleHistory.RETURNED_DELETION_FIELD,
+        RETURNED_DELETION_PREFIX + record.getId(),
+        "retention",
+        CatalogueEdit.RETENTION_PREFIX + record.getId(),
+        "withdrawal",
+        CatalogueEdit.WITHDRAWAL_PREFIX + name,
+        "deletion",
+        CatalogueEdit.DELETION_PREFIX + name,
+        "returned",
+        CatalogueEdit.RETURNED_PREFIX + name);
   }
 
   /** Signatures are stored, so this form must never change. */

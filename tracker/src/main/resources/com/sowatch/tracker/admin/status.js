@@ -92,6 +92,7 @@ function renderFleet({ fleet, warnings }) {
   getElement("warnings").replaceChildren(
     ...[...(fleet.unserved_title_count > 0 ? [unserved] : []), ...warnings].map((text) => createElement("li", text)));
   getElement("fleet").textContent =
+    fleet.is_unknown ? "unknown while no shard has a leader" :
     `${fleet.live_count} live, ${fleet.down_count} down, ${fleet.drained_count} drained; `
     + `${formatShare(fleet.lease_count, fleet.slot_count)} of ${formatCount(fleet.slot_count)} slots are leased`;
   renderTable("servers", ["Server", "Address", "Group", "Slots", "Leases", "Titles", "State"],
