@@ -17,6 +17,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class ShardCapacityTest {
@@ -69,6 +70,19 @@ class ShardCapacityTest {
     }
 
     assertThat(fixture.loggedBytes - startBytes).isLessThan(8L << 20);
+  }
+
+  @Test
+  void largestRecordsThatExhaustTheSharedRateShutOutNoSmallerOne() {
+    var peers = IntStream.range(0, 32).mapToObj(_ -> addPeer(2_000, createRanges(4), null)).toList();
+    ScriptedClient smaller = addPeer(300, RangeSet.of(50, 60), null);
+    smaller.slotCount = 1;
+    for (int round = 0; round < 15; round++) {
+      fixture.advanceTime(2_000);
+      peers.forEach(ScriptedClient::sendHeartbeat);
+      assertThat(smaller.sendHeartbeat().refusal()).isNull();
+    }
+    assertThat(fixture.findSourceId(0, 55)).isEqualTo(smaller.peerId);
   }
 
   @Test
@@ -206,9 +220,13 @@ class ShardCapacityTest {
   }
 
   private ScriptedClient addCachePeer(int titleCount, RangeSet pieces) {
+    return addPeer(titleCount, pieces, 0);
+  }
+
+  private ScriptedClient addPeer(int titleCount, RangeSet pieces, @Nullable Integer wakeShardId) {
     ScriptedClient peer = fixture.addViewer(0);
     peer.slotCount = 0;
-    peer.wakeShardId = 0;
+    peer.wakeShardId = wakeShardId;
     for (int start = 0; start < titleCount; start += 50) {
       fixture.advanceTime(100);
       peer.reportHoldings(

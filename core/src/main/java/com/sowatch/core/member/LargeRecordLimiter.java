@@ -48,7 +48,9 @@ public final class LargeRecordLimiter {
     if (rangeCount <= MAX_ORDINARY_RANGE_COUNT) {
       return true;
     }
-    if (chargedUntilMs > nowMs + (hasPriority ? 2 * BURST_MS : BURST_MS)) {
+    // A smaller record has a deeper reserve, so a few large ones cannot shut it out.
+    int reserveMs = BURST_MS * MAX_ORDINARY_RANGE_COUNT / rangeCount + (hasPriority ? BURST_MS : 0);
+    if (chargedUntilMs > nowMs + BURST_MS + reserveMs) {
       return false;
     }
     chargedUntilMs = Math.max(chargedUntilMs, nowMs) + Math.ceilDiv(rangeCount, RANGES_PER_MS);
