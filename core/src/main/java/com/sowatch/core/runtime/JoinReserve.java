@@ -2,7 +2,7 @@ package com.sowatch.core.runtime;
 
 /**
  * A token bucket for the joins that pass while a packet limit is unproven. The usual joins leave it
- * full, and a crowd empties it before it reaches a limit. See journal/bugs/core-3.md.
+ * full, and a crowd empties it before it reaches a limit, and while it waits. See journal/bugs/core-3.md.
  */
 final class JoinReserve {
   /** The tokens for each exchange: several times the usual joins, and a third of a crowd's. */
@@ -25,7 +25,8 @@ final class JoinReserve {
       exchanges.addEvents(sample.exchangeCount, elapsedMs);
       tokenCount += TOKENS_PER_EXCHANGE * sample.exchangeCount;
     }
-    tokenCount = Math.clamp(tokenCount - sample.admittedJoinCount, 0, exchanges.getPerSecond());
+    int joinCount = sample.admittedJoinCount + sample.refusedJoinCount;
+    tokenCount = Math.clamp(tokenCount - joinCount, 0, exchanges.getPerSecond());
   }
 
   /** Returns {@code admission} with the joins that the tokens allow. The pace stays. */

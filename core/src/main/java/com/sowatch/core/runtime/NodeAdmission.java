@@ -30,7 +30,7 @@ final class NodeAdmission {
     double limit = Math.min(fixedLimit, estimator.getLimit());
     Admission admission = pacer.addSample(sample, limit, estimator.isSaturated(), nowMs);
     boolean isRefilling =
-        Double.isInfinite(estimator.getLimit()) || estimator.areServersUnaffected();
+        !estimator.isLimitUnproven() || estimator.areServersUnaffected();
     reserve.addSample(sample, isRefilling, nowMs);
     return estimator.isLimitUnproven() && limit < Pacer.JOIN_LOAD * fixedLimit
         ? reserve.addJoins(admission)

@@ -98,7 +98,8 @@ final class PacketLimitEstimator {
 
   /** Returns whether there is an estimate, but its loss may have another cause or be faked. */
   boolean isLimitUnproven() {
-    return Double.isFinite(measuredLimit) && (periodStartMs < testEndMs || areServersUnaffected());
+    boolean isLossBelowLimit = lowRateMs > 0 && detector.isLossCertain();
+    return Double.isFinite(measuredLimit) && (periodStartMs < testEndMs || isLossBelowLimit || areServersUnaffected());
   }
 
   /** Returns whether only viewers have reported the loss. */
@@ -152,7 +153,7 @@ final class PacketLimitEstimator {
   private void recordLoss(double rate, long elapsedMs, long nowMs) {
     growthStepCount = 0;
     highRateMs = 0;
-    if (Double.isInfinite(measuredLimit)) {
+    if (measuredMs == 0) {
       testEndMs = nowMs + TEST_DURATION_MS;
     }
     if (measuredMs < SETTLING_MS) {

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 class NodeAdmissionTest {
   private final NodeAdmission node = new NodeAdmission(0);
   private Admission admission = Admission.OPEN;
+  private double receivedShare = 1;
   private long nowMs;
   private int maxPaceMs;
   private int admittedCount;
@@ -20,6 +21,22 @@ class NodeAdmissionTest {
     runSeconds(1_200, 8, 0.4, 0.4);
 
     assertThat(maxPaceMs).isPositive();
+    assertThat(refusedCount).isZero();
+  }
+
+  @Test
+  void usualJoinsPassWhenHeavyLossFollowsAnEarlierEstimate() {
+    runSeconds(60, 8, 0, 0);
+    for (int i = 0; i < 20; i++) {
+      runSeconds(3, 8, 0.15, 0.2);
+      runSeconds(7, 8, 0, 0);
+    }
+    receivedShare = 0.6;
+    runSeconds(1, 8, 0.4, 0.4);
+    refusedCount = 0;
+
+    runSeconds(30, 8, 0.4, 0.4);
+
     assertThat(refusedCount).isZero();
   }
 
@@ -52,7 +69,7 @@ class NodeAdmissionTest {
       int secondCount, int joinsPerSecond, double viewerLoss, double serverLoss) {
     for (int i = 0; i < 4 * secondCount; i++) {
       var sample = new TrafficSample();
-      sample.exchangeCount = 250 * 4_000 / Math.max(4_000, admission.paceMs());
+      sample.exchangeCount = (int) (250 * receivedShare) * 4_000 / Math.max(4_000, admission.paceMs());
       int listRequestCount = sample.exchangeCount / 4;
       sample.serverUrgentCount = 5;
       sample.serverRetryCount = (int) (serverLoss * sample.serverUrgentCount);
