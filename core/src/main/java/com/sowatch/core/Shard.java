@@ -336,6 +336,11 @@ public final class Shard {
     capacity = newCapacity;
   }
 
+  /** See {@link HeartbeatScheduler#setQueueMs}. */
+  public void setQueueMs(int queueMs) {
+    scheduler.setQueueMs(queueMs);
+  }
+
   /** Returns the load since the previous call. Call about every second. */
   public ShardLoad takeLoad(long nowMs) {
     return swarms.takeLoad(shardId, routing.splits().keySet(), nowMs);
@@ -428,6 +433,9 @@ public final class Shard {
     Mapping mapping =
         paths.updateMember(member, sender, exchange.connectivity(), isEchoFresh, nowMs);
     int intervalMs = scheduler.chooseIntervalMs(member, routing.directory().getShardCount());
+    if (exchange.demand() == null && !member.isServer) {
+      intervalMs += scheduler.getStandbyDelayMs();
+    }
     int dueMs = Math.max(intervalMs, paceMs);
     int returnDelayMs = scheduler.chooseReturnDelayMs(member, exchange.offer() != null, dueMs);
     member.supply.listableUntilMs = Member.NEVER;

@@ -74,7 +74,8 @@ class ShardCapacityTest {
 
   @Test
   void largestRecordsThatExhaustTheSharedRateShutOutNoSmallerOne() {
-    var peers = IntStream.range(0, 32).mapToObj(_ -> addPeer(2_000, createRanges(4), null)).toList();
+    var peers =
+        IntStream.range(0, 32).mapToObj(_ -> addPeer(2_000, createRanges(4), null)).toList();
     ScriptedClient smaller = addPeer(300, RangeSet.of(50, 60), null);
     smaller.slotCount = 1;
     for (int round = 0; round < 15; round++) {

@@ -30,12 +30,29 @@ public final class HeartbeatScheduler {
   /** With fewer pieces to spare at its source, a viewer needs the next range extension. */
   private static final int IDLE_SPARE_PIECE_COUNT = 5;
 
+  /** With this delay, a source still stays listed through one lost heartbeat. */
+  private static final int MAX_STANDBY_DELAY_MS = 4_000;
+
   private final Ranker ranker;
   private final RandomGenerator random;
+  private int standbyDelayMs;
 
   public HeartbeatScheduler(Ranker ranker, RandomGenerator random) {
     this.ranker = ranker;
     this.random = random;
+  }
+
+  /**
+   * Sets the length of the pacer's queue. It slows the peers without a demand first, since viewers
+   * whose next join is refused stay as such. See journal/bugs/K15.md.
+   */
+  public void setQueueMs(int queueMs) {
+    standbyDelayMs = Math.min(2 * queueMs, MAX_STANDBY_DELAY_MS);
+  }
+
+  /** Returns what an overload adds to the interval of a peer without a demand. */
+  public int getStandbyDelayMs() {
+    return standbyDelayMs;
   }
 
   /**

@@ -2,7 +2,8 @@ package com.sowatch.core.runtime;
 
 /**
  * A token bucket for the joins that pass while a packet limit is unproven. The usual joins leave it
- * full, and a crowd empties it before it reaches a limit, and while it waits. See journal/bugs/core-3.md.
+ * full, and a crowd empties it before it reaches a limit, and while it waits. See
+ * journal/bugs/core-3.md.
  */
 final class JoinReserve {
   /** The tokens for each exchange: several times the usual joins, and a third of a crowd's. */
@@ -36,6 +37,7 @@ final class JoinReserve {
         admission.paceStepMs(),
         Math.max(admission.joinAllowance(), (int) tokenCount),
         Math.max(admission.joinsPerSecond(), TOKENS_PER_EXCHANGE * tokenCount),
-        admission.utilization());
+        admission.utilization(),
+        admission.queueMs());
   }
 }

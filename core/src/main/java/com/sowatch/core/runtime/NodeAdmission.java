@@ -29,8 +29,7 @@ final class NodeAdmission {
     estimator.addSample(sample, nowMs);
     double limit = Math.min(fixedLimit, estimator.getLimit());
     Admission admission = pacer.addSample(sample, limit, estimator.isSaturated(), nowMs);
-    boolean isRefilling =
-        !estimator.isLimitUnproven() || estimator.areServersUnaffected();
+    boolean isRefilling = !estimator.isLimitUnproven() || estimator.areServersUnaffected();
     reserve.addSample(sample, isRefilling, nowMs);
     return estimator.isLimitUnproven() && limit < Pacer.JOIN_LOAD * fixedLimit
         ? reserve.addJoins(admission)

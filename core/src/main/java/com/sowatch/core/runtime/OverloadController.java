@@ -136,7 +136,8 @@ public final class OverloadController {
             (own.paceMs() > shared.paceMs() ? own : shared).paceStepMs(),
             own.joinAllowance() == 0 ? 0 : shared.joinAllowance(),
             Math.min(own.joinsPerSecond(), shared.joinsPerSecond()),
-            Math.max(shared.utilization(), own.paceMs() > 0 ? own.utilization() : 0));
+            Math.max(shared.utilization(), own.paceMs() > 0 ? own.utilization() : 0),
+            Math.max(own.queueMs(), shared.queueMs()));
     sample = new TrafficSample();
   }
 }

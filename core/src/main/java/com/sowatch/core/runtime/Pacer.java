@@ -107,7 +107,7 @@ final class Pacer {
         load.getPerSecond() / capacity * Math.max(1, (double) paceMs / Timing.PIECE_DEADLINE_MS);
     double stepMs = 1_000 / (MEMBER_LOAD * capacity);
     if (paceMs > Timing.MAX_SHORT_PACE_MS) {
-      return new Admission(paceMs, stepMs, 0, 0, utilization);
+      return new Admission(paceMs, stepMs, 0, 0, utilization, paceMs);
     }
     if (paceMs > 0) {
       // A waiting crowd would replace every viewer that leaves, so that the pace never ended.
@@ -116,7 +116,8 @@ final class Pacer {
       replacementCount += rate * elapsedMs / 1_000 - sample.admittedJoinCount;
       replacementCount = Math.min(replacementCount, 1 + rate);
       int allowance = (int) Math.max(0, replacementCount);
-      return new Admission(paceMs < MIN_PACE_MS ? 0 : paceMs, stepMs, allowance, rate, utilization);
+      return new Admission(
+          paceMs < MIN_PACE_MS ? 0 : paceMs, stepMs, allowance, rate, utilization, paceMs);
     }
     // An average, because a queue would let the number of members overshoot before it had filled.
     double spareRate = Math.max(0, JOIN_LOAD * capacity - load.getPerSecond()) / JOIN_WEIGHT;
@@ -126,7 +127,8 @@ final class Pacer {
         0,
         (int) Math.ceil(spareRate * LOAD_WINDOW_MS / 1_000),
         Math.min(spareRate, Math.max(MIN_JOINS_PER_SECOND, growthRate)),
-        utilization);
+        utilization,
+        0);
   }
 
   /** Returns the time to answer every viewer once. An excess would idle the resource later. */

@@ -99,7 +99,8 @@ final class PacketLimitEstimator {
   /** Returns whether there is an estimate, but its loss may have another cause or be faked. */
   boolean isLimitUnproven() {
     boolean isLossBelowLimit = lowRateMs > 0 && detector.isLossCertain();
-    return Double.isFinite(measuredLimit) && (periodStartMs < testEndMs || isLossBelowLimit || areServersUnaffected());
+    return Double.isFinite(measuredLimit)
+        && (periodStartMs < testEndMs || isLossBelowLimit || areServersUnaffected());
   }
 
   /** Returns whether only viewers have reported the loss. */

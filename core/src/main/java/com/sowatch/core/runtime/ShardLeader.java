@@ -152,7 +152,7 @@ public final class ShardLeader {
   }
 
   /** Applies the control plane's changes, runs the shard's timers and proposes a batch. */
-  void runCycle(long nowMs) {
+  void runCycle(Admission admission, long nowMs) {
     if (isEnded) {
       return;
     }
@@ -161,6 +161,7 @@ public final class ShardLeader {
     }
     try {
       applyNodeContext();
+      shard.setQueueMs(admission.queueMs());
       if (drainListener == null && log.isStarted() && !isBacklogged(nowMs)) {
         shard.tick(nowMs);
         node.addWakeRequests(shard.takeWakeRequests());

@@ -370,7 +370,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     lastCycleMs = nowMs;
     overload.updateAdmission(nowMs);
     for (ShardLeader leader : leaders.values()) {
-      leader.runCycle(nowMs);
+      leader.runCycle(overload.getAdmission(), nowMs);
     }
   }
 

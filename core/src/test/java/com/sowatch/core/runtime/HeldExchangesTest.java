@@ -7,8 +7,11 @@ import com.sowatch.core.Sender;
 import com.sowatch.core.ShardObserver;
 import com.sowatch.core.routing.RoutingTable;
 import com.sowatch.core.table.ShardTable;
+import com.sowatch.protocol.Demand;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Exchange;
+import com.sowatch.protocol.HoldingsUpdate;
+import com.sowatch.protocol.Offer;
 import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
@@ -195,6 +198,42 @@ class HeldExchangesTest {
 
     assertThat(runtime.getLoad().exchangesPerSecondByShardId().get(0) > 0)
         .isEqualTo(isLoadReported);
+  }
+
+  @Test
+  void slightExcessOfPeersWithoutADemandPacesNobody() {
+    runtime.node.limitAdmission(100);
+    startLeader();
+    for (int i = 1; i <= 520; i++) {
+      int peerId = i;
+      environment.scheduleTask(() -> submitOffers(peerId), 8L * i);
+    }
+
+    runFor(120_000);
+
+    assertThat(replies).hasSizeBetween(11_000, 12_200).allMatch(reply -> reply.paceMs() == 0);
+  }
+
+  /** Sends heartbeats as the replies say. The first has a demand, which admits the peer. */
+  private void submitOffers(int peerId) {
+    var offer =
+        new Offer(80, 0, 0, 0, nowMs, new HoldingsUpdate(0, 0, true, List.of()), null, 0, 0, 0);
+    Demand demand = nowMs == 8L * peerId ? new Demand(7, 0, 0, 1, 0, false, false) : null;
+    int firstIndex = replies.size();
+    runtime.submitExchange(
+        new FixedSender(peerId, Role.VIEWER, Endpoint.fromIpv4(peerId, 0)),
+        new Exchange(
+            0, peerId, nowMs, Purpose.HEARTBEAT, Stamp.NONE, 1, offer, demand, Usage.NONE, 0));
+    environment.scheduleTask(
+        () -> {
+          for (Reply reply : replies.subList(firstIndex, replies.size())) {
+            if (reply.incarnation() == peerId) {
+              int dueMs = Math.max(reply.paceMs(), reply.acknowledgement().intervalMs());
+              environment.scheduleTask(() -> submitOffers(peerId), dueMs - 20);
+            }
+          }
+        },
+        20);
   }
 
   private ShardLeader startLeader() {

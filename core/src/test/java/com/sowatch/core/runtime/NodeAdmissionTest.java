@@ -69,7 +69,8 @@ class NodeAdmissionTest {
       int secondCount, int joinsPerSecond, double viewerLoss, double serverLoss) {
     for (int i = 0; i < 4 * secondCount; i++) {
       var sample = new TrafficSample();
-      sample.exchangeCount = (int) (250 * receivedShare) * 4_000 / Math.max(4_000, admission.paceMs());
+      sample.exchangeCount =
+          (int) (250 * receivedShare) * 4_000 / Math.max(4_000, admission.paceMs());
       int listRequestCount = sample.exchangeCount / 4;
       sample.serverUrgentCount = 5;
       sample.serverRetryCount = (int) (serverLoss * sample.serverUrgentCount);
