@@ -12,12 +12,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cached locations on disk, for a restart while no tracker answers. Not thread-safe. */
 final class LocationFile {
-  /** Bounds the file for 40,000 titles at a few megabytes. */
+  /** For each address family. Bounds the file for 40,000 titles at a few megabytes. */
   private static final int MAX_SERVER_COUNT_PER_TITLE = 64;
 
   private record Content(
@@ -68,7 +69,14 @@ final class LocationFile {
         location.entry(),
         location.version(),
         location.servers().stream()
-            .limit(MAX_SERVER_COUNT_PER_TITLE)
+            .collect(
+                Collectors.groupingBy(
+                    server -> server.endpoint().getFamily(),
+                    LinkedHashMap::new,
+                    Collectors.toList()))
+            .values()
+            .stream()
+            .flatMap(servers -> servers.stream().limit(MAX_SERVER_COUNT_PER_TITLE))
             .map(server -> indexes.computeIfAbsent(server, _ -> indexes.size()))
             .toList(),
         location.servedId());

@@ -286,6 +286,7 @@ public final class Publisher {
 
   private List<Result> commitBatch(List<Prepared> batch, String runId) throws IOException {
     Map<String, CatalogueEntry> registered = registerTitles(batch);
+    IOException conflict = null;
     List<Result> results = new ArrayList<>();
     for (int index = 0; index < batch.size(); index++) {
       batch.set(index, stageIfRenumbered(batch.get(index), registered, runId));
@@ -294,7 +295,9 @@ public final class Publisher {
       CatalogueEntry entry =
           Objects.requireNonNull(registered.getOrDefault(name, entriesByName.get(name)));
       if (!TitleRegistration.fromEntry(entry).equals(title.registration)) {
-        throw title.request.describeConflict("other content");
+        // The batch's other titles are registered now, and so need their files.
+        conflict = title.request.describeConflict("other content");
+        continue;
       }
       if (title.staged != null) {
         title.staged.commitUnsynced(entry.title().id());
@@ -302,6 +305,9 @@ public final class Publisher {
       results.add(new Result(entry, title.staged != null, withdrawnNames.contains(name)));
     }
     FileMoves.syncDirectory(contentDirectory);
+    if (conflict != null) {
+      throw conflict;
+    }
     if (digests != null) {
       digests.appendLines(
           batch.stream().filter(title -> title.staged != null).map(Prepared::digestLine).toList());

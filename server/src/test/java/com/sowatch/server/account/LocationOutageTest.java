@@ -8,16 +8,23 @@ import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleHistory;
 import com.sowatch.admin.TitleLocation;
 import com.sowatch.admin.TitleRecord;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.Title;
 import com.sowatch.server.MockTracker;
 import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -163,6 +170,22 @@ class LocationOutageTest {
     tracker.isDown = true;
 
     assertThat(locateTitle("film", null).servers().getFirst().endpoint().port()).isEqualTo(2);
+  }
+
+  @Test
+  void storedLocationKeepsServersOfBothFamilies(@TempDir Path directory) throws Exception {
+    TitleLocation film = locateTitle("film", null);
+    List<ServerAddress> servers =
+        IntStream.rangeClosed(1, 100)
+            .mapToObj(id ->
+                new ServerAddress(id, Endpoint.parse((id < 100 ? "127.0.0.1:" : "[::1]:") + id)))
+            .toList();
+    var file = new LocationFile(directory.resolve("locations"));
+
+    file.writeLocations(
+        film.directory(), Stream.of(new TitleLocation(film.entry(), film.directory(), servers, 0)));
+
+    assertThat(file.readLocations(catalogue).getFirst().servers()).contains(servers.getLast());
   }
 
   private TitleLocation locateTitle(String name, Integer titleId) throws Exception {

@@ -37,6 +37,7 @@ class PublisherTest {
   private AdminClient client;
   private volatile List<TitleRecord> records = List.of();
   private volatile boolean isCopyStale;
+  private volatile CatalogueEntry rivalEntry;
   private volatile int firstId;
   private volatile int registrationStatus = 200;
 
@@ -105,6 +106,18 @@ class PublisherTest {
     assertThat(directory.resolve("content/1.title")).exists();
   }
 
+  @Test
+  void nameThatIsTakenDuringARunLeavesNoOtherTitleWithoutItsFile() throws IOException {
+    Files.write(directory.resolve("series"), new byte[2_000]);
+    Files.write(directory.resolve("film"), new byte[3_000]);
+    rivalEntry = records.getFirst().entry();
+    records = List.of();
+
+    assertThatThrownBy(this::publishLibrary).hasMessageContaining("other content");
+
+    assertThat(directory.resolve("content/1.title")).exists();
+  }
+
   private List<Publisher.Result> publishLibrary() throws IOException {
     List<Publisher.Result> results = new ArrayList<>();
     new Publisher(client, directory.resolve("content"), null)
@@ -142,6 +155,7 @@ class PublisherTest {
     call.sendJson(
         batch.titles().stream()
             .map(title -> title.createEntry(title.name().equals("film") ? firstId : firstId + 1))
+            .map(entry -> rivalEntry != null && entry.name().equals("film") ? rivalEntry : entry)
             .toList());
   }
 }
