@@ -308,14 +308,12 @@ class ServerOperationTest {
         .untilAsserted(() -> runLocal("policy", "withdraw-title", "film", trackers, credential));
     awaitPieceStatus(film, 410);
 
-    runLocal("policy", "withdraw-title", "film", "--undo", trackers, credential);
-    awaitPieceStatus(film, 200);
-
     server.close();
-    runLocal("policy", "withdraw-title", "film", trackers, credential);
     ContentServer restarted = startServer(Map.of());
     var address = new ServerAddress(1, restarted.getAddress(), restarted.getKeyFingerprint());
     await().atMost(TIMEOUT).until(() -> fetchPieceStatus(address, film.accessPass()) == 410);
+    runLocal("policy", "withdraw-title", "film", "--undo", trackers, credential);
+    await().atMost(TIMEOUT).until(() -> fetchPieceStatus(address, film.accessPass()) == 200);
   }
 
   @Test
