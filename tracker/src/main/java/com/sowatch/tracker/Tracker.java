@@ -186,7 +186,8 @@ public final class Tracker implements AutoCloseable {
     FleetMonitor fleet = addPart(new FleetMonitor(plane, dataPlane, maps::getTopology));
     var warnings = new NodeWarnings(plane, config.shardCount(), readCertificateExpiries());
     new ClusterRoutes(config.clusterId(), plane, fleet, warnings).addRoutes(http);
-    new BackupRoutes(plane, maps, config.dataDirectory().resolve("restore")).addRoutes(http);
+    new BackupRoutes(plane, maps, config.dataDirectory().resolve(".restore-staging"))
+        .addRoutes(http);
     new PolicyRoutes(plane, maps, fleet).addRoutes(http);
     addPart(new MonitoringRoutes(plane, dataPlane.getMetrics(), traffic, fleet, warnings))
         .addRoutes(http);

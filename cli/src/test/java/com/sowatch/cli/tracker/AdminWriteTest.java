@@ -145,7 +145,7 @@ class AdminWriteTest {
     single.runner.runCommand("backup", backup);
     Path link =
         Files.createSymbolicLink(
-            directory.resolve("data/restore"), otherDirectory.resolve("missing"));
+            directory.resolve("data/.restore-staging"), otherDirectory.resolve("missing"));
     try {
       assertThat(single.runner.tryCommand("restore", backup, "--yes").errors())
           .contains("no tracker could answer", "tracker 1 cannot store the backup");
