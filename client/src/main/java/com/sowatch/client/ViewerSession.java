@@ -4,7 +4,6 @@ import com.sowatch.client.logic.Path;
 import com.sowatch.client.logic.PieceInventory;
 import com.sowatch.client.logic.Transfer;
 import com.sowatch.client.logic.ViewerAgent;
-import com.sowatch.client.logic.ViewerEnvironment;
 import com.sowatch.client.logic.ViewerSettings;
 import com.sowatch.client.storage.PieceCache;
 import com.sowatch.client.storage.PieceCache.PieceId;
@@ -37,7 +36,6 @@ import com.sowatch.source.storage.StoredPiece;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.util.List;
 import java.util.Objects;
@@ -54,7 +52,7 @@ import org.slf4j.LoggerFactory;
  * its package-private methods are for all other threads.
  */
 final class ViewerSession
-    implements ViewerEnvironment, PieceTransfers.Receiver, PieceStore, ReplyListener {
+    implements DownloadEnvironment, PieceTransfers.Receiver, PieceStore, ReplyListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewerSession.class);
 
   private record Playing(OpenTitle title, ReadScheduler reads) {}
@@ -455,35 +453,6 @@ final class ViewerSession
   @Override
   public void cancelTransfer(Transfer transfer) {
     transfers.cancelTransfer(transfer);
-  }
-
-  @Override
-  public int getReceivedBytes(Transfer transfer) {
-    return PieceTransfers.getDownload(transfer).getReceivedBytes();
-  }
-
-  @Override
-  public int getProgressBytes(Transfer transfer) {
-    return PieceTransfers.getDownload(transfer).getProgressBytes();
-  }
-
-  @Override
-  public boolean isConnected(Transfer transfer) {
-    return PieceTransfers.getDownload(transfer).isConnected();
-  }
-
-  @Override
-  public boolean isRetryInvited(Transfer transfer) {
-    return PieceTransfers.getDownload(transfer).isRetryInvited();
-  }
-
-  @Override
-  public boolean isSegmentCorrupt(Transfer segment, int endOffset, Transfer verified) {
-    int length = endOffset - segment.getOffset();
-    byte[] expected = PieceTransfers.getDownload(verified).getBytes();
-    return !PieceTransfers.getDownload(segment)
-        .getFirstBytes(length)
-        .equals(ByteBuffer.wrap(expected, segment.getOffset(), length));
   }
 
   @Override

@@ -92,6 +92,7 @@ final class DeadlineMonitor {
     job.connectDeadlineMs = nowMs + Math.max(connectMs, computeSpareMs(job, transfer, nowMs));
     job.silentUntilMs = nowMs;
     job.growthCount = 0;
+    job.serverRoundTripMs = 0;
     job.isKeptSlow = false;
     job.checkMs = nowMs + FIRST_VERDICT_MS - MIN_CHECK_SPACING_MS;
     recordSample(job, 0, 0, nowMs);
@@ -101,10 +102,11 @@ final class DeadlineMonitor {
   void extendConnectDeadline(PieceJob job, Transfer transfer) {
     int timeoutMs =
         computeTimeoutMs(PathLatency.FIRST_BYTE_ROUND_TRIP_COUNT * latency.getTrackerRoundTripMs());
+    int measuredMs = computeTimeoutMs(PathLatency.FIRST_BYTE_ROUND_TRIP_COUNT * job.serverRoundTripMs);
     job.connectDeadlineMs =
         Math.max(
             job.connectDeadlineMs,
-            transfer.startedMs + Math.min(timeoutMs, MAX_EXTENDED_TIMEOUT_MS));
+            transfer.startedMs + Math.max(measuredMs, Math.min(timeoutMs, MAX_EXTENDED_TIMEOUT_MS)));
   }
 
   private static int computeTimeoutMs(int expectedMs) {
@@ -149,7 +151,7 @@ final class DeadlineMonitor {
     }
     int remainingBytes = transfer.getLength() - receivedBytes;
     // Bytes arrive in one window for each round trip, so a shorter interval gives no rate.
-    int roundTripMs = Math.max(1, latency.getRoundTripMs());
+    int roundTripMs = Math.max(1, Math.max(latency.getRoundTripMs(), job.serverRoundTripMs));
     int spacingMs = Math.max(MIN_CHECK_SPACING_MS, roundTripMs);
     double bytesPerMs =
         (double) (receivedBytes - job.lastReceivedBytes)
@@ -170,7 +172,7 @@ final class DeadlineMonitor {
         nowMs - job.silentUntilMs
                 < Math.max(MIN_SLOW_START_MS, SLOW_START_ROUND_TRIP_COUNT * roundTripMs)
             && (bytesPerMs > SLOW_START_GROWTH * job.lastBytesPerMs
-                || isWindowLimited(receivedBytes, nowMs - job.silentUntilMs));
+                || isWindowLimited(job, receivedBytes, nowMs - job.silentUntilMs));
     detectSlowStart(job, receivedBytes, bytesPerMs, nowMs);
     if (!isTooSlow) {
       long lastSafeMs =
@@ -212,37 +214,41 @@ final class DeadlineMonitor {
    * Returns whether slow start on a long path explains {@code receivedBytes}, so that a replacement
    * would be as slow. A sender that paces its packets shows no doubling from check to check.
    */
-  private boolean isWindowLimited(int receivedBytes, long elapsedMs) {
-    int roundTripMs = latency.getTrackerRoundTripMs();
+  private boolean isWindowLimited(PieceJob job, int receivedBytes, long elapsedMs) {
+    int roundTripMs = getPathRoundTripMs(job);
     if (roundTripMs <= MAX_SHORT_ROUND_TRIP_MS) {
       return false;
     }
-    double expectedBytes = estimateSlowStartBytes(elapsedMs);
+    double expectedBytes = estimateSlowStartBytes(job, elapsedMs);
     return receivedBytes >= expectedBytes / 3 && receivedBytes <= 2 * expectedBytes;
   }
 
   /** The trackers' round trip alone is no evidence, since sources may be much nearer. */
   private void detectSlowStart(PieceJob job, int receivedBytes, double bytesPerMs, long nowMs) {
-    if (latency.getTrackerRoundTripMs() > MAX_FAST_START_ROUND_TRIP_MS
+    if (getPathRoundTripMs(job) > MAX_FAST_START_ROUND_TRIP_MS
         && job.lastBytesPerMs > 0
         && bytesPerMs > SLOW_START_GROWTH * job.lastBytesPerMs
         && (job.growthCount > 0 || job.lastReceivedBytes <= 4 * INITIAL_WINDOW_BYTES)
-        && receivedBytes <= 2 * estimateSlowStartBytes(nowMs - job.silentUntilMs)
+        && receivedBytes <= 2 * estimateSlowStartBytes(job, nowMs - job.silentUntilMs)
         && ++job.growthCount >= 2) {
       slowStartExpiryMs = nowMs + SLOW_START_VALIDITY_MS;
     }
   }
 
-  private double estimateSlowStartBytes(long elapsedMs) {
-    return INITIAL_WINDOW_BYTES * Math.pow(2, (double) elapsedMs / latency.getTrackerRoundTripMs());
+  private int getPathRoundTripMs(PieceJob job) {
+    return Math.max(latency.getTrackerRoundTripMs(), job.serverRoundTripMs);
+  }
+
+  private double estimateSlowStartBytes(PieceJob job, long elapsedMs) {
+    return INITIAL_WINDOW_BYTES * Math.pow(2, (double) elapsedMs / getPathRoundTripMs(job));
   }
 
   /** Returns how long a new connection needs for {@code byteCount}, however fast its source is. */
-  private long estimateNewConnectionMs(int byteCount) {
+  private long estimateNewConnectionMs(PieceJob job, int byteCount) {
     double doublingCount = Math.log1p((double) byteCount / INITIAL_WINDOW_BYTES) / Math.log(2);
     return (long)
         ((PathLatency.FIRST_BYTE_ROUND_TRIP_COUNT + doublingCount + PACING_ROUND_TRIP_COUNT)
-            * latency.getTrackerRoundTripMs());
+            * getPathRoundTripMs(job));
   }
 
   /**
@@ -257,9 +263,9 @@ final class DeadlineMonitor {
     boolean isStalled =
         receivedBytes == job.lastReceivedBytes
             && nowMs - job.lastProgressMs
-                >= SLOW_PATH_FACTOR * (long) latency.getTrackerRoundTripMs();
-    long expectedEndMs = transfer.startedMs + estimateNewConnectionMs(transfer.getLength());
-    long replacementEndMs = nowMs + estimateNewConnectionMs(transfer.getLength() - receivedBytes);
+                >= SLOW_PATH_FACTOR * (long) getPathRoundTripMs(job);
+    long expectedEndMs = transfer.startedMs + estimateNewConnectionMs(job, transfer.getLength());
+    long replacementEndMs = nowMs + estimateNewConnectionMs(job, transfer.getLength() - receivedBytes);
     double meanEndMs =
         job.silentUntilMs
             + (double) (nowMs - job.silentUntilMs) * transfer.getLength() / receivedBytes;

@@ -1,5 +1,6 @@
 package com.sowatch.client.logic;
 
+import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Limits;
@@ -74,6 +75,17 @@ abstract class JobQueue {
 
   /** A transfer has completed at the rates of {@code sample}. */
   void recordSample(Downlink.Sample sample, long nowMs) {}
+
+  /** Returns whether transfers like {@code sample} are on time, yet too slow for playback. */
+  final boolean isBelowBitrate(Downlink.Sample sample) {
+    return sample.totalBytesPerMs() < getPlaybackBytesPerMs()
+        && !downlink.isSlotRate(sample.bytesPerMs())
+        && sample.bytesPerMs() * Timing.PIECE_DEADLINE_MS > title.pieceBytes();
+  }
+
+  double getPlaybackBytesPerMs() {
+    return (double) title.pieceBytes() / title.pieceDurationMs();
+  }
 
   /** Returns the leases to ask for. */
   abstract int getSlotCount();

@@ -10,7 +10,7 @@ final class PathLatency {
   /** A sample includes retransmissions and commits, so only a persistent increase counts. */
   private static final int MAX_INCREASE_MS = 10;
 
-  private static final int MAX_ROUND_TRIP_MS = 1_250;
+  static final int MAX_ROUND_TRIP_MS = 1_250;
 
   /** A late first byte may come from a paused source, and must not slow every later verdict. */
   private static final int MAX_SOURCE_ROUND_TRIP_MS = 500;

@@ -232,6 +232,7 @@ public final class PieceFetcher {
     if (transfer.getLength() >= MIN_SAMPLE_SHARE * queue.title.pieceBytes()) {
       downlink.recordSample(sample);
       queue.recordSample(sample, nowMs);
+      comparison.recordShortfall(queue.isBelowBitrate(sample) ? sample.bytesPerMs() : 0);
     }
     endTransfer(job, transfer, nowMs);
     queue.completeJob(job, nowMs);
@@ -318,6 +319,8 @@ public final class PieceFetcher {
 
   private void checkRate(JobQueue current, PieceJob job, Transfer transfer, long nowMs) {
     int receivedBytes = environment.getProgressBytes(transfer);
+    int maxRoundTripMs = transfer.getSource().isServer() ? PathLatency.MAX_ROUND_TRIP_MS : 0;
+    job.serverRoundTripMs = Math.min(environment.getRoundTripMs(transfer), maxRoundTripMs);
     if (receivedBytes == 0 && environment.isConnected(transfer)) {
       monitor.extendConnectDeadline(job, transfer);
     }
@@ -337,7 +340,7 @@ public final class PieceFetcher {
       }
     }
     if (!job.isWaiting() && monitor.isLagging(job, transfer, nowMs)) {
-      comparison.tryStart(job, transfer, nowMs);
+      comparison.tryStart(job, transfer, job.lastBytesPerMs, nowMs);
     }
   }
 
@@ -407,6 +410,7 @@ public final class PieceFetcher {
     Transfer transfer = new Transfer(title, job.piece, job.offset, source, job.lastSegment, nowMs);
     beginAttempt(job, transfer, nowMs);
     environment.startTransfer(transfer);
+    comparison.onTransferStarted(job, transfer, nowMs);
     return job.getNextCheckMs();
   }
 

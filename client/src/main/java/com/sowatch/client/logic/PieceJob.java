@@ -45,6 +45,9 @@ final class PieceJob {
   int lastReceivedBytes;
   double lastBytesPerMs;
 
+  /** The measured round trip of the running transfer if it is from a server, or else 0. */
+  int serverRoundTripMs;
+
   /** The checks at which the running transfer's rate grew as in slow start. */
   int growthCount;
 

@@ -66,6 +66,7 @@ final class ReaderQueue extends JobQueue {
   private long updatedMs;
   private long nextStartMs = Long.MIN_VALUE;
   private int steadyIntervalMs;
+  private double playbackBytesPerMs;
 
   /** Prefetches may overlap beyond the slots, because the windows of two leases may. */
   private int prefetchCount = 1;
@@ -194,6 +195,11 @@ final class ReaderQueue extends JobQueue {
   }
 
   @Override
+  double getPlaybackBytesPerMs() {
+    return playbackBytesPerMs;
+  }
+
+  @Override
   int getSteadyIntervalMs() {
     return steadyIntervalMs;
   }
@@ -271,6 +277,7 @@ final class ReaderQueue extends JobQueue {
       piecesPerMs += stream.isSequential ? rate : 0;
       starvedPiecesPerMs += stream.countRecentWaits(nowMs) >= MIN_STARVED_WAIT_COUNT ? rate : 0;
     }
+    playbackBytesPerMs = piecesPerMs * title.pieceBytes();
     double intervalMs = 1 / piecesPerMs;
     int meanCount =
         downlink.isSerial(title.pieceBytes(), intervalMs)
@@ -284,7 +291,7 @@ final class ReaderQueue extends JobQueue {
             : Math.min(
                 Math.max(starvedSlotCount, peakCount),
                 probe.findUsefulCount(
-                    meanCount, title.pieceBytes(), piecesPerMs * title.pieceBytes(), nowMs));
+                    meanCount, title.pieceBytes(), playbackBytesPerMs, nowMs));
     int awaitedCount = 0;
     long nextMs = Long.MAX_VALUE;
     for (PieceJob job : jobs) {

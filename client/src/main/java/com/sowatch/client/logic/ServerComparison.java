@@ -13,6 +13,8 @@ final class ServerComparison {
   private static final int MIN_DURATION_MS = 400;
 
   private static final int DURATION_ROUND_TRIP_COUNT = 6;
+  private static final int MAX_DURATION_ROUND_TRIP_COUNT = 10;
+  private static final int MAX_DELAY_MS = 200;
 
   /**
    * A request that only takes over the other's share of the downlink cannot be this much faster.
@@ -24,6 +26,9 @@ final class ServerComparison {
 
   private static final int MIN_COST_MS = 2_000;
   private static final int BURST_MS = 12_000;
+
+  /** The first transfer from a source includes its slow start. */
+  private static final int MIN_SHORTFALL_COUNT = 2;
 
   private final DirectServers servers;
   private final PathLatency latency;
@@ -47,14 +52,31 @@ final class ServerComparison {
   /** Advances by the cost of each lost comparison, at most {@link #BURST_MS} ahead of the clock. */
   private long budgetMs = Long.MIN_VALUE;
 
+  private int shortfallCount;
+  private double shortfallBytesPerMs;
+
   ServerComparison(DirectServers servers, PathLatency latency, TransferEnvironment environment) {
     this.servers = servers;
     this.latency = latency;
     this.environment = environment;
   }
 
+  /** Records a completed transfer. {@code bytesPerMs} is 0 unless it was below the bitrate. */
+  void recordShortfall(double bytesPerMs) {
+    shortfallCount = bytesPerMs > 0 ? shortfallCount + 1 : 0;
+    shortfallBytesPerMs = bytesPerMs;
+  }
+
+  /** A small piece meets its deadline at a fraction of the bitrate, so no check would find it. */
+  void onTransferStarted(PieceJob job, Transfer transfer, long nowMs) {
+    if (shortfallCount >= MIN_SHORTFALL_COUNT && job.attemptCount == 1) {
+      shortfallCount = 0;
+      tryStart(job, transfer, shortfallBytesPerMs, nowMs);
+    }
+  }
+
   /** Starts a comparison with the job's running {@code transfer}, unless a limit forbids it. */
-  void tryStart(PieceJob job, Transfer transfer, long nowMs) {
+  void tryStart(PieceJob job, Transfer transfer, double bytesPerMs, long nowMs) {
     if (request != null
         || budgetMs > nowMs + BURST_MS
         || (job.comparisonCount >= servers.getServerCount() && !wasUnconnected)) {
@@ -73,7 +95,7 @@ final class ServerComparison {
     comparedBytes = environment.getProgressBytes(transfer);
     comparedBytesPerMs =
         Math.max(
-            job.lastBytesPerMs, (double) comparedBytes / Math.max(1, nowMs - job.silentUntilMs));
+            bytesPerMs, (double) comparedBytes / Math.max(1, nowMs - job.silentUntilMs));
     silentUntilMs = nowMs;
     request =
         new Transfer(
@@ -92,11 +114,15 @@ final class ServerComparison {
       return null;
     }
     int requestBytes = environment.getProgressBytes(request);
+    int roundTripMs = Math.min(environment.getRoundTripMs(request), PathLatency.MAX_ROUND_TRIP_MS);
     if (requestBytes == 0) {
       silentUntilMs = nowMs;
       comparedBytes = environment.getProgressBytes(transfer);
-      if (nowMs - request.startedMs
-          > MIN_DURATION_MS + latency.estimateFirstByteMs(latency.getServerRoundTripMs())) {
+      int firstByteMs =
+          Math.max(
+              latency.estimateFirstByteMs(latency.getServerRoundTripMs()),
+              PathLatency.FIRST_BYTE_ROUND_TRIP_COUNT * roundTripMs);
+      if (nowMs - request.startedMs > MIN_DURATION_MS + firstByteMs) {
         onTransferEnded(transfer, nowMs);
       }
     } else if (nowMs - silentUntilMs
@@ -108,7 +134,11 @@ final class ServerComparison {
       if (requestBytes >= MIN_SPEEDUP * expectedBytes) {
         return request;
       }
-      onTransferEnded(transfer, nowMs);
+      // A server beyond the trackers gets its slow start, unless a full downlink is its distance.
+      if (nowMs - silentUntilMs >= (long) MAX_DURATION_ROUND_TRIP_COUNT * roundTripMs
+          || computeDelayMs(transfer, nowMs) > MAX_DELAY_MS) {
+        onTransferEnded(transfer, nowMs);
+      }
     }
     return null;
   }
@@ -128,8 +158,7 @@ final class ServerComparison {
     if (request == null || compared == null || (transfer != request && transfer != compared)) {
       return;
     }
-    double usefulMs = (environment.getProgressBytes(compared) - comparedBytes) / comparedBytesPerMs;
-    long delayMs = nowMs - silentUntilMs - (long) usefulMs;
+    long delayMs = computeDelayMs(compared, nowMs);
     budgetMs = Math.max(budgetMs, nowMs) + Math.max(MIN_COST_MS, DELAY_COST_FACTOR * delayMs);
     servers.recordSlowServer(request.getSource());
     wasUnconnected =
@@ -143,5 +172,11 @@ final class ServerComparison {
   /** Returns when to call {@link #findWinner} next at the latest. */
   long findNextCheckMs(long nowMs) {
     return request == null ? Long.MAX_VALUE : nowMs + CHECK_SPACING_MS;
+  }
+
+  /** Returns by how much the request has delayed the compared {@code transfer}. */
+  private long computeDelayMs(Transfer transfer, long nowMs) {
+    double usefulMs = (environment.getProgressBytes(transfer) - comparedBytes) / comparedBytesPerMs;
+    return nowMs - silentUntilMs - (long) usefulMs;
   }
 }

@@ -48,4 +48,9 @@ public interface TransferEnvironment {
 
   /** The piece that {@code transfer} completed is now held. */
   void onPieceAccepted(Transfer transfer, boolean isLate);
+
+  /** Returns the round trip of the transfer's connection, or 0 if it is unknown. */
+  default int getRoundTripMs(Transfer transfer) {
+    return 0;
+  }
 }

@@ -42,6 +42,9 @@ public final class Download {
   /** The response's HTTP status, or 0. */
   int status;
 
+  /** The shortest round trip of the TCP connection's handshakes, or 0. */
+  int roundTripMs;
+
   /**
    * Describes a download; {@link Downloader#startDownload} starts it.
    *
@@ -95,6 +98,10 @@ public final class Download {
 
   public boolean isConnected() {
     return channel != null && channel.isActive();
+  }
+
+  public int getRoundTripMs() {
+    return roundTripMs;
   }
 
   public boolean isRetryInvited() {

@@ -1,5 +1,7 @@
 package com.sowatch.client.transfer;
 
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.Limits;
@@ -38,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Downloader {
   private static final int MAX_READ_BYTES = 256 * 1_024;
+
+  /** Before the source closes it, but after the pause that follows a burst of three pieces. */
+  private static final int MAX_IDLE_MS = PieceProtocol.IDLE_TIMEOUT_MS - 3_000;
 
   private final EventLoop eventLoop;
   private final Bootstrap bootstrap;
@@ -165,6 +170,8 @@ public final class Downloader {
   private final class Connection extends ResponseReader {
     private final SourceAddress source;
     private @Nullable ScheduledFuture<?> idleTimer;
+    private long handshakeStartMs = MonotonicClock.readMs();
+    private int roundTripMs = Integer.MAX_VALUE;
 
     Connection(Channel channel, SourceAddress source) {
       super(channel);
@@ -177,6 +184,28 @@ public final class Downloader {
         idleTimer.cancel(false);
       }
       super.sendRequest(next);
+      if (roundTripMs == Integer.MAX_VALUE) {
+        recordHandshake();
+      }
+      next.roundTripMs = roundTripMs;
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof SslHandshakeCompletionEvent) {
+        recordHandshake();
+      }
+      context.fireUserEventTriggered(event);
+    }
+
+    /** TCP and TLS each take one round trip, unless a packet is lost. */
+    private void recordHandshake() {
+      long nowMs = MonotonicClock.readMs();
+      roundTripMs = (int) Math.min(roundTripMs, nowMs - handshakeStartMs);
+      handshakeStartMs = nowMs;
+      if (download != null) {
+        download.roundTripMs = roundTripMs;
+      }
     }
 
     @Override
@@ -188,7 +217,7 @@ public final class Downloader {
         idleConnections.addFirst(this);
         idleTimer =
             eventLoop.schedule(
-                this::closeChannel, PieceProtocol.IDLE_TIMEOUT_MS / 2, TimeUnit.MILLISECONDS);
+                this::closeChannel, MAX_IDLE_MS, TimeUnit.MILLISECONDS);
       } else {
         closeChannel();
       }

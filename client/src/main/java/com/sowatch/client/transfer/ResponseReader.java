@@ -24,7 +24,7 @@ class ResponseReader extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResponseReader.class);
 
   final Channel channel;
-  private @Nullable Download download;
+  @Nullable Download download;
   private boolean isKeepAlive;
 
   ResponseReader(Channel channel) {

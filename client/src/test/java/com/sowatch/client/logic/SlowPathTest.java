@@ -21,11 +21,7 @@ class SlowPathTest extends ClusterFixture {
 
   @Test
   void slowFirstPieceDoesNotExcuseASlowPeer() {
-    TestViewer peer = cluster.addViewer(1);
-    peer.inventory.addPieces(TITLE.id(), 1, TITLE.getPieceCount());
-    peer.play(TITLE, 1);
-    cluster.runFor(1_000);
-    peer.uploadBytesPerMs = 312;
+    addPeer(TITLE).uploadBytesPerMs = 312;
     server.uploadBytesPerMs = 5_000;
     viewer.agent.setStartDirect(true);
     viewer.downlinkBytesPerMs = 250;
@@ -233,5 +229,54 @@ class SlowPathTest extends ClusterFixture {
     viewer.pauseAfterFirstByteMs = 9_000;
 
     assertThat(readPieces(TITLE, 1)).isLessThan(45_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {64_000, 250_000, 500_000})
+  void smallPiecesDoNotKeepAPeerThatIsBelowTheBitrate(int pieceBytes) {
+    Title title = new Title(1, 60_000_000, pieceBytes, pieceBytes / 500);
+    addPeer(title).uploadBytesPerMs = 200;
+    viewer.agent.setStartDirect(true);
+
+    viewer.play(title, 0);
+    cluster.runFor(60_000);
+
+    assertThat(viewer.acceptedTransfers.size()).isGreaterThan(56_000 / title.pieceDurationMs());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {150, 250})
+  void serverBeyondTheTrackersReplacesASlowPeer(int roundTripMs) {
+    addPeer(TITLE).uploadBytesPerMs = 312;
+    server.uploadBytesPerMs = 5_000;
+    server.roundTripMs = roundTripMs;
+    viewer.agent.setStartDirect(true);
+    viewer.downlinkBytesPerMs = 250;
+    viewer.play(TITLE, 0);
+    viewer.fetchPieces(1);
+    viewer.downlinkBytesPerMs = Integer.MAX_VALUE;
+    viewer.fetchPieces(3);
+
+    assertThat(viewer.fetchPieces(5)).allMatch(transfer -> transfer.getSource().isServer());
+  }
+
+  @Test
+  void slowStartIsNotJudgedByTheRoundTripToTheTrackers() {
+    server.uploadBytesPerMs = 5_000;
+    server.roundTripMs = 600;
+    viewer.agent.setStartDirect(true);
+
+    readPieces(TITLE, 1);
+
+    assertThat(viewer.startedTransfers).filteredOn(transfer -> transfer.getPiece() == 0).hasSize(1);
+  }
+
+  /** Adds a peer that holds all pieces but the first. */
+  private TestViewer addPeer(Title title) {
+    TestViewer peer = cluster.addViewer(1);
+    peer.inventory.addPieces(title.id(), 1, title.getPieceCount());
+    peer.play(title, 1);
+    cluster.runFor(1_000);
+    return peer;
   }
 }

@@ -21,6 +21,10 @@ abstract class TestNode implements Sender, TrackerTransport {
   long incarnation;
   UploadGate gate;
   int uploadBytesPerMs = 1_000;
+
+  /** Above 0, each new connection to it needs a handshake and slow start. */
+  int roundTripMs;
+
   boolean isCorrupt;
   boolean isCrashed;
 

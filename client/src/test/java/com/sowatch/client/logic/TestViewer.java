@@ -36,6 +36,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
   private final class Download implements UploadGate.Upload {
     final Transfer transfer;
     final TestNode source;
+    final int handshakeMs;
     final long viewerIncarnation = incarnation;
     int receivedBytes;
     boolean isCorrupt;
@@ -47,6 +48,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
     Download(Transfer transfer) {
       this.transfer = transfer;
       source = requireNonNull(cluster.nodes.get(transfer.getSource().getSourceId()));
+      handshakeMs = (windowBytesBySource.containsKey(source) ? 1 : 3) * source.roundTripMs;
     }
 
     @Override
@@ -72,11 +74,12 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
 
     /** Each delivered byte widens the window by one, as in slow start. */
     private int limitByWindow(int byteCount) {
-      if (slowStartRoundTripMs == 0) {
+      int roundTripMs = Math.max(slowStartRoundTripMs, source.roundTripMs);
+      if (roundTripMs == 0) {
         return byteCount;
       }
       int windowBytes = windowBytesBySource.getOrDefault(source, INITIAL_WINDOW_BYTES);
-      int limitedCount = Math.min(byteCount, windowBytes / slowStartRoundTripMs * STEP_MS);
+      int limitedCount = Math.min(byteCount, windowBytes / roundTripMs * STEP_MS);
       windowBytesBySource.put(source, windowBytes + limitedCount);
       return limitedCount;
     }
@@ -102,7 +105,7 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
         poll();
         return;
       }
-      long elapsedMs = cluster.nowMs - transfer.startedMs - firstByteDelayMs;
+      long elapsedMs = cluster.nowMs - transfer.startedMs - firstByteDelayMs - handshakeMs;
       if (!source.isCrashed && elapsedMs >= 0 && elapsedMs < pauseAfterFirstByteMs) {
         receivedBytes = 1;
       } else if (!source.isCrashed && elapsedMs >= 0) {
@@ -265,6 +268,9 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
   public void cancelTransfer(Transfer transfer) {
     Download download = getDownload(transfer);
     download.isCancelled = true;
+    if (download.source.roundTripMs > 0) {
+      windowBytesBySource.remove(download.source);
+    }
     openDownloads.remove(download);
     download.source.gate.releaseSlot(download);
   }
@@ -278,6 +284,12 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
   public boolean isConnected(Transfer transfer) {
     return !getDownload(transfer).source.isCrashed
         && cluster.nowMs >= transfer.startedMs + connectDelayMs;
+  }
+
+  @Override
+  public int getRoundTripMs(Transfer transfer) {
+    int roundTripMs = getDownload(transfer).source.roundTripMs;
+    return isConnected(transfer) && cluster.nowMs >= transfer.startedMs + roundTripMs ? roundTripMs : 0;
   }
 
   @Override

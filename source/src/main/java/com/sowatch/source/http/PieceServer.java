@@ -1,5 +1,6 @@
 package com.sowatch.source.http;
 
+import io.netty.channel.epoll.EpollSocketChannel;
 import com.sowatch.source.net.TcpListener;
 import com.sowatch.source.quic.QuicSocket;
 import com.sowatch.source.runtime.SourceInterceptor;
@@ -53,7 +54,7 @@ public final class PieceServer implements AutoCloseable {
 
   public void serveTcp(TcpListener listener, SslContext tlsContext) {
     listener.startAccepting(connection -> {
-      connection.config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
+      limitSendBuffer(connection);
       var limits = new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES);
       connection
           .pipeline()
@@ -73,6 +74,18 @@ public final class PieceServer implements AutoCloseable {
   @Override
   public void close() {
     context.limiter().closeConnections();
+  }
+
+  /**
+   * A server limits only the unsent bytes, so that a long path gets the slot rate too. A peer's
+   * bytes in flight may still be queued on its own uplink.
+   */
+  private void limitSendBuffer(Channel connection) {
+    if (context.admission().isServer() && connection instanceof EpollSocketChannel socket) {
+      socket.config().setTcpNotSentLowAt(SEND_BUFFER_BYTES);
+    } else {
+      connection.config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
+    }
   }
 
   private void addConnection(Channel connection) {

@@ -109,6 +109,10 @@ public final class UploadAdmission {
     return busyMs;
   }
 
+  boolean isServer() {
+    return accessKeys != null;
+  }
+
   /** Verifies the ticket or access pass in an Authorization header. */
   Requester authenticateRequest(String authorization, int titleId) throws RefusedException {
     Requester requester = verifyAuthorization(authorization, titleId);
