@@ -9,7 +9,7 @@ An upload frees its slot when the kernel has its last byte. Linux autotunes a se
 4 MB, which holds a whole piece: the slot would be free at once while the bytes were still queued,
 and a reader that never reads would go unnoticed. The buffer is fixed at 256 KB, which Linux
 doubles. By arithmetic that allows about 30 Mbit/s over a 100 ms round trip, above the slot rate.
-Loopback still reaches 5 GB/s.
+Loopback still reaches 5 GB/s. Longer paths were capped by it, so servers now limit only the unsent bytes ([playback-7](bugs/playback-7.md)).
 
 ## Several readers, one playback position
 

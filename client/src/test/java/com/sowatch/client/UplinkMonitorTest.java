@@ -75,6 +75,20 @@ class UplinkMonitorTest {
     assertThat(monitor.isYielding(nowMs)).isEqualTo(isYieldExpected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, false", "5, true"})
+  void onlyAQueueThatKeepsRefillingProlongsAYield(int raisedCount, boolean isYieldExpected) {
+    sendHeartbeats(1, 0, false, 19);
+    sendHeartbeats(3, 150, true, 8);
+
+    while (nowMs < 30 * 60_000) {
+      sendHeartbeats(raisedCount, 210, false, 0);
+      sendHeartbeats(2, 150, false, 0);
+    }
+
+    assertThat(monitor.isYielding(nowMs)).isEqualTo(isYieldExpected);
+  }
+
   /** Uploads run for a second between heartbeats, unless {@code megabits} is 0. */
   private void sendHeartbeats(int count, int delayMs, boolean isUploading, int megabits) {
     for (int i = 0; i < count; i++) {

@@ -102,11 +102,13 @@ final class DeadlineMonitor {
   void extendConnectDeadline(PieceJob job, Transfer transfer) {
     int timeoutMs =
         computeTimeoutMs(PathLatency.FIRST_BYTE_ROUND_TRIP_COUNT * latency.getTrackerRoundTripMs());
-    int measuredMs = computeTimeoutMs(PathLatency.FIRST_BYTE_ROUND_TRIP_COUNT * job.serverRoundTripMs);
+    int measuredMs =
+        computeTimeoutMs(PathLatency.FIRST_BYTE_ROUND_TRIP_COUNT * job.serverRoundTripMs);
     job.connectDeadlineMs =
         Math.max(
             job.connectDeadlineMs,
-            transfer.startedMs + Math.max(measuredMs, Math.min(timeoutMs, MAX_EXTENDED_TIMEOUT_MS)));
+            transfer.startedMs
+                + Math.max(measuredMs, Math.min(timeoutMs, MAX_EXTENDED_TIMEOUT_MS)));
   }
 
   private static int computeTimeoutMs(int expectedMs) {
@@ -262,10 +264,10 @@ final class DeadlineMonitor {
     }
     boolean isStalled =
         receivedBytes == job.lastReceivedBytes
-            && nowMs - job.lastProgressMs
-                >= SLOW_PATH_FACTOR * (long) getPathRoundTripMs(job);
+            && nowMs - job.lastProgressMs >= SLOW_PATH_FACTOR * (long) getPathRoundTripMs(job);
     long expectedEndMs = transfer.startedMs + estimateNewConnectionMs(job, transfer.getLength());
-    long replacementEndMs = nowMs + estimateNewConnectionMs(job, transfer.getLength() - receivedBytes);
+    long replacementEndMs =
+        nowMs + estimateNewConnectionMs(job, transfer.getLength() - receivedBytes);
     double meanEndMs =
         job.silentUntilMs
             + (double) (nowMs - job.silentUntilMs) * transfer.getLength() / receivedBytes;

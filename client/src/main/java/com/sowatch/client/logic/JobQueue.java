@@ -1,10 +1,10 @@
 package com.sowatch.client.logic;
 
-import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Assignment;
 import com.sowatch.protocol.LeaseWindow;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Numbers;
+import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Title;
 import java.util.ArrayList;
 import java.util.List;

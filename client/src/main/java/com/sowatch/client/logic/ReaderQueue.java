@@ -290,8 +290,7 @@ final class ReaderQueue extends JobQueue {
             ? 0
             : Math.min(
                 Math.max(starvedSlotCount, peakCount),
-                probe.findUsefulCount(
-                    meanCount, title.pieceBytes(), playbackBytesPerMs, nowMs));
+                probe.findUsefulCount(meanCount, title.pieceBytes(), playbackBytesPerMs, nowMs));
     int awaitedCount = 0;
     long nextMs = Long.MAX_VALUE;
     for (PieceJob job : jobs) {

@@ -43,6 +43,7 @@ final class SearchSchedule {
   private static final class Candidate {
     long requestedMs = NOT_REQUESTED;
     boolean isOpen;
+    boolean isAdmitted;
     boolean isOverloaded;
   }
 
@@ -67,8 +68,12 @@ final class SearchSchedule {
   /** It doubles, so that any working path gets the time for its handshake and its first byte. */
   private int connectedTimeoutMs = 2 * TIMEOUT_MS;
 
-  /** Until then, requests overlap only {@link #TIMEOUT_MS} apart. */
+  /** Until then, requests that have connected overlap only {@link #TIMEOUT_MS} apart. */
   private final long congestionEndMs;
+
+  // The latest such request while it is open, and until when it has the downlink to itself.
+  private @Nullable Transfer exclusiveRequest;
+  private long exclusiveEndMs;
 
   /** The one request that may take twice the time to connect, in case the path is that long. */
   private @Nullable Transfer extendedRequest;
@@ -108,12 +113,11 @@ final class SearchSchedule {
         Math.max(1, Math.min(RequestPace.MIN_SPACING_MS, PASS_MS / Math.max(1, servers.size())));
     // The direct attempt counts as the first request.
     int overlapSpacingMs =
-        nowMs < congestionEndMs
-            ? TIMEOUT_MS
-            : Math.min(CHECK_SPACING_MS, RequestPace.MAX_SPACING_MS / (requestCount + 1));
+        Math.min(CHECK_SPACING_MS, RequestPace.MAX_SPACING_MS / (requestCount + 1));
     nextPollMs =
         lastRequestMs
             + Math.max(minSpacingMs, openCount > 0 || hasOtherTransfer ? overlapSpacingMs : 0);
+    nextPollMs = exclusiveRequest == null ? nextPollMs : Math.max(nextPollMs, exclusiveEndMs);
     if (nowMs < nextPollMs) {
       nextPollMs = Math.min(nextPollMs, nowMs + CHECK_SPACING_MS);
       return null;
@@ -135,6 +139,20 @@ final class SearchSchedule {
     lastRequestMs = nowMs;
     nextPollMs = nowMs + minSpacingMs;
     return servers.get(index);
+  }
+
+  /** Returns false if the response to the connected {@code request} would add to a congestion. */
+  boolean admitConnection(Transfer request, long nowMs) {
+    Candidate candidate = getCandidate(request.getSource().getEndpoint());
+    if (nowMs < congestionEndMs && !candidate.isAdmitted) {
+      if (exclusiveRequest != null && nowMs < exclusiveEndMs) {
+        return false;
+      }
+      candidate.isAdmitted = true;
+      exclusiveRequest = request;
+      exclusiveEndMs = nowMs + TIMEOUT_MS;
+    }
+    return true;
   }
 
   /** Returns whether {@code request}, which is older than {@link #TIMEOUT_MS}, must end now. */
@@ -163,8 +181,10 @@ final class SearchSchedule {
   private Candidate closeRequest(Transfer request, long requestedMs) {
     Candidate candidate = getCandidate(request.getSource().getEndpoint());
     extendedRequest = request == extendedRequest ? null : extendedRequest;
+    exclusiveRequest = request == exclusiveRequest ? null : exclusiveRequest;
     openCount -= candidate.isOpen ? 1 : 0;
     candidate.isOpen = false;
+    candidate.isAdmitted = false;
     candidate.requestedMs = requestedMs;
     return candidate;
   }

@@ -94,8 +94,7 @@ final class ServerComparison {
     compared = transfer;
     comparedBytes = environment.getProgressBytes(transfer);
     comparedBytesPerMs =
-        Math.max(
-            bytesPerMs, (double) comparedBytes / Math.max(1, nowMs - job.silentUntilMs));
+        Math.max(bytesPerMs, (double) comparedBytes / Math.max(1, nowMs - job.silentUntilMs));
     silentUntilMs = nowMs;
     request =
         new Transfer(

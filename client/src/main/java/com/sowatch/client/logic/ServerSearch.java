@@ -79,6 +79,10 @@ final class ServerSearch {
           && schedule.checkTimeout(request, environment.isConnected(request), nowMs)) {
         environment.cancelTransfer(request);
         onRequestFailed(request, FailureKind.UNREACHABLE, nowMs);
+      } else if (environment.isConnected(request) && !schedule.admitConnection(request, nowMs)) {
+        environment.cancelTransfer(request);
+        openRequests.remove(request);
+        recordFailure(request, null);
       }
     }
     if (schedule.hasRequested() && servers.tryRequestDescriptor(nowMs)) {

@@ -1,12 +1,11 @@
 package com.sowatch.client.transfer;
 
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.KeyFingerprint;
 import com.sowatch.protocol.Limits;
 import com.sowatch.source.http.PieceProtocol;
 import com.sowatch.source.net.TcpChannels;
+import com.sowatch.source.runtime.MonotonicClock;
 import com.sowatch.source.tls.PinnedTls;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -21,6 +20,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.net.InetAddress;
@@ -215,9 +215,7 @@ public final class Downloader {
           && streamIdleConnections(source).count() < Limits.MAX_LIST_SIZE) {
         // The latest is used first, so that those which the viewer no longer needs time out.
         idleConnections.addFirst(this);
-        idleTimer =
-            eventLoop.schedule(
-                this::closeChannel, MAX_IDLE_MS, TimeUnit.MILLISECONDS);
+        idleTimer = eventLoop.schedule(this::closeChannel, MAX_IDLE_MS, TimeUnit.MILLISECONDS);
       } else {
         closeChannel();
       }

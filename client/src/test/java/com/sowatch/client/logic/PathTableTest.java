@@ -7,6 +7,7 @@ import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.PathKind;
 import com.sowatch.protocol.Ticket;
+import com.sowatch.testing.ExpectedFailure;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -114,6 +115,18 @@ class PathTableTest {
     }
 
     assertThat(listDialedEndpoints()).containsExactly(SOURCE);
+  }
+
+  @Test
+  @ExpectedFailure("local-subnets")
+  void peerThatNoMulticastReachesIsDialedLocally() {
+    retainConnector(PathKind.RENDEZVOUS, LOCAL);
+
+    for (long nowMs = 0; nowMs < Long.MAX_VALUE; ) {
+      nowMs = table.poll(nowMs);
+    }
+
+    assertThat(listDialedEndpoints()).contains(LOCAL);
   }
 
   @Test

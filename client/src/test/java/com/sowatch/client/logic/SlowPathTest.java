@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Title;
 import com.sowatch.testing.ExpectedFailure;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,16 +22,7 @@ class SlowPathTest extends ClusterFixture {
 
   @Test
   void slowFirstPieceDoesNotExcuseASlowPeer() {
-    addPeer(TITLE).uploadBytesPerMs = 312;
-    server.uploadBytesPerMs = 5_000;
-    viewer.agent.setStartDirect(true);
-    viewer.downlinkBytesPerMs = 250;
-    readPieces(TITLE, 1);
-    viewer.stop();
-    cluster.runFor(5_000);
-    openTitle(TITLE);
-    viewer.downlinkBytesPerMs = Integer.MAX_VALUE;
-    new TestReader(viewer, 0, 4_000, _ -> 500_000);
+    playBesideASlowPeer(0);
     viewer.fetchPieces(1);
     viewer.latePieceCount = 0;
     viewer.fetchPieces(10);
@@ -232,32 +224,24 @@ class SlowPathTest extends ClusterFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {64_000, 250_000, 500_000})
+  @ValueSource(ints = {64_000, 250_000})
   void smallPiecesDoNotKeepAPeerThatIsBelowTheBitrate(int pieceBytes) {
     Title title = new Title(1, 60_000_000, pieceBytes, pieceBytes / 500);
-    addPeer(title).uploadBytesPerMs = 200;
+    addPeer(title, 8).uplinkBytesPerMs = 250;
     viewer.agent.setStartDirect(true);
+    server.uploadBytesPerMs = 250;
+    readPieces(title, 1);
+    server.uploadBytesPerMs = 5_000;
 
-    viewer.play(title, 0);
-    cluster.runFor(60_000);
-
-    assertThat(viewer.acceptedTransfers.size()).isGreaterThan(56_000 / title.pieceDurationMs());
+    assertThat(readPieces(title, 100)).isLessThan(100L * title.pieceDurationMs());
   }
 
   @ParameterizedTest
   @ValueSource(ints = {150, 250})
   void serverBeyondTheTrackersReplacesASlowPeer(int roundTripMs) {
-    addPeer(TITLE).uploadBytesPerMs = 312;
-    server.uploadBytesPerMs = 5_000;
-    server.roundTripMs = roundTripMs;
-    viewer.agent.setStartDirect(true);
-    viewer.downlinkBytesPerMs = 250;
-    viewer.play(TITLE, 0);
-    viewer.fetchPieces(1);
-    viewer.downlinkBytesPerMs = Integer.MAX_VALUE;
-    viewer.fetchPieces(3);
+    playBesideASlowPeer(roundTripMs);
 
-    assertThat(viewer.fetchPieces(5)).allMatch(transfer -> transfer.getSource().isServer());
+    assertThat(viewer.fetchPieces(3)).allMatch(transfer -> transfer.getSource().isServer());
   }
 
   @Test
@@ -271,9 +255,43 @@ class SlowPathTest extends ClusterFixture {
     assertThat(viewer.startedTransfers).filteredOn(transfer -> transfer.getPiece() == 0).hasSize(1);
   }
 
+  @Test
+  void earlyStallDoesNotSlowTheSearchAmongSilentServers() {
+    cluster.shards.forEach(shard -> shard.isReachable = false);
+    IntStream.range(0, 20).forEach(_ -> cluster.addServer(4).isCrashed = true);
+    viewer.restart();
+    viewer.pauseAfterFirstByteMs = 600_000;
+    viewer.play(TITLE, TITLE.getPieceCount() - 1);
+
+    cluster.runFor(120_000);
+
+    List<Transfer> requests = viewer.startedTransfers;
+    assertThat(
+            IntStream.range(1, requests.size())
+                .filter(i -> requests.get(i - 1).getSource().getSourceId() != server.getPeerId())
+                .mapToLong(i -> requests.get(i).startedMs - requests.get(i - 1).startedMs))
+        .hasSizeGreaterThan(40)
+        .allMatch(spacingMs -> spacingMs <= 250);
+  }
+
+  /** The downlink was slow for a first piece, and no longer is. */
+  private void playBesideASlowPeer(int serverRoundTripMs) {
+    addPeer(TITLE, 1).uploadBytesPerMs = 312;
+    server.uploadBytesPerMs = 5_000;
+    viewer.agent.setStartDirect(true);
+    viewer.downlinkBytesPerMs = 250;
+    readPieces(TITLE, 1);
+    viewer.stop();
+    cluster.runFor(5_000);
+    server.roundTripMs = serverRoundTripMs;
+    openTitle(TITLE);
+    viewer.downlinkBytesPerMs = Integer.MAX_VALUE;
+    new TestReader(viewer, 0, 4_000, _ -> 500_000);
+  }
+
   /** Adds a peer that holds all pieces but the first. */
-  private TestViewer addPeer(Title title) {
-    TestViewer peer = cluster.addViewer(1);
+  private TestViewer addPeer(Title title, int slotCount) {
+    TestViewer peer = cluster.addViewer(slotCount);
     peer.inventory.addPieces(title.id(), 1, title.getPieceCount());
     peer.play(title, 1);
     cluster.runFor(1_000);

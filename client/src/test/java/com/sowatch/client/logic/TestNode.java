@@ -22,6 +22,9 @@ abstract class TestNode implements Sender, TrackerTransport {
   UploadGate gate;
   int uploadBytesPerMs = 1_000;
 
+  /** Shared by its uploads. */
+  int uplinkBytesPerMs = Integer.MAX_VALUE;
+
   /** Above 0, each new connection to it needs a handshake and slow start. */
   int roundTripMs;
 

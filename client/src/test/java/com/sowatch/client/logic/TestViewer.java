@@ -111,6 +111,9 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
       } else if (!source.isCrashed && elapsedMs >= 0) {
         int bytesPerMs =
             Math.min(source.uploadBytesPerMs, downlinkBytesPerMs / (runningDownloads.size() + 1));
+        bytesPerMs =
+            Math.min(
+                bytesPerMs, source.uplinkBytesPerMs / Math.max(1, source.gate.getUploadCount()));
         receivedBytes =
             Math.min(transfer.getLength(), receivedBytes + limitByWindow(STEP_MS * bytesPerMs));
         isCorrupt |= source.isCorrupt;
@@ -289,7 +292,9 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
   @Override
   public int getRoundTripMs(Transfer transfer) {
     int roundTripMs = getDownload(transfer).source.roundTripMs;
-    return isConnected(transfer) && cluster.nowMs >= transfer.startedMs + roundTripMs ? roundTripMs : 0;
+    return isConnected(transfer) && cluster.nowMs >= transfer.startedMs + roundTripMs
+        ? roundTripMs
+        : 0;
   }
 
   @Override

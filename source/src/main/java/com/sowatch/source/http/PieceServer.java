@@ -1,12 +1,12 @@
 package com.sowatch.source.http;
 
-import io.netty.channel.epoll.EpollSocketChannel;
 import com.sowatch.source.net.TcpListener;
 import com.sowatch.source.quic.QuicSocket;
 import com.sowatch.source.runtime.SourceInterceptor;
 import com.sowatch.source.storage.PieceVerifier;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -80,7 +80,7 @@ public final class PieceServer implements AutoCloseable {
    * A server limits only the unsent bytes, so that a long path gets the slot rate too. A peer's
    * bytes in flight may still be queued on its own uplink.
    */
-  private void limitSendBuffer(Channel connection) {
+  void limitSendBuffer(Channel connection) {
     if (context.admission().isServer() && connection instanceof EpollSocketChannel socket) {
       socket.config().setTcpNotSentLowAt(SEND_BUFFER_BYTES);
     } else {

@@ -2,6 +2,7 @@ package com.sowatch.source.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Role;
@@ -19,6 +20,8 @@ import com.sowatch.source.runtime.SourceInterceptor;
 import com.sowatch.source.storage.StoredPiece;
 import com.sowatch.source.tls.PinnedTls;
 import com.sowatch.source.tls.SourceIdentity;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -287,6 +290,19 @@ class PieceServerTest {
   void refusesMalformedRequests(String requestLine, int expectedStatus) throws Exception {
     assertThat(sendRawRequest(openSocket(), requestLine + "\r\n\r\n")).isEqualTo(expectedStatus);
     assertThat(fetchPiece(createPass()).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void serverLimitsUnsentBytesButNotThoseInFlight() throws IOException {
+    assumeTrue(Epoll.isAvailable(), "needs epoll");
+    var socket = new EpollSocketChannel();
+    int defaultBytes = socket.config().getSendBufferSize();
+
+    server.limitSendBuffer(socket);
+
+    assertThat(socket.config().getSendBufferSize()).isEqualTo(defaultBytes);
+    assertThat(socket.config().getTcpNotSentLowAt()).isBetween(1L, PIECE_BYTES / 4L);
+    socket.fd().close();
   }
 
   private void bindServer(int eventLoopCount) throws IOException {
