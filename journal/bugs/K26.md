@@ -7,6 +7,9 @@ Found by a model reviewing the overload checks. At three times the capacity, 4 t
 No fix was tried, because none seems possible for a packet limit. When it falls to a third of the demand, two thirds of the next round of exchanges are dropped before the tracker sees them, and it has no way to
 reach their senders sooner: telling every viewer once takes 13 s. A reply within 3 s for 99% would need the viewers to be paced before the overload. Under a CPU limit a refusal costs about 70% of an answer, so the same holds.
 
+A second model checked that argument. All viewers send within 4.5 s, so their replies are due within 7.5 s, in which at most 56% of them can be received. Followers' answers do not help, since their trackers have the same limit.
+One gap: if only inbound packets are limited, a tracker could send every member an unrequested pace. That is a new message, which existing clients ignore, and it would not help under a CPU limit. It was not built.
+
 The documented guarantee is an answer or a time to return, which holds. Every such viewer keeps its list, and can ask a server directly.
 
 **Test.** `OverloadTest.membersAtThreeTimesCapacityAreAnsweredFromTheStart`, an expected failure.

@@ -14,6 +14,9 @@ expires a source; both, 9 s apart, expire 185.
 | A refused source repeats at the retry time, without a token | 57 | It exceeds a client's promised send budget, at an overloaded tracker |
 | And that time is 0.25 to 0.75 s | 26 | The same |
 | Every source returns after 3.8 s | 1 | At three times a packet limit, 1.24% of the needs are unanswered, against 0.91% and a promise of 1% |
+| The leader holds an expiring source's exchange for up to 1.5 s, until its commits are timely | 47 | With 6 s of late commits, 2,018 needs had no reply in 3 s, against 1,819: it trades a promised refusal for silence |
+
+No holding is lost: a record outlasts a stamp by over 5 minutes, and the checker found no violation in four such runs. No promise says that a live peer is listed.
 
 The large runs were not repeated. A survivor at its network's limit is a matter of sizing.
 

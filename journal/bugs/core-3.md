@@ -32,6 +32,11 @@ A crowd has emptied it before it reaches a true limit.
 
 With 6,000 viewers, 0 of 174 joins were refused in the first 30 s, under a pace of up to 17 s, and 0 of 354 afterwards. With 3,000, none was refused, but that run set no limit at all.
 
+**Third fix.** From a lead of a model testing the levers, and shown only in `NodeAdmissionTest`: recurring light loss keeps an estimate beyond its first minute, so heavy loss then refused joins.
+A limit is now also unproven while loss continues below it, and for 60 s after it is measured again. The bucket refills between such tests, and refused joins drain it, so a waiting crowd keeps it empty.
+
+Bursts of loss that end by themselves look like a limit that the pace has relieved. With 40% for 5 s in every 30 s, that model saw about 45% of its probes paced. No fix was tried.
+
 **Cost.** A crowd that arrives just after a true limit has fallen adds up to a fifth to the viewers. The test still paces viewers, and recurs when the accepted loss has decayed, by calculation after about 8 minutes. Beside an accepted loss of 35%, a real limit is noticed only from 46%.
 
 **Tests.** `PacketLimitEstimatorTest` has its 30% again, and `lossThatContinuesAtAlmostNoRateIsIgnored`. `heavyLossIsNeverIgnoredForLong` asserted the bug: that a loss of 35% at two rates is

@@ -18,6 +18,8 @@ Found by a model testing the trackers. Four viewer ids grew their records to 65,
 
 So on a shared machine, most of a thread's load is the wait for a processor.
 
-**What remains.** About 20 such ids reach the shared rate.
+**Third fix.** About 25 ids with the largest records used up the shared rate, and a peer with 300 ranges was then refused too. A smaller record now has a deeper reserve, which larger ones cannot reach.
 
-**Test.** `ShardCapacityTest`, and for the second fix its `frequentExchangesOfLargeRecordsLogLittleAndDelayNoOtherPeer`.
+**What remains.** An exchange's work grows with the record, so a bound on the shard's work must refuse some below 20 a second. By calculation it now takes about 700 ids to delay that peer's heartbeats.
+
+**Test.** `ShardCapacityTest`, and for the second fix its `frequentExchangesOfLargeRecordsLogLittleAndDelayNoOtherPeer`; for the third, `largestRecordsThatExhaustTheSharedRateShutOutNoSmallerOne`.

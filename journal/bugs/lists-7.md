@@ -10,6 +10,8 @@ Found by a model testing the lists, as [core-11](core-11.md) with a peer. After 
 
 **Cost.** In `sim` with 8,000 viewers, two seeds, the servers' bytes rose from 6,240 to 6,269 MB and from 7,367 to 7,455 MB, of about 400,000 MB played.
 
-**What remains.** A viewer of a title with smaller pieces can still miss a peer's last short run, and needs another source.
+**Second fix.** A viewer of a title with smaller pieces still missed a peer's last short run. Such peers now stay in the index of busy ones, which `Ranker.findBusyPeerWithWindow` searches before a list is refused.
 
-**Test.** `ShardAnswerTest.slowViewerDoesNotHideAPeersFreeWindow`. The reproduction has no refusal.
+**What remains.** Like any search that has a candidate, it reads about 64 peers, so that a shortage of servers cannot overload the shard. Each repetition reads others.
+
+**Tests.** `ShardAnswerTest.slowViewerDoesNotHideAPeersFreeWindow` and `titleWithLargerPiecesDoesNotHideAPeersFreeWindow`. The reproduction has no refusal.

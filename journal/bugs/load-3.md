@@ -19,4 +19,14 @@ In `sim`, which has no such costs, an eleventh of the CPU gives an eleventh of t
 
 The other threads took all that was freed, and still elected no leader. So no shedding or pacing of clients can help: the trackers' fixed work exceeds their CPU.
 
+**Second attempt: longer timeouts.** Elections repeat every 50 to 100 ms, and take a quarter of the CPU while there is no leader, so a backoff seemed promising. Its best case was measured first, with only 500 viewers
+and 1/16 of a CPU for each tracker, one run each:
+
+| `election_timeout_ms` | Acknowledgements a second, of 165 | Replication workers' share of the CPU |
+|---|---|---|
+| 500 | 0 after 3 s | About 25% |
+| 4,000 | About 50 for 10 s, and 0 after 14 s, when the connections timed out | 2 to 7% |
+
+So the groups collapse with almost no load and no elections. The rest of the CPU goes to about twenty periodic tasks and the threads that they wake. A fix must cut that fixed cost severalfold, which was not tried.
+
 **Test.** `OverloadTest.membersAtElevenTimesTheCpuAreAnsweredOrDelayedExplicitly`, an expected failure. It shows the missing answers, not the collapse.
