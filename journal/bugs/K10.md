@@ -18,10 +18,10 @@ lists and both exceptions. A successor's standby keeps it decoded, so a failover
 
 The record has the kind `SHARED_ENDPOINT`, is longer than an endpoint's, and has a hash of the peer's id as its key. By reading, a leader of ec8b68cd takes it for a silent member's and deletes it after 20 s.
 
-**A regression, and its fix.** At first, viewers beyond the last 64 did not count at all, so a corrupt peer could flush its own history. A model testing the fix showed that. Displaced viewers then went into a
-Bloom filter, which also matched strangers. A longer list [has replaced it](K19.md).
+**A regression, and its fix.** At first, viewers beyond the last 64 did not count at all, so a corrupt peer could flush its own history. A model testing the fix showed that. Displaced viewers now go into a
+Bloom filter of 1,024 bits, and four accusers that it matches ban the peer. It never misses a true one, which a longer list or an age limit would.
 
-**Cost.** One record of 12 bytes and 4 for each viewer, for each peer that has served, updated when another viewer's lease on it ends. A lease that ended under an earlier release is unknown.
+**Cost.** One record of 16 to 408 bytes for each peer that has served, written again when another viewer's lease on it ends. A lease that ended under an earlier release is unknown.
 
-**Tests.** `ShardAnswerTest.twoLateAccusersBanAPeer` was an expected failure. `ShardRankingTest` has `twoAccusersBanAPeerLongAfterTheirLeasesAndManyOthersHaveEnded`. The accusers of an
-earlier test never had a lease, so it asserted K19.
+**Tests.** `ShardAnswerTest.twoLateAccusersBanAPeer` was an expected failure. `ShardRankingTest` has `twoAccusersBanAPeerLongAfterTheirLeasesAndManyOthersHaveEnded`. The accusers of its
+`fourAccusersBanAPeerEvenIfTheirLeasesAreForgotten` never had a lease, so it asserted K19; they now have had one.

@@ -9,10 +9,10 @@ Found by a model reviewing the times to return. Four viewer ids banned any peer 
 **Fix.** The proof is now logged ([K10](K10.md)), and both exceptions are gone. Two ids that do get a lease on a peer can still ban it falsely: the tracker never sees the bytes.
 
 **Second fix.** Beyond a peer's last 64 viewers the proof was a Bloom filter, which by calculation matched 15% of strangers once the peer had served 320 viewers, and 85% at 1,064. Four matches banned.
-`LeaseHistory` now keeps a 31-bit hash of up to 8,192 viewers, and then drops the older half. Any two of them ban, so the second threshold is gone. Long histories are logged by patches, and share 1/32 of the shard's heap.
+`LeaseArchive` now keeps a 31-bit hash of 8,192 displaced viewers, any two of which ban. Only further ones enter the filter. Archives are logged by appending, and share 1/32 of the shard's heap.
+A first version lengthened the history itself and dropped the filter, which caused [leases-1](leases-1.md) and [leases-2](leases-2.md).
 
-**What remains.** Bounded memory must forget or guess, and it now forgets. A corrupt peer escapes a late report if 4,096 other leases on it end first, or 64 while that share is full.
-A leader of a build with the filter, which was never released, takes a long history's entries for accusers.
+**What remains.** Bounded memory must forget or guess. Beyond those bounds the filter fills as before.
 
-**Tests.** `ShardAnswerTest.viewersWithoutALeaseCannotBanAPeer` was an expected failure. `ShardRankingTest.peerWithThousandsOfViewersIsBannedByTwoOfTheFirstAndByNoStranger` replaces the test of four accusers.
+**Tests.** `ShardAnswerTest.viewersWithoutALeaseCannotBanAPeer` was an expected failure. `ShardRankingTest.peerWithThousandsOfViewersIsBannedByTwoOfTheFirstAndByNoStranger` covers the second fix.
 `ShardCapacityTest.longLeaseHistoriesStayWithinTheirShareOfTheHeapAndTheLog` checks the bounds.

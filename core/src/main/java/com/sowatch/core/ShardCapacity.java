@@ -44,7 +44,7 @@ public record ShardCapacity(long heapBytes) {
     return heapBytes / 8_192;
   }
 
-  /** Returns the most entries that long lease histories have beyond each one's own room. */
+  /** Returns the most entries of all peers' lease archives. */
   public long getMaxExtraHistoryCount() {
     return heapBytes / 32 / HISTORY_ENTRY_BYTES;
   }

@@ -190,16 +190,16 @@ class ShardCapacityTest {
     var capacity = new ShardCapacity(256 << 10);
     fixture.shard.setCapacity(capacity);
     fixture.addPeer(0, 1, 0, 50);
-    var viewers = IntStream.range(0, 80).mapToObj(_ -> fixture.addViewer(0)).toList();
-    for (int i = 0; i < 3_000; i++) {
-      ScriptedClient viewer = viewers.get(i % viewers.size());
+    for (int i = 0; i < 1_500; i++) {
+      ScriptedClient viewer = fixture.addViewer(0);
       viewer.requestList(Purpose.JOIN, 5);
       viewer.leases = List.of();
       viewer.sendHeartbeat();
+      fixture.advanceTime(300);
     }
     long entryCount = fixture.shard.limiter.members().getExtraHistoryCount();
-    assertThat(entryCount).isBetween(400L, capacity.getMaxExtraHistoryCount());
-    assertThat(fixture.loggedBytes).isLessThan(3_000 * 200);
+    assertThat(entryCount).isEqualTo(capacity.getMaxExtraHistoryCount());
+    assertThat(fixture.loggedBytes).isLessThan(1_500 * 600);
 
     fixture.electLeader();
     assertThat(fixture.shard.limiter.members().getExtraHistoryCount()).isEqualTo(entryCount);

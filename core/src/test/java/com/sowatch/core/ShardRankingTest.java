@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.core.member.LeaseHistory;
 import com.sowatch.core.ranking.Explanation;
+import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Holding;
 import com.sowatch.protocol.HoldingsUpdate;
@@ -12,6 +13,7 @@ import com.sowatch.protocol.RangeExtension;
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -227,6 +229,45 @@ class ShardRankingTest {
 
     fixture.advanceTime(60_000);
     assertThat(fixture.findSourceId(0, 5)).isZero();
+  }
+
+  @Test
+  void fourAccusersBanAPeerEvenIfTheirLeasesAreForgotten() {
+    long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
+    endLeases(8_192); // These fill the archive.
+    List<ScriptedClient> viewers = endLeases(2 * LeaseHistory.MAX_VIEWER_COUNT);
+    for (int i = 0; i < 3; i++) {
+      viewers.get(i).reportFailure(peerId, FailureKind.CORRUPT, 99);
+      viewers.get(i).reportFailure(peerId, FailureKind.CORRUPT, 99);
+    }
+    for (int i = 0; i < 8; i++) {
+      fixture.addViewer(0).reportFailure(peerId, FailureKind.CORRUPT, 99);
+    }
+    fixture.electLeader();
+    fixture.advanceTime(14_000);
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(peerId);
+
+    viewers.get(3).reportFailure(peerId, FailureKind.CORRUPT, 99);
+
+    assertThat(fixture.findSourceId(0, 5)).isZero();
+  }
+
+  /** An earlier build reads any further bytes of that record as a filter and accusers. */
+  @Test
+  void recordWithThePeersIdHasOnlyTheLatestViewers() {
+    long peerId = fixture.addPeer(0, 9, 0, 50).peerId;
+    endLeases(80);
+
+    List<Integer> lengths = new ArrayList<>();
+    fixture.table.forEachRecord(
+        ShardTable.Kind.SHARED_ENDPOINT,
+        (_, value) -> {
+          if (value.getLong() == peerId) {
+            lengths.add(value.remaining());
+          }
+        });
+
+    assertThat(lengths).containsExactly((1 + LeaseHistory.MAX_VIEWER_COUNT) * Integer.BYTES);
   }
 
   private List<ScriptedClient> endLeases(int viewerCount) {

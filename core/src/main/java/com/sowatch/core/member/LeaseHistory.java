@@ -5,112 +5,123 @@ import com.sowatch.core.table.ShardTable;
 import com.sowatch.protocol.Hashing;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
- * The viewers whose leases on a peer have ended, and the first that reported corruption. It is
- * logged, so a report counts however late it comes and whoever leads by then. See
- * journal/bugs/K19.md.
+ * The viewers whose leases on a peer ended last, and the first that reported corruption. It is
+ * logged, so a report counts however late it comes and whoever leads by then. Earlier viewers are
+ * in a {@link LeaseArchive}, or else in a Bloom filter, which may also match a stranger, so more of
+ * their reports are necessary.
  *
  * <p>Earlier releases throw on an unknown kind of record, so this is a {@link
  * ShardTable.Kind#SHARED_ENDPOINT} record that is longer than an endpoint's, under a hash of the
  * peer's id. Their leaders take it for a silent member's, and delete it.
  */
 public final class LeaseHistory {
-  /** A history always has room for this many. More take a share of the shard's capacity. */
   public static final int MAX_VIEWER_COUNT = 64;
 
-  /** Bounds the work of a search or a copy. A history of this size drops its older half. */
-  private static final int MAX_EXTENDED_VIEWER_COUNT = 8_192;
+  /** So many accusers suffice even if only the filter has their leases. */
+  private static final int UNPROVEN_ACCUSER_COUNT = 4;
 
+  private static final int FILTER_BITS = 1_024;
+  private static final int FILTER_HASH_COUNT = 3;
+  private static final int FILTER_INT_COUNT = FILTER_BITS / Integer.SIZE;
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
   private static final int NO_ACCUSER = 0;
   private static final int[] NO_VIEWERS = {};
 
-  /** The latest last. */
+  /** The latest first. */
   private int[] viewerHashes = NO_VIEWERS;
 
   private int accuserHash = NO_ACCUSER;
 
-  /** The number of leading hashes that the table's record has too. */
-  private int loggedCount;
+  /** Empty until a viewer is displaced; then the filter, and the hashes of accusers in it. */
+  private int[] overflow = NO_VIEWERS;
 
-  /** Returns whether a {@link ShardTable.Kind#SHARED_ENDPOINT} record is a history. */
+  /**
+   * Returns whether a {@link ShardTable.Kind#SHARED_ENDPOINT} record is a history or an archive.
+   */
   public static boolean isHistoryRecord(ByteBuffer value) {
     return value.remaining() >= HEADER_BYTES && !FailureRecords.isFailureRecord(value);
   }
 
   boolean containsViewer(long viewerId) {
-    return findIndex(hashViewer(viewerId), 0) >= 0;
+    return findIndex(hashViewer(viewerId)) >= 0;
   }
 
-  /** Returns the number of entries beyond {@link #MAX_VIEWER_COUNT}. */
-  int getExtraCount() {
-    return Math.max(0, viewerHashes.length - MAX_VIEWER_COUNT);
+  boolean mayContainDisplacedViewer(long viewerId) {
+    return overflow.length > 0
+        && streamFilterBits(hashViewer(viewerId))
+            .allMatch(bit -> (overflow[bit / Integer.SIZE] & 1 << bit) != 0);
   }
 
   boolean hasAccuser() {
-    return accuserHash != NO_ACCUSER;
+    return accuserHash != NO_ACCUSER || overflow.length > FILTER_INT_COUNT;
   }
 
-  /** Returns whether this report of corruption and an earlier one justify a ban. */
-  boolean isBanJustified(long viewerId) {
-    return hasAccuser() && accuserHash != hashViewer(viewerId);
+  /** Returns whether this report of corruption and the earlier ones justify a ban. */
+  boolean isBanJustified(long viewerId, boolean isLeaseProven) {
+    int hash = hashViewer(viewerId);
+    return (isLeaseProven && accuserHash != NO_ACCUSER && accuserHash != hash)
+        || IntStream.concat(streamAccuserHashes(), IntStream.of(hash)).distinct().count()
+            >= UNPROVEN_ACCUSER_COUNT;
   }
 
   /** Records a report that justifies no ban, and returns whether that has changed the history. */
-  boolean addAccuser(long viewerId) {
-    boolean isNew = !hasAccuser();
-    accuserHash = hashViewer(viewerId);
-    return isNew;
+  boolean addAccuser(long viewerId, boolean isLeaseProven) {
+    int hash = hashViewer(viewerId);
+    if (isLeaseProven) {
+      boolean isNew = accuserHash != hash;
+      accuserHash = hash;
+      return isNew;
+    }
+    if (streamAccuserHashes().anyMatch(other -> other == hash)) {
+      return false;
+    }
+    overflow = Arrays.copyOf(overflow, overflow.length + 1);
+    overflow[overflow.length - 1] = hash;
+    return true;
   }
 
   /**
    * Makes the viewer the latest, and returns whether that has changed the history.
    *
-   * @param hasRoom whether {@link #getExtraCount} may grow
+   * @param archiver gets the hash of a displaced viewer, and returns whether it keeps it
    */
-  boolean addViewer(long viewerId, boolean hasRoom) {
+  boolean addViewer(long viewerId, IntPredicate archiver) {
     int hash = hashViewer(viewerId);
-    int count = viewerHashes.length;
-    int index = findIndex(hash, getExtraCount());
-    if (index >= 0 && index == count - 1) {
+    int index = findIndex(hash);
+    if (index == 0) {
       return false;
     }
-    if (index >= 0) {
-      System.arraycopy(viewerHashes, index + 1, viewerHashes, index, count - index - 1);
-      loggedCount = Math.min(loggedCount, index);
-    } else if (count < (hasRoom ? MAX_EXTENDED_VIEWER_COUNT : MAX_VIEWER_COUNT)) {
-      viewerHashes = Arrays.copyOf(viewerHashes, count + 1);
-    } else {
-      int keptCount = Math.max(MAX_VIEWER_COUNT - 1, count / 2);
-      viewerHashes = Arrays.copyOfRange(viewerHashes, count - keptCount, count + 1);
-      loggedCount = 0;
+    if (index < 0) {
+      if (viewerHashes.length == MAX_VIEWER_COUNT
+          && !archiver.test(viewerHashes[MAX_VIEWER_COUNT - 1])) {
+        addToFilter(viewerHashes[MAX_VIEWER_COUNT - 1]);
+      }
+      viewerHashes =
+          Arrays.copyOf(viewerHashes, Math.min(viewerHashes.length + 1, MAX_VIEWER_COUNT));
+      index = viewerHashes.length - 1;
     }
-    viewerHashes[viewerHashes.length - 1] = hash;
+    System.arraycopy(viewerHashes, 0, viewerHashes, 1, index);
+    viewerHashes[0] = hash;
     return true;
   }
 
-  /** Logs only the changed end of a long history. */
   void writeRecord(long peerId, RecordWriter writer) {
-    ShardTable.Kind kind = ShardTable.Kind.SHARED_ENDPOINT;
-    if (writer.isDiscarding(kind)) {
-      return;
+    ByteBuffer value =
+        writer.putRecord(
+            ShardTable.Kind.SHARED_ENDPOINT,
+            Hashing.mixBits(peerId),
+            HEADER_BYTES + (viewerHashes.length + overflow.length) * Integer.BYTES);
+    value.putLong(peerId).putInt(accuserHash);
+    for (int hash : viewerHashes) {
+      value.putInt(hash);
     }
-    int startIndex = getExtraCount() == 0 ? 0 : loggedCount;
-    int hashBytes = (viewerHashes.length - startIndex) * Integer.BYTES;
-    long key = Hashing.mixBits(peerId);
-    ByteBuffer value;
-    if (startIndex == 0) {
-      value = writeHeader(peerId, writer.putRecord(kind, key, HEADER_BYTES + hashBytes));
-    } else {
-      writer.patchRecord(kind, key, 2, HEADER_BYTES + hashBytes);
-      writeHeader(peerId, writer.startPatchPart(0, HEADER_BYTES));
-      value = writer.startPatchPart(HEADER_BYTES + startIndex * Integer.BYTES, hashBytes);
+    for (int word : overflow) {
+      value.putInt(word);
     }
-    for (int i = startIndex; i < viewerHashes.length; i++) {
-      value.putInt(viewerHashes[i]);
-    }
-    loggedCount = viewerHashes.length;
   }
 
   static void deleteRecord(long peerId, RecordWriter writer) {
@@ -120,17 +131,30 @@ public final class LeaseHistory {
   /** Reads what follows the peer's id in the record. */
   void readRecord(ByteBuffer value) {
     accuserHash = value.getInt();
-    viewerHashes = new int[value.remaining() / Integer.BYTES];
-    value.asIntBuffer().get(viewerHashes);
-    loggedCount = viewerHashes.length;
+    int count = value.remaining() / Integer.BYTES;
+    viewerHashes = new int[Math.min(count, MAX_VIEWER_COUNT)];
+    overflow = count > MAX_VIEWER_COUNT ? new int[count - MAX_VIEWER_COUNT] : NO_VIEWERS;
+    value.asIntBuffer().get(viewerHashes).get(overflow);
   }
 
-  private ByteBuffer writeHeader(long peerId, ByteBuffer value) {
-    return value.putLong(peerId).putInt(accuserHash);
+  private void addToFilter(int hash) {
+    overflow = overflow.length == 0 ? new int[FILTER_INT_COUNT] : overflow;
+    streamFilterBits(hash).forEach(bit -> overflow[bit / Integer.SIZE] |= 1 << bit);
   }
 
-  private int findIndex(int hash, int minIndex) {
-    for (int i = viewerHashes.length - 1; i >= minIndex; i--) {
+  private static IntStream streamFilterBits(int hash) {
+    return IntStream.range(0, FILTER_HASH_COUNT)
+        .map(i -> Math.floorMod(Hashing.mixBits((long) hash * FILTER_HASH_COUNT + i), FILTER_BITS));
+  }
+
+  private IntStream streamAccuserHashes() {
+    return IntStream.concat(
+            IntStream.of(accuserHash), Arrays.stream(overflow).skip(FILTER_INT_COUNT))
+        .filter(hash -> hash != NO_ACCUSER);
+  }
+
+  private int findIndex(int hash) {
+    for (int i = 0; i < viewerHashes.length; i++) {
       if (viewerHashes[i] == hash) {
         return i;
       }
@@ -139,7 +163,7 @@ public final class LeaseHistory {
   }
 
   /** Never {@link #NO_ACCUSER}. */
-  private static int hashViewer(long viewerId) {
+  static int hashViewer(long viewerId) {
     return (int) Hashing.mixBits(viewerId) | 1;
   }
 }

@@ -32,6 +32,7 @@ public final class LoggedMembers {
   public void removeIfUnused(Member member) {
     if (!member.record.hasRecord
         && member.record.history == null
+        && member.record.archive == null
         && member.account.leaseCount == 0
         && member.account.leases.length == 0) {
       members.remove(member.peerId);
@@ -60,21 +61,30 @@ public final class LoggedMembers {
     }
   }
 
-  /** Reads a {@link LeaseHistory}'s record, and ignores an endpoint's. */
+  /**
+   * Reads a {@link LeaseHistory}'s or a {@link LeaseArchive}'s record, and ignores an endpoint's.
+   */
   public void putHistory(ByteBuffer value) {
-    if (LeaseHistory.isHistoryRecord(value)) {
-      LeaseHistory history = getOrAddMember(value.getLong()).record.getOrAddHistory();
-      extraHistoryCount -= history.getExtraCount();
-      history.readRecord(value);
-      extraHistoryCount += history.getExtraCount();
+    if (LeaseArchive.isArchiveRecord(value)) {
+      LeaseArchive archive =
+          getOrAddMember(LeaseArchive.readPeerId(value)).record.getOrAddArchive();
+      extraHistoryCount -= archive.getViewerCount();
+      archive.readRecord(value);
+      extraHistoryCount += archive.getViewerCount();
+    } else if (LeaseHistory.isHistoryRecord(value)) {
+      getOrAddMember(value.getLong()).record.getOrAddHistory().readRecord(value);
     }
   }
 
   /** Reverses {@link #putHistory}. */
   public void removeHistory(ByteBuffer value) {
-    if (LeaseHistory.isHistoryRecord(value)) {
+    if (LeaseArchive.isArchiveRecord(value)) {
+      Member peer = getOrAddMember(LeaseArchive.readPeerId(value));
+      extraHistoryCount -= peer.record.getArchivedCount();
+      peer.record.archive = null;
+      removeIfUnused(peer);
+    } else if (LeaseHistory.isHistoryRecord(value)) {
       Member peer = getOrAddMember(value.getLong());
-      extraHistoryCount -= peer.record.getExtraHistoryCount();
       peer.record.history = null;
       removeIfUnused(peer);
     }

@@ -67,7 +67,7 @@ public final class MemberRegistry {
   /** Of all peers' records. */
   private long rangeCount;
 
-  /** The sum of {@link LeaseHistory#getExtraCount} over all peers. */
+  /** The entries of every {@link LeaseArchive}. */
   private long extraHistoryCount;
 
   private long maxExtraHistoryCount = Long.MAX_VALUE;
@@ -301,20 +301,30 @@ public final class MemberRegistry {
   /** Lets {@code viewer} accuse {@code peer} after its lease has ended, as after a partition. */
   public void recordEndedLease(Member peer, Member viewer) {
     LeaseHistory history = peer.record.getOrAddHistory();
-    int previousCount = history.getExtraCount();
-    if (history.addViewer(viewer.peerId, extraHistoryCount < maxExtraHistoryCount)) {
-      extraHistoryCount += history.getExtraCount() - previousCount;
+    if (history.addViewer(viewer.peerId, hash -> tryArchiveViewer(peer, hash))) {
       history.writeRecord(peer.peerId, writer);
     }
+  }
+
+  private boolean tryArchiveViewer(Member peer, int viewerHash) {
+    LeaseArchive archive = peer.record.getOrAddArchive();
+    if (archive.containsHash(viewerHash)) {
+      return true;
+    }
+    boolean isAdded =
+        extraHistoryCount < maxExtraHistoryCount
+            && archive.tryAddHash(viewerHash, peer.peerId, writer);
+    extraHistoryCount += isAdded ? 1 : 0;
+    return isAdded;
   }
 
   /**
    * Bans {@code peer} once enough viewers have reported it. Successes in between do not excuse it.
    */
-  public void recordCorruption(Member peer, Member accuser) {
+  public void recordCorruption(Member peer, Member accuser, boolean isLeaseProven) {
     LeaseHistory history = peer.record.getOrAddHistory();
-    if (!history.isBanJustified(accuser.peerId)) {
-      if (history.addAccuser(accuser.peerId)) {
+    if (!history.isBanJustified(accuser.peerId, isLeaseProven)) {
+      if (history.addAccuser(accuser.peerId, isLeaseProven)) {
         history.writeRecord(peer.peerId, writer);
       }
     } else if (!peer.record.isBanned) {
@@ -384,12 +394,15 @@ public final class MemberRegistry {
 
   private void deleteRecords(Member member) {
     rangeCount -= member.record.ranges.length;
-    extraHistoryCount -= member.record.getExtraHistoryCount();
+    extraHistoryCount -= member.record.getArchivedCount();
     silentOffenderIds.remove(member.peerId);
     ClaimBroker.withdrawClaim(member);
     FailureRecords.deleteRecord(member, writer);
     if (member.record.history != null) {
       LeaseHistory.deleteRecord(member.peerId, writer);
+    }
+    if (member.record.archive != null) {
+      LeaseArchive.deleteRecord(member.peerId, writer);
     }
     if (member.record.hasRecord) {
       writer.deleteRecord(ShardTable.Kind.SOURCE, member.peerId);

@@ -24,16 +24,20 @@ public final class SourceRecord {
   /** A peer's, once a lease on it has ended or a viewer has accused it. */
   @Nullable LeaseHistory history;
 
+  @Nullable LeaseArchive archive;
+
   /** When {@link FailureRecords} next rewrites the peer's record; the maximum if it has none. */
   long failuresRefreshMs = Long.MAX_VALUE;
 
-  /** Returns whether the viewer is among the latest whose leases on this peer have ended. */
+  /** Returns whether the viewer is known to have had a lease on this peer. */
   public boolean hasEndedLeaseOf(long viewerId) {
-    return history != null && history.containsViewer(viewerId);
+    return (history != null && history.containsViewer(viewerId))
+        || (archive != null && archive.containsHash(LeaseHistory.hashViewer(viewerId)));
   }
 
-  int getExtraHistoryCount() {
-    return history == null ? 0 : history.getExtraCount();
+  /** Returns whether the viewer may be among those that are forgotten. */
+  public boolean mayHaveEndedLeaseOf(long viewerId) {
+    return history != null && history.mayContainDisplacedViewer(viewerId);
   }
 
   /** Forgets a peer's state. */
@@ -43,6 +47,18 @@ public final class SourceRecord {
     ranges = PieceRanges.NONE;
     isBanned = false;
     history = null;
+    archive = null;
+  }
+
+  int getArchivedCount() {
+    return archive == null ? 0 : archive.getViewerCount();
+  }
+
+  LeaseArchive getOrAddArchive() {
+    if (archive == null) {
+      archive = new LeaseArchive();
+    }
+    return archive;
   }
 
   LeaseHistory getOrAddHistory() {

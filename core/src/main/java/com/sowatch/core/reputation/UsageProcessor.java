@@ -51,6 +51,11 @@ public final class UsageProcessor {
       if (source != null && source != viewer && wasAssigned(viewer, source, nowMs)) {
         recordFailure(viewer, source, failure.kind(), nowMs);
         members.logFailures(source, nowMs);
+      } else if (source != null
+          && failure.kind() == FailureKind.CORRUPT
+          && source.record.mayHaveEndedLeaseOf(viewer.peerId)) {
+        members.recordCorruption(source, viewer, false);
+        swarms.updateIndexes(source, nowMs);
       }
     }
     observer.onUsage(usage);
@@ -124,7 +129,7 @@ public final class UsageProcessor {
     if (source.index.site != null) {
       source.index.site.reputation.recordFailure(viewer.peerId, nowMs);
     } else if (kind == FailureKind.CORRUPT && !source.isServer) {
-      members.recordCorruption(source, viewer);
+      members.recordCorruption(source, viewer, true);
     } else if (kind == FailureKind.UNREACHABLE) {
       // One viewer proves nothing, but if the peer also misses a heartbeat, it has probably left.
       source.supply.listableUntilMs =
