@@ -8,6 +8,6 @@ Found by a model auditing the final code, in 2 of 2 runs. The trackers lost thei
 
 **Fix.** The refusal's unused stamp now says for how long the tracker's set of withdrawals has been unchanged. Only an accepted exchange that was sent over 11 s after that overrules it. Otherwise the deadline is always set, and for a viewer that was playing it is at most 50 s after the withdrawal. A deadline alone was rejected without a run: it would bring peers-5 back for any outage longer than the deadline.
 
-**Cost.** A tracker's restart resets the age. If it has missed an undo, and no current tracker answers for the next 30 s, viewers stop.
+**Cost.** A tracker's restart resets the age, which caused [leases-3](leases-3.md).
 
 **Tests.** `ViewerAccessTest.staleWithdrawalBindsAfterARecentConfirmation` was an expected failure. `staleWithdrawalThatIsReportedLateBindsWithin60SecondsOfIt` and `DataPlaneTest.ageOfAWithdrawalCountsFromItsArrival` are new. The refusal in `currentTrackerOverrulesTheWithdrawalOfAStaleOne` got an age, and its wait went from 31 to 61 s. In one run of the reproduction, all six viewers stopped after 52 to 53 s. That of peers-5 stopped none, also with an outage of 80 s.

@@ -10,6 +10,6 @@ Found by a model testing peers and the SDK. A follower was cut off between `with
 
 **A failed attempt.** With the viewer's part alone, 7 or 8 of 8 still stopped, since the account service passed on the same tracker's 410. It now prefers its own record of a changed title, after polling the catalogue.
 
-**Cost.** A real withdrawal that only a stale tracker reports binds seconds later. A viewer that never reached a current tracker still stops wrongly, and a server's probe still believes a stale tracker ([peers-1](peers-1.md)); neither case was run.
+**Cost.** A real withdrawal that only a stale tracker reports binds seconds later. A viewer that never reached a current tracker stopped wrongly until the fix of [leases-3](leases-3.md). For servers, see [peers-1](peers-1.md).
 
 **Tests.** `ViewerAccessTest.currentTrackerOverrulesTheWithdrawalOfAStaleOne`, `LocationOutageTest.trackerThatMissedAnUndoWithdrawsNothing` and `DataPlaneTest.withdrawalFromAnUnconfirmedPolicyIsFlagged`. In one run of the reproduction, none of 8 viewers stopped.

@@ -2,6 +2,7 @@ package com.sowatch.client;
 
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.Stamp;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.content.TitleDescriptor;
@@ -64,6 +65,9 @@ final class TitleGrant extends RenewalTask {
 
   /** When a stale tracker's withdrawal binds, unless a current tracker accepts the pass first. */
   private long staleWithdrawalMs = Long.MAX_VALUE;
+
+  /** The highest record version among the withdrawals behind that deadline. */
+  private long staleVersion;
 
   /** When the latest exchange that a current tracker accepted was first sent. */
   private long confirmedMs = Long.MIN_VALUE;
@@ -148,8 +152,9 @@ final class TitleGrant extends RenewalTask {
     RefusalReason reason = reply.refusal() == null ? null : reply.refusal().reason();
     long nowMs = clockMs.getAsLong();
     if (isStaleWithdrawal(reply)) {
-      long ageMs = Objects.requireNonNull(reply.refusal()).stamp().timeMs();
-      recordStaleWithdrawal(nowMs - Timing.discountDrift(ageMs), nowMs);
+      Stamp stamp = Objects.requireNonNull(reply.refusal()).stamp();
+      long version = stamp.cookie() == 0 ? Long.MAX_VALUE : stamp.cookie();
+      recordStaleWithdrawal(version, nowMs - Timing.discountDrift(stamp.timeMs()), nowMs);
     } else if (reason == RefusalReason.TITLE_WITHDRAWN) {
       recordWithdrawal();
     } else if (reason == RefusalReason.NOT_GRANTED) {
@@ -166,14 +171,15 @@ final class TitleGrant extends RenewalTask {
   }
 
   /** Handles a withdrawal from no later than {@code withdrawnMs}, which may have been undone. */
-  private void recordStaleWithdrawal(long withdrawnMs, long nowMs) {
-    if (confirmedMs > withdrawnMs + MAX_CATALOGUE_LAG_MS) {
-      return; // A current tracker has accepted the pass since, which proves the undo.
+  private void recordStaleWithdrawal(long version, long withdrawnMs, long nowMs) {
+    if (descriptor.stateVersion() > version || confirmedMs > withdrawnMs + MAX_CATALOGUE_LAG_MS) {
+      return; // The account service or a current tracker has proved the undo.
     }
     long deadlineMs = nowMs + STALE_WITHDRAWAL_DELAY_MS;
     if (openedMs <= withdrawnMs) {
       deadlineMs = Math.min(deadlineMs, withdrawnMs + MAX_WITHDRAWAL_AGE_MS);
     }
+    staleVersion = staleWithdrawalMs == Long.MAX_VALUE ? version : Math.max(staleVersion, version);
     staleWithdrawalMs = Math.min(staleWithdrawalMs, deadlineMs);
     requestRenewal();
     limitBackoff(MIN_REQUEST_SPACING_MS);
@@ -285,6 +291,9 @@ final class TitleGrant extends RenewalTask {
       pass = parsePass(renewed);
       descriptor = renewed;
       lastFailure = null;
+      if (renewed.stateVersion() > staleVersion) {
+        staleWithdrawalMs = Long.MAX_VALUE;
+      }
       scheduleRenewal(credential, requestMs);
       if (requestCount != servedRequestCount) {
         dueMs = Long.MIN_VALUE;

@@ -15,10 +15,14 @@ import java.nio.file.Files;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Credentials, grants and withdrawals. */
 @Timeout(60)
 class ViewerAccessTest extends ViewerFixture {
+  private static final long WITHDRAWAL_VERSION = 10;
+
   @Test
   void renewsCredentialAndDescriptor() throws Exception {
     startServer(Behavior.HONEST);
@@ -170,8 +174,25 @@ class ViewerAccessTest extends ViewerFixture {
         .isInstanceOf(TitleWithdrawnException.class);
   }
 
+  @ParameterizedTest
+  @CsvSource({"11, 11, true", "0, 11, true", "9, 9, false"})
+  void onlyALaterStateVersionOverrulesAStaleWithdrawal(
+      long initialVersion, long renewedVersion, boolean isOpenExpected) throws Exception {
+    stateVersion = initialVersion;
+    startServer(Behavior.HONEST);
+    OpenTitle title = startViewer().openTitle("title");
+
+    title.getGrant().recordReply(createStaleWithdrawal(0));
+    stateVersion = renewedVersion;
+    title.getGrant().renew();
+    suspendedMs.addAndGet(31_000);
+    title.getGrant().getDueMs();
+
+    assertThat(title.isOpen()).isEqualTo(isOpenExpected);
+  }
+
   private static Reply createStaleWithdrawal(long ageMs) {
-    return createReply(Refusal.createWithdrawal(0, ageMs)).withStaleCatalogue();
+    return createReply(Refusal.createWithdrawal(0, ageMs, WITHDRAWAL_VERSION)).withStaleCatalogue();
   }
 
   private OpenTitle openWithStaleWithdrawal() throws IOException {

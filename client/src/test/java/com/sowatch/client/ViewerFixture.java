@@ -80,6 +80,7 @@ abstract class ViewerFixture implements AccountClient, ViewerListener {
   Manifest manifest;
   DatagramSocket silentTracker;
   volatile boolean isWithdrawn;
+  volatile long stateVersion;
   volatile long peerId = 1;
   long validitySeconds = 3_600;
   volatile boolean isAccountReachable = true;
@@ -127,7 +128,9 @@ abstract class ViewerFixture implements AccountClient, ViewerListener {
         servers,
         keyRing
             .deriveAccessKeys()
-            .issuePass(credential.token().peerId(), 5, credential.token().getExpiry()));
+            .issuePass(credential.token().peerId(), 5, credential.token().getExpiry()),
+        0,
+        stateVersion);
   }
 
   @Override

@@ -3,8 +3,8 @@ package com.sowatch.protocol;
 /**
  * An explicit refusal.
  *
- * @param stamp the stamp to echo for {@link RefusalReason#ECHO_REQUIRED}; it carries the age of a
- *     withdrawal, and is otherwise {@link Stamp#NONE}
+ * @param stamp the stamp to echo for {@link RefusalReason#ECHO_REQUIRED}; it carries the age and
+ *     version of a withdrawal, and is otherwise {@link Stamp#NONE}
  */
 public record Refusal(RefusalReason reason, int retryAfterMs, Stamp stamp) {
   public Refusal {
@@ -15,8 +15,12 @@ public record Refusal(RefusalReason reason, int retryAfterMs, Stamp stamp) {
     this(reason, retryAfterMs, Stamp.NONE);
   }
 
-  /** Returns a refusal of a title that has been withdrawn for at least {@code ageMs}. */
-  public static Refusal createWithdrawal(int retryAfterMs, long ageMs) {
-    return new Refusal(RefusalReason.TITLE_WITHDRAWN, retryAfterMs, new Stamp(0, ageMs, 0));
+  /**
+   * Refuses a title that its record of {@code stateVersion} has withdrawn for at least {@code
+   * ageMs}.
+   */
+  public static Refusal createWithdrawal(int retryAfterMs, long ageMs, long stateVersion) {
+    return new Refusal(
+        RefusalReason.TITLE_WITHDRAWN, retryAfterMs, new Stamp(0, ageMs, stateVersion));
   }
 }

@@ -20,6 +20,7 @@ import java.util.regex.Pattern;
  * @param accessPass the text of the {@code AccessPass} that grants this viewer the title; a secret
  * @param joinDelayMs unless 0, the title's shard is overloaded: a viewer that has not joined it
  *     uses servers, and asks for a new descriptor after this time
+ * @param stateVersion unless 0, the version of a catalogue record in which the title is available
  */
 public record TitleDescriptor(
     String name,
@@ -29,7 +30,8 @@ public record TitleDescriptor(
     List<URI> exchangeUrls,
     List<ServerAddress> servers,
     String accessPass,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int joinDelayMs) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int joinDelayMs,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long stateVersion) {
   private static final Pattern PASS_PATTERN = Pattern.compile("[A-Za-z0-9_-]{1,256}");
 
   public TitleDescriptor {
@@ -41,6 +43,19 @@ public record TitleDescriptor(
     if (!PASS_PATTERN.matcher(accessPass).matches()) {
       throw new IllegalArgumentException("accessPass is not 1 to 256 base64url characters");
     }
+  }
+
+  /** Creates a descriptor that overrules no tracker's withdrawal. */
+  public TitleDescriptor(
+      String name,
+      Title title,
+      String manifestDigest,
+      TrackerDirectory trackers,
+      List<URI> exchangeUrls,
+      List<ServerAddress> servers,
+      String accessPass,
+      int joinDelayMs) {
+    this(name, title, manifestDigest, trackers, exchangeUrls, servers, accessPass, joinDelayMs, 0);
   }
 
   /** Creates a descriptor that lets its viewer join at once. */
@@ -57,7 +72,8 @@ public record TitleDescriptor(
 
   /** Throws {@link IllegalArgumentException} if {@code json} is malformed. */
   public static TitleDescriptor fromJson(byte[] json) {
-    return DocumentCodec.decodeDocument(json, TitleDescriptor.class, "join_delay_ms");
+    return DocumentCodec.decodeDocument(
+        json, TitleDescriptor.class, "join_delay_ms", "state_version");
   }
 
   public byte[] toJson() {
@@ -79,7 +95,8 @@ public record TitleDescriptor(
         exchangeUrls,
         reachable.isEmpty() ? servers : reachable,
         accessPass,
-        joinDelayMs);
+        joinDelayMs,
+        stateVersion);
   }
 
   /** Returns whether {@code manifest} is this title's. */

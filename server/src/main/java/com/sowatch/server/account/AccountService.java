@@ -216,8 +216,16 @@ public final class AccountService implements AutoCloseable {
                 joinRates.getRates(),
                 location.directory().findShard(entry.title().id(), 0),
                 ThreadLocalRandom.current(),
-                MonotonicClock.readMs()));
+                MonotonicClock.readMs()),
+            findStateVersion(location));
     sendSecret(call, descriptor.selectFamily(parseFamily(call, address)).toJson());
+  }
+
+  /** A cached location may predate both a withdrawal and its undo. */
+  private long findStateVersion(TitleLocation location) {
+    TitleRecord record = catalogue.findRecord(location.entry().title().id());
+    return Math.max(
+        location.version(), record != null && record.isAvailable() ? record.version() : 0);
   }
 
   private String findTitleName(HttpCall call) throws HttpError {

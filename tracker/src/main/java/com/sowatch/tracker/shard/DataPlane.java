@@ -185,7 +185,7 @@ public final class DataPlane implements AutoCloseable {
 
   /** Call before the {@link #setPolicy} whose age applies to {@code log} too. */
   public void setTitleStates(TitleStateLog log) {
-    node.titleStates = log;
+    node.setTitleStates(log);
   }
 
   public void setKeyRing(KeyRing keyRing) {

@@ -33,7 +33,8 @@ final class GrantChecker {
   @Nullable Refusal findRefusal(AuthorizedExchange request, NodeState node, long nowEpochSecond) {
     AccessPass pass = request.getAccessPass();
     if (pass != null && node.context.policy.withdrawnTitleIds().contains(pass.titleId())) {
-      return Refusal.createWithdrawal(RETRY_MS, node.getWithdrawalAgeMs());
+      return Refusal.createWithdrawal(
+          RETRY_MS, node.getWithdrawalAgeMs(), node.findWithdrawalVersion(pass.titleId()));
     }
     Demand demand = request.getExchange().demand();
     if (demand == null) {

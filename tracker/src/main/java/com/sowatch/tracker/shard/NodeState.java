@@ -5,12 +5,14 @@ import com.sowatch.core.runtime.LeaderHint;
 import com.sowatch.core.runtime.NodeContext;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Reply;
+import com.sowatch.protocol.TitleState;
 import com.sowatch.protocol.TitleStateLog;
 import com.sowatch.protocol.auth.KeyRing;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What all serving threads of a node share. The control plane replaces the volatile fields. */
@@ -28,6 +30,7 @@ final class NodeState {
   /** From then on, the policy may lack a withdrawal. */
   volatile long policyExpiryMs = Long.MAX_VALUE;
 
+  private volatile Map<Integer, Long> withdrawalVersionsByTitleId = Map.of();
   private volatile long withdrawalsChangedMs = MonotonicClock.readMs();
 
   NodeState(DataPlaneSettings settings, KeyRing keyRing) {
@@ -50,6 +53,22 @@ final class NodeState {
   long getWithdrawalAgeMs() {
     long changedMs = withdrawalsChangedMs;
     return MonotonicClock.readMs() - changedMs;
+  }
+
+  void setTitleStates(TitleStateLog states) {
+    if (!states.equals(titleStates)) {
+      withdrawalVersionsByTitleId =
+          states.entries().stream()
+              .map(TitleStateLog.Entry::state)
+              .filter(state -> !state.isAvailable())
+              .collect(Collectors.toMap(TitleState::titleId, TitleState::version));
+    }
+    titleStates = states;
+  }
+
+  /** Returns 0 if the version is unknown. */
+  long findWithdrawalVersion(int titleId) {
+    return withdrawalVersionsByTitleId.getOrDefault(titleId, 0L);
   }
 
   Reply flagIfPolicyIsStale(Reply reply) {

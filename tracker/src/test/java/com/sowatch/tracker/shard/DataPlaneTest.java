@@ -20,6 +20,8 @@ import com.sowatch.protocol.Purpose;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
+import com.sowatch.protocol.TitleState;
+import com.sowatch.protocol.TitleStateLog;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
@@ -154,12 +156,17 @@ class DataPlaneTest {
     ShardPolicy policy = ShardPolicy.DEFAULT.withWithdrawnTitleIds(Set.of(TestClient.TITLE_ID));
     long startMs = MonotonicClock.readMs();
     follower.dataPlane().setPolicy(policy, 0);
+    var state = new TitleState(TestClient.TITLE_ID, 77, false);
+    follower
+        .dataPlane()
+        .setTitleStates(new TitleStateLog(List.of(new TitleStateLog.Entry(1, state))));
     Thread.sleep(100);
     follower.dataPlane().setPolicy(policy, 10_000);
 
     Reply reply =
         viewer.callTracker(follower.getEndpoint(), viewer.createExchange(Purpose.JOIN, null));
 
+    assertThat(reply.refusal().stamp().cookie()).isEqualTo(state.version());
     assertThat(reply.refusal().stamp().timeMs()).isBetween(99L, MonotonicClock.readMs() - startMs);
   }
 
