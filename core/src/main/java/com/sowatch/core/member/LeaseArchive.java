@@ -71,7 +71,7 @@ final class LeaseArchive {
 
   /** Reads what follows the peer's id in the record. */
   void readRecord(ByteBuffer value) {
-    value.getInt();
+    value.position(value.position() + Integer.BYTES + PADDING_BYTES);
     viewerHashes = new int[value.remaining() / Integer.BYTES];
     value.asIntBuffer().get(viewerHashes);
     loggedCount = viewerHashes.length;
