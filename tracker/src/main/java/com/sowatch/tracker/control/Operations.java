@@ -203,7 +203,10 @@ public final class Operations {
       throw new IllegalArgumentException(
           "the change to " + previousCount + " shards has not finished; see `sowatch status`");
     }
-    int replicaCount = Math.min(Placement.REPLICA_COUNT, layout.getMembers().size());
+    // A group with one founder can never change its members, and a recovery may leave one member.
+    int minReplicaCount = Math.min(2, layout.getGroup(Layout.CONTROL_GROUP_ID).founderIds().size());
+    int replicaCount =
+        Math.clamp(layout.getMembers().size(), minReplicaCount, Placement.REPLICA_COUNT);
     if (hostIds.size() < replicaCount) {
       throw new IllegalArgumentException(
           "only trackers %s are active and running; expected at least %d"

@@ -81,6 +81,20 @@ class ShardAdditionTest extends ModelCluster {
         .withMessageContaining("has not finished");
   }
 
+  @Test
+  void onlyClusterWithOneFounderAddsShardsWithOneReplica() {
+    foundCluster(1, 2);
+    assertThat(Operations.addShards(layout, 4, List.of(0)).getShards()).hasSize(4);
+
+    foundCluster(3, 2);
+    for (int nodeId : List.of(1, 2)) {
+      layout = layout.withNode(createNode(nodeId).withState(TrackerNode.State.REMOVED));
+    }
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Operations.addShards(layout, 4, List.of(0)))
+        .withMessageContaining("expected at least 2");
+  }
+
   private void advanceStep() {
     layout = layout.withAddition(layout.addition().advanceStep(true));
   }
