@@ -128,11 +128,10 @@ public final class Operations {
               view, survivorIds.getFirst(), view.layout().getGroup(each.getKey()), survivorIds);
       control.getRpc().callNode(survivorIds.getFirst(), LocalReplicas.FORCE_RECOVERY, command);
     }
-    List<Integer> controlHostIds = view.layout().getGroup(Layout.CONTROL_GROUP_ID).getHostIds();
     control
         .getStore()
         .runTransaction(draft -> {
-          if (!Collections.disjoint(controlHostIds, lostIds)) {
+          if (mayLoseMapVersion(view.layout(), lostIds)) {
             draft.putValue(ControlMapCluster.RENUMBERING_KEY, "");
           }
           return control
@@ -141,6 +140,13 @@ public final class Operations {
                   draft, layout -> dropNodes(layout, view.layout(), lostIds, survivorsByGroupId));
         });
     return List.copyOf(survivorsByGroupId.keySet());
+  }
+
+  /** A version is named in the control group, and stored on a majority of all members. */
+  static boolean mayLoseMapVersion(Layout layout, Set<Integer> lostIds) {
+    List<Integer> memberIds = layout.getMemberIds();
+    return !Collections.disjoint(layout.getGroup(Layout.CONTROL_GROUP_ID).getHostIds(), lostIds)
+        || 2 * memberIds.stream().filter(lostIds::contains).count() > memberIds.size();
   }
 
   /** This tracker's layout may be out of date, and there may be no leader to confirm it. */
@@ -264,7 +270,8 @@ public final class Operations {
     return survivorIds;
   }
 
-  private static Layout dropNodes(
+  /** Retires {@code lostIds} at once: as members they would count toward a map's majority. */
+  static Layout dropNodes(
       Layout layout,
       Layout plannedLayout,
       Set<Integer> lostIds,
@@ -274,17 +281,14 @@ public final class Operations {
       List<Integer> survivorIds = survivorsByGroupId.get(group.groupId());
       if (survivorIds != null && plannedLayout.groups().contains(group)) {
         result = result.withGroup(group.startChange(survivorIds).finishChange());
+      } else if (!Collections.disjoint(group.getHostIds(), lostIds)) {
+        List<Integer> remainingIds =
+            group.getHostIds().stream().filter(id -> !lostIds.contains(id)).toList();
+        result = result.withGroup(group.startChange(remainingIds));
       }
     }
     for (int nodeId : lostIds) {
-      result =
-          result.withNode(
-              layout
-                  .getNode(nodeId)
-                  .withState(
-                      result.countReplicas(nodeId) == 0
-                          ? TrackerNode.State.REMOVED
-                          : TrackerNode.State.REMOVING));
+      result = result.withNode(layout.getNode(nodeId).withState(TrackerNode.State.REMOVED));
     }
     return result;
   }

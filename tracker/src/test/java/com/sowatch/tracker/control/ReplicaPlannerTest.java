@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -136,6 +137,28 @@ class ReplicaPlannerTest extends ModelCluster {
 
     deadIds.add(1);
     assertThat(Operations.needsRecovery(createView(), group, deadIds)).isTrue();
+  }
+
+  @Test
+  void recoveryRetiresLostMemberOfGroupThatKeptItsQuorum() {
+    foundCluster(4, 6);
+    deadIds.add(2);
+
+    layout = Operations.dropNodes(layout, layout, deadIds, Map.of());
+
+    assertThat(layout.getMemberIds()).containsExactly(0, 1, 3);
+    assertThat(layout.groups()).noneMatch(group -> group.replicaIds().contains(2));
+    runUntilBalanced(Set.of());
+    assertThat(layout.groups())
+        .allSatisfy(group -> assertThat(group.getHostIds()).containsExactlyInAnyOrder(0, 1, 3));
+  }
+
+  @Test
+  void lossOfMajorityOutsideControlGroupMayLoseMapVersion() {
+    foundCluster(7, 7);
+
+    assertThat(Operations.mayLoseMapVersion(layout, Set.of(4, 5, 6))).isFalse();
+    assertThat(Operations.mayLoseMapVersion(layout, Set.of(3, 4, 5, 6))).isTrue();
   }
 
   private void runPlanner(UnusableReplicaDetector detector, long nowMs) {
