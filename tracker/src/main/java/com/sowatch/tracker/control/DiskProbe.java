@@ -18,6 +18,8 @@ final class DiskProbe {
   static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
 
   private static final Logger LOG = LoggerFactory.getLogger(DiskProbe.class);
+  private static final String TIMEOUT_PROBLEM =
+      "a write to data_directory has taken over " + WRITE_TIMEOUT.toSeconds() + " s";
 
   /** A single slow write is common on a busy disk. */
   private static final int MIN_SLOW_WRITE_COUNT = 2;
@@ -40,8 +42,10 @@ final class DiskProbe {
     writeStartNs = startNs;
     try {
       DurableFiles.writeAtomically(file, new byte[4096]); // A new file needs a free block.
-      failure = "";
-      recordDuration(Duration.ofNanos(nanoClock.getAsLong() - startNs));
+      Duration duration = Duration.ofNanos(nanoClock.getAsLong() - startNs);
+      // Only a timely write ends a failure; otherwise each late one would restart the timeouts.
+      failure = duration.compareTo(WRITE_TIMEOUT) > 0 ? TIMEOUT_PROBLEM : "";
+      recordDuration(duration);
     } catch (IOException e) {
       failure = "cannot write to data_directory: " + e.getMessage();
       throw e;
@@ -54,7 +58,7 @@ final class DiskProbe {
   String findProblem() {
     Long startNs = writeStartNs;
     return startNs != null && nanoClock.getAsLong() - startNs > WRITE_TIMEOUT.toNanos()
-        ? "a write to data_directory has taken over " + WRITE_TIMEOUT.toSeconds() + " s"
+        ? TIMEOUT_PROBLEM
         : failure;
   }
 

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,6 +52,23 @@ class DiskProbeTest extends ModelCluster {
   }
 
   @Test
+  void lateWriteIsReportedUntilOneIsTimely() throws IOException {
+    var nowNs = new AtomicLong();
+    var writeNs = new AtomicLong(DiskProbe.WRITE_TIMEOUT.toNanos() + 1);
+    var probe =
+        new DiskProbe(
+            directory.resolve("probe"),
+            DEFAULT_ELECTION_TIMEOUT,
+            () -> nowNs.addAndGet(writeNs.get()));
+
+    probe.writeFile();
+    assertThat(probe.findProblem()).contains("has taken over 10 s");
+    writeNs.decrementAndGet();
+    probe.writeFile();
+    assertThat(probe.findProblem()).isEmpty();
+  }
+
+  @Test
   void trackerWithSlowDiskIsGivenNoLeadership() {
     foundCluster(3, 6);
     slowDiskIds.add(2);
@@ -63,18 +81,29 @@ class DiskProbeTest extends ModelCluster {
 
   @Test
   void writeInProgressIsReportedAfterTimeout() {
-    // The clock passes the timeout between any two readings.
-    var nowNs = new AtomicLong();
+    var writeEndNs = new CompletableFuture<Long>();
+    Thread testThread = Thread.currentThread();
+    var readCount = new AtomicLong();
+    // The writer blocks in its second reading of the clock, so its first write does not end.
     var probe =
         new DiskProbe(
             directory.resolve("probe"),
             DEFAULT_ELECTION_TIMEOUT,
-            () -> nowNs.addAndGet(DiskProbe.WRITE_TIMEOUT.toNanos() + 1));
+            () -> {
+              if (Thread.currentThread().equals(testThread)) {
+                return DiskProbe.WRITE_TIMEOUT.toNanos() + 1;
+              }
+              return readCount.getAndIncrement() == 0 ? 0 : writeEndNs.join();
+            });
     assertThat(probe.findProblem()).isEmpty();
 
     try (var writer = new RepeatingTask("writer", Duration.ZERO, probe::writeFile)) {
       writer.start();
-      await().until(() -> probe.findProblem().contains("has taken over 10 s"));
+      try {
+        await().pollInSameThread().until(() -> probe.findProblem().contains("has taken over 10 s"));
+      } finally {
+        writeEndNs.complete(0L);
+      }
     }
   }
 }
