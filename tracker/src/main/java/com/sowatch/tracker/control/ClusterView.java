@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -111,12 +112,43 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
     List<Integer> currentIds =
         voterIds.stream().filter(nodeId -> getMapVersion(nodeId) >= minMapVersion).toList();
     // One that cannot store the next version still has the same as the others.
-    List<Integer> healthyIds = currentIds.stream().filter(nodeId -> !isMapStale(nodeId)).toList();
-    List<Integer> eligibleIds = healthyIds.isEmpty() ? currentIds : healthyIds;
-    // A slow disk makes a transfer fail, each time with an election.
+    List<Integer> healthyIds = selectPreferredIds(currentIds, nodeId -> !isMapStale(nodeId));
     List<Integer> fastIds =
-        eligibleIds.stream().filter(nodeId -> nodeId == leaderId || !isDiskSlow(nodeId)).toList();
-    return fastIds.isEmpty() ? eligibleIds : fastIds;
+        selectPreferredIds(healthyIds, nodeId -> nodeId == leaderId || !isSlow(nodeId, group));
+    return selectPreferredIds(fastIds, nodeId -> reachesJoiningNodes(nodeId, group));
+  }
+
+  /** Returns all of {@code nodeIds} if none is preferred. */
+  private static List<Integer> selectPreferredIds(
+      List<Integer> nodeIds, Predicate<Integer> isPreferred) {
+    List<Integer> preferredIds = nodeIds.stream().filter(isPreferred).toList();
+    return preferredIds.isEmpty() ? nodeIds : preferredIds;
+  }
+
+  /** Returns whether a follower's disk or link would make a transfer to it fail. */
+  private boolean isSlow(int followerId, Placement group) {
+    int leaderId = findLeaderId(group);
+    NodeReport.Links links = getLinks(leaderId);
+    // If no follower is fast, the delay is the leader's, which then accepts any target.
+    return isDiskSlow(followerId)
+        || (links.slowIds().contains(followerId)
+            && group.getHostIds().stream()
+                .filter(id -> id != leaderId && !links.unreachableIds().contains(id))
+                .anyMatch(id -> !links.slowIds().contains(id)));
+  }
+
+  /** Returns whether a node, as the leader, could copy the group to its running new members. */
+  boolean reachesJoiningNodes(int nodeId, Placement group) {
+    ReplicaStatus leader = group.isChanging() ? findLeader(group) : null;
+    return leader == null
+        || group.replicaIds().stream()
+            .filter(id -> reports.containsKey(id) && !leader.memberIds().contains(id))
+            .noneMatch(getLinks(nodeId).unreachableIds()::contains);
+  }
+
+  private NodeReport.Links getLinks(int nodeId) {
+    NodeReport report = reports.get(nodeId);
+    return report == null ? NodeReport.Links.HEALTHY : report.links();
   }
 
   /** Returns the successor that each shard's leader should have. */
@@ -124,15 +156,12 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
     List<SuccessorPlanner.Shard> shards = new ArrayList<>();
     for (Placement group : layout.getShards()) {
       int leaderId = findLeaderId(group);
-      List<Integer> followerIds = findFollowerIds(group);
-      List<Integer> fastIds =
-          followerIds.stream()
-              .filter(id -> getLoad(id).overloadCost() == 0 && !isDiskSlow(id))
-              .toList();
       shards.add(
           new SuccessorPlanner.Shard(
               leaderId,
-              fastIds.isEmpty() ? followerIds : fastIds,
+              selectPreferredIds(
+                  findFollowerIds(group),
+                  id -> getLoad(id).overloadCost() == 0 && !isSlow(id, group)),
               layout.getSuccessorId(shards.size()),
               Math.max(MIN_EXCHANGE_RATE, getLoad(leaderId).getRate(shards.size()))));
     }

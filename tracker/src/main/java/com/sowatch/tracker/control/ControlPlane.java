@@ -43,6 +43,7 @@ public final class ControlPlane implements AutoCloseable {
   private final Setting<ShardPolicy> policy;
   private final LocalReplicas replicas;
   private final DiskProbe diskProbe;
+  private final LinkProbe linkProbe;
   private final NodeReporter reporter;
   private final Controller controller;
   private final NodeAnnouncer announcer;
@@ -77,7 +78,9 @@ public final class ControlPlane implements AutoCloseable {
             settings.copyFile().resolveSibling("disk-probe"),
             settings.electionTimeout(),
             System::nanoTime);
-    reporter = new NodeReporter(settings.self(), host, dataPlane, store, layout, rpc, diskProbe);
+    linkProbe = new LinkProbe(host.getMessenger(), settings.electionTimeout(), System::nanoTime);
+    reporter =
+        new NodeReporter(settings.self(), host, dataPlane, store, layout, rpc, diskProbe, linkProbe);
     controller = new Controller(settings, store, layout, reporter, rpc);
     duplicates = new DuplicateIdDetector(settings.self(), rpc);
     announcer = new NodeAnnouncer(settings.self(), layout, rpc);
@@ -97,6 +100,7 @@ public final class ControlPlane implements AutoCloseable {
             new RepeatingTask("registration", Duration.ofMillis(500), this::registerNode),
             new RepeatingTask("announcer", Duration.ofMillis(500), this::announceNode),
             new RepeatingTask("disk-probe", DiskProbe.INTERVAL, diskProbe::writeFile),
+            new RepeatingTask("link-probe", LinkProbe.INTERVAL, this::probeLinks),
             new RepeatingTask("load-sampler", Duration.ofSeconds(1), reporter::sampleShards));
   }
 
@@ -273,6 +277,13 @@ public final class ControlPlane implements AutoCloseable {
         .createRouting(
             RoutingVersion.fromLayoutRevision(store.getCopy(), current.number()),
             this::findLeaderId);
+  }
+
+  private void probeLinks() throws InterruptedException {
+    if (layout.hasValue()) {
+      linkProbe.probeNodes(
+          layout.getValue().getMemberIds().stream().filter(id -> id != getNodeId()).toList());
+    }
   }
 
   private void announceNode() throws InterruptedException {

@@ -33,9 +33,11 @@ public record NodeReport(
     IsolationDetector.@Nullable ClientContact clientContact,
     @Nullable Boolean hasDiskFailure,
     @Nullable Boolean isCopyStale,
-    @Nullable Boolean isDiskSlow) {
+    @Nullable Boolean isDiskSlow,
+    Links links) {
   public NodeReport {
     load = Objects.requireNonNullElse(load, NodeLoad.IDLE); // Release 0.1 sends none.
+    links = Objects.requireNonNullElse(links, Links.HEALTHY); // Earlier releases send none.
   }
 
   @Nullable ReplicaStatus findReplica(Placement group) {
@@ -43,6 +45,11 @@ public record NodeReport(
         .filter(replica -> replica.groupId().equals(group.groupId()))
         .findAny()
         .orElse(null);
+  }
+
+  /** The members that respond to this node only after an election timeout, or not at all. */
+  public record Links(List<Integer> slowIds, List<Integer> unreachableIds) {
+    static final Links HEALTHY = new Links(List.of(), List.of());
   }
 
   /** The last second of a shard. */

@@ -32,6 +32,7 @@ final class NodeReporter {
   private final Setting<Layout> layout;
   private final NodeRpc rpc;
   private final DiskProbe diskProbe;
+  private final LinkProbe linkProbe;
   private final LoadHistory loadHistory = new LoadHistory();
   private final IsolationDetector isolationDetector = new IsolationDetector();
   private final StaleCopyDetector staleCopyDetector = new StaleCopyDetector();
@@ -57,7 +58,9 @@ final class NodeReporter {
       ControlStore store,
       Setting<Layout> layout,
       NodeRpc rpc,
-      DiskProbe diskProbe) {
+      DiskProbe diskProbe,
+      LinkProbe linkProbe) {
+    this.linkProbe = linkProbe;
     this.diskProbe = diskProbe;
     this.self = self;
     this.host = host;
@@ -148,7 +151,8 @@ final class NodeReporter {
         clientContact,
         !diskProbe.findProblem().isEmpty(),
         isCopyStale(),
-        diskProbe.isSlow());
+        diskProbe.isSlow(),
+        linkProbe.getLinks());
   }
 
   private boolean isCopyStale() {

@@ -84,6 +84,7 @@ final class ReplicaPlanner {
     return group.isChanging()
         && view.findLeader(group) != null
         && !awaitsHandover(view, group)
+        && view.reachesJoiningNodes(view.findLeaderId(group), group)
         && group.replicaIds().stream()
             .allMatch(id -> view.findReplica(id, group) != null || !view.isAvailable(id));
   }

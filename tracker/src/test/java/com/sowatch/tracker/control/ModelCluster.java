@@ -37,6 +37,7 @@ abstract class ModelCluster {
   final Set<Integer> staleMapIds = new HashSet<>();
   final Map<Integer, NodeLoad> loads = new HashMap<>();
   final Map<Integer, IsolationDetector.ClientContact> clientContacts = new HashMap<>();
+  final Map<Integer, NodeReport.Links> links = new HashMap<>();
   double joinsPerSecond;
   boolean hasSamples = true;
   Layout layout;
@@ -124,7 +125,8 @@ abstract class ModelCluster {
               clientContacts.get(node.id()),
               failedDiskIds.contains(node.id()),
               staleCopyIds.contains(node.id()),
-              slowDiskIds.contains(node.id())));
+              slowDiskIds.contains(node.id()),
+              links.get(node.id())));
     }
     reports.keySet().removeAll(deadIds);
     return new ClusterView(layout, reports);
