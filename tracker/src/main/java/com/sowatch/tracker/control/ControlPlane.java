@@ -7,6 +7,7 @@ import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicationHost;
 import com.sowatch.tracker.shard.DataPlane;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -114,6 +115,10 @@ public final class ControlPlane implements AutoCloseable {
 
   public int getNodeId() {
     return settings.self().id();
+  }
+
+  public URI getAdminUrl() {
+    return settings.self().adminUrl();
   }
 
   public ControlStore getStore() {

@@ -6,6 +6,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -30,17 +31,21 @@ final class CandidateSender {
   private final ReplicaClient peerClient;
   private final String tag;
   private final int peerCount;
+  private final int transferCount;
   private final CompletionService<Boolean> results;
 
   /** Starts the transfers. The caller may rename or delete {@code file} once this returns. */
-  CandidateSender(ReplicaClient peerClient, Executor executor, MapFile file, List<URI> peers)
+  CandidateSender(ReplicaClient peerClient, Executor executor, MapFile file, List<URI> peerUrls, URI ownUrl)
       throws IOException {
     this.peerClient = peerClient;
     tag = file.info().formatTag();
-    peerCount = peers.size();
+    peerCount = peerUrls.size();
+    // A dead member's URL may lead to its replacement, whose disk must count once.
+    List<URI> peers = peerUrls.stream().filter(url -> !url.equals(ownUrl)).distinct().toList();
+    transferCount = peers.size();
     results = new ExecutorCompletionService<>(executor);
     boolean isRelayed = Files.size(file.path()) >= MIN_RELAYED_BYTES;
-    for (int index = 0; index < peerCount; index++) {
+    for (int index = 0; index < transferCount; index++) {
       URI peer = peers.get(index);
       URI parent = isRelayed && index >= CHILD_COUNT ? peers.get(index / CHILD_COUNT - 1) : null;
       Path link = Files.createLink(Path.of(file.path() + "." + index + ".tmp"), file.path());
@@ -78,7 +83,8 @@ final class CandidateSender {
   void awaitMajority() throws IOException, InterruptedException {
     int requiredCount = (peerCount + 1) / 2;
     int storedCount = 0;
-    List<String> causes = new ArrayList<>();
+    List<String> causes =
+        new ArrayList<>(Collections.nCopies(peerCount - transferCount, "two members have the same admin.url"));
     long deadlineNs = System.nanoTime() + ReplicaClient.STAGE_TIMEOUT.toNanos();
     while (storedCount < requiredCount) {
       Future<Boolean> result =

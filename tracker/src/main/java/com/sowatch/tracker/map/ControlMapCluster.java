@@ -38,6 +38,11 @@ public record ControlMapCluster(ControlPlane plane) implements MapCluster {
     return plane.getLayout().hasValue() ? listPeerUrls(plane.getLayout().getValue()) : List.of();
   }
 
+  @Override
+  public URI getOwnUrl() {
+    return plane.getAdminUrl();
+  }
+
   private List<URI> listPeerUrls(Layout layout) {
     return layout.getMembers().stream()
         .filter(node -> node.id() != plane.getNodeId())

@@ -36,6 +36,8 @@ public interface MapCluster {
   /** Returns the admin URL of every member except this tracker. */
   List<URI> getPeerUrls();
 
+  URI getOwnUrl();
+
   boolean isControlLeader();
 
   /**

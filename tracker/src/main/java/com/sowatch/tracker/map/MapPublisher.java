@@ -300,7 +300,7 @@ final class MapPublisher {
         MapFile.writeVersion(info, base, content, output);
       }
       var file = new MapFile(path, info, base == null);
-      var sender = new CandidateSender(peerClient, executor, file, peers);
+      var sender = new CandidateSender(peerClient, executor, file, peers, cluster.getOwnUrl());
       // Decoding the delta here too verifies it, and shares unchanged columns with the base.
       replica.stageVersion(file);
       return sender;

@@ -174,6 +174,11 @@ final class TestCluster implements AutoCloseable {
     }
 
     @Override
+    public URI getOwnUrl() {
+      return url;
+    }
+
+    @Override
     public void reportProblem(String problem) {
       this.problem = problem;
     }
