@@ -24,6 +24,7 @@ import picocli.CommandLine.Parameters;
     description = "Drain, resume or remove a tracker, or recover a lost quorum.")
 public final class NodeCommand {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final int CONFIRMATION_COUNT = 5;
 
   /** The options of a change that the cluster carries out in the background. */
   static final class ChangeOptions {
@@ -97,18 +98,36 @@ public final class NodeCommand {
       var request = new ClusterRoutes.StateRequest(state);
       client.sendJson("PUT", "/v1/nodes/" + nodeId + "/state", request, TrackerNode.class);
       boolean waits = options.timeoutSeconds > 0;
-      long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(options.timeoutSeconds);
-      while (waits && !isComplete(client.getStatus(), nodeId, state)) {
-        if (System.nanoTime() - deadlineNs > 0) {
-          throw new IOException(
-              "node %d is still changing after %d s; see `sowatch status`"
-                  .formatted(nodeId, options.timeoutSeconds));
-        }
-        Thread.sleep(POLL_INTERVAL);
+      if (waits) {
+        awaitChange(client, nodeId, state, options.timeoutSeconds);
       }
       options.output.printResult(
           new Change(nodeId, state, waits),
           "node " + nodeId + (waits ? " is " + outcome : ": the change has started"));
+    }
+  }
+
+  static void awaitChange(
+      AdminClient client, int nodeId, TrackerNode.State state, int timeoutSeconds)
+      throws IOException, InterruptedException {
+    long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
+    int completeCount = 0;
+    while (true) {
+      ClusterStatus status = client.getStatus();
+      completeCount = isComplete(status, nodeId, state) ? completeCount + 1 : 0;
+      // No move is due to a tracker that has missed a poll, although it may answer the next.
+      boolean isConclusive =
+          state != TrackerNode.State.DRAINING
+              || status.nodes().stream().allMatch(node -> node.health().equals("ready"));
+      if (completeCount >= (isConclusive ? 1 : CONFIRMATION_COUNT)) {
+        return;
+      }
+      if (completeCount == 0 && System.nanoTime() - deadlineNs > 0) {
+        throw new IOException(
+            "node %d is still changing after %d s; see `sowatch status`"
+                .formatted(nodeId, timeoutSeconds));
+      }
+      Thread.sleep(POLL_INTERVAL);
     }
   }
 
@@ -117,8 +136,17 @@ public final class NodeCommand {
         status.nodes().stream().filter(each -> each.id() == nodeId).findAny();
     return switch (state) {
       case ACTIVE -> status.isBalanced();
-      case DRAINING -> status.isBalanced() && node.stream().allMatch(n -> n.leaderCount() == 0);
+      case DRAINING ->
+          status.isBalanced()
+              && node.stream().noneMatch(each -> each.state().equals("active")) // A stale layout.
+              && status.groups().stream().noneMatch(group -> mayLeadGroup(nodeId, group));
       case REMOVING, REMOVED -> node.isEmpty();
     };
+  }
+
+  /** A leader that has missed the poll shows as none. */
+  private static boolean mayLeadGroup(int nodeId, ClusterStatus.Group group) {
+    return group.leaderId() == nodeId
+        || (group.leaderId() < 0 && "unreachable".equals(group.roles().get(nodeId)));
   }
 }

@@ -81,7 +81,8 @@ public final class ControlPlane implements AutoCloseable {
             System::nanoTime);
     linkProbe = new LinkProbe(host.getMessenger(), settings.electionTimeout(), System::nanoTime);
     reporter =
-        new NodeReporter(settings.self(), host, dataPlane, store, layout, rpc, diskProbe, linkProbe);
+        new NodeReporter(
+            settings.self(), host, dataPlane, store, layout, rpc, diskProbe, linkProbe);
     controller = new Controller(settings, store, layout, reporter, rpc);
     duplicates = new DuplicateIdDetector(settings.self(), rpc);
     announcer = new NodeAnnouncer(settings.self(), layout, rpc);

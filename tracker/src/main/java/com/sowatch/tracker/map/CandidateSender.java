@@ -35,7 +35,8 @@ final class CandidateSender {
   private final CompletionService<Boolean> results;
 
   /** Starts the transfers. The caller may rename or delete {@code file} once this returns. */
-  CandidateSender(ReplicaClient peerClient, Executor executor, MapFile file, List<URI> peerUrls, URI ownUrl)
+  CandidateSender(
+      ReplicaClient peerClient, Executor executor, MapFile file, List<URI> peerUrls, URI ownUrl)
       throws IOException {
     this.peerClient = peerClient;
     tag = file.info().formatTag();
@@ -84,7 +85,8 @@ final class CandidateSender {
     int requiredCount = (peerCount + 1) / 2;
     int storedCount = 0;
     List<String> causes =
-        new ArrayList<>(Collections.nCopies(peerCount - transferCount, "two members have the same admin.url"));
+        new ArrayList<>(
+            Collections.nCopies(peerCount - transferCount, "two members have the same admin.url"));
     long deadlineNs = System.nanoTime() + ReplicaClient.STAGE_TIMEOUT.toNanos();
     while (storedCount < requiredCount) {
       Future<Boolean> result =

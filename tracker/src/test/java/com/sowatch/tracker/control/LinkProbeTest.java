@@ -80,7 +80,8 @@ class LinkProbeTest extends ModelCluster {
       nowNs += DEFAULT_ELECTION_TIMEOUT.toNanos() + (hasFaults && nodeId == 1 ? 1 : 0);
       return hasFaults && nodeId >= 2
           ? CompletableFuture.failedFuture(
-              new ReplicationException(nodeId == 2 ? "timeout" : Transport.NO_HANDLER_PREFIX + name))
+              new ReplicationException(
+                  nodeId == 2 ? "timeout" : Transport.NO_HANDLER_PREFIX + name))
           : CompletableFuture.completedFuture(request);
     }
   }
