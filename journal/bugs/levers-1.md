@@ -8,6 +8,8 @@ Found by a model testing the operator's levers. With 3,000 peers in a disabled I
 
 **Fix.** They leave the index with their next heartbeat, or when a search meets them. All 20 viewers now get the peer.
 
-**Cost.** An undo indexes them again at once, in one pass over the shard's members. By reading, a disabled ISP's dormant peers can still keep a more distant dormant peer from being woken; that search is only advice.
+A second model showed the same with dormant peers: 200 disabled ones kept another ISP's from being woken. They now leave that index too.
 
-**Test.** `ShardAnswerTest.peersOfAServerOnlyIspHideNoOtherPeerAndReturnWithTheUndo`.
+**Cost.** A change of the lever takes one pass over the shard's members.
+
+**Test.** `ShardAnswerTest.peersOfAServerOnlyIspHideNoOtherPeerAndReturnWithTheUndo` and `dormantPeersOfAServerOnlyIspHideNoOtherAndReturnWithTheUndo`.

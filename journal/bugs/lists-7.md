@@ -12,6 +12,6 @@ Found by a model testing the lists, as [core-11](core-11.md) with a peer. After 
 
 **Second fix.** A viewer of a title with smaller pieces still missed a peer's last short run. Such peers now stay in the index of busy ones, which `Ranker.findBusyPeerWithWindow` searches before a list is refused.
 
-**What remains.** Like any search that has a candidate, it reads about 64 peers, so that a shortage of servers cannot overload the shard. Each repetition reads others.
+**What remains.** A shard reads up to 2,048 such peers once in 10 ms ([leases-5](leases-5.md)), and otherwise about 64, so that a shortage of servers cannot overload it. Each repetition reads others.
 
 **Tests.** `ShardAnswerTest.slowViewerDoesNotHideAPeersFreeWindow` and `titleWithLargerPiecesDoesNotHideAPeersFreeWindow`. The reproduction has no refusal.

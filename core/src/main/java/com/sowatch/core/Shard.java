@@ -148,7 +148,7 @@ public final class Shard {
     usageProcessor = new UsageProcessor(members, ledger, swarms, locator, observer);
     Ranker ranker = new Ranker(locator, servers, swarms, pairRules);
     scheduler = new HeartbeatScheduler(ranker, random);
-    caches = new CacheService(shardId, table, writer, members, locator, ranker, nowMs);
+    caches = new CacheService(shardId, table, writer, members, swarms, locator, ranker, nowMs);
     contactMonitor =
         new ContactMonitor(Math.min(members.getMemberCount(), ledger.getLeaseCount()), nowMs);
     limiter = new StateLimiter(members, swarms, ledger, caches);
@@ -326,10 +326,7 @@ public final class Shard {
 
   public void setPolicy(ShardPolicy policy) {
     listService.setPolicy(policy);
-    caches.setPolicy(policy);
-    if (swarms.setServerOnlyIsps(policy.serverOnlyIsps())) {
-      members.updateAllIndexes(lastActiveMs);
-    }
+    caches.setPolicy(policy, lastActiveMs);
   }
 
   public void setCapacity(ShardCapacity newCapacity) {

@@ -157,6 +157,48 @@ class ShardAnswerTest {
     assertThat(fixture.findSourceId(4, 5)).isBetween(1L, 3_000L);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void dormantPeersOfAServerOnlyIspHideNoOtherAndReturnWithTheUndo(int group) {
+    for (int i = 1; i <= 300; i++) {
+      ScriptedClient peer = fixture.addViewer(i == 300 ? 2 - group : group);
+      peer.slotCount = 0;
+      peer.wakeShardId = 1;
+      peer.reportHoldings(new Holding(ShardFixture.TITLE, RangeSet.of(0, 50)));
+      if (i == 150) {
+        fixture.shard.setPolicy(
+            new ShardPolicy(2, Set.of(), Set.of(), Set.of("isp" + group / 2), Set.of()));
+      }
+    }
+    fixture.addServer(4, 9);
+    fixture.findSourceId(4, 5);
+    assertThat(fixture.shard.takeWakeRequests())
+        .singleElement()
+        .matches(wake -> wake.peerId() == 300);
+
+    fixture.shard.setPolicy(ShardPolicy.DEFAULT);
+    fixture.findSourceId(4, 5);
+    assertThat(fixture.shard.takeWakeRequests())
+        .singleElement()
+        .matches(wake -> wake.peerId() < 300);
+  }
+
+  @Test
+  void peersLastFreeWindowIsFoundAmongHundredsOfBusyPeers() {
+    for (int i = 0; i <= 600; i++) {
+      ScriptedClient peer = fixture.addPeer(0, 1, 0, 50);
+      peer.slotKilobitsPerSecond = 8_000;
+      peer.sendHeartbeat();
+      ScriptedClient viewer = fixture.addViewer(0);
+      viewer.cadence =
+          new Cadence(i == 600 ? 5_000_000 : 6_800_000, 8_000, 30_000, 100, 20, 150, 0);
+      viewer.requestList(Purpose.JOIN, 5);
+    }
+    ScriptedClient viewer = fixture.addViewer(0);
+    viewer.cadence = new Cadence(1_000_000, 8_000, 30_000, 100, 20, 150, 0);
+    assertThat(viewer.requestList(Purpose.JOIN, 5).list()).isNotNull();
+  }
+
   @Test
   void backoffOutlastsElectionsDoublesAndEnds() {
     long peerId = fixture.addPeer(0, 9, 0, 50).peerId;

@@ -18,6 +18,7 @@ public final class DormantIndex implements HolderIndex.Visitor {
 
   private final Locator locator;
   private final Predicate<Member> filter;
+  private final Predicate<Member> isDisabled;
 
   /** By {@link #createKey}. Open peers are apart, because some viewers can use no others. */
   private final Int2ObjectHashMap<HolderIndex> indexes = new Int2ObjectHashMap<>();
@@ -35,7 +36,8 @@ public final class DormantIndex implements HolderIndex.Visitor {
   private float bestScore;
 
   /** {@code filter} tests a holder for the viewer of the current search. */
-  public DormantIndex(Locator locator, Predicate<Member> filter) {
+  public DormantIndex(Locator locator, Predicate<Member> filter, Predicate<Member> isDisabled) {
+    this.isDisabled = isDisabled;
     this.filter = filter;
     this.locator = locator;
   }
@@ -53,10 +55,11 @@ public final class DormantIndex implements HolderIndex.Visitor {
     return indexes.size();
   }
 
-  /** Indexes the ranges of a peer that is not in the index, as far as there is room. */
+  /** Indexes the ranges of a peer anew, as far as there is room, unless it is disabled. */
   public void addPeer(Member peer) {
+    removePeer(peer);
     // Inherited records may exceed this tracker's capacity.
-    if (rangeCount + peer.record.ranges.length > maxRangeCount) {
+    if (rangeCount + peer.record.ranges.length > maxRangeCount || isDisabled.test(peer)) {
       return;
     }
     rangeCount += peer.record.ranges.length;
@@ -77,6 +80,13 @@ public final class DormantIndex implements HolderIndex.Visitor {
     }
     peer.index.dormantEntries = entries;
     peer.index.dormantKeys = keys;
+  }
+
+  /** Removes a disabled peer, and adds any other that is missing. */
+  public void updatePeer(Member peer) {
+    if (peer.index.dormantEntries == null || isDisabled.test(peer)) {
+      addPeer(peer);
+    }
   }
 
   public void removePeer(Member peer) {

@@ -41,12 +41,12 @@ public final class SwarmRegistry {
   /**
    * Keeps the peers of {@code ispNames} out of the indexes, where they would exhaust a search.
    *
-   * @return whether an ISP has been removed, whose peers the caller must index again
+   * @return the previous names
    */
-  public boolean setServerOnlyIsps(Set<String> ispNames) {
-    boolean isAnyRemoved = !ispNames.containsAll(serverOnlyIsps);
+  public Set<String> replaceServerOnlyIsps(Set<String> ispNames) {
+    Set<String> previousNames = serverOnlyIsps;
     serverOnlyIsps = ispNames;
-    return isAnyRemoved;
+    return previousNames;
   }
 
   public boolean isServerOnly(Member peer) {

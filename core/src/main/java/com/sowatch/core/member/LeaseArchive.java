@@ -58,7 +58,7 @@ final class LeaseArchive {
 
   /** Adds and logs a new {@code viewerHash}; returns false if the archive is full. */
   boolean tryAddHash(int viewerHash, long peerId, RecordWriter writer) {
-    if (viewerHashes.length == MAX_VIEWER_COUNT) {
+    if (viewerHashes.length >= MAX_VIEWER_COUNT) {
       return false;
     }
     viewerHashes = Arrays.copyOf(viewerHashes, viewerHashes.length + 1);

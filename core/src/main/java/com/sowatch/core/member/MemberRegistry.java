@@ -151,8 +151,8 @@ public final class MemberRegistry {
     }
   }
 
-  public void updateAllIndexes(long nowMs) {
-    members.values().forEach(member -> swarms.updateIndexes(member, nowMs));
+  public void forEachMember(Consumer<Member> action) {
+    members.values().forEach(action);
   }
 
   public int getMemberCount() {

@@ -62,6 +62,9 @@ public final class Ranker implements HolderIndex.Visitor {
   /** Bounds the search behind one public address, which a carrier's NAT shares among many homes. */
   private static final int MAX_NEIGHBOUR_COUNT = 16;
 
+  /** Bounds the work that requests for which no source has room can cause. */
+  private static final int LONG_SEARCH_SPACING_MS = 10;
+
   private final PairRules pairRules;
   private final Locator locator;
   private final ServerIndex servers;
@@ -70,6 +73,7 @@ public final class Ranker implements HolderIndex.Visitor {
   private final List<ServerIndex.Site> exhaustedSites = new ArrayList<>();
   private final WindowPlanner windows = new WindowPlanner();
   private ShardPolicy policy = ShardPolicy.DEFAULT;
+  private long nextLongSearchMs = Member.NEVER;
 
   // The request being ranked. Fields, so that a search allocates nothing.
   private Member viewer = new Member(0, 0);
@@ -284,9 +288,11 @@ public final class Ranker implements HolderIndex.Visitor {
 
   /**
    * Returns a peer that is busy for pieces of the size of its latest lease, but has the sought
-   * window. Few have, so the search is short, and a repetition starts elsewhere.
+   * window. Few have, so frequent searches are short, and each starts elsewhere.
    */
   public @Nullable Member findBusyPeerWithWindow() {
+    boolean isShort = nowMs < nextLongSearchMs;
+    nextLongSearchMs = isShort ? nextLongSearchMs : nowMs + LONG_SEARCH_SPACING_MS;
     bestPeer = null;
     searchIndexes(
         true,
@@ -300,7 +306,7 @@ public final class Ranker implements HolderIndex.Visitor {
               && !peer.isKeptFrom(viewer, nowMs)) {
             bestPeer = peer;
           }
-          return true;
+          return isShort || bestPeer != null;
         });
     return bestPeer;
   }

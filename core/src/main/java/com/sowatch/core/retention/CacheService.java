@@ -4,6 +4,7 @@ import com.sowatch.core.ShardCapacity;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.index.DormantIndex;
 import com.sowatch.core.index.Locator;
+import com.sowatch.core.index.SwarmRegistry;
 import com.sowatch.core.lease.Lease;
 import com.sowatch.core.lease.LeaseLedger;
 import com.sowatch.core.member.ExpiryWheel;
@@ -24,6 +25,7 @@ import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Usage;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,7 @@ public final class CacheService {
 
   private final Locator locator;
   private final MemberRegistry members;
+  private final SwarmRegistry swarms;
   private final Census census;
   private final RetentionAdvisor advisor;
   private final DormantIndex dormant;
@@ -64,14 +67,16 @@ public final class CacheService {
       ShardTable table,
       RecordWriter writer,
       MemberRegistry members,
+      SwarmRegistry swarms,
       Locator locator,
       Ranker ranker,
       long nowMs) {
     this.locator = locator;
     this.members = members;
+    this.swarms = swarms;
     census = new Census(nowMs);
     advisor = new RetentionAdvisor(census);
-    dormant = new DormantIndex(locator, ranker::isWorthWaking);
+    dormant = new DormantIndex(locator, ranker::isWorthWaking, swarms::isServerOnly);
     records = new DormantRecords(table, writer, members);
     wakes = new WakePlanner(shardId, locator, ranker, dormant);
     expiries = new ExpiryWheel<>(nowMs);
@@ -80,8 +85,21 @@ public final class CacheService {
     warmUpEndMs = nowMs + WARM_UP_MS;
   }
 
-  public void setPolicy(ShardPolicy policy) {
+  /** Also indexes the peers again if the server-only ISPs have changed. */
+  public void setPolicy(ShardPolicy policy, long nowMs) {
     copyBudget.setPercent(policy.copyBudgetPercent());
+    Set<String> ispNames = policy.serverOnlyIsps();
+    Set<String> previousNames = swarms.replaceServerOnlyIsps(ispNames);
+    // Peers that are not dormant leave with their heartbeats, so a new leader needs no pass.
+    if (!ispNames.containsAll(previousNames)
+        || (dormant.getIndexCount() > 0 && !ispNames.equals(previousNames))) {
+      members.forEachMember(member -> {
+        swarms.updateIndexes(member, nowMs);
+        if (member.cache.wakeShardId != CacheState.NO_SHARD && !isNeeded(member, nowMs)) {
+          dormant.updatePeer(member);
+        }
+      });
+    }
   }
 
   /** {@code freeBytes} is what the shard's state may still grow by. */
