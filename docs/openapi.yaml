@@ -272,6 +272,18 @@ paths:
           description: OK
           content: {application/json: {schema: {type: boolean}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/catalogue/version-time:
+    post:
+      summary: Return a version time that the trackers have lost, so that a restore exceeds it. Returns whether its signature is valid.
+      x-access: account
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/VersionTime'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: boolean}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/catalogue/changes:
     get:
       summary: The records that have changed after a revision.
@@ -840,6 +852,13 @@ components:
         cluster_id: {type: string}
         publication_checksum: {type: string, description: The sum of publication_ms over the whole catalogue.}
         sample_pass: {type: string, description: An expired access pass under the active key.}
+        version_time: {$ref: '#/components/schemas/VersionTime'}
+    VersionTime:
+      description: The Unix time that the map and routing versions have reached.
+      type: object
+      properties:
+        time_ms: {type: integer}
+        signature: {type: string}
     Title:
       type: object
       properties:

@@ -12,7 +12,9 @@ From the journal. The routing version was the layout's revision, and a restore's
 
 **Fixed: trackers whose clock is behind.** `restore` sends its own time, and the tracker takes the later of the two. The cost is that a fast clock on the operator's machine now raises the versions too. `AdminWriteTest.restoreUsesTheClientsClockIfTheTrackersIsBehind` fails without it. On real processes, with a tracker 10 minutes behind, both versions fell before and now rise; so does the routing version after a recovery.
 
-**Open: both clocks are behind** that of an earlier restore or recovery which the backup lacks. The inputs are then those of a first restore, so no function of them can exceed the lost versions. Taking versions from clients would let any viewer raise them. Taking them from running servers was not tried.
+**Fixed: both clocks are behind, and a follower has kept running.** Each catalogue page has the signed time that the versions have reached. A server or account service returns it to trackers with a lower one, and a restore starts at least 5 s above it. The cost is one MAC for each poll, and that a fast clock's lead outlasts later restores. Test: `VersionTimeTest`.
+
+**Open: both clocks are behind** that of an earlier restore or recovery which the backup lacks, and no such follower reaches the new trackers before the restore. The inputs are then those of a first restore, so no function of them can exceed the lost versions. Taking versions from clients would let any viewer raise them. Renumbering when a follower returns later was not tried; viewers would have been offered the lower version by then.
 
 **What to do.** Synchronize the clocks before a restore. Otherwise restart the servers and viewers.
 

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param publicationChecksum the sum of {@link TitleHistory#publicationMs} over the whole
  *     catalogue; null likewise
  * @param samplePass an expired access pass under the active key; null likewise
+ * @param versionTime null likewise
  */
 public record CatalogueChanges(
     List<SignedTitleRecord> records,
@@ -25,4 +26,5 @@ public record CatalogueChanges(
     boolean isCurrent,
     @Nullable String clusterId,
     @JsonFormat(shape = JsonFormat.Shape.STRING) @Nullable Long publicationChecksum,
-    @Nullable String samplePass) {}
+    @Nullable String samplePass,
+    @Nullable VersionTime versionTime) {}

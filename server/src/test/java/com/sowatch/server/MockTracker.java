@@ -125,6 +125,7 @@ public final class MockTracker implements AutoCloseable {
                         .map(this::createHistory)
                         .mapToLong(TitleHistory::publicationMs)
                         .sum()),
+            null,
             null));
   }
 

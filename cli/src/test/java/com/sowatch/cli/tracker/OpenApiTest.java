@@ -338,6 +338,7 @@ class OpenApiTest {
     callRoute("POST /v1/join-rates", "{'service_id':1,'rates_by_shard_id':{'0':5}}");
     callRoute("PUT /v1/nodes/1/state", "{'state':'active'}");
     callRoute("PUT /v1/shard-count", "{'shard_count':2}");
+    callRoute("POST /v1/catalogue/version-time", "{'time_ms':1,'signature':''}");
     callRoute("POST /v1/recovery", "{'lost_node_ids':[]}");
     checker.sendRequest(
         single.settings.urls().getFirst().toString(),

@@ -106,6 +106,7 @@ public final class CatalogueFollower implements AutoCloseable {
 
   // Owned by the polling thread.
   private final SequencedSet<InactiveRecord> inactiveRecords = new LinkedHashSet<>();
+  private final VersionTimeHolder versionTime = new VersionTimeHolder();
   private @Nullable String clusterId;
   private int checksum;
   private long publicationChecksum;
@@ -284,6 +285,7 @@ public final class CatalogueFollower implements AutoCloseable {
     adoptChanges(changes);
     long nowMs = clockMs.getAsLong();
     currentUntilMs = nowMs + 2 * MAX_POLL_INTERVAL_MS;
+    versionTime.mergeTime(admin, changes.versionTime());
     activeKeyId = changes.keyId();
     samplePass = changes.samplePass();
     if (isComplete) {
@@ -592,8 +594,6 @@ public final class CatalogueFollower implements AutoCloseable {
         publicationChecksum += signed.getPublicationMs();
       }
     }
-    if (signed == null || !signed.equals(previous)) {
-      isChanged = true;
-    }
+    isChanged |= signed == null || !signed.equals(previous);
   }
 }

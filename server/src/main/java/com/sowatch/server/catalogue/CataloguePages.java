@@ -37,7 +37,8 @@ final class CataloguePages {
         page.isCurrent(),
         page.clusterId(),
         page.publicationChecksum(),
-        page.samplePass());
+        page.samplePass(),
+        page.versionTime());
   }
 
   static CatalogueChanges fetchCurrentCatalogue(AdminClient admin) throws IOException {

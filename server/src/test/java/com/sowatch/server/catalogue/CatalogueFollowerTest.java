@@ -169,6 +169,7 @@ class CatalogueFollowerTest {
             isCurrent,
             "test",
             null,
+            null,
             null);
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     HttpService http = resources.push(new HttpService(address, null, _ -> null));

@@ -3,12 +3,14 @@ package com.sowatch.tracker.admin;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.Longs;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import com.sowatch.http.HttpService;
 import com.sowatch.tracker.control.ControlBackup;
 import com.sowatch.tracker.control.ControlPlane;
+import com.sowatch.tracker.control.VersionTimes;
 import com.sowatch.tracker.control.WriteGuard;
 import com.sowatch.tracker.map.MapBackup;
 import com.sowatch.tracker.map.MapService;
@@ -118,7 +120,11 @@ public final class BackupRoutes {
       } catch (IOException e) {
         throw describeUnusableBackup(e);
       }
-      long nowMs = Math.max(System.currentTimeMillis(), clientTimeMs);
+      long nowMs =
+          Longs.max(
+              System.currentTimeMillis(),
+              clientTimeMs,
+              VersionTimes.findMinRestoreMs(control.getStore()));
       WriteGuard laterGuard =
           table.restoreInto(control.getStore(), guard, Routes.parseFlag(call, "overwrite"), nowMs);
       long version = maps.restoreMaps(mapBackup, laterGuard, nowMs).version();

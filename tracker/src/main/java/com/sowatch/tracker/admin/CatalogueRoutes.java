@@ -8,6 +8,7 @@ import com.sowatch.admin.RegistrationBatch;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
+import com.sowatch.admin.VersionTime;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
@@ -20,6 +21,7 @@ import com.sowatch.tracker.control.Catalogue;
 import com.sowatch.tracker.control.CatalogueMaintenance;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.ControlStore;
+import com.sowatch.tracker.control.VersionTimes;
 import com.sowatch.tracker.control.WriteGuard;
 import java.io.IOException;
 import java.time.Duration;
@@ -76,6 +78,12 @@ public final class CatalogueRoutes {
         });
     addJsonRoute(
         http, "GET", "/v1/catalogue/unavailable-ids", Access.PUBLIC, this::listUnavailableIds);
+    addJsonRoute(
+        http,
+        "POST",
+        "/v1/catalogue/version-time",
+        Access.ACCOUNT,
+        call -> VersionTimes.mergeTime(store, call.readJson(VersionTime.class), createSigner()));
     addJsonRoute(http, "GET", "/v1/revision", Access.ACCOUNT, _ -> store.readLatestRevision());
     addJsonRoute(http, "POST", "/v1/catalogue/records", Access.ACCOUNT, this::mergeRecords);
     addJsonRoute(

@@ -211,7 +211,8 @@ public final class Catalogue {
         isCurrent,
         clusterId,
         page.publicationChecksum(),
-        samplePass);
+        samplePass,
+        VersionTimes.signTime(store, signer));
   }
 
   /**

@@ -47,6 +47,12 @@ final class RoutingVersion {
     return Map.of(BASE_KEY, Long.toString(version));
   }
 
+  /** Returns the time whose routing version {@code table} has reached. */
+  static long computeTimeMs(ControlTable table) {
+    return fromLayoutRevision(table, table.getEntry(ControlPlane.LAYOUT_KEY).revision())
+        / VERSIONS_PER_MS;
+  }
+
   static void writeRestoredVersion(
       ControlStore.Draft draft, ControlTable table, ControlTable backup, long nowMs) {
     ControlTable.Entry layout = draft.getEntry(ControlPlane.LAYOUT_KEY);
