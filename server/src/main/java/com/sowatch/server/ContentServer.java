@@ -321,7 +321,8 @@ public final class ContentServer implements AutoCloseable {
     admission.setSessionKey(current.sessionKey());
     admission.setAccessKeys(accessKeys.readValue());
     session.setCredential(current);
-    session.reportState(report.selectTitleIds(), admission.getLoadPercent());
+    session.reportState(
+        report.selectTitleIds(withdrawalFallback::checkTitle), admission.getLoadPercent());
     String problem = findProblem();
     if (problem != null && throttle.tryAcquire()) {
       LOGGER.error("Not ready: {}", problem);

@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /** Selects the titles that a server reports: intact files whose digest the catalogue confirms. */
@@ -26,7 +27,7 @@ final class TitleReport {
     this.catalogue = catalogue;
   }
 
-  BitSet selectTitleIds() {
+  BitSet selectTitleIds(IntPredicate isUnavailable) {
     BitSet intactIds = content.getIntactTitleIds();
     Set<CatalogueEntry> successors = findSuccessors(catalogue);
     var titleIds = new BitSet();
@@ -35,7 +36,7 @@ final class TitleReport {
       ContentDirectory.FileVersion file = content.findVersion(titleId);
       if (record != null && file != null && record.entry().manifestDigest().equals(file.digest())) {
         // A replaced title is deleted only while a successor is reported, even a withdrawn one.
-        titleIds.set(titleId, record.isAvailable() || successors.contains(record.entry()));
+        titleIds.set(titleId, !isUnavailable.test(titleId) || successors.contains(record.entry()));
       } else if (!previousIntactIds.get(titleId)) {
         catalogue.requestPoll(Duration.ZERO);
       }

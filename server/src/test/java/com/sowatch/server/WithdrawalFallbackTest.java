@@ -3,15 +3,20 @@ package com.sowatch.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.admin.TitleRecord;
+import com.sowatch.admin.TitleRegistration;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.TitleState;
 import com.sowatch.protocol.TitleStateLog;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.protocol.content.Manifest;
 import com.sowatch.server.catalogue.CatalogueFollower;
+import com.sowatch.server.content.ContentDirectory;
+import com.sowatch.server.content.TitleCopier;
 import com.sowatch.source.runtime.CloseStack;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -90,6 +95,22 @@ class WithdrawalFallbackTest {
 
     runStep(fallback, createLog(2, 2, true), false);
     assertThat(fallback.checkTitle(1)).isFalse();
+  }
+
+  @Test
+  void titleIsReportedAfterAnUndoThatTheCatalogueLacks() throws Exception {
+    byte[] piece = new byte[5];
+    Manifest manifest = Manifest.fromHashes(5, 5, Manifest.hashBytes(ByteBuffer.wrap(piece)));
+    new TitleCopier(directory).copyTitle(0, manifest, _ -> piece);
+    var content = new ContentDirectory(directory, Runnable::run);
+    content.scanFiles();
+    MockTracker tracker = resources.push(new MockTracker());
+    var entry = new TitleRegistration("film", manifest.getDigest(), 5, 5, 1_000).createEntry(0);
+    tracker.records.put(0, new TitleRecord(entry, TitleRecord.State.WITHDRAWN, 0, 1));
+    var catalogue = resources.push(new CatalogueFollower(tracker.client, null));
+    catalogue.startPolling(MockTracker.TIMEOUT);
+
+    assertThat(new TitleReport(content, catalogue).selectTitleIds(_ -> false).get(0)).isTrue();
   }
 
   private static TitleStateLog createLog(int titleCount, long version, boolean isAvailable) {

@@ -102,7 +102,7 @@ public final class CatalogueFollower implements AutoCloseable {
   private volatile @Nullable String samplePass;
   private volatile boolean isResigningSpread = true;
   private final LogThrottle throttle = new LogThrottle();
-  private final Thread thread = Thread.ofVirtual().unstarted(this::pollUntilInterrupted);
+  private final Thread thread = Thread.ofPlatform().daemon().unstarted(this::pollUntilInterrupted);
 
   // Owned by the polling thread.
   private final SequencedSet<InactiveRecord> inactiveRecords = new LinkedHashSet<>();

@@ -14,6 +14,7 @@ public final class CatalogueMaintenance {
   private final ControlStore store;
   private final Catalogue catalogue;
   private final RegistrationHold hold;
+  private final UntimedWrites untimedWrites;
   private final ColdStartDetector coldStartDetector;
   private Set<Integer> mirroredIds = Set.of();
 
@@ -22,6 +23,7 @@ public final class CatalogueMaintenance {
     this.store = store;
     catalogue = new Catalogue(store);
     coldStartDetector = new ColdStartDetector(store);
+    untimedWrites = new UntimedWrites(store);
     hold = new RegistrationHold(isRestart, System.nanoTime());
   }
 
@@ -33,6 +35,7 @@ public final class CatalogueMaintenance {
     observeEpoch();
     coldStartDetector.checkStart();
     catalogue.adoptEarlierRelease();
+    untimedWrites.assignTimes();
     Set<Integer> unavailableIds = catalogue.getUnavailableIds();
     if (store.isLeader() && !unavailableIds.equals(mirroredIds)) {
       catalogue.mirrorWithdrawals();

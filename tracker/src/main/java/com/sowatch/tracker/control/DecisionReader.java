@@ -78,6 +78,9 @@ final class DecisionReader {
   TitleRecord.@Nullable State findLaterDecision(String prefix, TitleRecord record) {
     String name = record.entry().name();
     Decision decision = findDecision(prefix, name);
+    if (decision.timeMs() < findDecision(DELETION_PREFIX, name).timeMs()) {
+      return null;
+    }
     // A title outlasts a deletion only by a publication, whatever else has raised its version.
     long publicationMs = prefix.equals(DELETION_PREFIX) ? findPublication(record).timeMs() : 0;
     return decision.timeMs() > (publicationMs == 0 ? record.version() : publicationMs)

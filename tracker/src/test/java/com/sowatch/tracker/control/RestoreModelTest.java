@@ -69,6 +69,7 @@ class RestoreModelTest {
   private long signedRevision;
   private MockControlGroup.Node node;
   private Catalogue catalogue;
+  private UntimedWrites untimedWrites;
 
   static Stream<Arguments> listCases() {
     return Stream.of(Loss.values())
@@ -156,6 +157,7 @@ class RestoreModelTest {
     signedRecords.clear();
     signedRevision = 0;
     node = group.addNode();
+    untimedWrites = new UntimedWrites(node.store);
     node.store.confirmCopy();
     catalogue = new Catalogue(node.store, () -> now = now.plusSeconds(1));
   }
@@ -220,6 +222,7 @@ class RestoreModelTest {
               (signed.history() == null ? "return without history " : "return ")
                   + describeRecord(signed.record()));
           catalogue.mergeRecords(List.of(signed), signer);
+          untimedWrites.assignTimes();
           runWrites(random.nextInt(4) / 3);
         }
       }

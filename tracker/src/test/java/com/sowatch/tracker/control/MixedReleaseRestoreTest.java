@@ -1,0 +1,147 @@
+package com.sowatch.tracker.control;
+
+import static com.sowatch.admin.TitleRecord.State.AVAILABLE;
+import static com.sowatch.admin.TitleRecord.State.DELETED;
+import static com.sowatch.admin.TitleRecord.State.WITHDRAWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleRecord;
+import com.sowatch.protocol.Json;
+import com.sowatch.protocol.auth.DocumentSigner;
+import com.sowatch.protocol.auth.KeyRing;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Random writes through trackers of this release and of ec8b68cd, which a restore must keep. */
+class MixedReleaseRestoreTest {
+  private static final int NAME_COUNT = Integer.getInteger("sowatch.restore.names", 200);
+
+  /** Publish, withdraw, undo and delete; in upper case through the earlier release. */
+  private static final String OPERATIONS = "ppwudPPWUD";
+
+  private static final Map<Character, TitleRecord.State> STATES =
+      Map.of('w', WITHDRAWN, 'u', AVAILABLE, 'd', DELETED);
+
+  private final DocumentSigner signer = new DocumentSigner(KeyRing.generate(), "catalogue");
+  private final Map<Integer, SignedTitleRecord> followerRecords = new TreeMap<>();
+  private Instant now = Instant.parse("2027-01-01T00:00:00Z");
+  private long followerRevision;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namesKeepTheirTitlesAndStates(boolean isFollowerFirst, @TempDir Path directory)
+      throws Exception {
+    var random = new Random(1);
+    try (var lost = new MockControlGroup(directory);
+        var restored = new MockControlGroup(directory)) {
+      MockControlGroup.Node node = lost.addNode();
+      var untimedWrites = new UntimedWrites(node.store);
+      for (int index = 0; index < NAME_COUNT; index++) {
+        String operations =
+            random
+                .ints(2 + index % 7, 0, OPERATIONS.length())
+                .mapToObj(each -> OPERATIONS.substring(each, each + 1))
+                .collect(Collectors.joining());
+        for (int step = 0; step < operations.length(); step++) {
+          runOperation(node, operations + " " + index, operations.charAt(step), step);
+          pollChanges(node);
+          untimedWrites.assignTimes();
+          pollChanges(node);
+        }
+      }
+      ControlBackup backup = node.createBackup();
+      MockControlGroup.Node target = restored.addNode();
+      List<SignedTitleRecord> returned = new ArrayList<>(followerRecords.values());
+      Collections.shuffle(returned, random);
+
+      if (isFollowerFirst) {
+        target.catalogue.mergeRecords(returned, signer);
+      }
+      backup.restoreInto(target.store, target.createGuard(), true);
+      target.catalogue.mergeRecords(returned, signer);
+
+      assertThat(describeNames(target)).containsExactlyInAnyOrderElementsOf(describeNames(node));
+    }
+  }
+
+  private void pollChanges(MockControlGroup.Node node) {
+    var changes = node.catalogue.readChanges(followerRevision, signer, "", "");
+    changes.records().forEach(signed -> followerRecords.put(signed.record().getId(), signed));
+    followerRevision = changes.revision();
+  }
+
+  private void runOperation(MockControlGroup.Node node, String name, char operation, int digit)
+      throws InterruptedException {
+    now = now.plusSeconds(1);
+    var catalogue = new Catalogue(node.store, () -> now);
+    var guard =
+        WriteGuard.fromBase(Long.toString(now.toEpochMilli()), node.store.getCopy().getRevision());
+    TitleRecord.State state = STATES.get(Character.toLowerCase(operation));
+    if (Character.isUpperCase(operation)) {
+      node.store.runTransaction(draft -> writeUntimed(node, draft, name, state, digit));
+    } else if (state == null) {
+      catalogue.registerTitles(
+          guard, List.of(MockControlGroup.createRegistration(name, digit)), Duration.ofDays(1));
+    } else {
+      catalogue.changeState(guard, name, state);
+    }
+  }
+
+  /** Publishes if {@code state} is null. */
+  private boolean writeUntimed(
+      MockControlGroup.Node node,
+      ControlStore.Draft draft,
+      String name,
+      TitleRecord.State state,
+      int digit) {
+    TitleRecord.State inherited = AVAILABLE;
+    for (TitleRecord record : node.catalogue.listRecords(name)) {
+      if (state == null && record.isCurrent()) {
+        inherited = record.state();
+        putRecord(draft, record, now.getEpochSecond() + 86_400);
+      } else if (state != null && record.state() != state && record.state() != DELETED) {
+        putRecord(draft, record.withState(state), record.deletionEpochSecond());
+      }
+    }
+    if (state == DELETED) {
+      draft.putValue(CatalogueIndex.ENTRY_PREFIX + name, null);
+    } else if (state == null) {
+      int titleId = followerRecords.size();
+      var entry = MockControlGroup.createRegistration(name, digit).createEntry(titleId);
+      draft.putValue(CatalogueIndex.ENTRY_PREFIX + name, Json.toText(entry));
+      draft.putValue(CatalogueEdit.NAME_PREFIX + titleId, name);
+      draft.putValue(CatalogueEdit.NEXT_ID_KEY, Integer.toString(titleId + 1));
+      if (inherited != AVAILABLE) {
+        putRecord(draft, TitleRecord.fromEntry(entry).withState(inherited), 0);
+      }
+    }
+    return true;
+  }
+
+  private void putRecord(ControlStore.Draft draft, TitleRecord record, long deletionEpochSecond) {
+    draft.putValue(
+        CatalogueIndex.RECORD_PREFIX + record.getId(),
+        Json.toText(
+            new TitleRecord(
+                record.entry(), record.state(), deletionEpochSecond, now.toEpochMilli())));
+  }
+
+  private static List<String> describeNames(MockControlGroup.Node node) {
+    return node.catalogue.listRecords().stream()
+        .filter(TitleRecord::isCurrent)
+        .map(record -> record.describeState() + " as " + record.getId())
+        .toList();
+  }
+}
