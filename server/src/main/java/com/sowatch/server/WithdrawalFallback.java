@@ -1,6 +1,5 @@
 package com.sowatch.server;
 
-import com.google.common.collect.Comparators;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.Endpoint;
@@ -181,8 +180,8 @@ final class WithdrawalFallback {
 
   /** Only a current tracker can move a position back, as after a rollback. */
   private static TitleStateQuery selectQuery(TitleStateQuery query, TitleStatePage page) {
-    return page.isStale()
-        ? Comparators.max(query, page.nextQuery(), TitleStateQuery.POSITION_ORDER)
+    return page.isStale() && TitleStateQuery.POSITION_ORDER.compare(query, page.nextQuery()) > 0
+        ? query
         : page.nextQuery();
   }
 
