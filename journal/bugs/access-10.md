@@ -11,3 +11,4 @@ Found by a model testing configuration errors. A server with `listen_address: 12
 **Tests.** `InvalidArgumentTest` and three cases of `ConfigLoaderTest` fail without the fix. The reproduction passes.
 
 **Nearly a regression.** An empty `SOWATCH_TRUST_FILE` counts as unset, and my first version refused it. A test now covers that.
+A tester then found that an empty variable also failed `--help`, which now skips the check.

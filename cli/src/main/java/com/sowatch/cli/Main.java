@@ -33,6 +33,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -107,10 +108,13 @@ public final class Main {
             .toList();
     var commandLine = new CommandLine(new Main());
     (namedCommands.isEmpty() ? SUBCOMMANDS : namedCommands).forEach(commandLine::addSubcommand);
+    // Defaults from the environment are converted even when only the help is printed.
+    if (Collections.disjoint(List.of(arguments), List.of("--help", "-h"))) {
+      commandLine.registerConverter(Path.class, Main::parsePath);
+    }
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
-        .registerConverter(Path.class, Main::parsePath)
         .registerConverter(URI.class, Main::parseUrl)
         .setParameterExceptionHandler(Main::reportUsageError)
         .setExecutionExceptionHandler(Main::reportFailure);

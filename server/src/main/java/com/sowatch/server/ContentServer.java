@@ -162,7 +162,6 @@ public final class ContentServer implements AutoCloseable {
     startSynchronizer(admin, serverId);
     startTasks(admin);
     resources.<AutoCloseable>push(Thread.startVirtualThread(() -> joinTrackers(admin))::interrupt);
-    resources.<AutoCloseable>push(Thread.startVirtualThread(this::scanUntilInterrupted)::interrupt);
     LOGGER.info("Serving {} on {}", config.contentDirectory(), getAddress());
   }
 
@@ -330,11 +329,14 @@ public final class ContentServer implements AutoCloseable {
   }
 
   private void startTasks(AdminClient admin) {
+    // A virtual thread that a disk blocks would keep its carrier from the health routes.
+    resources.<AutoCloseable>push(
+        Thread.ofPlatform().name("scanner").daemon().start(this::scanUntilInterrupted)::interrupt);
     startTask(
         "report while a scan is blocked",
         Duration.ofSeconds(1),
         () -> {
-          if (!content.isReadable()) {
+          if (content.isScanOverdue()) {
             reportState();
           }
         });

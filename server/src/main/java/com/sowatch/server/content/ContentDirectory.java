@@ -113,8 +113,11 @@ public final class ContentDirectory implements PieceStore {
   private final LongSupplier clock;
   private Set<Integer> mismatchedTitleIds = Set.of();
 
-  /** When the directory counts as unreadable, unless a scan makes progress first. */
+  /** When scanning counts as failed, unless it makes progress first. */
   private volatile long scanDeadlineMs = Long.MAX_VALUE;
+
+  /** The title whose file a scan is reading. One blocked file says nothing about the others. */
+  private volatile OptionalInt scannedTitleId = OptionalInt.empty();
 
   /** Creates a view without a catalogue. */
   public ContentDirectory(Path directory, Executor verifier) {
@@ -155,9 +158,11 @@ public final class ContentDirectory implements PieceStore {
           scanDeadlineMs = clock.getAsLong() + SCAN_TIMEOUT_MS;
         }
         OptionalInt titleId = TitleFile.parseTitleId(path);
+        scannedTitleId = titleId;
         if (titleId.isPresent() && refreshEntry(titleId.getAsInt(), path)) {
           presentTitleIds.add(titleId.getAsInt());
         }
+        scannedTitleId = OptionalInt.empty();
       }
     }
     entries.keySet().retainAll(presentTitleIds);
@@ -165,9 +170,14 @@ public final class ContentDirectory implements PieceStore {
     logNewMismatches();
   }
 
-  /** Returns false once scans have failed, or one has been blocked, for 10 s. */
+  /** Returns whether scans have failed, or one has been blocked, for 10 s. */
+  public boolean isScanOverdue() {
+    return clock.getAsLong() >= scanDeadlineMs;
+  }
+
+  /** Returns false if a scan is overdue because of the directory itself. */
   public boolean isReadable() {
-    return clock.getAsLong() < scanDeadlineMs;
+    return scannedTitleId.isPresent() || !isScanOverdue();
   }
 
   /** Returns the titles that may be reported to the trackers. */
@@ -175,6 +185,10 @@ public final class ContentDirectory implements PieceStore {
     BitSet titleIds = new BitSet();
     entries.forEach((titleId, entry) ->
         titleIds.set(titleId, entry.state() == State.INTACT && !isMismatched(titleId, entry)));
+    OptionalInt blockedId = scannedTitleId;
+    if (isScanOverdue()) {
+      blockedId.ifPresent(titleIds::clear);
+    }
     return isReadable() ? titleIds : new BitSet();
   }
 

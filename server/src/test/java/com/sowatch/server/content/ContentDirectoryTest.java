@@ -18,7 +18,12 @@ import java.util.ArrayDeque;
 import java.util.HexFormat;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -302,6 +307,48 @@ class ContentDirectoryTest {
     assertThat(content.getIntactTitleIds().stream()).isEmpty();
     runVerifications();
     assertThat(content.getIntactTitleIds().stream()).containsExactly(3);
+  }
+
+  @Test
+  void fileThatBlocksAScanEndsOnlyItsOwnReport() throws Exception {
+    var nowMs = new AtomicLong();
+    var blockingPoint = new CyclicBarrier(2);
+    Thread testThread = Thread.currentThread();
+    // The clock is read for each unchanged file, so it can block a scan there.
+    LongSupplier clock =
+        () -> {
+          if (!Thread.currentThread().equals(testThread)
+              && StackWalker.getInstance()
+                  .walk(frames ->
+                      frames.anyMatch(frame -> frame.getMethodName().equals("refreshEntry")))) {
+            assertThatCode(
+                    () -> {
+                      blockingPoint.await();
+                      blockingPoint.await();
+                    })
+                .doesNotThrowAnyException();
+          }
+          return nowMs.get();
+        };
+    content = new ContentDirectory(directory, verifications::add, _ -> null, clock);
+    publishTitle(2_500);
+    Files.createLink(directory.resolve("4.title"), titleFile);
+    content.scanFiles();
+    ExecutorService scanner = Executors.newSingleThreadExecutor();
+    try {
+      var _ =
+          scanner.submit(() -> {
+            content.scanFiles();
+            return true;
+          });
+      blockingPoint.await(30, TimeUnit.SECONDS);
+      nowMs.set(10_000);
+
+      assertThat(content.getIntactTitleIds().cardinality()).isOne();
+      assertThat(content.isReadable()).isTrue();
+    } finally {
+      scanner.shutdownNow();
+    }
   }
 
   /** Keeps the modification time, as a failing disk does. */

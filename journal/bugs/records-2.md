@@ -1,0 +1,13 @@
+# records-2: one hung title file unlists all titles of a server
+
+Status: fixed
+
+Found by a model that tried to break the fix of [access-1](access-1.md), which caused it. One file was a link to a hung volume, and after 10 s no viewer got a healthy title.
+
+**Cause.** The scan is serial, and any block counted as the directory's.
+
+**Fix.** A scan that is blocked at a file ends only that title's report.
+
+**Limit.** As in earlier releases, the server notices no new file until that call returns.
+
+**Test.** `ContentDirectoryTest.fileThatBlocksAScanEndsOnlyItsOwnReport` fails without the fix. The reproduction passes.
