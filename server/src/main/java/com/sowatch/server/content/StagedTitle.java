@@ -7,7 +7,9 @@ import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.server.media.TitleSource;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -66,7 +68,15 @@ public final class StagedTitle implements AutoCloseable {
    */
   public void commitUnsynced(int titleId) throws IOException {
     TitlePath target = TitlePath.fromManifest(contentDirectory, titleId, manifest);
-    TitlePath.Match match = target.classifyFile();
+    TitlePath.Match match;
+    try {
+      match = target.classifyFile();
+    } catch (FileSystemException | ClosedChannelException e) {
+      throw e;
+    } catch (IOException _) {
+      // A file with an unreadable sector is quarantined, so that publishing can repair the title.
+      match = TitlePath.Match.UNKNOWN;
+    }
     if (match == TitlePath.Match.FOREIGN) {
       throw new IOException(
           target.path()

@@ -351,6 +351,17 @@ class ContentDirectoryTest {
     }
   }
 
+  @Test
+  void publishingQuarantinesAFileWhoseHeaderCannotBeRead() throws IOException {
+    // A regular file whose first bytes give EIO.
+    Files.createSymbolicLink(titleFile, Path.of("/proc/self/mem"));
+
+    publishTitle(2_500);
+
+    assertThat(content.getIntactTitleIds().stream()).containsExactly(3);
+    assertThat(directory).isDirectoryContaining("glob:**.quarantined");
+  }
+
   /** Keeps the modification time, as a failing disk does. */
   private void flipBit(int offset) throws IOException {
     FileTime time = Files.getLastModifiedTime(titleFile);
