@@ -20,6 +20,6 @@ Found by a model testing the fixes of history-6 and history-7, in 3 of 3 runs. A
 
 **Cost.** One more key for each title.
 
-**Limits.** The order across a loss relies on the trackers' wall clocks. [two-losses](two-losses.md) is open.
+**Limits.** The order across a loss relies on the trackers' wall clocks. See also [two-losses](two-losses.md).
 
 **Tests.** The model, and `ControlBackupTest.unchangedPublicationDoesNotLetAReplacementEraseAWithdrawal`.

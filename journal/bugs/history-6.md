@@ -14,6 +14,6 @@ Found by a model that tried to break the fixes to restores. After the backup, on
 
 **Cost.** Each deletion makes every server poll once more, and files stay a second or two longer, or until a tracker answers.
 
-**Limits.** By reading, a server of an earlier release still deletes its file. [two-losses](two-losses.md) is open.
+**Limits.** By reading, a server of an earlier release still deletes its file. See also [two-losses](two-losses.md).
 
 **Tests.** `ControlBackupTest.returnedDeletionDoesNotDeleteATitleThatWasPublishedAgain`, and in `CatalogueFollowerTest`, `supersededDeletionIsNotReturnedAfterTheNextLoss` and `storedDeletionRemovesNoFileUntilATrackerConfirmsIt`. Each fails without its part. On real processes the title was deleted before, and now plays.

@@ -17,6 +17,8 @@ It is what [final-1](final-1.md) and [history-6](history-6.md) left, found by re
 
 **Rejected.** Decisions as a separate stream: an upgraded follower's old record would have looked explained by a later publication. Incrementing the version at each publication: 0 and 1 have a meaning for earlier releases.
 
+**Measured.** With histories ignored, the model's case of two losses got 55 of 300 names wrong. The final code got none of 900 wrong. On real processes, both orders of return passed, in one run each. Testers then found [records-1](records-1.md), [records-5](records-5.md) and [records-6](records-6.md).
+
 **Cost.** Larger records, and an unchanged publication now reaches every follower.
 
 **Tests.** `ControlBackupTest.replacementBetweenTwoLossesInheritsAnEarlierLostWithdrawal` and `publicationBetweenTwoLossesOutlastsAnEarlierLostDeletion` were expected failures. They now return signed records, in both orders. `RestoreModelTest` has a case with two losses and six followers, and runs the others with earlier, current and mixed followers. `ReturnedRecordsTest` covers the follower.

@@ -124,6 +124,7 @@ public final class ContentServer implements AutoCloseable {
             accessKeys::readValue,
             (Files.isWritable(stateDirectory) ? stateDirectory : config.contentDirectory())
                 .resolve(".withdrawals-" + serverId + ".gz"));
+    resources.push(withdrawalFallback);
     InetSocketAddress address = config.listenAddress().toSocketAddress();
     EventLoop eventLoop = threads.getEventLoops().next();
     session =

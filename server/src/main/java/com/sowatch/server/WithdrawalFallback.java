@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
  * for a page of changed titles in each step. One thread runs the steps; the other methods are
  * thread-safe.
  */
-final class WithdrawalFallback {
+final class WithdrawalFallback implements AutoCloseable {
   /** 3,000 servers then add at most 15,000 datagrams a second to the trackers' load. */
   static final Duration STEP_INTERVAL = Duration.ofMillis(200);
 
@@ -173,9 +173,16 @@ final class WithdrawalFallback {
             Set.copyOf(unavailableIds),
             Set.copyOf(statesById.values()),
             Map.copyOf(trackersByShardId));
-    if (!content.equals(storedContent) && file.writeContent(content)) {
+    if (!content.equals(storedContent)) {
+      file.setPendingContent(content);
       storedContent = content;
     }
+    file.startFlush();
+  }
+
+  @Override
+  public void close() {
+    file.flushContent();
   }
 
   /** Only a current tracker can move a position back, as after a rollback. */

@@ -1,6 +1,7 @@
 package com.sowatch.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
@@ -15,8 +16,10 @@ import com.sowatch.server.content.ContentDirectory;
 import com.sowatch.server.content.TitleCopier;
 import com.sowatch.source.runtime.CloseStack;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -53,9 +56,12 @@ class WithdrawalFallbackTest {
     WithdrawalFallback first = startFallback(false);
     first.setDirectory(TRACKERS);
     runStep(first, createLog(1, 1, false), false);
+    first.close();
     assertThat(startFallback(false).checkTitle(0)).isTrue();
 
-    startFallback(true).runStep((_, _) -> {});
+    try (WithdrawalFallback second = startFallback(true)) {
+      second.runStep((_, _) -> {});
+    }
     assertThat(startFallback(false).checkTitle(0)).isFalse();
   }
 
@@ -113,6 +119,28 @@ class WithdrawalFallbackTest {
     assertThat(new TitleReport(content, catalogue).selectTitleIds(_ -> false).get(0)).isTrue();
   }
 
+  @Test
+  void blockedWriteDelaysNoWithdrawal() throws Exception {
+    WithdrawalFallback fallback = startFallback(false);
+    fallback.setDirectory(TRACKERS);
+    Path pipe = directory.resolve("withdrawals.gz.tmp");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    try {
+      assertTimeoutPreemptively(
+          MockTracker.TIMEOUT,
+          () -> {
+            runStep(fallback, createLog(1, 1, false), false);
+            runStep(fallback, createLog(2, 2, false), false);
+          });
+      assertThat(fallback.checkTitle(1)).isTrue();
+    } finally {
+      try (var _ = new RandomAccessFile(pipe.toFile(), "rw")) {
+        Files.delete(pipe);
+        fallback.close();
+      }
+    }
+  }
+
   private static TitleStateLog createLog(int titleCount, long version, boolean isAvailable) {
     return new TitleStateLog(
         IntStream.range(0, titleCount)
@@ -134,10 +162,11 @@ class WithdrawalFallbackTest {
     tracker.isCurrent = isTrackerCurrent;
     var catalogue = resources.push(new CatalogueFollower(tracker.client, null));
     catalogue.startPolling(MockTracker.TIMEOUT);
-    return new WithdrawalFallback(
-        catalogue,
-        tracker.client,
-        KeyRing.generate()::deriveAccessKeys,
-        directory.resolve("withdrawals.gz"));
+    return resources.push(
+        new WithdrawalFallback(
+            catalogue,
+            tracker.client,
+            KeyRing.generate()::deriveAccessKeys,
+            directory.resolve("withdrawals.gz")));
   }
 }

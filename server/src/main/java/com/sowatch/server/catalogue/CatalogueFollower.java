@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
@@ -41,6 +42,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +104,7 @@ public final class CatalogueFollower implements AutoCloseable {
   private volatile @Nullable String samplePass;
   private volatile boolean isResigningSpread = true;
   private final LogThrottle throttle = new LogThrottle();
-  private final Thread thread = Thread.ofPlatform().daemon().unstarted(this::pollUntilInterrupted);
+  private final Thread thread = Thread.ofVirtual().unstarted(this::pollUntilInterrupted);
 
   // Owned by the polling thread.
   private final SequencedSet<InactiveRecord> inactiveRecords = new LinkedHashSet<>();
@@ -252,7 +254,7 @@ public final class CatalogueFollower implements AutoCloseable {
     thread.interrupt();
     try {
       thread.join();
-      saveRecords();
+      saveRecords(StoredCopy::flushContent);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -336,7 +338,7 @@ public final class CatalogueFollower implements AutoCloseable {
           }
         }
         poll.countDown();
-        saveRecords();
+        saveRecords(StoredCopy::startFlush);
         int delayMs = ThreadLocalRandom.current().nextInt(maxDelayMs * 3 / 5, maxDelayMs);
         Thread.sleep(MIN_POLL_INTERVAL_MS);
         var _ = pollRequests.tryAcquire(delayMs - MIN_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
@@ -346,17 +348,15 @@ public final class CatalogueFollower implements AutoCloseable {
     }
   }
 
-  private void saveRecords() {
+  private void saveRecords(Consumer<StoredCopy<?>> flush) {
     if (file != null && isChanged) {
-      isChanged =
-          !file.writeContent(
-              new CatalogueFile.Content(
-                  revision,
-                  keyId,
-                  List.copyOf(records.values()),
-                  clusterId,
-                  List.copyOf(inactiveRecords)));
+      List<SignedTitleRecord> active = List.copyOf(records.values());
+      file.setPendingContent(
+          new CatalogueFile.Content(
+              revision, keyId, active, clusterId, List.copyOf(inactiveRecords)));
+      isChanged = false;
     }
+    Optional.ofNullable(file).ifPresent(flush);
   }
 
   /**

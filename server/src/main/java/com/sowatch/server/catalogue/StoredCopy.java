@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +21,8 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JavaType;
 
 /**
- * State on disk, as gzip of JSON. The trackers have it too, so a failure here is only logged. Not
- * thread-safe.
+ * State on disk, as gzip of JSON. The trackers have it too, so a failure here is only logged.
+ * Thread-safe.
  */
 public final class StoredCopy<T> {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoredCopy.class);
@@ -30,6 +32,8 @@ public final class StoredCopy<T> {
   private final Path path;
   private final String format;
   private final JavaType documentType;
+  private final AtomicReference<@Nullable T> pendingContent = new AtomicReference<>();
+  private final AtomicBoolean isFlushing = new AtomicBoolean();
   private boolean isFailing;
 
   public StoredCopy(Path path, String format, Class<T> contentType) {
@@ -55,8 +59,36 @@ public final class StoredCopy<T> {
     }
   }
 
+  /** Sets what the next flush writes. */
+  public void setPendingContent(T content) {
+    pendingContent.set(content);
+  }
+
+  /** Flushes on a platform thread, so that a hung disk blocks nothing else. Call it regularly. */
+  public void startFlush() {
+    if (pendingContent.get() != null && isFlushing.compareAndSet(false, true)) {
+      Thread.ofPlatform()
+          .name("copy-writer")
+          .daemon()
+          .start(() -> {
+            try {
+              flushContent();
+            } finally {
+              isFlushing.set(false);
+            }
+          });
+    }
+  }
+
+  public synchronized void flushContent() {
+    T content = pendingContent.get();
+    if (content != null && writeContent(content)) {
+      pendingContent.compareAndSet(content, null);
+    }
+  }
+
   /** Returns whether the content is durable. */
-  public boolean writeContent(T content) {
+  public synchronized boolean writeContent(T content) {
     Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
     try {
       try (OutputStream output =

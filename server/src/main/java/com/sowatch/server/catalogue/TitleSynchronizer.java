@@ -159,7 +159,10 @@ public final class TitleSynchronizer implements AutoCloseable {
 
   private void deleteOrphanedFiles() {
     try {
-      copier.deleteRetainedFiles(Instant.now());
+      // A server that shares the directory may know of a deletion that a stale copy lacks.
+      if (catalogue.isCurrent()) {
+        copier.updateRetainedFiles(Instant.now(), catalogue::findRecord);
+      }
       copier.deleteOrphanedFiles(
           titleId ->
               isComplete(catalogue.findRecord(titleId), settings.fileVersions.apply(titleId)),

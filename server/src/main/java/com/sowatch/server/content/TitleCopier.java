@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Ints;
 import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.FileMoves;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.source.storage.FileIo;
@@ -18,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
@@ -36,7 +38,7 @@ public final class TitleCopier {
   private static final Duration DELETED_FILE_RETENTION = Duration.ofDays(7);
 
   private static final Pattern RETAINED_NAME =
-      Pattern.compile("\\d+\\.title\\.(\\d{1,18})\\.deleted");
+      Pattern.compile("(\\d{1,7})\\.title\\.(\\d{1,18})\\.deleted");
 
   /** Returns one piece, which it has checked against the manifest. */
   @FunctionalInterface
@@ -105,16 +107,37 @@ public final class TitleCopier {
         : null;
   }
 
-  /** Deletes the files of {@link #retainTitle} whose retention has ended. */
-  public void deleteRetainedFiles(Instant now) throws IOException {
+  /**
+   * Renames each file of {@link #retainTitle} back if its title was revived, or else deletes it
+   * once its retention has ended.
+   */
+  public void updateRetainedFiles(Instant now, IntFunction<@Nullable TitleRecord> records)
+      throws IOException {
     try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "*.deleted")) {
       for (Path path : paths) {
         Matcher name = RETAINED_NAME.matcher(path.getFileName().toString());
-        if (name.matches() && Long.parseLong(name.group(1)) <= now.getEpochSecond()) {
+        if (name.matches()
+            && !restoreFile(path, records.apply(Integer.parseInt(name.group(1))))
+            && Long.parseLong(name.group(2)) <= now.getEpochSecond()) {
           Files.deleteIfExists(path);
         }
       }
     }
+  }
+
+  private boolean restoreFile(Path path, @Nullable TitleRecord record) throws IOException {
+    if (record == null || record.state() == TitleRecord.State.DELETED) {
+      return false;
+    }
+    TitlePath title = TitlePath.fromEntry(directory, record.entry());
+    boolean isMissingCopy =
+        Files.notExists(title.path())
+            && new TitlePath(path, title.digest(), title.byteCount(), title.pieceBytes())
+                .hasManifest();
+    if (isMissingCopy) {
+      Files.move(path, title.path());
+    }
+    return isMissingCopy;
   }
 
   /**

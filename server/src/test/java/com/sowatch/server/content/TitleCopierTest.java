@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.Manifest;
 import java.io.IOException;
@@ -83,10 +84,22 @@ class TitleCopierTest {
 
     Path path = copier.retainTitle(entry, Instant.EPOCH);
 
-    copier.deleteRetainedFiles(Instant.ofEpochSecond(7 * 86_400 - 1));
+    copier.updateRetainedFiles(Instant.ofEpochSecond(7 * 86_400 - 1), _ -> null);
     assertThat(path).exists();
-    copier.deleteRetainedFiles(Instant.ofEpochSecond(7 * 86_400));
+    copier.updateRetainedFiles(Instant.ofEpochSecond(7 * 86_400), _ -> null);
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void retainedFileReturnsWithItsTitle() throws Exception {
+    var copier = new TitleCopier(directory);
+    copier.copyTitle(7, manifest, PIECES::get);
+    var entry = new CatalogueEntry("film", new Title(7, 5, 2, 1_000), manifest.getDigest());
+    copier.retainTitle(entry, Instant.EPOCH);
+
+    copier.updateRetainedFiles(Instant.now(), _ -> TitleRecord.fromEntry(entry));
+
+    assertThat(copier.hasFile(entry)).isTrue();
   }
 
   @Test

@@ -81,6 +81,7 @@ final class DecisionRestorer {
     if (record.state() == TitleRecord.State.DELETED
         && edit.decisions.findPublication(record).timeMs() > record.version()
         && edit.decisions.findLaterDecision(DELETION_PREFIX, record) == null) {
+      edit.clearValue(RecordHistories.RETURNED_DELETION_PREFIX + titleId);
       edit.adoptRecord(
           new TitleRecord(record.entry(), TitleRecord.State.AVAILABLE, 0, record.version() + 1),
           false);
@@ -104,6 +105,7 @@ final class DecisionRestorer {
   /** Call after restoring all of a name's {@code records}; {@code known} are the catalogue's. */
   void restoreName(String name, List<TitleRecord> records, List<TitleRecord> known) {
     if (copyDecisions(name, records) && !Set.copyOf(records).containsAll(known)) {
+      records.forEach(record -> reviveIfPublishedLater(record.getId()));
       edit.reapplyDecisions(name, edit.listTitleIds(name));
     }
   }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes each signed record a backup of the control table's keys for its title and its name. */
 final class RecordHistories {
   /** By id, marks a title whose latest deletion a follower has returned. */
-  private static final String RETURNED_DELETION_PREFIX = "titles/returned-deletion/";
+  static final String RETURNED_DELETION_PREFIX = "titles/returned-deletion/";
 
   private RecordHistories() {}
 
@@ -33,8 +33,8 @@ final class RecordHistories {
     TitleRecord record = signed.record();
     boolean wasDeleted = isDeleted(edit, record.getId());
     boolean isMerged = mergeHistory(edit, record, signed.history(), signer);
-    if (isDeleted(edit, record.getId()) != wasDeleted) {
-      edit.writeValue(RETURNED_DELETION_PREFIX + record.getId(), wasDeleted ? null : "");
+    if (!wasDeleted && isDeleted(edit, record.getId())) {
+      edit.writeValue(RETURNED_DELETION_PREFIX + record.getId(), "");
     }
     return isMerged;
   }

@@ -352,6 +352,18 @@ class ControlBackupTest {
     assertThat(node.readStates("film")).containsExactly(AVAILABLE);
   }
 
+  @Test
+  void restoredPublicationRevivesATitleWhoseEarlierDeletionWasReturned() throws Exception {
+    var lost = new TitleRecord(node.publishTitle("film", 1), DELETED, 0, 1_000);
+    ControlBackup backup = node.createBackup();
+    loseGroup();
+    node.returnRecord(lost);
+
+    restoreBackup(backup);
+
+    assertThat(node.readStates("film")).containsExactly(AVAILABLE);
+  }
+
   private void loseDecisionAndPublication(
       TitleRecord.State state, int digit, boolean isDecisionFirst) throws Exception {
     node.publishTitle("film", 1);
