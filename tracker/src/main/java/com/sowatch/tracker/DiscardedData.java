@@ -11,8 +11,15 @@ import java.util.UUID;
 /** Moves a tracker's data into {@code discarded-UUID}: all of it, even across a crash. */
 final class DiscardedData {
   private static final String PENDING_NAME = "discarded.tmp";
+  private static final String NAME_PREFIX = "discarded-";
 
   private DiscardedData() {}
+
+  static List<Path> listDirectories(Path dataDirectory) throws IOException {
+    try (var paths = Files.list(dataDirectory)) {
+      return paths.filter(path -> path.getFileName().toString().startsWith(NAME_PREFIX)).toList();
+    }
+  }
 
   static void discardData(Path dataDirectory) throws IOException {
     DurableFiles.createDirectories(dataDirectory.resolve(PENDING_NAME));
@@ -30,6 +37,6 @@ final class DiscardedData {
         DurableFiles.move(dataDirectory.resolve(name), pendingDirectory.resolve(name));
       }
     }
-    DurableFiles.move(pendingDirectory, dataDirectory.resolve("discarded-" + UUID.randomUUID()));
+    DurableFiles.move(pendingDirectory, dataDirectory.resolve(NAME_PREFIX + UUID.randomUUID()));
   }
 }

@@ -26,6 +26,7 @@ import com.sowatch.tracker.control.CatalogueMaintenance;
 import com.sowatch.tracker.control.ControlBackup;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.ControlSettings;
+import com.sowatch.tracker.control.DiscardedFoundings;
 import com.sowatch.tracker.control.Layout;
 import com.sowatch.tracker.control.RepeatingTask;
 import com.sowatch.tracker.control.SplitRealigner;
@@ -196,6 +197,10 @@ public final class Tracker implements AutoCloseable {
     http.start();
     addPart(new RepeatingTask("certificate", Duration.ofSeconds(5), certificateCheck)).start();
 
+    var discarded =
+        new DiscardedFoundings(plane, maps, DiscardedData.listDirectories(config.dataDirectory()));
+    addPart(new RepeatingTask("discarded-data", Duration.ofMillis(500), discarded::mergeNextDirectory))
+        .start();
     var realigner = new SplitRealigner(plane.getStore(), maps::getTopology);
     addPart(
             new RepeatingTask(

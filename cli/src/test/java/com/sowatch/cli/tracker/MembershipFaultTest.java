@@ -3,6 +3,7 @@ package com.sowatch.cli.tracker;
 import static com.sowatch.cli.tracker.ControlFailureTest.createRegistration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.AdminClient;
@@ -11,8 +12,11 @@ import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.cli.CommandRunner;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.LocalTracker;
+import com.sowatch.testing.ExpectedFailure;
 import com.sowatch.tracker.map.MapClient;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -56,13 +60,47 @@ class MembershipFaultTest {
 
   @Test
   @Execution(ExecutionMode.CONCURRENT)
-  void secondFoundingIsReportedAndRefusesWrites() throws Exception {
-    cluster.getAdminClient().registerTitle(createRegistration("first"));
+  void secondFoundingRejoinsFirstWithoutQuorumWithItsMapAndPolicy() throws Exception {
+    var runner = CommandRunner.forCluster(cluster);
+    var maps = new MapClient(cluster.getAdminClient());
+    CatalogueEntry first = cluster.getAdminClient().registerTitle(createRegistration("first"));
+    runner.runCommand("policy", "block-peer", "5000000001", "--force");
+    MapWriteTest.pushMaps(maps, 50, false);
     addFourthTracker();
     restartFoundersEmpty();
-    cluster.waitUntilReady();
+    waitForTrackers(3);
+    runner.runCommand("policy", "block-peer", "5000000002", "--force");
+    MapWriteTest.pushMaps(maps, 60, false);
+    long secondVersion = MapWriteTest.pushMaps(maps, 70, true);
 
     cluster.getTracker(4).start();
+
+    waitForTrackers(4);
+    cluster.waitForStatus(s -> s.nodes().stream().allMatch(n -> n.mapVersion() > secondVersion));
+    assertThat(cluster.getAdminClient().listTitles()).containsExactly(first);
+    assertThat(runner.runCommand("policy", "show")).contains("5000000001", "5000000002");
+    var networkMap = new ByteArrayOutputStream();
+    maps.exportMap("network-map", maps.getActiveVersion().version(), null, networkMap);
+    assertThat(networkMap.toString(StandardCharsets.UTF_8)).contains("0.0.0.0/0");
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  @ExpectedFailure("control-1")
+  void foundingsThatUsedOneTitleIdKeepBothTitles() throws Exception {
+    foundTwiceWithSameTitleId();
+
+    assertThatNoException()
+        .isThrownBy(() ->
+            await()
+                .ignoreExceptions()
+                .until(() -> cluster.getAdminClient().listTitles().size() == 2));
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
+  void secondFoundingIsReportedAndRefusesWrites() throws Exception {
+    foundTwiceWithSameTitleId();
 
     cluster.waitForStatus(
         s -> s.nodes().stream().allMatch(node -> node.health().contains("founded twice")));
@@ -194,6 +232,15 @@ class MembershipFaultTest {
     String credential = Files.readString(cluster.getCredentialFile());
     return new AdminClient(
         new AdminSettings(List.of(tracker.getAdminUrl()), null), () -> credential);
+  }
+
+  private void foundTwiceWithSameTitleId() throws Exception {
+    cluster.getAdminClient().registerTitle(createRegistration("first"));
+    addFourthTracker();
+    restartFoundersEmpty();
+    cluster.waitUntilReady();
+    cluster.getAdminClient().registerTitle(createRegistration("colliding"));
+    cluster.getTracker(4).start();
   }
 
   private void addFourthTracker() throws Exception {

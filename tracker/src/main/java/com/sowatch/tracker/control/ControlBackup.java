@@ -35,15 +35,25 @@ public final class ControlBackup {
   private static final String MAP_HEAD_KEY = "maps/head";
   private static final String SUBJECT = "restore";
 
-  private final ControlTable table = new ControlTable();
+  private final ControlTable table;
   private final List<TitleRecord> records;
 
   /** Throws {@link IOException} if {@code file} is damaged. Its last append may be incomplete. */
   public ControlBackup(Path file) throws IOException {
+    this(loadTable(file));
+  }
+
+  ControlBackup(ControlTable table) {
+    this.table = table;
+    records = new CatalogueIndex(table).listRecords();
+  }
+
+  private static ControlTable loadTable(Path file) throws IOException {
+    var table = new ControlTable();
     if (!new TableFile(file, table).loadTable()) {
       throw new IOException(FILE_NAME + " is missing or damaged");
     }
-    records = new CatalogueIndex(table).listRecords();
+    return table;
   }
 
   /** Returns the content of the file, with every write that was committed before the call. */
@@ -91,6 +101,13 @@ public final class ControlBackup {
       return true;
     });
     WriteGuard laterGuard = guard.rebaseOnSubject(store, SUBJECT);
+    restoreTitles(store);
+    return laterGuard;
+  }
+
+  /** Merges the titles, in the order of the operators' writes. It may be repeated. */
+  void restoreTitles(ControlStore store) throws InterruptedException {
+    var catalogue = new Catalogue(store);
     Map<String, List<TitleRecord>> recordsByName =
         records.stream().collect(Collectors.groupingBy(record -> record.entry().name()));
     for (List<TitleRecord> batch :
@@ -113,7 +130,6 @@ public final class ControlBackup {
         return true;
       });
     }
-    return laterGuard;
   }
 
   /** Splits again the titles whose pins have not ended, over as many shards as there are. */

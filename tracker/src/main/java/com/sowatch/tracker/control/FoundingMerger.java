@@ -1,11 +1,14 @@
 package com.sowatch.tracker.control;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.RateLimiter;
 import com.sowatch.protocol.Limits;
 import com.sowatch.replication.ReplicationException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,12 +17,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Takes back the members that have founded a second cluster after losing their disks. The control
- * leader seals that cluster's table, commits its titles, and only then lets its nodes discard their
- * data. Each step is durable and can be repeated by the next leader.
+ * leader seals that cluster's table, commits its writes, and then lets its nodes set their data
+ * aside and rejoin. If this cluster needs those nodes for a quorum, they rejoin first. {@link
+ * DiscardedFoundings} merges the rest. Each step is durable and can be repeated.
  */
 final class FoundingMerger {
   private static final Logger LOG = LoggerFactory.getLogger(FoundingMerger.class);
-  private static final String MERGED_PREFIX = "control/merged/";
 
   private static final NodeRpc.Method<Boolean, FoundingStatus> GET_STATUS =
       new NodeRpc.Method<>(
@@ -37,7 +40,7 @@ final class FoundingMerger {
   private final RateLimiter attempts = RateLimiter.create(0.5);
 
   private record FoundingStatus(
-      @Nullable String foundingId, boolean isLeader, SecondFounding.Summary summary) {}
+      @Nullable String foundingId, boolean isLeader, boolean isSealed, long revision, SecondFounding.Summary summary) {}
 
   /** The ids of the founding that ends, and of the one that remains. */
   private record Merge(String sourceId, String targetId) {}
@@ -49,15 +52,12 @@ final class FoundingMerger {
   }
 
   /**
-   * The loss of one zone can empty founders that all share it. Their title ids start at random, so
-   * that two foundings are unlikely to use the same.
+   * With zones, title ids start at random, so that two foundings are unlikely to use the same. See
+   * journal/bugs/control-1.md for why other clusters start at 0.
    */
   static void reserveRandomIds(ControlStore store, List<TrackerNode> founders)
       throws InterruptedException {
-    String zone = founders.getFirst().zone();
-    if (founders.size() > 1
-        && zone != null
-        && founders.stream().allMatch(founder -> zone.equals(founder.zone()))) {
+    if (founders.size() > 1 && founders.stream().anyMatch(founder -> founder.zone() != null)) {
       int maxTitleId = ThreadLocalRandom.current().nextInt(Limits.MAX_TITLE_ID / 2);
       new Catalogue(store)
           .runEdit(edit -> {
@@ -76,6 +76,8 @@ final class FoundingMerger {
             new FoundingStatus(
                 server.findFoundingId(),
                 server.isLeader(),
+                store.getValue(ControlServer.SEAL_KEY) != null,
+                store.getCopy().getRevision(),
                 SecondFounding.Summary.fromTable(store.getCopy())));
     rpc.registerHandler(
         SEAL,
@@ -91,51 +93,84 @@ final class FoundingMerger {
         });
   }
 
-  /** On the control leader, merges the other foundings that {@code nodeIds} belong to. */
-  void mergeFoundings(Collection<Integer> nodeIds) throws InterruptedException {
+  /** Merges other foundings. The control leader looks only at its {@code unreachableIds}. */
+  void mergeFoundings(Collection<Integer> unreachableIds) throws InterruptedException {
     String ownId = store.getServer().findFoundingId();
-    if (ownId == null || !store.isLeader()) {
+    boolean isLeader = store.isLeader();
+    if (ownId == null || !layout.hasValue() || (!isLeader && store.isFollowingLeader())) {
       return;
     }
-    for (var each : crossFoundingRpc.callNodes(nodeIds, GET_STATUS, true).entrySet()) {
-      String otherId = each.getValue().foundingId;
+    Collection<Integer> nodeIds = isLeader ? unreachableIds : layout.getValue().getMemberIds();
+    Map<Integer, FoundingStatus> statuses = crossFoundingRpc.callNodes(nodeIds, GET_STATUS, true);
+    if (!isLeader && !mayMergeWithoutLeader(statuses, ownId)) {
+      return;
+    }
+    for (String otherId :
+        statuses.values().stream().map(FoundingStatus::foundingId).distinct().toList()) {
       if (otherId != null && !otherId.equals(ownId)) {
-        var merge = new Merge(otherId, ownId);
-        String ambiguity = each.getValue().summary.findAmbiguity(layout.getValue());
-        if (!ambiguity.isEmpty()) {
-          store.getServer().suspendWrites(SecondFounding.REFUSAL_PREFIX + ambiguity);
-        } else if (each.getValue().isLeader && !isCommitted(merge) && attempts.tryAcquire()) {
-          commitMerge(each.getKey(), merge);
-        }
-        if (isCommitted(merge)) {
-          crossFoundingRpc.callNodes(nodeIds, DISCARD, merge);
-        }
+        mergeFounding(
+            new Merge(otherId, ownId),
+            Maps.filterValues(statuses, status -> otherId.equals(status.foundingId)),
+            isLeader);
       }
     }
   }
 
-  private boolean isCommitted(Merge merge) {
-    return store.getValue(MERGED_PREFIX + merge.sourceId) != null;
+  /** A seal is final, so this cluster must be sure to form again, and from this node's table. */
+  private boolean mayMergeWithoutLeader(Map<Integer, FoundingStatus> statuses, String ownId) {
+    return statuses.keySet().containsAll(layout.getValue().getMemberIds())
+        && statuses.values().stream()
+            .filter(status -> ownId.equals(status.foundingId))
+            .noneMatch(status -> status.isLeader || status.revision > store.getCopy().getRevision());
   }
 
-  private void commitMerge(int leaderId, Merge merge) throws InterruptedException {
-    // A seal is final, so trackers without a quorum, such as leftovers, must not request one.
-    store.confirmCopy();
-    new SecondFounding(ControlRecovery.fetchCopy(crossFoundingRpc, leaderId))
-        .checkMerge(store, layout.getValue());
-    crossFoundingRpc.callNode(leaderId, SEAL, merge);
-    ControlTable sealed = ControlRecovery.fetchCopy(crossFoundingRpc, leaderId);
-    if (!merge.targetId.equals(sealed.getEntry(ControlServer.SEAL_KEY).value())) {
-      throw new ReplicationException("node " + leaderId + " has not sealed its control table");
+  private void mergeFounding(Merge merge, Map<Integer, FoundingStatus> statuses, boolean isLeader)
+      throws InterruptedException {
+    for (FoundingStatus status : statuses.values()) {
+      String ambiguity = status.summary.findAmbiguity(layout.getValue());
+      if (!ambiguity.isEmpty() && !SecondFounding.isMerged(store, merge.sourceId)) {
+        store.getServer().suspendWrites(SecondFounding.REFUSAL_PREFIX + ambiguity);
+        return;
+      }
     }
-    new SecondFounding(sealed).mergeTitles(store, layout.getValue());
-    store.runTransaction(draft -> {
-      // Clients ignore a lower routing version than the second founding gave them.
-      RoutingVersion.writeRestoredVersion(
-          draft, store.getCopy(), sealed, System.currentTimeMillis());
-      draft.putValue(MERGED_PREFIX + merge.sourceId, "");
-      return true;
-    });
-    LOG.warn("merged the titles of a second founding, which node {} led", leaderId);
+    // A node can complete the merge only from a sealed copy.
+    boolean isSealed = statuses.values().stream().allMatch(FoundingStatus::isSealed);
+    Set<Integer> sourceIds =
+        Maps.filterValues(statuses, status -> isSealed || status.isLeader).keySet();
+    if (!SecondFounding.isMerged(store, merge.sourceId)) {
+      if (sourceIds.isEmpty() || !attempts.tryAcquire()) {
+        return;
+      }
+      if (isLeader) {
+        store.confirmCopy();
+      }
+      SecondFounding sealed = sealFounding(sourceIds.iterator().next(), merge);
+      if (isLeader) {
+        sealed.mergeTable(store, layout.getValue());
+      }
+    }
+    if (isSealed || sourceIds.isEmpty()) {
+      LOG.warn("nodes {} of a second founding must rejoin this cluster", statuses.keySet());
+      crossFoundingRpc.callNodes(statuses.keySet(), DISCARD, merge);
+    }
+  }
+
+  /** Returns the founding's final table, or throws unless it can be merged. */
+  private SecondFounding sealFounding(int nodeId, Merge merge) throws InterruptedException {
+    SecondFounding founding = fetchMergeableFounding(nodeId);
+    if (!founding.isSealedFor(store)) {
+      crossFoundingRpc.callNode(nodeId, SEAL, merge);
+      founding = fetchMergeableFounding(nodeId);
+    }
+    if (!founding.isSealedFor(store)) {
+      throw new ReplicationException("node " + nodeId + " has not sealed its control table");
+    }
+    return founding;
+  }
+
+  private SecondFounding fetchMergeableFounding(int nodeId) throws InterruptedException {
+    var founding = new SecondFounding(ControlRecovery.fetchCopy(crossFoundingRpc, nodeId));
+    founding.checkMerge(store, layout.getValue());
+    return founding;
   }
 }

@@ -1,24 +1,27 @@
 package com.sowatch.tracker.control;
 
-import com.google.common.collect.Lists;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.core.ShardPolicy;
+import com.sowatch.protocol.Json;
 import com.sowatch.replication.ReplicationException;
-import com.sowatch.tracker.map.ControlMapCluster;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The control table of another founding. Its writes have no order relative to this cluster's, so it
- * merges only if each of them is to a title name that this cluster lacks or agrees on.
+ * The control table of another founding. Where both foundings wrote to a title name, a policy lever
+ * or a map source, the later write by the trackers' wall clocks wins.
  */
 final class SecondFounding {
   static final String REFUSAL_PREFIX =
       "the cluster was founded twice, and cannot merge the other founding: ";
 
-  private static final String TITLE_GUARD_PREFIX = WriteGuard.KEY_PREFIX + "titles/";
-  private static final int RECORDS_PER_TRANSACTION = 200;
+  private static final String MERGED_PREFIX = "control/merged/";
+  private static final Set<String> MERGEABLE_CATEGORIES =
+      Set.of("titles", "policy", "maps", "map-reverts");
 
   private final ControlTable table;
   private final CatalogueIndex index;
@@ -49,88 +52,111 @@ final class SecondFounding {
     index = new CatalogueIndex(table);
   }
 
+  static boolean isMerged(ControlStore target, String foundingId) {
+    return target.getValue(MERGED_PREFIX + foundingId) != null;
+  }
+
+  String getId() {
+    return Objects.requireNonNullElse(table.getEntry(TermOpening.FOUNDING_ID_KEY).value(), "");
+  }
+
+  boolean isSealedFor(ControlStore target) {
+    String targetId = table.getEntry(ControlServer.SEAL_KEY).value();
+    return targetId != null && targetId.equals(target.getServer().findFoundingId());
+  }
+
   /** Throws {@link ReplicationException} if a merge would lose a write of either cluster. */
   void checkMerge(ControlStore target, Layout targetLayout) {
-    checkSettings(targetLayout);
-    listNames().forEach(name -> listMissingRecords(name, target.getCatalogueIndex()));
-  }
-
-  /** Commits the titles under their ids, or throws as {@link #checkMerge} does. */
-  void mergeTitles(ControlStore target, Layout targetLayout) throws InterruptedException {
-    checkMerge(target, targetLayout);
-    for (List<String> names : partitionNames()) {
-      new Catalogue(target)
-          .runEdit(edit -> {
-            var restorer = new DecisionRestorer(table, edit);
-            for (String name : names) {
-              edit.findCurrentRecord(name); // A concurrent registration then fails the transaction.
-              List<TitleRecord> records = listMissingRecords(name, target.getCatalogueIndex());
-              for (TitleRecord record : records) {
-                checkCondition(
-                    edit.mergeRecord(record, restorer.hasDecisions(record)),
-                    "both use title id " + record.getId());
-              }
-              records.forEach(restorer::restoreTitle);
-              if (!records.isEmpty()) {
-                restorer.restoreName(name, records, List.of());
-              }
-            }
-            return true;
-          });
-    }
-  }
-
-  private void checkSettings(Layout targetLayout) {
     String cause = Summary.fromTable(table).findAmbiguity(targetLayout);
     checkCondition(cause.isEmpty(), cause);
-    ShardPolicy policy = PolicyMirror.parsePolicy(table.getEntry(ControlPlane.POLICY_KEY).value());
-    checkCondition(
-        table.getEntry(ControlMapCluster.HEAD_KEY).value() == null
-            && policy.withWithdrawnTitleIds(Set.of()).equals(ShardPolicy.DEFAULT),
-        "it has maps or a policy");
-    for (String key : table.getValues(WriteGuard.KEY_PREFIX).keySet()) {
+    for (String subject : listSubjects("")) {
       checkCondition(
-          key.startsWith(TITLE_GUARD_PREFIX),
-          "it has a write to " + key.substring(WriteGuard.KEY_PREFIX.length()));
+          MERGEABLE_CATEGORIES.contains(subject.split("/", 2)[0]), "it has a write to " + subject);
     }
+    index.listRecords().forEach(record -> checkRecord(record, target.getCatalogueIndex()));
   }
 
-  /** Keeps each name's records in one transaction, and that within the size of a log entry. */
-  private List<List<String>> partitionNames() {
-    List<List<String>> batches = new ArrayList<>();
-    int recordCount = RECORDS_PER_TRANSACTION;
-    for (String name : listNames()) {
-      if (recordCount >= RECORDS_PER_TRANSACTION) {
-        batches.add(new ArrayList<>());
-        recordCount = 0;
+  /** Commits the titles and the policy once, or throws as {@link #checkMerge} does. */
+  void mergeTable(ControlStore target, Layout targetLayout) throws InterruptedException {
+    if (isMerged(target, getId())) {
+      return;
+    }
+    checkMerge(target, targetLayout);
+    new ControlBackup(table).restoreTitles(target);
+    new Catalogue(target)
+        .runEdit(edit -> {
+          if (edit.readValue(MERGED_PREFIX + getId()) == null) {
+            edit.getPolicy().setPolicy(mergePolicy(edit.getPolicy().getPolicy(), target.getCopy()));
+            // Clients ignore a lower routing version than the second founding gave them.
+            RoutingVersion.writeRestoredVersion(
+                edit.getDraft(), target.getCopy(), table, System.currentTimeMillis());
+            edit.writeValue(MERGED_PREFIX + getId(), "");
+          }
+          return true;
+        });
+  }
+
+  /** Returns the map sources that this founding wrote last. */
+  List<String> listLaterMapSources(ControlTable target) {
+    return listSubjects("maps/").stream()
+        .filter(name -> findMapTimeMs(table, name) >= findMapTimeMs(target, name))
+        .toList();
+  }
+
+  private static long findMapTimeMs(ControlTable table, String sourceName) {
+    return Math.max(
+        WriteGuard.findWriteTimeMs(table, "maps/" + sourceName),
+        WriteGuard.findWriteTimeMs(table, "map-reverts/all"));
+  }
+
+  /** A lever's subject is a field of the policy's JSON form, or {@code field/element} in a set. */
+  private ShardPolicy mergePolicy(ShardPolicy targetPolicy, ControlTable target) {
+    ObjectNode result = Json.MAPPER.valueToTree(targetPolicy);
+    JsonNode source =
+        Json.MAPPER.valueToTree(
+            PolicyMirror.parsePolicy(table.getEntry(ControlPlane.POLICY_KEY).value()));
+    for (String lever : listSubjects("policy/")) {
+      if (WriteGuard.findWriteTimeMs(table, "policy/" + lever)
+          < WriteGuard.findWriteTimeMs(target, "policy/" + lever)) {
+        continue;
       }
-      batches.getLast().add(name);
-      recordCount += index.listRecords(name).size();
+      String[] path = lever.split("/", 2);
+      JsonNode value = source.required(path[0]);
+      if (path.length > 1) {
+        JsonNode element = result.stringNode(path[1]);
+        Set<JsonNode> elements = new HashSet<>(result.required(path[0]).values());
+        elements.remove(element);
+        value.valueStream().filter(element::equals).forEach(elements::add);
+        value = result.arrayNode().addAll(elements);
+      }
+      result.set(path[0], value);
     }
-    return batches;
+    return Json.MAPPER.treeToValue(result, ShardPolicy.class);
   }
 
-  private List<String> listNames() {
-    return index.listRecords().stream().map(record -> record.entry().name()).distinct().toList();
+  /** Returns the written subjects that start with {@code prefix}, without it. */
+  private List<String> listSubjects(String prefix) {
+    String keyPrefix = WriteGuard.KEY_PREFIX + prefix;
+    return table.getValues(keyPrefix).keySet().stream()
+        .map(key -> key.substring(keyPrefix.length()))
+        .filter(subject -> !subject.isEmpty())
+        .toList();
   }
 
-  private List<TitleRecord> listMissingRecords(String name, CatalogueIndex target) {
-    List<TitleRecord> records = index.listRecords(name);
-    List<TitleRecord> targetRecords = target.listRecords(name);
-    if (targetRecords.isEmpty()) {
-      records.forEach(record ->
-          checkCondition(
-              target.findRecord(record.getId()) == null, "both use title id " + record.getId()));
-      return records;
-    }
-    // Without a request for the name, servers have returned the records, which may be outdated.
+  private void checkRecord(TitleRecord record, CatalogueIndex target) {
+    TitleRecord known = target.findRecord(record.getId());
     checkCondition(
-        table.getEntry(TITLE_GUARD_PREFIX + name).value() == null
-            ? Lists.transform(targetRecords, TitleRecord::entry)
-                .containsAll(Lists.transform(records, TitleRecord::entry))
-            : targetRecords.equals(records),
-        "they disagree on title \"" + name + "\"");
-    return List.of();
+        known == null || known.entry().equals(record.entry()),
+        "both use title id " + record.getId());
+    // Without a common title, nobody has asked for one content to replace, and so delete, another.
+    List<TitleRecord> rivals = target.listRecords(record.entry().name());
+    if (record.isCurrent() && rivals.stream().allMatch(r -> index.findRecord(r.getId()) == null)) {
+      checkCondition(
+          rivals.stream()
+              .filter(TitleRecord::isCurrent)
+              .allMatch(r -> r.entry().manifestDigest().equals(record.entry().manifestDigest())),
+          "they disagree on title \"" + record.entry().name() + "\"");
+    }
   }
 
   private static void checkCondition(boolean isMet, String cause) {

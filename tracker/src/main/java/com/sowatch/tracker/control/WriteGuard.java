@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one admin request take effect at most once, and never after a later write to the same
@@ -34,8 +35,8 @@ public final class WriteGuard {
   private long baseRevision;
   private boolean mayHaveCommitted;
 
-  /** A request that wrote a subject's key, and the revision that the key had before. */
-  private record Claim(String requestId, long previousRevision) {}
+  /** A request that wrote a subject's key, the key's previous revision, and the Unix time. */
+  private record Claim(String requestId, long previousRevision, @Nullable Long timeMs) {}
 
   private WriteGuard(
       String requestId,
@@ -137,6 +138,14 @@ public final class WriteGuard {
     }
   }
 
+  /** Returns the Unix time of the latest write to {@code subject}, or 0. */
+  static long findWriteTimeMs(ControlTable table, String subject) {
+    return parseClaims(table.getEntry(KEY_PREFIX + subject)).stream()
+        .findFirst()
+        .map(Claim::timeMs)
+        .orElse(0L);
+  }
+
   public String getRequestId() {
     return requestId;
   }
@@ -173,7 +182,7 @@ public final class WriteGuard {
       draft.putGuardValue(
           entry.key(),
           Json.toText(
-              Stream.concat(Stream.of(new Claim(requestId, entry.revision())), claims.stream())
+              Stream.concat(Stream.of(new Claim(requestId, entry.revision(), System.currentTimeMillis())), claims.stream())
                   .limit(RETAINED_ID_COUNT)
                   .toList()));
       int separatorIndex = subject.indexOf('/');

@@ -3,19 +3,22 @@ package com.sowatch.tracker.control;
 import static com.sowatch.admin.TitleRecord.State.DELETED;
 import static com.sowatch.admin.TitleRecord.State.WITHDRAWN;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleRecord;
+import com.sowatch.core.ShardPolicy;
 import com.sowatch.protocol.Json;
-import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SecondFoundingTest extends ModelCluster {
   @TempDir Path directory;
@@ -51,7 +54,7 @@ class SecondFoundingTest extends ModelCluster {
     second.publishTitle("series", 4);
     second.changeState("series", WITHDRAWN);
 
-    mergeTitles();
+    new ControlBackup(secondGroup.table).restoreTitles(first.store);
     mergeTitles();
 
     assertThat(first.readStates("film")).containsExactly(WITHDRAWN);
@@ -66,41 +69,70 @@ class SecondFoundingTest extends ModelCluster {
   }
 
   @Test
-  @ExpectedFailure("control-1")
-  void mergeKeepsPolicyOfSecondFounding() throws Exception {
+  void laterWriteToEachLeverWins() throws Exception {
+    setExcludedIds(first, 7, Set.of(7L));
+    setExcludedIds(first, 8, Set.of(7L, 8L));
+    setExcludedIds(second, 7, Set.of());
+    setExcludedIds(second, 9, Set.of(9L));
+    setExcludedIds(second, 10, Set.of(9L, 10L));
+    setExcludedIds(first, 10, Set.of(7L, 8L));
     second.catalogue.updatePolicy(
-        second.createGuard(), "copy-budget", policy -> policy.withCopyBudgetPercent(25));
+        second.createGuard(), "copy_budget_percent", policy -> policy.withCopyBudgetPercent(25));
 
-    assertThatNoException().isThrownBy(this::mergeTitles);
+    mergeTitles();
 
-    assertThat(
-            PolicyMirror.parsePolicy(first.store.getValue(ControlPlane.POLICY_KEY))
-                .copyBudgetPercent())
-        .isEqualTo(25);
+    ShardPolicy policy = PolicyMirror.parsePolicy(first.store.getValue(ControlPlane.POLICY_KEY));
+    assertThat(policy.excludedSourceIds()).containsExactlyInAnyOrder(8L, 9L);
+    assertThat(policy.copyBudgetPercent()).isEqualTo(25);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "AVAILABLE, WITHDRAWN, , WITHDRAWN",
+    "WITHDRAWN, AVAILABLE, , AVAILABLE",
+    "AVAILABLE, WITHDRAWN, AVAILABLE, AVAILABLE",
+    "AVAILABLE, AVAILABLE, WITHDRAWN, WITHDRAWN",
+    "WITHDRAWN, DELETED, , DELETED",
+    "DELETED, AVAILABLE, , DELETED"
+  })
+  void decisionsOfBothFoundingsApplyInOrder(
+      TitleRecord.State firstState,
+      TitleRecord.State secondState,
+      TitleRecord.@Nullable State lastState,
+      TitleRecord.State expected)
+      throws Exception {
+    awaitClockTick();
+    first.changeState("film", firstState);
+    awaitClockTick();
+    second.changeState("film", secondState);
+    awaitClockTick();
+    if (lastState != null) {
+      first.changeState("film", lastState);
+    }
+
+    mergeTitles();
+
+    assertThat(first.readStates("film")).containsExactly(expected);
   }
 
   @Test
-  @ExpectedFailure("control-1")
-  void mergeKeepsTitleOfFoundersWithoutCommonZone() throws Exception {
-    try (var group = new MockControlGroup(directory)) {
-      group.writeValue(
-          ControlPlane.LAYOUT_KEY, secondGroup.table.getEntry(ControlPlane.LAYOUT_KEY).value());
-      MockControlGroup.Node founder = group.addNode();
-      FoundingMerger.reserveRandomIds(founder.store, layout.getMembers().subList(0, 3));
-      CatalogueEntry entry = founder.publishTitle("series", 2);
+  void replacementInheritsWithdrawalOfFirstFounding() throws Exception {
+    first.changeState("film", WITHDRAWN);
+    awaitClockTick();
+    CatalogueEntry replacement = second.publishTitle("film", 2);
 
-      assertThatNoException()
-          .isThrownBy(() -> new SecondFounding(group.table).mergeTitles(first.store, layout));
+    mergeTitles();
 
-      assertThat(first.catalogue.findTitle("series")).isEqualTo(entry);
-    }
+    assertThat(first.catalogue.findTitle("film")).isEqualTo(replacement);
+    assertThat(first.readStates("film")).containsExactly(WITHDRAWN, WITHDRAWN);
   }
 
   @Test
   void disagreementOnNameIsRefused() throws Exception {
-    second.changeState("film", WITHDRAWN);
+    first.publishTitle("series", 2);
+    second.publishTitle("series", 3);
 
-    assertMergeIsRefused("they disagree on title \"film\"");
+    assertMergeIsRefused("they disagree on title \"series\"");
   }
 
   @Test
@@ -114,10 +146,11 @@ class SecondFoundingTest extends ModelCluster {
   }
 
   @Test
-  void undoThatChangedNothingIsRefused() throws Exception {
-    second.catalogue.updatePolicy(second.createGuard(), "sources/7", policy -> policy);
+  void changeOfLayoutIsRefused() throws Exception {
+    WriteGuard guard = second.createGuard();
+    second.store.runTransaction(draft -> draft.claimSubject(guard, "shard-count"));
 
-    assertMergeIsRefused("it has a write to policy/");
+    assertMergeIsRefused("it has a write to shard-count");
   }
 
   @Test
@@ -135,7 +168,20 @@ class SecondFoundingTest extends ModelCluster {
   }
 
   private void mergeTitles() throws InterruptedException {
-    new SecondFounding(secondGroup.table).mergeTitles(first.store, layout);
+    new SecondFounding(secondGroup.table).mergeTable(first.store, layout);
+  }
+
+  private static void setExcludedIds(MockControlGroup.Node node, long changedId, Set<Long> ids)
+      throws InterruptedException {
+    awaitClockTick();
+    node.catalogue.updatePolicy(
+        node.createGuard(),
+        "excluded_source_ids/" + changedId,
+        _ -> new ShardPolicy(2, ids, Set.of(), Set.of(), Set.of()));
+  }
+
+  private static void awaitClockTick() throws InterruptedException {
+    Thread.sleep(5);
   }
 
   private void assertMergeIsRefused(String cause) {
