@@ -69,6 +69,7 @@ class MembershipFaultTest {
     addFourthTracker();
     restartFoundersEmpty();
     waitForTrackers(3);
+    maps = new MapClient(cluster.getAdminClient());
     runner.runCommand("policy", "block-peer", "5000000002", "--force");
     MapWriteTest.pushMaps(maps, 60, false);
     long secondVersion = MapWriteTest.pushMaps(maps, 70, true);

@@ -86,6 +86,9 @@ public final class ControlPlane implements AutoCloseable {
     controller = new Controller(settings, store, layout, reporter, rpc);
     duplicates = new DuplicateIdDetector(settings.self(), rpc);
     announcer = new NodeAnnouncer(settings.self(), layout, rpc);
+    if (settings.seedIds().size() > 1) {
+      store.getServer().guardFounding(announcer);
+    }
     var merger =
         new FoundingMerger(store, layout, new NodeRpc(host.createCrossFoundingMessenger()));
     merger.registerHandlers(rpc, mergeListener);

@@ -39,6 +39,7 @@ final class ControlServer {
   private volatile @Nullable Voter voter;
   private volatile Suspension suspension = new Suspension("", 0);
   private volatile @Nullable ReplicationHost guardedHost;
+  private volatile @Nullable NodeAnnouncer announcer;
 
   /** With {@code waitsForChange}, a leader that has nothing new holds the request for a while. */
   record FetchRequest(long afterRevision, boolean waitsForChange) {}
@@ -64,6 +65,11 @@ final class ControlServer {
   void guardHost(ReplicationHost host) {
     guardedHost = host;
     publishFoundingId();
+  }
+
+  /** Lets this node found a cluster only if {@code newAnnouncer} hears of no existing one. */
+  void guardFounding(NodeAnnouncer newAnnouncer) {
+    announcer = newAnnouncer;
   }
 
   void publishFoundingId() {
@@ -157,6 +163,9 @@ final class ControlServer {
     Voter current = requireNonNull(voter);
     long term = current.machine.getLeaderTerm();
     ControlTable table = current.machine.getTable();
+    if (announcer != null && table.getRevision() == 0 && bestCopy.getRevision() == 0) {
+      announcer.checkNoMemberExists();
+    }
     for (ControlTable.Page page :
         continuesCopy
             ? TermOpening.planContinuation(bestCopy, PAGE_CHAR_COUNT)

@@ -1,6 +1,7 @@
 package com.sowatch.tracker.control;
 
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.replication.ReplicationException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -8,10 +9,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the other members this node's address, one after another. A member with an empty disk knows
+ * Tells the other members this node's address. A member with an empty disk knows
  * only its seeds, which may all have left the cluster, and fetches the layout from an announcer.
  */
 final class NodeAnnouncer {
@@ -23,6 +25,10 @@ final class NodeAnnouncer {
       new NodeRpc.Method<>(
           "node.relocations", Boolean.class, Relocation[].class, Duration.ofSeconds(1));
 
+  /** The interval between announcements, plus the timeout of one to a silent member. */
+  private static final Duration FOUNDING_DELAY = Duration.ofMillis(1_500);
+
+  private final long startNs = System.nanoTime();
   private final TrackerNode self;
   private final Setting<Layout> layout;
   private final NodeRpc rpc;
@@ -50,11 +56,24 @@ final class NodeAnnouncer {
         _ -> relocations.values().stream().filter(this::isEffective).toArray(Relocation[]::new));
   }
 
-  /** Calls the next member, if this node is one. */
+  /** Waits for running members to announce themselves, and throws if one has. */
+  void checkNoMemberExists() throws InterruptedException {
+    TimeUnit.NANOSECONDS.sleep(startNs + FOUNDING_DELAY.toNanos() - System.nanoTime());
+    if (!relocations.isEmpty()) {
+      throw new ReplicationException("the cluster already exists on nodes " + getAnnouncedIds());
+    }
+  }
+
+  /** If this node is a member, calls all members, and asks the next one for addresses. */
   void announceNode() throws InterruptedException {
     List<Integer> memberIds = layout.hasValue() ? layout.getValue().getMemberIds() : List.of();
     if (memberIds.contains(self.id())) {
       int nodeId = memberIds.get(Math.floorMod(nextIndex++, memberIds.size()));
+      for (int otherId : memberIds) {
+        if (otherId != nodeId && otherId != self.id()) {
+          var _ = rpc.sendRequest(otherId, ANNOUNCE, self);
+        }
+      }
       Set<Integer> reachedIds = rpc.callNodes(List.of(nodeId), ANNOUNCE, self).keySet();
       // Two nodes that have both moved find each other only through a third. A relayed address
       // never replaces an announced one, or an outdated address could circulate forever.

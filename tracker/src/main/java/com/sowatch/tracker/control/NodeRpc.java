@@ -90,7 +90,7 @@ public final class NodeRpc implements AutoCloseable {
     executor.shutdownNow();
   }
 
-  private <Q, R> CompletableFuture<R> sendRequest(int nodeId, Method<Q, R> method, Q request) {
+  <Q, R> CompletableFuture<R> sendRequest(int nodeId, Method<Q, R> method, Q request) {
     return messenger
         .sendRequest(nodeId, method.name, Json.toBytes(request), method.timeout)
         .thenApply(response -> Json.MAPPER.readValue(response, method.responseType));

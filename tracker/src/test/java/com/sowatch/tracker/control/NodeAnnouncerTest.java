@@ -1,6 +1,7 @@
 package com.sowatch.tracker.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Json;
@@ -115,6 +116,19 @@ class NodeAnnouncerTest extends ModelCluster {
     runAnnouncements();
 
     assertAddressIsKnown(1);
+  }
+
+  @Test
+  void oneAnnouncementKeepsEveryRestartedMemberFromFounding() throws InterruptedException {
+    List<Integer> founderIds = List.of(0, 1, 2);
+    founderIds.forEach(id -> restartNode(id, layout.getNode(id).replicationAddress()));
+
+    nodes.get(3).announcer.announceNode();
+
+    for (int nodeId : founderIds) {
+      assertThatThrownBy(nodes.get(nodeId).announcer::checkNoMemberExists)
+          .hasMessage("the cluster already exists on nodes [3]");
+    }
   }
 
   private void restartNode(int nodeId, Endpoint address) {
