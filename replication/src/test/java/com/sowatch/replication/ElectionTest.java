@@ -3,6 +3,7 @@ package com.sowatch.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sowatch.replication.raft.RaftReplicas;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,21 @@ class ElectionTest extends ClusterFixture {
 
     await().until(() -> cluster.getNode(2).replica().getLeaderSilenceMs() > 1_500);
     assertThat(cluster.waitForLeader().id()).isEqualTo(successorId);
+  }
+
+  @Test
+  void electionThatTakesLongerThanItsTimeoutSucceeds() throws Exception {
+    cluster.useElectionTimeout(Duration.ofMillis(200));
+    cluster.startNodes(1, 2, 3);
+    cluster.waitForConvergence(1, 2, 3);
+    cluster.moveLeadership(1);
+    for (int nodeId : List.of(2, 3)) {
+      RaftReplicas.delayVoteWrites(cluster.getNode(nodeId).replica(), Duration.ofMillis(150));
+    }
+
+    cluster.stopNodes(1);
+
+    assertThat(cluster.waitForLeader().id()).isIn(2, 3);
   }
 
   @Test

@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;
+import com.alipay.sofa.jraft.util.RepeatedTimer;
 import com.alipay.sofa.jraft.util.ThreadId;
 import com.alipay.sofa.jraft.util.Utils;
 import java.lang.invoke.MethodHandle;
@@ -62,8 +63,17 @@ public final class JraftInternals {
       findField(ThreadId.class, "lock", ReentrantLock.class);
   private static final VarHandle DOWNLOAD_FUTURE =
       findField(LocalSnapshotCopier.class, "future", Future.class);
+  private static final VarHandle VOTE_TIMER =
+      findField(NodeImpl.class, "voteTimer", RepeatedTimer.class);
+  private static final VarHandle TIMER_TIMEOUT =
+      findField(RepeatedTimer.class, "timeoutMs", int.class);
 
   private JraftInternals() {}
+
+  /** Sets how long {@code node} stays a candidate, from its next election on. */
+  public static void setVoteTimeout(NodeImpl node, int timeoutMillis) {
+    TIMER_TIMEOUT.setVolatile((RepeatedTimer) VOTE_TIMER.get(node), timeoutMillis);
+  }
 
   public static FSMCaller getFsmCaller(NodeImpl node) {
     return (FSMCaller) FSM_CALLER.get(node);

@@ -12,9 +12,11 @@ import java.util.function.BooleanSupplier;
 final class ElectionTimer {
   private final JraftNode node;
   private final FailureDetector detector;
+  private final ElectionBackoff backoff;
   private final long minRetryNanos;
 
-  ElectionTimer(JraftNode node, FailureDetector detector, Duration electionTimeout) {
+  ElectionTimer(JraftNode node, FailureDetector detector, ElectionBackoff backoff, Duration electionTimeout) {
+    this.backoff = backoff;
     this.node = node;
     this.detector = detector;
     this.minRetryNanos = electionTimeout.toNanos() / 10;
@@ -27,6 +29,9 @@ final class ElectionTimer {
         node.handleElectionTimeout();
       }
       long delayNanos = detector.getRemainingDelayNanos();
+      if (node.isFollower() ? delayNanos > 0 : node.getNode().isLeader(false)) {
+        backoff.recordLeader();
+      }
       TimeUnit.NANOSECONDS.sleep(
           delayNanos > 0
               ? delayNanos

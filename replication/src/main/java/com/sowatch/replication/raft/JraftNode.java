@@ -14,6 +14,7 @@ import com.alipay.sofa.jraft.util.ThreadId;
 import com.alipay.sofa.jraft.util.concurrent.DefaultFixedThreadsExecutorGroup;
 import com.sowatch.replication.internal.JraftInternals;
 import com.sowatch.replication.storage.ReplicaStorage;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 
@@ -133,6 +134,10 @@ final class JraftNode {
     JraftInternals.listReplicators(node).stream()
         .filter(JraftInternals::isLockedByCurrentThread)
         .forEach(ThreadId::unlockAndDestroy);
+  }
+
+  void setVoteTimeout(Duration timeout) {
+    JraftInternals.setVoteTimeout(node, Math.toIntExact(timeout.toMillis()));
   }
 
   boolean isFollower() {

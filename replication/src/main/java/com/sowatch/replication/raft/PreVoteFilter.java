@@ -44,6 +44,11 @@ final class PreVoteFilter {
     return successorId == selfId;
   }
 
+  /** Gives the candidate time to call, even if storing the vote took an election timeout. */
+  synchronized void recordGrantedVote() {
+    deferredNanos = clock.getAsLong();
+  }
+
   /** Returns whether this replica may send its own pre-vote. May block briefly. */
   boolean allowOutbound(RequestVoteRequest request) {
     if (!detector.detectFailure()) {

@@ -8,6 +8,8 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.google.protobuf.Message;
 import com.sowatch.replication.ProposalCallback;
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicaStatus;
@@ -46,6 +48,7 @@ public final class RaftReplica implements Replica {
   private final RecoveryGate gate = new RecoveryGate();
   private final FailureDetector detector;
   private final PreVoteFilter preVotes;
+  private final ElectionBackoff backoff;
   private final Quarantine quarantine;
   private final Snapshots snapshots;
   private final ApplyAdapter applier;
@@ -84,6 +87,7 @@ public final class RaftReplica implements Replica {
             node::expireLeader,
             System::nanoTime);
     preVotes = new PreVoteFilter(selfId, timeout, detector, System::nanoTime);
+    backoff = new ElectionBackoff(timeout, node::setVoteTimeout);
     quarantine = new Quarantine(node, host.workers());
     snapshots = new Snapshots(host, node, storage.getSnapshots(), quarantine);
     applier = new ApplyAdapter(host, node, stateMachine, snapshots, quarantine);
@@ -106,7 +110,7 @@ public final class RaftReplica implements Replica {
    */
   public void start(boolean mayCreateGroup) {
     boolean isFounder = mayCreateGroup && initialMemberIds.contains(host.settings().nodeId());
-    var rpcClient = new ReplicaRpcClient(host, gate, preVotes, snapshots, members);
+    var rpcClient = new ReplicaRpcClient(host, gate, preVotes, backoff, snapshots, members);
     if (!node.start(isFounder ? initialMemberIds : Set.of(), applier, rpcClient)) {
       stop();
       throw new ReplicationException(
@@ -234,6 +238,10 @@ public final class RaftReplica implements Replica {
     return node.getNode();
   }
 
+  ReplicaStorage getStorage() {
+    return storage;
+  }
+
   MemberClient getMembers() {
     return members;
   }
@@ -283,6 +291,14 @@ public final class RaftReplica implements Replica {
 
   InstallSnapshotRequest trimAppliedPrefix(InstallSnapshotRequest request) {
     return AppliedPrefix.trimSnapshot(request, node.getAppliedIndex());
+  }
+
+  Message handleVote(RequestVoteRequest request) {
+    Message response = getNode().handleRequestVoteRequest(request);
+    if (response instanceof RequestVoteResponse vote && vote.getGranted()) {
+      preVotes.recordGrantedVote();
+    }
+    return response;
   }
 
   /** JRaft would let a leader grant the pre-vote of a follower that has just resumed. */
@@ -338,7 +354,7 @@ public final class RaftReplica implements Replica {
       if (isSoleSurvivor()) {
         node.expireLeader(getTerm());
       }
-      new ElectionTimer(node, detector, host.settings().electionTimeout())
+      new ElectionTimer(node, detector, backoff, host.settings().electionTimeout())
           .runUntilStopped(isRunning);
     } catch (InterruptedException | RuntimeException e) {
       quarantine.enter("the recovery or the election timer failed", e);

@@ -88,7 +88,7 @@ public final class RaftRequestRouter {
             return createVoteResponse(replica, false);
           }
           if (!request.getPreVote()) {
-            return replica.getNode().handleRequestVoteRequest(request);
+            return replica.handleVote(request);
           }
           return replica.isUnknownCandidateElectable(senderId, request)
               ? createVoteResponse(replica, true)

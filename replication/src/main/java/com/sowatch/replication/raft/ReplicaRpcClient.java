@@ -31,6 +31,7 @@ final class ReplicaRpcClient implements RpcClient {
   private final HostContext host;
   private final RecoveryGate gate;
   private final PreVoteFilter preVotes;
+  private final ElectionBackoff backoff;
   private final Snapshots snapshots;
   private final MemberClient members;
   private final VoteConfirmation votes = new VoteConfirmation();
@@ -44,12 +45,14 @@ final class ReplicaRpcClient implements RpcClient {
       HostContext host,
       RecoveryGate gate,
       PreVoteFilter preVotes,
+      ElectionBackoff backoff,
       Snapshots snapshots,
       MemberClient members) {
     this.members = members;
     this.host = host;
     this.gate = gate;
     this.preVotes = preVotes;
+    this.backoff = backoff;
     this.snapshots = snapshots;
   }
 
@@ -79,7 +82,8 @@ final class ReplicaRpcClient implements RpcClient {
           if (vote.getPreVote()) {
             workers.execute(() -> sendPreVote(call, vote));
           } else {
-            sendVote(call, vote);
+            Duration timeout = backoff.recordElection(vote.getTerm());
+            sendVote(new Call(call.nodeId(), vote, callback, timeout), vote);
           }
         }
         case TimeoutNowRequest _ -> sendCall(call, RaftMethod.TIMEOUT_NOW, Lane.CONTROL, workers);

@@ -11,6 +11,7 @@ import com.sowatch.replication.Replica;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Set;
+import org.apache.commons.lang3.ThreadUtils;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.commons.lang3.reflect.MethodUtils;
@@ -18,6 +19,16 @@ import org.apache.commons.lang3.reflect.MethodUtils;
 /** Produces situations that the public API reaches only through a race or a full queue. */
 public final class RaftReplicas {
   private RaftReplicas() {}
+
+  /** Makes each write of a recovered replica's term or vote take {@code delay}. */
+  public static void delayVoteWrites(Replica replica, Duration delay) {
+    ((RaftReplica) replica)
+        .getStorage()
+        .setVoteFilter(_ -> {
+          ThreadUtils.sleepQuietly(delay);
+          return true;
+        });
+  }
 
   /** Starts a transfer without checking that the target is reachable. */
   public static void transferUnchecked(Replica leader, int nodeId) {

@@ -1,0 +1,43 @@
+package com.sowatch.replication.raft;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/**
+ * Doubles a candidate's timeout after each election without a winner. An election takes three syncs
+ * in sequence, so on slow disks a fixed timeout would end every one. Thread-safe.
+ */
+final class ElectionBackoff {
+  private static final int MAX_FACTOR = 8;
+
+  private final Duration electionTimeout;
+  private final Consumer<Duration> listener;
+  private long latestTerm;
+  private int factor = 1;
+  private int nextFactor = 1;
+
+  /** {@code listener} receives the timeout of the next election, and must not block. */
+  ElectionBackoff(Duration electionTimeout, Consumer<Duration> listener) {
+    this.electionTimeout = electionTimeout;
+    this.listener = listener;
+  }
+
+  /** Returns the timeout of this replica's election in {@code term}. */
+  synchronized Duration recordElection(long term) {
+    if (term > latestTerm) {
+      latestTerm = term;
+      factor = nextFactor;
+      setNextFactor(Math.min(2 * factor, MAX_FACTOR));
+    }
+    return electionTimeout.multipliedBy(factor);
+  }
+
+  synchronized void recordLeader() {
+    setNextFactor(1);
+  }
+
+  private void setNextFactor(int newFactor) {
+    nextFactor = newFactor;
+    listener.accept(electionTimeout.multipliedBy(newFactor));
+  }
+}
