@@ -386,6 +386,22 @@ class RecoveryTest extends ClusterFixture {
   }
 
   @Test
+  void failedWriteOfIncarnationsIsRepeated() throws Exception {
+    Path file = cluster.getGroupDirectory(1).resolve("incarnations");
+    cluster.startNodes(1);
+    cluster.waitUntil("node 1 has stored its own incarnation", () -> Files.exists(file));
+    Path blockingDirectory = Files.createDirectory(file.resolveSibling("incarnations.tmp"));
+    Files.delete(file);
+    cluster.startNodes(2, 3);
+    cluster.commitEntries(1);
+    cluster.waitForConvergence(1, 2, 3);
+
+    Files.delete(blockingDirectory);
+
+    cluster.waitUntil("node 1 has stored the incarnations", () -> Files.exists(file));
+  }
+
+  @Test
   @ExpectedFailure("K12")
   void intactReplicaRestartsBesideDeadVoter() throws Exception {
     commitAndBackUpNode2();

@@ -3,7 +3,6 @@ package com.sowatch.replication.raft;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
 import java.nio.ByteBuffer;
-import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,7 +12,7 @@ import java.util.SequencedMap;
 
 /**
  * Keeps two running replicas with one node id from both counting toward quorums, as when a frozen
- * host resumes after its replacement. Each start of a replica is a random incarnation, whose survey
+ * host resumes after its replacement. Each start of a replica is a new incarnation, whose survey
  * supersedes the node's others on every member. Thread-safe.
  */
 final class IncarnationGuard {
@@ -23,17 +22,26 @@ final class IncarnationGuard {
   private static final int MAX_INCARNATIONS_PER_NODE = 64;
   private static final int ENTRY_BYTES = Integer.BYTES + Long.BYTES + 1;
 
-  private final long ownIncarnation = new SecureRandom().nextLong();
-  private final UnknownFieldSet ownField =
-      UnknownFieldSet.newBuilder()
-          .addField(
-              FIELD_NUMBER, UnknownFieldSet.Field.newBuilder().addFixed64(ownIncarnation).build())
-          .build();
+  /** Incarnations that are this close are from one process. */
+  private static final long MAX_PROCESS_START_COUNT = 1L << 32;
+
+  private final long ownIncarnation;
+  private final UnknownFieldSet ownField;
 
   /** By node id and incarnation, whether that is superseded. */
   private final Map<Integer, SequencedMap<Long, Boolean>> incarnations = new HashMap<>();
 
   private Runnable listener = () -> {};
+
+  /** A process numbers its incarnations consecutively, from a random start. */
+  IncarnationGuard(long ownIncarnation) {
+    this.ownIncarnation = ownIncarnation;
+    ownField =
+        UnknownFieldSet.newBuilder()
+            .addField(
+                FIELD_NUMBER, UnknownFieldSet.Field.newBuilder().addFixed64(ownIncarnation).build())
+            .build();
+  }
 
   /** Returns the sender's incarnation, which an earlier release omits. */
   static Optional<Long> findIncarnation(Message message) {
@@ -84,6 +92,13 @@ final class IncarnationGuard {
   private synchronized boolean mergeEntry(int nodeId, long incarnation, boolean isSuperseded) {
     SequencedMap<Long, Boolean> entries = getEntries(nodeId);
     Boolean previous = entries.get(incarnation);
+    if (previous == null) {
+      // One entry for each process, so that restarts of a replica evict no other process.
+      if (entries.keySet().stream().anyMatch(other -> isEarlierStart(incarnation, other))) {
+        return true;
+      }
+      entries.keySet().removeIf(other -> isEarlierStart(other, incarnation));
+    }
     boolean result = entries.merge(incarnation, isSuperseded, Boolean::logicalOr);
     if (entries.size() > MAX_INCARNATIONS_PER_NODE) {
       entries.pollFirstEntry();
@@ -92,6 +107,10 @@ final class IncarnationGuard {
       listener.run();
     }
     return result;
+  }
+
+  private static boolean isEarlierStart(long incarnation, long other) {
+    return other - incarnation > 0 && other - incarnation < MAX_PROCESS_START_COUNT;
   }
 
   private SequencedMap<Long, Boolean> getEntries(int nodeId) {

@@ -29,7 +29,7 @@ final class MemberClient {
 
   private final String groupId;
   private final Transport transport;
-  private final IncarnationGuard incarnations = new IncarnationGuard();
+  private final IncarnationGuard incarnations;
 
   /** The states of the nodes that answered, and why each other one did not, by node id. */
   record Survey(Map<Integer, MemberState> states, Map<Integer, String> failures) {
@@ -76,6 +76,7 @@ final class MemberClient {
   MemberClient(String groupId, Transport transport) {
     this.groupId = groupId;
     this.transport = transport;
+    incarnations = new IncarnationGuard(transport.createIncarnation());
   }
 
   IncarnationGuard getIncarnations() {

@@ -37,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class RaftReplica implements Replica {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
   private static final int SOLE_SURVIVOR_TIMEOUT_COUNT = 10;
+  private static final int INCARNATION_RETRY_SECONDS = 2;
 
   private final String groupId;
   private final HostContext host;
@@ -263,6 +264,10 @@ public final class RaftReplica implements Replica {
           });
     } catch (IOException e) {
       LOGGER.warn("Group {}: cannot store the superseded incarnations: {}", groupId, e.toString());
+      if (!isIncarnationWritePending.getAndSet(true)) {
+        CompletableFuture.delayedExecutor(INCARNATION_RETRY_SECONDS, TimeUnit.SECONDS, host.workers())
+            .execute(this::storeIncarnations);
+      }
     }
   }
 

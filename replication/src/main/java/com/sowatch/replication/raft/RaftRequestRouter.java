@@ -62,6 +62,15 @@ public final class RaftRequestRouter {
             (senderId, bytes) -> handler.apply(senderId, method.parseRequest(bytes)));
   }
 
+  /** A survey that superseded the sender meanwhile may have missed what the request changed. */
+  private static CompletableFuture<byte[]> recheckSender(
+      RaftReplica replica, int senderId, Message request, CompletableFuture<byte[]> response) {
+    return response.thenApply(bytes -> {
+      replica.getMembers().checkSender(senderId, request);
+      return bytes;
+    });
+  }
+
   private CompletableFuture<byte[]> handleAppendEntries(
       int senderId, AppendEntriesRequest request) {
     RaftReplica replica = admitRequest(request.getGroupId(), senderId, request);
@@ -75,7 +84,7 @@ public final class RaftRequestRouter {
             invokeJraft(
                 replica, done -> replica.getNode().handleAppendEntriesRequest(trimmed, done));
     // A new term is synced to disk before the call returns; entries are only queued.
-    return request.getTerm() > replica.getTerm() ? runBlocking(handler) : handler.get();
+    return recheckSender(replica, senderId, request, request.getTerm() > replica.getTerm() ? runBlocking(handler) : handler.get());
   }
 
   private CompletableFuture<byte[]> handleRequestVote(int senderId, RequestVoteRequest request) {

@@ -23,11 +23,13 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 
 /** Named requests between the nodes of a cluster. No request waits for the network. */
@@ -55,6 +57,7 @@ public final class Transport implements AutoCloseable {
 
   private record LinkKey(int nodeId, Lane lane) {}
 
+  private final AtomicLong nextIncarnation = new AtomicLong(new SecureRandom().nextLong());
   private final HostSettings settings;
   private final FoundingGuard guard = new FoundingGuard();
   private final Map<String, Messenger.Handler> handlers = new ConcurrentHashMap<>();
@@ -101,6 +104,11 @@ public final class Transport implements AutoCloseable {
 
   public FoundingGuard getFoundingGuard() {
     return guard;
+  }
+
+  /** Identifies one start of a replica. The numbers are consecutive, from a random start. */
+  public long createIncarnation() {
+    return nextIncarnation.getAndIncrement();
   }
 
   /** Registers a handler that runs on an event loop, so it must not block. */
