@@ -197,15 +197,7 @@ public final class Tracker implements AutoCloseable {
     http.start();
     addPart(new RepeatingTask("certificate", Duration.ofSeconds(5), certificateCheck)).start();
 
-    var discarded =
-        new DiscardedFoundings(plane, maps, DiscardedData.listDirectories(config.dataDirectory()));
-    addPart(new RepeatingTask("discarded-data", Duration.ofMillis(500), discarded::mergeNextDirectory))
-        .start();
-    var realigner = new SplitRealigner(plane.getStore(), maps::getTopology);
-    addPart(
-            new RepeatingTask(
-                "split-realignment", Duration.ofMillis(200), realigner::realignSplits))
-        .start();
+    startMapTasks(plane, maps);
     startKeyReload(plane, dataPlane, identity);
     LOG.info(
         "tracker {} of cluster {} listens on {} (datagrams), {} (replication) and {} (admin)",
@@ -216,6 +208,20 @@ public final class Tracker implements AutoCloseable {
         admin.address());
     var _ =
         merge.thenAccept(id -> Thread.ofPlatform().name("rejoin").start(() -> joinFounding(id)));
+  }
+
+  private void startMapTasks(ControlPlane plane, MapService maps) throws IOException {
+    var discarded =
+        new DiscardedFoundings(plane, maps, DiscardedData.listDirectories(config.dataDirectory()));
+    addPart(
+            new RepeatingTask(
+                "discarded-data", Duration.ofMillis(500), discarded::mergeNextDirectory))
+        .start();
+    var realigner = new SplitRealigner(plane.getStore(), maps::getTopology);
+    addPart(
+            new RepeatingTask(
+                "split-realignment", Duration.ofMillis(200), realigner::realignSplits))
+        .start();
   }
 
   private void startKeyReload(ControlPlane plane, DataPlane dataPlane, ClusterIdentity identity) {

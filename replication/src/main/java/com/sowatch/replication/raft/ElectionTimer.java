@@ -15,7 +15,8 @@ final class ElectionTimer {
   private final ElectionBackoff backoff;
   private final long minRetryNanos;
 
-  ElectionTimer(JraftNode node, FailureDetector detector, ElectionBackoff backoff, Duration electionTimeout) {
+  ElectionTimer(
+      JraftNode node, FailureDetector detector, ElectionBackoff backoff, Duration electionTimeout) {
     this.backoff = backoff;
     this.node = node;
     this.detector = detector;

@@ -265,7 +265,8 @@ public final class RaftReplica implements Replica {
     } catch (IOException e) {
       LOGGER.warn("Group {}: cannot store the superseded incarnations: {}", groupId, e.toString());
       if (!isIncarnationWritePending.getAndSet(true)) {
-        CompletableFuture.delayedExecutor(INCARNATION_RETRY_SECONDS, TimeUnit.SECONDS, host.workers())
+        CompletableFuture.delayedExecutor(
+                INCARNATION_RETRY_SECONDS, TimeUnit.SECONDS, host.workers())
             .execute(this::storeIncarnations);
       }
     }

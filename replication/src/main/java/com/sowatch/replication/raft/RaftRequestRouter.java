@@ -84,7 +84,11 @@ public final class RaftRequestRouter {
             invokeJraft(
                 replica, done -> replica.getNode().handleAppendEntriesRequest(trimmed, done));
     // A new term is synced to disk before the call returns; entries are only queued.
-    return recheckSender(replica, senderId, request, request.getTerm() > replica.getTerm() ? runBlocking(handler) : handler.get());
+    return recheckSender(
+        replica,
+        senderId,
+        request,
+        request.getTerm() > replica.getTerm() ? runBlocking(handler) : handler.get());
   }
 
   private CompletableFuture<byte[]> handleRequestVote(int senderId, RequestVoteRequest request) {

@@ -51,7 +51,13 @@ class VoteConfirmationTest {
     gate.markRecovered();
     var host = new HostContext(createSettings(4), transports.get(4), workers, workers);
     candidate =
-        new ReplicaRpcClient(host, gate, null, new ElectionBackoff(Duration.ofSeconds(30), _ -> {}), null, new MemberClient("shard", host.transport()));
+        new ReplicaRpcClient(
+            host,
+            gate,
+            null,
+            new ElectionBackoff(Duration.ofSeconds(30), _ -> {}),
+            null,
+            new MemberClient("shard", host.transport()));
   }
 
   @AfterEach

@@ -40,7 +40,11 @@ final class FoundingMerger {
   private final RateLimiter attempts = RateLimiter.create(0.5);
 
   private record FoundingStatus(
-      @Nullable String foundingId, boolean isLeader, boolean isSealed, long revision, SecondFounding.Summary summary) {}
+      @Nullable String foundingId,
+      boolean isLeader,
+      boolean isSealed,
+      long revision,
+      SecondFounding.Summary summary) {}
 
   /** The ids of the founding that ends, and of the one that remains. */
   private record Merge(String sourceId, String targetId) {}
@@ -121,7 +125,8 @@ final class FoundingMerger {
     return statuses.keySet().containsAll(layout.getValue().getMemberIds())
         && statuses.values().stream()
             .filter(status -> ownId.equals(status.foundingId))
-            .noneMatch(status -> status.isLeader || status.revision > store.getCopy().getRevision());
+            .noneMatch(
+                status -> status.isLeader || status.revision > store.getCopy().getRevision());
   }
 
   private void mergeFounding(Merge merge, Map<Integer, FoundingStatus> statuses, boolean isLeader)

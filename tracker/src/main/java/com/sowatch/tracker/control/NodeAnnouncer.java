@@ -13,8 +13,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the other members this node's address. A member with an empty disk knows
- * only its seeds, which may all have left the cluster, and fetches the layout from an announcer.
+ * Tells the other members this node's address. A member with an empty disk knows only its seeds,
+ * which may all have left the cluster, and fetches the layout from an announcer.
  */
 final class NodeAnnouncer {
   private static final NodeRpc.Method<TrackerNode, Boolean> ANNOUNCE =

@@ -182,7 +182,9 @@ public final class WriteGuard {
       draft.putGuardValue(
           entry.key(),
           Json.toText(
-              Stream.concat(Stream.of(new Claim(requestId, entry.revision(), System.currentTimeMillis())), claims.stream())
+              Stream.concat(
+                      Stream.of(new Claim(requestId, entry.revision(), System.currentTimeMillis())),
+                      claims.stream())
                   .limit(RETAINED_ID_COUNT)
                   .toList()));
       int separatorIndex = subject.indexOf('/');
