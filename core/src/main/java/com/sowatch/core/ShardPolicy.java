@@ -57,6 +57,10 @@ public record ShardPolicy(
         0);
   }
 
+  public boolean excludesSource(long sourceId) {
+    return !excludedSourceIds.isEmpty() && excludedSourceIds.contains(sourceId);
+  }
+
   public ShardPolicy withTraversal(Traversal newTraversal) {
     return new ShardPolicy(
         serverPrice,

@@ -15,6 +15,7 @@ import com.sowatch.protocol.Reachability;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -197,6 +198,20 @@ class ShardAnswerTest {
     ScriptedClient viewer = fixture.addViewer(0);
     viewer.cadence = new Cadence(1_000_000, 8_000, 30_000, 100, 20, 150, 0);
     assertThat(viewer.requestList(Purpose.JOIN, 5).list()).isNotNull();
+  }
+
+  @Test
+  void blockedPeersHideNoOtherPeerAndReturnWithTheUndo() {
+    Set<Long> blockedIds = new HashSet<>();
+    for (int i = 0; i < 3_000; i++) {
+      blockedIds.add(fixture.addPeer(0, 1, 0, 50).peerId);
+    }
+    long peerId = fixture.addPeer(2, 1, 0, 50).peerId;
+    fixture.shard.setPolicy(new ShardPolicy(2, blockedIds, Set.of(), Set.of(), Set.of()));
+    assertThat(fixture.findSourceId(0, 5)).isEqualTo(peerId);
+
+    fixture.shard.setPolicy(ShardPolicy.DEFAULT);
+    assertThat(fixture.findSourceId(0, 5)).isIn(blockedIds);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package com.sowatch.core.index;
 
+import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.member.LargeRecordLimiter;
 import com.sowatch.core.member.Member;
 import com.sowatch.core.member.PieceRanges;
@@ -25,7 +26,7 @@ public final class SwarmRegistry {
   private final Int2ObjectHashMap<Swarm> swarms = new Int2ObjectHashMap<>();
   private final LargeRecordLimiter largeRecords = new LargeRecordLimiter();
   private long maxSwarmCount = Long.MAX_VALUE;
-  private Set<String> serverOnlyIsps = Set.of();
+  private ShardPolicy policy = ShardPolicy.DEFAULT;
   private long loadWindowStartMs;
 
   public SwarmRegistry(Locator locator, long nowMs) {
@@ -38,19 +39,21 @@ public final class SwarmRegistry {
     maxSwarmCount = count;
   }
 
-  /**
-   * Keeps the peers of {@code ispNames} out of the indexes, where they would exhaust a search.
-   *
-   * @return the previous names
-   */
-  public Set<String> replaceServerOnlyIsps(Set<String> ispNames) {
-    Set<String> previousNames = serverOnlyIsps;
-    serverOnlyIsps = ispNames;
-    return previousNames;
+  /** Returns the previous policy. The caller indexes the affected peers again. */
+  public ShardPolicy replacePolicy(ShardPolicy newPolicy) {
+    ShardPolicy previous = policy;
+    policy = newPolicy;
+    return previous;
   }
 
   public boolean isServerOnly(Member peer) {
-    return !serverOnlyIsps.isEmpty() && serverOnlyIsps.contains(locator.findIspName(peer));
+    return !policy.serverOnlyIsps().isEmpty()
+        && policy.serverOnlyIsps().contains(locator.findIspName(peer));
+  }
+
+  /** Such peers stay out of the indexes, where they would exhaust a search. */
+  public boolean isDisabled(Member peer) {
+    return isServerOnly(peer) || policy.excludesSource(peer.peerId);
   }
 
   public Swarm getSwarm(int titleId) {
@@ -77,7 +80,7 @@ public final class SwarmRegistry {
             && source.path.reachability != Reachability.UDP_BLOCKED
             && source.isListable(nowMs)
             && (!isBusy || source.isClaimable(nowMs) || source.hasFreeRun(1))
-            && !isServerOnly(source);
+            && !isDisabled(source);
     if (isIndexed) {
       locator.locateMember(source);
     }

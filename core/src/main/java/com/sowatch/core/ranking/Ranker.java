@@ -195,9 +195,7 @@ public final class Ranker implements HolderIndex.Visitor {
 
   /** Returns whether the operator has blocked or drained {@code source}. */
   boolean isExcluded(Member source) {
-    return (!policy.excludedSourceIds().isEmpty()
-            && policy.excludedSourceIds().contains(source.peerId))
-        || (source.isServer && isDrained(source));
+    return policy.excludesSource(source.peerId) || (source.isServer && isDrained(source));
   }
 
   /** Notes that the viewer has no peer, or only a costly one. */

@@ -25,7 +25,9 @@ import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.Usage;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +78,7 @@ public final class CacheService {
     this.swarms = swarms;
     census = new Census(nowMs);
     advisor = new RetentionAdvisor(census);
-    dormant = new DormantIndex(locator, ranker::isWorthWaking, swarms::isServerOnly);
+    dormant = new DormantIndex(locator, ranker::isWorthWaking, swarms::isDisabled);
     records = new DormantRecords(table, writer, members);
     wakes = new WakePlanner(shardId, locator, ranker, dormant);
     expiries = new ExpiryWheel<>(nowMs);
@@ -85,20 +87,27 @@ public final class CacheService {
     warmUpEndMs = nowMs + WARM_UP_MS;
   }
 
-  /** Also indexes the peers again if the server-only ISPs have changed. */
+  /** Also indexes the peers again that {@code policy} disables or enables. */
   public void setPolicy(ShardPolicy policy, long nowMs) {
     copyBudget.setPercent(policy.copyBudgetPercent());
+    ShardPolicy previous = swarms.replacePolicy(policy);
     Set<String> ispNames = policy.serverOnlyIsps();
-    Set<String> previousNames = swarms.replaceServerOnlyIsps(ispNames);
     // Peers that are not dormant leave with their heartbeats, so a new leader needs no pass.
-    if (!ispNames.containsAll(previousNames)
-        || (dormant.getIndexCount() > 0 && !ispNames.equals(previousNames))) {
-      members.forEachMember(member -> {
-        swarms.updateIndexes(member, nowMs);
-        if (member.cache.wakeShardId != CacheState.NO_SHARD && !isNeeded(member, nowMs)) {
-          dormant.updatePeer(member);
-        }
-      });
+    if (!ispNames.containsAll(previous.serverOnlyIsps())
+        || (dormant.getIndexCount() > 0 && !ispNames.equals(previous.serverOnlyIsps()))) {
+      members.forEachMember(member -> updateIndexes(member, nowMs));
+    }
+    Stream.concat(previous.excludedSourceIds().stream(), policy.excludedSourceIds().stream())
+        .filter(id -> previous.excludesSource(id) != policy.excludesSource(id))
+        .map(members::findMember)
+        .filter(Objects::nonNull)
+        .forEach(member -> updateIndexes(member, nowMs));
+  }
+
+  private void updateIndexes(Member member, long nowMs) {
+    swarms.updateIndexes(member, nowMs);
+    if (member.cache.wakeShardId != CacheState.NO_SHARD && !isNeeded(member, nowMs)) {
+      dormant.updatePeer(member);
     }
   }
 
