@@ -56,6 +56,7 @@ public final class ShardLeader {
   private long drainEndMs;
   private long commitDelayMs;
   private long healthyMs;
+  private long timelyCommitMs;
 
   // Since the runtime last published its load.
   private int exchangeCount;
@@ -72,6 +73,7 @@ public final class ShardLeader {
     node = runtime.node;
     committedMs = nowMs;
     healthyMs = nowMs;
+    timelyCommitMs = nowMs;
   }
 
   /** Returns whether the group has started and the routing table has the shard. */
@@ -112,15 +114,23 @@ public final class ShardLeader {
    */
   int takeExchangeCount(long nowMs) {
     int count = exchangeCount;
-    if (retryCount <= Math.max(1, MAX_RETRY_SHARE * sampledSenders.cardinality())
-        && commitDelayMs < MAX_COMMIT_DELAY_MS
-        && !isBacklogged(nowMs)) {
+    boolean isTimely = commitDelayMs < MAX_COMMIT_DELAY_MS && !isBacklogged(nowMs);
+    // The last commit of an idle shard says nothing about the present.
+    if (isTimely || (pendingBatches.isEmpty() && nowMs - committedMs >= MAX_UNHEALTHY_MS)) {
+      timelyCommitMs = nowMs;
+    }
+    if (isTimely && retryCount <= Math.max(1, MAX_RETRY_SHARE * sampledSenders.cardinality())) {
       healthyMs = nowMs;
     }
     exchangeCount = 0;
     retryCount = 0;
     sampledSenders.clear();
     return nowMs - healthyMs < MAX_UNHEALTHY_MS ? count : 0;
+  }
+
+  /** Returns whether commits have long been late. Call after {@link #takeExchangeCount}. */
+  boolean hasLateCommits(long nowMs) {
+    return nowMs - timelyCommitMs >= MAX_UNHEALTHY_MS;
   }
 
   void prefetchMembers(long[] peerIds, int count) {

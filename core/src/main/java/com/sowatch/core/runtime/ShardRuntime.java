@@ -55,6 +55,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   private final HeldExchanges held = new HeldExchanges();
   private final Map<Integer, ShardLeader> leaders = new ConcurrentHashMap<>();
   private volatile ThreadLoad load = ThreadLoad.IDLE;
+  private volatile List<Integer> lateShardIds = List.of();
   private long loadPublishedMs;
   private long lastCycleMs;
   private boolean isCycleScheduled;
@@ -138,6 +139,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     }
     if (leaders.isEmpty()) {
       load = ThreadLoad.IDLE;
+      lateShardIds = List.of();
     }
   }
 
@@ -155,6 +157,11 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
   /** May be called from any thread. */
   public ThreadLoad getLoad() {
     return load;
+  }
+
+  /** Returns the shards whose commits have long been late. May be called from any thread. */
+  public List<Integer> getLateShardIds() {
+    return lateShardIds;
   }
 
   /** May be called from any thread. It is current only while the thread leads a shard. */
@@ -382,6 +389,7 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     }
     meter.recordIdleTime(nowMs);
     load = new ThreadLoad(overload.getUtilization(), Map.copyOf(rates));
+    lateShardIds = leaders.values().stream().filter(leader -> leader.hasLateCommits(nowMs)).map(leader -> leader.shardId).toList();
     loadPublishedMs = nowMs;
   }
 }

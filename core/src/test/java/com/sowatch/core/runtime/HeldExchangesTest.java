@@ -66,7 +66,7 @@ class HeldExchangesTest {
 
     @Override
     public void proposeRecords(byte[] records, Consumer<Boolean> callback) {
-      scheduleTask(() -> callback.accept(true), 1);
+      scheduleTask(() -> callback.accept(true), commitDelayMs);
     }
 
     @Override
@@ -92,6 +92,7 @@ class HeldExchangesTest {
   private final ShardRuntime<ReceivedDatagram> runtime;
   private LeaderHint hint = new LeaderHint(LEADER, false, 100);
   private long nowMs;
+  private int commitDelayMs = 1;
 
   HeldExchangesTest() {
     var context = new NodeContext(10, _ -> hint, 0);
@@ -198,6 +199,19 @@ class HeldExchangesTest {
 
     assertThat(runtime.getLoad().exchangesPerSecondByShardId().get(0) > 0)
         .isEqualTo(isLoadReported);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"900, 12, false", "1200, 6, false", "1200, 12, true"})
+  void leaderReportsCommitsThatHaveLongBeenLate(int delayMs, int durationSeconds, boolean isLate) {
+    startLeader();
+    commitDelayMs = delayMs;
+    for (int step = 0; step < 10 * durationSeconds; step++) {
+      submitHeartbeat(1 + step, Role.VIEWER);
+      runFor(100);
+    }
+
+    assertThat(runtime.getLateShardIds().contains(0)).isEqualTo(isLate);
   }
 
   @Test

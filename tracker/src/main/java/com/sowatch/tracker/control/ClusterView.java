@@ -3,6 +3,7 @@ package com.sowatch.tracker.control;
 import com.sowatch.replication.Replica;
 import com.sowatch.replication.ReplicaStatus;
 import com.sowatch.tracker.control.IsolationDetector.ClientContact;
+import com.sowatch.tracker.shard.DataPlane;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -115,7 +116,18 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
     List<Integer> healthyIds = selectPreferredIds(currentIds, nodeId -> !isMapStale(nodeId));
     List<Integer> fastIds =
         selectPreferredIds(healthyIds, nodeId -> nodeId == leaderId || !isSlow(nodeId, group));
-    return selectPreferredIds(fastIds, nodeId -> reachesJoiningNodes(nodeId, group));
+    List<Integer> timelyIds = selectPreferredIds(fastIds, nodeId -> !hasLateCommits(nodeId, group));
+    return selectPreferredIds(timelyIds, nodeId -> reachesJoiningNodes(nodeId, group));
+  }
+
+  boolean hasLateCommits(int nodeId, Placement group) {
+    return getLateShardIds(nodeId).stream()
+        .anyMatch(shardId -> DataPlane.getGroupId(shardId).equals(group.groupId()));
+  }
+
+  private List<Integer> getLateShardIds(int nodeId) {
+    NodeReport report = reports.get(nodeId);
+    return report == null ? List.of() : report.lateShardIds();
   }
 
   /** Returns all of {@code nodeIds} if none is preferred. */
@@ -125,12 +137,13 @@ public record ClusterView(Layout layout, SortedMap<Integer, NodeReport> reports)
     return preferredIds.isEmpty() ? nodeIds : preferredIds;
   }
 
-  /** Returns whether a follower's disk or link would make a transfer to it fail. */
+  /** Returns whether a transfer to a follower would fail, or lead to late commits. */
   private boolean isSlow(int followerId, Placement group) {
     int leaderId = findLeaderId(group);
     NodeReport.Links links = getLinks(leaderId);
     // If no follower is fast, the delay is the leader's, which then accepts any target.
     return isDiskSlow(followerId)
+        || !getLateShardIds(followerId).isEmpty()
         || (links.slowIds().contains(followerId)
             && group.getHostIds().stream()
                 .filter(id -> id != leaderId && !links.unreachableIds().contains(id))

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasDiskFailure whether its writes fail or hang; null from an earlier release
  * @param isCopyStale see {@link StaleCopyDetector}; null from an earlier release
  * @param isDiskSlow see {@link DiskProbe#isSlow}; null from an earlier release
+ * @param lateShardIds see {@link LateShardDetector}
  */
 public record NodeReport(
     TrackerNode node,
@@ -34,10 +35,12 @@ public record NodeReport(
     @Nullable Boolean hasDiskFailure,
     @Nullable Boolean isCopyStale,
     @Nullable Boolean isDiskSlow,
-    Links links) {
+    Links links,
+    List<Integer> lateShardIds) {
   public NodeReport {
     load = Objects.requireNonNullElse(load, NodeLoad.IDLE); // Release 0.1 sends none.
-    links = Objects.requireNonNullElse(links, Links.HEALTHY); // Earlier releases send none.
+    links = Objects.requireNonNullElse(links, Links.HEALTHY); // Earlier releases send neither.
+    lateShardIds = Objects.requireNonNullElse(lateShardIds, List.of());
   }
 
   @Nullable ReplicaStatus findReplica(Placement group) {

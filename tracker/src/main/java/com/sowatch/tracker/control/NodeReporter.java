@@ -36,6 +36,8 @@ final class NodeReporter {
   private final LoadHistory loadHistory = new LoadHistory();
   private final IsolationDetector isolationDetector = new IsolationDetector();
   private final StaleCopyDetector staleCopyDetector = new StaleCopyDetector();
+  private final LateShardDetector lateShardDetector = new LateShardDetector();
+  private volatile List<Integer> lateShardIds = List.of();
   private volatile ClientContact clientContact = ClientContact.UNKNOWN;
   private volatile boolean hearsServer;
   private volatile NodeLoad load = NodeLoad.IDLE;
@@ -99,6 +101,9 @@ final class NodeReporter {
     long sampleMs = MonotonicClock.readMs();
     List<ThreadLoad> threads = dataPlane.getLoads();
     load = loadHistory.addSamples(threads, sampleMs);
+    // Read first, so that a shard that leaves meanwhile does not count as led and timely.
+    List<Integer> lateIds = dataPlane.getLateShardIds();
+    lateShardIds = lateShardDetector.addSample(dataPlane.getLedShardIds(), lateIds, sampleMs);
     List<CompletableFuture<Optional<NodeReport.LedShard>>> samples =
         dataPlane.getLedShardIds().stream()
             .map(shardId ->
@@ -152,7 +157,8 @@ final class NodeReporter {
         !diskProbe.findProblem().isEmpty(),
         isCopyStale(),
         diskProbe.isSlow(),
-        linkProbe.getLinks());
+        linkProbe.getLinks(),
+        lateShardIds);
   }
 
   private boolean isCopyStale() {

@@ -200,6 +200,10 @@ public final class DataPlane implements AutoCloseable {
         .toList();
   }
 
+  public List<Integer> getLateShardIds() {
+    return threads.stream().flatMap(thread -> thread.runtime.getLateShardIds().stream()).toList();
+  }
+
   /** Returns, by shard, the joins a second that the shards that this node leads accept. */
   public Map<Integer, Double> getJoinRates() {
     return getLedShardIds().stream()

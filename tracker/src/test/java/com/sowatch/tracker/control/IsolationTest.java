@@ -3,11 +3,12 @@ package com.sowatch.tracker.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.core.ServerContact;
-import com.sowatch.testing.ExpectedFailure;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,10 +19,11 @@ class IsolationTest extends ModelCluster {
   private static final int SHARD_MEMBER_COUNT = 10_000;
 
   private final Map<Integer, IsolationDetector> detectors = new HashMap<>();
+  private final Map<Integer, LateShardDetector> lateShardDetectors = new HashMap<>();
   private int nowSeconds;
 
-  /** One of this node's shards has late commits, and so reports no exchanges. */
-  private int lateShardNodeId = -1;
+  /** Whether a node's shard has late commits, and so reports no exchanges. */
+  private BiPredicate<Integer, Integer> hasLateCommits = (_, _) -> false;
 
   @BeforeEach
   void startCluster() {
@@ -64,12 +66,35 @@ class IsolationTest extends ModelCluster {
     assertThat(Collections.frequency(createView().findShardLeaderIds(), 1)).isEqualTo(2);
   }
 
-  @ExpectedFailure("late-shard")
   @Test
   void oneShardWithLateCommitsMoves() {
-    lateShardNodeId = 1;
+    int lateId = createView().findShardLeaderIds().indexOf(1);
+    hasLateCommits = (nodeId, shardId) -> nodeId == 1 && shardId == lateId;
 
     assertThat(runCluster(30)).isPositive();
+    assertThat(createView().findShardLeaderIds().get(lateId)).isNotEqualTo(1);
+    assertThat(runCluster(90)).isZero();
+
+    hasLateCommits = (_, _) -> false;
+    runCluster(30);
+    assertThat(Collections.frequency(createView().findShardLeaderIds(), 1)).isEqualTo(2);
+  }
+
+  @Test
+  void shardThatIsLateEverywhereTriesEachReplicaOnce() {
+    hasLateCommits = (_, shardId) -> shardId == 0;
+    long term = terms.getOrDefault("shard-0", 1L);
+
+    runCluster(110);
+
+    assertThat(terms).containsEntry("shard-0", term + 2);
+  }
+
+  @Test
+  void nothingMovesIfAllShardsAreLate() {
+    hasLateCommits = (_, _) -> true;
+
+    assertThat(runCluster(60)).isZero();
   }
 
   @Test
@@ -95,7 +120,10 @@ class IsolationTest extends ModelCluster {
       for (int nodeId : layout.getMemberIds()) {
         int memberCount = SHARD_MEMBER_COUNT * Collections.frequency(shardLeaderIds, nodeId);
         double rate = List.of(isolatedIds).contains(nodeId) ? 10 : memberCount / 4.0;
-        rate -= nodeId == lateShardNodeId ? SHARD_MEMBER_COUNT / 4.0 : 0;
+        List<Integer> ledIds = IntStream.range(0, shardLeaderIds.size()).filter(shardId -> shardLeaderIds.get(shardId) == nodeId).boxed().toList();
+        List<Integer> lateIds = ledIds.stream().filter(shardId -> hasLateCommits.test(nodeId, shardId)).toList();
+        lateShardIds.put(nodeId, lateShardDetectors.computeIfAbsent(nodeId, _ -> new LateShardDetector()).addSample(ledIds, lateIds, nowMs));
+        rate -= lateIds.size() * SHARD_MEMBER_COUNT / 4.0;
         IsolationDetector detector =
             detectors.computeIfAbsent(nodeId, _ -> new IsolationDetector());
         clientContacts.put(nodeId, detector.addSample(rate, memberCount, nowMs));

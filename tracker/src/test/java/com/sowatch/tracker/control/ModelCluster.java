@@ -38,6 +38,7 @@ abstract class ModelCluster {
   final Map<Integer, NodeLoad> loads = new HashMap<>();
   final Map<Integer, IsolationDetector.ClientContact> clientContacts = new HashMap<>();
   final Map<Integer, NodeReport.Links> links = new HashMap<>();
+  final Map<Integer, List<Integer>> lateShardIds = new HashMap<>();
   double joinsPerSecond;
   boolean hasSamples = true;
   Layout layout;
@@ -126,7 +127,8 @@ abstract class ModelCluster {
               failedDiskIds.contains(node.id()),
               staleCopyIds.contains(node.id()),
               slowDiskIds.contains(node.id()),
-              links.get(node.id())));
+              links.get(node.id()),
+              lateShardIds.get(node.id())));
     }
     reports.keySet().removeAll(deadIds);
     return new ClusterView(layout, reports);
