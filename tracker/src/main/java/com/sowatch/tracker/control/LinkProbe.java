@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.function.ToIntFunction;
 
 /**
  * Pings the members, since the control leader's polls do not show the links between other nodes.
@@ -23,25 +25,32 @@ final class LinkProbe {
   private static final String PING = "node.ping";
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
 
+  /** A running node sends its own pings at shorter intervals. */
+  private static final Duration SILENCE_TIMEOUT = PING_TIMEOUT.plus(INTERVAL.multipliedBy(2));
+
   private enum Outcome {
     TIMELY,
     LATE,
     FAILED
   }
 
-  /** The last {@code sampleCount} pings had {@code outcome}. */
-  private record Link(Outcome outcome, int sampleCount) {}
+  /** Counts consecutive pings: those that a running node missed, and those that failed. */
+  private record Link(int slowCount, int failureCount) {}
 
   private final Messenger messenger;
   private final Duration electionTimeout;
   private final LongSupplier nanoClock;
+  private final Map<Integer, Long> lastPingNsBySenderId = new ConcurrentHashMap<>();
   private volatile Map<Integer, Link> linksByNodeId = Map.of();
 
   LinkProbe(Messenger messenger, Duration electionTimeout, LongSupplier nanoClock) {
     this.messenger = messenger;
     this.electionTimeout = electionTimeout;
     this.nanoClock = nanoClock;
-    messenger.registerHandler(PING, (_, request) -> CompletableFuture.completedFuture(request));
+    messenger.registerHandler(PING, (senderId, request) -> {
+      lastPingNsBySenderId.put(senderId, nanoClock.getAsLong());
+      return CompletableFuture.completedFuture(request);
+    });
   }
 
   void probeNodes(Collection<Integer> nodeIds) throws InterruptedException {
@@ -50,20 +59,27 @@ final class LinkProbe {
     Map<Integer, Link> links = new TreeMap<>();
     for (var each : outcomes.entrySet()) {
       Outcome outcome = NodeRpc.awaitResult(each.getValue());
-      Link previous = linksByNodeId.get(each.getKey());
-      int count = previous != null && previous.outcome == outcome ? previous.sampleCount + 1 : 1;
-      links.put(each.getKey(), new Link(outcome, Math.min(count, MIN_SAMPLE_COUNT)));
+      boolean hasFailed = outcome == Outcome.FAILED;
+      // A node that was down must not count as slow on its return: no move would seem to be due.
+      boolean isSlow = outcome == Outcome.LATE || (hasFailed && isRunning(each.getKey()));
+      Link previous = linksByNodeId.getOrDefault(each.getKey(), new Link(0, 0));
+      links.put(each.getKey(), new Link(isSlow ? previous.slowCount + 1 : 0, hasFailed ? previous.failureCount + 1 : 0));
     }
     linksByNodeId = links;
   }
 
   NodeReport.Links getLinks() {
-    return new NodeReport.Links(listNodeIds(Outcome.LATE), listNodeIds(Outcome.FAILED));
+    return new NodeReport.Links(listNodeIds(Link::slowCount), listNodeIds(Link::failureCount));
   }
 
-  private List<Integer> listNodeIds(Outcome outcome) {
+  private boolean isRunning(int nodeId) {
+    Long pingNs = lastPingNsBySenderId.get(nodeId);
+    return pingNs != null && nanoClock.getAsLong() - pingNs < SILENCE_TIMEOUT.toNanos();
+  }
+
+  private List<Integer> listNodeIds(ToIntFunction<Link> counter) {
     return linksByNodeId.entrySet().stream()
-        .filter(each -> each.getValue().equals(new Link(outcome, MIN_SAMPLE_COUNT)))
+        .filter(each -> counter.applyAsInt(each.getValue()) >= MIN_SAMPLE_COUNT)
         .map(Map.Entry::getKey)
         .toList();
   }

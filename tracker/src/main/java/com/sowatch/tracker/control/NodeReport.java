@@ -50,7 +50,7 @@ public record NodeReport(
         .orElse(null);
   }
 
-  /** The members that respond to this node only after an election timeout, or not at all. */
+  /** The running members that do not respond within an election timeout, and the silent ones. */
   public record Links(List<Integer> slowIds, List<Integer> unreachableIds) {
     static final Links HEALTHY = new Links(List.of(), List.of());
   }

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class LinkProbeTest extends ModelCluster {
+  private Messenger.Handler pingHandler;
   private long nowNs;
   private boolean hasFaults = true;
 
@@ -30,6 +31,17 @@ class LinkProbeTest extends ModelCluster {
     hasFaults = false;
     probe.probeNodes(nodeIds);
     assertThat(probe.getLinks()).isEqualTo(Links.HEALTHY);
+  }
+
+  @Test
+  void runningNodeWhosePingsTimeOutIsSlow() throws InterruptedException {
+    var probe = new LinkProbe(new MockMessenger(), DEFAULT_ELECTION_TIMEOUT, () -> nowNs);
+    for (int count = 0; count < LinkProbe.MIN_SAMPLE_COUNT; count++) {
+      pingHandler.handleRequest(2, new byte[1]).join();
+      probe.probeNodes(List.of(2));
+    }
+
+    assertThat(probe.getLinks().slowIds()).containsExactly(2);
   }
 
   @Test
@@ -72,7 +84,7 @@ class LinkProbeTest extends ModelCluster {
   /** Node 1 is slow, node 2 is unreachable, and node 3 runs an earlier release. */
   private final class MockMessenger implements Messenger {
     @Override
-    public void registerHandler(String name, Handler handler) {}
+    public void registerHandler(String name, Handler handler) { pingHandler = handler; }
 
     @Override
     public CompletableFuture<byte[]> sendRequest(
