@@ -1,13 +1,16 @@
 # late-shard: one shard with late commits stays on its tracker
 
-Status: open
+Status: fixed
 
-Found by a model reviewing the documents, which had been changed to match. By reading, a shard whose commits are 1 s late refuses every exchange, but moves only if all shards of its tracker do.
-It was not reproduced on real trackers.
+**Found** by a model reviewing the documents. It was then shown on five trackers with `election_timeout_ms` 3,000: with round trips of 1.3 s from a leader to both followers of one of its two shards, that shard had not moved after 50 s.
 
-**Cause.** Such a leader reports no exchanges, and `IsolationDetector` judges the sum over a tracker's shards.
+**Cause.** Such a leader only reported no exchanges, and `IsolationDetector` judges the sum over a tracker's shards.
 
-**No fix was built.** A leader that handed over by itself would get the shard back, since the controller keeps the counts of leaders equal. The controller would have to avoid one tracker for one shard.
-A tracker's shards share its disk and its links, so the likely cause of one late shard is its followers, and a move to those would not help.
+**Fix.** A tracker reports its late shards, and for 2 minutes after they have left (`LateShardDetector`). The planners move them, and give it no leadership meanwhile. So a shard that is late everywhere tries each replica once in that time.
+It stays if every follower has a slow disk or a late shard itself: a transfer would fail ([lists-5](lists-5.md)), or add to a general overload.
 
-**Test.** `IsolationTest.oneShardWithLateCommitsMoves`, an expected failure.
+**Wrong guess.** That the cause must be the followers, so that a move could not help. It may be the links.
+
+**Rejected.** Judging each shard by its exchanges, which also fall when its titles move away.
+
+**Tests.** `IsolationTest.oneShardWithLateCommitsMoves` fails if the planners ignore the report; `HeldExchangesTest.leaderReportsCommitsThatHaveLongBeenLate` has the signal. In the reproduction, the shard has a new leader 16 s after the delay starts, and nothing else moves (1 run).

@@ -389,7 +389,11 @@ public final class ShardRuntime<D extends ReceivedDatagram> {
     }
     meter.recordIdleTime(nowMs);
     load = new ThreadLoad(overload.getUtilization(), Map.copyOf(rates));
-    lateShardIds = leaders.values().stream().filter(leader -> leader.hasLateCommits(nowMs)).map(leader -> leader.shardId).toList();
+    lateShardIds =
+        leaders.values().stream()
+            .filter(leader -> leader.hasLateCommits(nowMs))
+            .map(leader -> leader.shardId)
+            .toList();
     loadPublishedMs = nowMs;
   }
 }

@@ -47,10 +47,12 @@ final class LinkProbe {
     this.messenger = messenger;
     this.electionTimeout = electionTimeout;
     this.nanoClock = nanoClock;
-    messenger.registerHandler(PING, (senderId, request) -> {
-      lastPingNsBySenderId.put(senderId, nanoClock.getAsLong());
-      return CompletableFuture.completedFuture(request);
-    });
+    messenger.registerHandler(
+        PING,
+        (senderId, request) -> {
+          lastPingNsBySenderId.put(senderId, nanoClock.getAsLong());
+          return CompletableFuture.completedFuture(request);
+        });
   }
 
   void probeNodes(Collection<Integer> nodeIds) throws InterruptedException {
@@ -63,7 +65,9 @@ final class LinkProbe {
       // A node that was down must not count as slow on its return: no move would seem to be due.
       boolean isSlow = outcome == Outcome.LATE || (hasFailed && isRunning(each.getKey()));
       Link previous = linksByNodeId.getOrDefault(each.getKey(), new Link(0, 0));
-      links.put(each.getKey(), new Link(isSlow ? previous.slowCount + 1 : 0, hasFailed ? previous.failureCount + 1 : 0));
+      links.put(
+          each.getKey(),
+          new Link(isSlow ? previous.slowCount + 1 : 0, hasFailed ? previous.failureCount + 1 : 0));
     }
     linksByNodeId = links;
   }

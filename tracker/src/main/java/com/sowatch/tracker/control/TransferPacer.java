@@ -95,7 +95,10 @@ final class TransferPacer {
       int leaderId = view.findLeaderId(group);
       boolean isBalancing = view.findEligibleLeaderIds(group).contains(leaderId);
       NodeReport.LedShard shard = shards.get(view.layout().groups().indexOf(group));
-      if (!isBalancing && (view.isMapStale(leaderId) || view.isIsolated(leaderId) || view.hasLateCommits(leaderId, group))) {
+      if (!isBalancing
+          && (view.isMapStale(leaderId)
+              || view.isIsolated(leaderId)
+              || view.hasLateCommits(leaderId, group))) {
         return true; // The leader gives no lists, so waiting would protect nobody.
       }
       if (shard == null) {

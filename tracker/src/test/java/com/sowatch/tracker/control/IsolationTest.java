@@ -120,9 +120,18 @@ class IsolationTest extends ModelCluster {
       for (int nodeId : layout.getMemberIds()) {
         int memberCount = SHARD_MEMBER_COUNT * Collections.frequency(shardLeaderIds, nodeId);
         double rate = List.of(isolatedIds).contains(nodeId) ? 10 : memberCount / 4.0;
-        List<Integer> ledIds = IntStream.range(0, shardLeaderIds.size()).filter(shardId -> shardLeaderIds.get(shardId) == nodeId).boxed().toList();
-        List<Integer> lateIds = ledIds.stream().filter(shardId -> hasLateCommits.test(nodeId, shardId)).toList();
-        lateShardIds.put(nodeId, lateShardDetectors.computeIfAbsent(nodeId, _ -> new LateShardDetector()).addSample(ledIds, lateIds, nowMs));
+        List<Integer> ledIds =
+            IntStream.range(0, shardLeaderIds.size())
+                .filter(shardId -> shardLeaderIds.get(shardId) == nodeId)
+                .boxed()
+                .toList();
+        List<Integer> lateIds =
+            ledIds.stream().filter(shardId -> hasLateCommits.test(nodeId, shardId)).toList();
+        lateShardIds.put(
+            nodeId,
+            lateShardDetectors
+                .computeIfAbsent(nodeId, _ -> new LateShardDetector())
+                .addSample(ledIds, lateIds, nowMs));
         rate -= lateIds.size() * SHARD_MEMBER_COUNT / 4.0;
         IsolationDetector detector =
             detectors.computeIfAbsent(nodeId, _ -> new IsolationDetector());

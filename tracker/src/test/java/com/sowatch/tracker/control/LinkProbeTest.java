@@ -84,7 +84,9 @@ class LinkProbeTest extends ModelCluster {
   /** Node 1 is slow, node 2 is unreachable, and node 3 runs an earlier release. */
   private final class MockMessenger implements Messenger {
     @Override
-    public void registerHandler(String name, Handler handler) { pingHandler = handler; }
+    public void registerHandler(String name, Handler handler) {
+      pingHandler = handler;
+    }
 
     @Override
     public CompletableFuture<byte[]> sendRequest(
