@@ -8,6 +8,6 @@ Found by a model testing publishing and servers. Such packages were published wi
 
 **Fix.** `.m3u` counts too, and the tag decides for I-frame and image playlists. A directory's `.m3u` files are entries only if it has no other, since desktop players write them too.
 
-**Not changed.** The finder also noted, as arguable, that HLS in a subdirectory below an MPD is left out. Including it caused [access-11](access-11.md). The manual now says which files are entries.
+The rest of that report is [second-format](second-format.md).
 
 **Test.** `TitleSourceTest.playlistsMayHaveOtherExtensions` fails without the fix.

@@ -12,9 +12,12 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Finds the playlists that players open in a packager's output, and reads what they name. */
 final class PackageReader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PackageReader.class);
   private static final int MAX_SEARCH_DEPTH = 3;
 
   private PackageReader() {}
@@ -44,9 +47,31 @@ final class PackageReader {
           hls.readEntryPlaylist(entryPath);
         }
       }
+      if (isDirectory && entryPaths.size() == 1) {
+        warnOfOmittedFormat(root, entryPaths.getFirst(), builder);
+      }
       return builder.buildTitle(pieceBytes);
     } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
       throw new IOException("cannot publish " + path + ": " + describeFailure(e), e);
+    }
+  }
+
+  /** Only the operator knows whether such a playlist is the same title, or a leftover. */
+  private static void warnOfOmittedFormat(Path root, String entryPath, TitleBuilder builder) {
+    String extension = isMpd(entryPath) ? ".m3u8" : ".mpd";
+    try {
+      List<String> paths =
+          listShallowestPlaylists(
+              root, path -> hasExtension(path, extension) && !builder.containsPath(path));
+      if (!paths.isEmpty()) {
+        LOGGER.warn(
+            "{} is not part of {}; for both formats, put a master playlist and an MPD at the same"
+                + " depth",
+            PackageDirectory.quoteText(paths.getFirst()),
+            root);
+      }
+    } catch (IOException | UncheckedIOException e) {
+      LOGGER.debug("Cannot search {} for another format", root, e);
     }
   }
 

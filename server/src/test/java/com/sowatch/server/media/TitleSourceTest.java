@@ -11,6 +11,7 @@ import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.Track;
 import com.sowatch.server.content.ContentDirectory;
 import com.sowatch.server.content.StagedTitle;
+import com.sowatch.testing.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -72,6 +73,17 @@ class TitleSourceTest {
     assertThat(publishDirectory().files())
         .extracting(FileIndex.Entry::path)
         .containsExactly("a.mpd", "1.m4s");
+  }
+
+  @Test
+  @ExpectedFailure("second-format")
+  void masterPlaylistBelowAnMpdIsPublished() throws IOException {
+    writeMpd("<SegmentTemplate media=\"$Number$.m4s\" duration=\"10\"/>");
+    writeText("hls/master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nvideo.m3u8\n");
+    writePlaylist("hls/video.m3u8", "#EXTINF:10,\nv.ts");
+    writeFiles(5_000, "1.m4s", "hls/v.ts");
+
+    assertThat(listPathsInPieces(publishDirectory())).contains("1.m4s", "hls/v.ts");
   }
 
   @Test
