@@ -8,4 +8,4 @@ Found by a model that followed the runbook. That server was killed 60 s before t
 
 **Fix.** That of [decayed-successor](decayed-successor.md): a deletion needs a confirmation that a running server has sent within 5 s.
 
-**Test.** `ServerOperationTest.replacedTitleOutlastsASuccessorThatDecayedUnderItsSeal` shows that a location alone deletes nothing. No project test kills the server; the reproduction does, and passes.
+**Test.** `ServerOperationTest.replacedTitleOutlastsASuccessorThatDecayedUnderItsSeal` shows that a location alone deletes nothing. `ReusedNameTest.replacedTitleOutlastsASuccessorWhoseOnlyServerHasDied` stops the server without notice, and fails if no confirmation is required. The reproduction passes.
