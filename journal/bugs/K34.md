@@ -13,3 +13,5 @@ From the documents, which described three limits.
 The cost is one admin operation, and a second call between trackers for each refresh. A service learns of another's burst after about a second, and the shard refuses the excess meanwhile. A service that only uses `GET /v1/join-rates` is not counted.
 
 `ServerOperationTest.accountServicesShareAShardsJoinRate` fails without the fix. It had compared the rates that two credentials read, although real services share one id; it now counts the descriptors without delay from two real services. Its first version passed without the fix, because one thread could not saturate both.
+
+`ServerOperationTest.accountServicesShareAShardsJoinRate` once failed on a busy machine: it compared 53 joins a second with a rate of 34 from the tracker's start. It now reads the rate before and after each interval, and requires both to agree within 5%.

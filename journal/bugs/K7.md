@@ -12,10 +12,10 @@ From the journal. After every tracker's disk is rolled back, only a hold of 7 s 
 
 **What remains.** No server or account service runs, the registration comes from a directory without a recent copy or through the API, and one of these holds:
 
-- The trackers have no title. They cannot tell a loss from a first start, and begin at id 0. A random first id would make a collision unlikely, but existing scripts expect `0.title`.
+- The trackers have no title. They cannot tell a loss from a first start, and begin at id 0. A random first id would make a collision unlikely, but existing scripts expect `0.title`. That fix is left to try.
 - The rollback lost more ids than the gap, at first about 1,000.
 - The copy is of a stopped cluster. Both histories then draw their gap from the same 1,024 values. With 500 titles in each, a tester found shared ids in 8 of 15 pairs; with one title each, the calculated chance is 1 in 1,024.
 
 **What to do.** Restore, or start a server, before publishing.
 
-**Test.** `ControlBackupTest.emptyTrackersDoNotReuseAnIdThatNoFollowerReturns` is an expected failure.
+**Tests.** `ControlBackupTest.emptyTrackersDoNotReuseAnIdThatNoFollowerReturns` and `ColdStartTest.rollbackThatLostMoreIdsThanTheGapReusesNone` are expected failures.

@@ -10,4 +10,6 @@ Found by a model that tried to break the fix of [two-losses](two-losses.md), whi
 
 **Rejected.** The current time: after a restore of an old backup, it would outrank the lost writes. The first attempt also corrected titles that a new tracker had published, which `RestoreModelTest` refuted with seed 222.
 
+**Limit.** The times are assigned within about 100 ms. A loss within that time is not covered, and the models assign them at once.
+
 **Test.** `MixedReleaseRestoreTest` draws writes through both releases, the earlier one modelled. It fails without the fix.

@@ -1,6 +1,7 @@
 package com.sowatch.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.sowatch.admin.TitleRecord;
@@ -56,13 +57,10 @@ class WithdrawalFallbackTest {
     WithdrawalFallback first = startFallback(false);
     first.setDirectory(TRACKERS);
     runStep(first, createLog(1, 1, false), false);
-    first.close();
-    assertThat(startFallback(false).checkTitle(0)).isTrue();
+    await().atMost(MockTracker.TIMEOUT).until(() -> startFallback(false).checkTitle(0));
 
-    try (WithdrawalFallback second = startFallback(true)) {
-      second.runStep((_, _) -> {});
-    }
-    assertThat(startFallback(false).checkTitle(0)).isFalse();
+    startFallback(true).runStep((_, _) -> {});
+    await().atMost(MockTracker.TIMEOUT).until(() -> !startFallback(false).checkTitle(0));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package com.sowatch.cli.tracker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
@@ -11,6 +12,7 @@ import com.sowatch.cli.CommandRunner;
 import com.sowatch.launcher.LocalCluster;
 import com.sowatch.launcher.LocalTracker;
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -44,6 +46,8 @@ class ControlFailureTest {
         .containsExactlyElementsOf(IntStream.range(0, 10).boxed().toList());
     assertThat(Set.copyOf(entries)).hasSize(10);
 
+    long earlyRevision = cluster.getAdminClient().getJson("/v1/recovery/revision", Long.class);
+
     // Tracker 3 misses a title, which tracker 4 has only in its copy.
     cluster.getTracker(3).kill();
     try (AdminClient client = createClient(4)) {
@@ -64,6 +68,16 @@ class ControlFailureTest {
     cluster.waitForStatus(status ->
         status.groups().getLast().roles().get(3).equals("recovering")
             && status.groups().getFirst().roles().get(3).equals("recovering"));
+    assertThatThrownBy(() ->
+            cluster
+                .getAdminClient()
+                .sendRequest(
+                    "/v1/recovery",
+                    request ->
+                        request
+                            .header(AdminClient.BASE_REVISION_HEADER, Long.toString(earlyRevision))
+                            .POST(BodyPublishers.ofString("{\"lost_node_ids\": [1, 2]}"))))
+        .hasMessageContaining("has changed since this recovery");
     CommandRunner.Result degraded = runner.tryCommand("status");
     assertThat(degraded.status()).isEqualTo(3);
     assertThat(degraded.output())

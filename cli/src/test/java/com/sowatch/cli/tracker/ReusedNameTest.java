@@ -1,23 +1,20 @@
 package com.sowatch.cli.tracker;
 
-import com.sowatch.source.runtime.SourceInterceptor;
-import com.sowatch.source.TrackerTransport;
-import com.sowatch.configuration.ConfigLoader;
-import com.sowatch.server.ServerConfig;
-import com.sowatch.server.ContentServer;
-import com.sowatch.server.publishing.Publisher;
-import com.sowatch.server.publishing.PublishRequest;
-import com.sowatch.admin.TitleRecord;
-import io.netty.channel.EventLoop;
-import java.util.OptionalInt;
-import java.util.OptionalDouble;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.RegistrationBatch;
+import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
 import com.sowatch.client.HttpAccountClient;
+import com.sowatch.configuration.ConfigLoader;
+import com.sowatch.server.ContentServer;
+import com.sowatch.server.ServerConfig;
+import com.sowatch.server.publishing.PublishRequest;
+import com.sowatch.server.publishing.Publisher;
+import com.sowatch.source.TrackerTransport;
+import com.sowatch.source.runtime.SourceInterceptor;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -25,6 +22,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -108,29 +108,38 @@ class ReusedNameTest {
   }
 
   @Test
-  void replacedTitleOutlastsASuccessorWhoseOnlyServerHasDied(@TempDir Path directory) throws Exception {
+  void replacedTitleOutlastsASuccessorWhoseOnlyServerHasDied(@TempDir Path directory)
+      throws Exception {
     var isDead = new AtomicBoolean();
-    var interceptor = new SourceInterceptor() {
-      @Override
-      public TrackerTransport wrapTransport(TrackerTransport network, EventLoop eventLoop) {
-        return (tracker, exchange) -> {
-          if (!isDead.get()) {
-            network.send(tracker, exchange);
+    var interceptor =
+        new SourceInterceptor() {
+          @Override
+          public TrackerTransport wrapTransport(TrackerTransport network, EventLoop eventLoop) {
+            return (tracker, exchange) -> {
+              if (!isDead.get()) {
+                network.send(tracker, exchange);
+              }
+            };
           }
         };
-      }
-    };
     try (var single = new SingleTracker(directory, false)) {
       publishFilm(single, "first");
       new SingleTrackerRoles(single).startServer().close();
-      var config = ConfigLoader.loadConfig(directory.resolve("server.yaml"), ServerConfig.ROLE, ServerConfig.class);
+      var config =
+          ConfigLoader.loadConfig(
+              directory.resolve("server.yaml"), ServerConfig.ROLE, ServerConfig.class);
       Duration retention = Duration.ofSeconds(8);
       InetAddress viewer = InetAddress.getLoopbackAddress();
       try (var _ = ContentServer.start(config, interceptor)) {
         Path file = Files.writeString(directory.resolve("film"), "second");
         new Publisher(single.client, config.contentDirectory(), retention)
-            .publishTitles(List.of(new PublishRequest(file, "film", OptionalInt.empty(), OptionalDouble.empty())), _ -> {});
-        await().atMost(TIMEOUT).until(() -> !single.client.locateTitle("film", 1, viewer).servers().isEmpty());
+            .publishTitles(
+                List.of(
+                    new PublishRequest(file, "film", OptionalInt.empty(), OptionalDouble.empty())),
+                _ -> {});
+        await()
+            .atMost(TIMEOUT)
+            .until(() -> !single.client.locateTitle("film", 1, viewer).servers().isEmpty());
         isDead.set(true); // The trackers get no notice of the stop.
       }
 

@@ -225,6 +225,7 @@ class ServerOperationTest {
     await()
         .atMost(TIMEOUT)
         .untilAsserted(() -> {
+          double wholeRate = single.client.getJoinRates().ratesByShardId().get(shardId);
           var admittedCount = new AtomicInteger();
           var delayedCount = new AtomicInteger();
           long endNs = System.nanoTime() + Duration.ofSeconds(2).toNanos();
@@ -242,7 +243,8 @@ class ServerOperationTest {
                   });
             }
           }
-          double wholeRate = single.client.getJoinRates().ratesByShardId().get(shardId);
+          assertThat(single.client.getJoinRates().ratesByShardId().get(shardId))
+              .isBetween(0.95 * wholeRate, 1.05 * wholeRate);
           assertThat(delayedCount.get() / 2.0).isGreaterThan(2 * wholeRate);
           assertThat(admittedCount.get() / 2.0).isBetween(0.8 * wholeRate, 1.5 * wholeRate);
         });

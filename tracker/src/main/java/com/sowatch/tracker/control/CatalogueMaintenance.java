@@ -15,14 +15,12 @@ public final class CatalogueMaintenance {
   private final Catalogue catalogue;
   private final RegistrationHold hold;
   private final UntimedWrites untimedWrites;
-  private final ColdStartDetector coldStartDetector;
   private Set<Integer> mirroredIds = Set.of();
 
   /** {@code isRestart} is whether the tracker has started with data. */
   public CatalogueMaintenance(ControlStore store, boolean isRestart) {
     this.store = store;
     catalogue = new Catalogue(store);
-    coldStartDetector = new ColdStartDetector(store);
     untimedWrites = new UntimedWrites(store);
     hold = new RegistrationHold(isRestart, System.nanoTime());
   }
@@ -33,7 +31,7 @@ public final class CatalogueMaintenance {
       return;
     }
     observeEpoch();
-    coldStartDetector.checkStart();
+    store.getColdStartDetector().checkStart(store);
     catalogue.adoptEarlierRelease();
     untimedWrites.assignTimes();
     Set<Integer> unavailableIds = catalogue.getUnavailableIds();
@@ -49,7 +47,7 @@ public final class CatalogueMaintenance {
       store.readLatestRevision();
     }
     observeEpoch();
-    coldStartDetector.checkStart();
+    store.getColdStartDetector().checkStart(store);
     TimeUnit.NANOSECONDS.sleep(hold.getRemainingNs(System.nanoTime()));
   }
 

@@ -1,8 +1,11 @@
 package com.sowatch.tracker.control;
 
+import com.sowatch.replication.ReplicationException;
+import com.sowatch.replication.transport.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records in the catalogue that all trackers have been down at once. Their disks may then be old
@@ -13,17 +16,19 @@ final class ColdStartDetector {
       new NodeRpc.Method<>(
           "catalogue.isStartChecked", Boolean.class, Boolean.class, Duration.ofSeconds(2));
 
-  private final ControlStore store;
+  private final NodeRpc rpc;
   private volatile boolean isChecked;
 
-  ColdStartDetector(ControlStore store) {
-    this.store = store;
-    store.getRpc().registerHandler(IS_CHECKED, _ -> isChecked);
+  ColdStartDetector(NodeRpc rpc) {
+    this.rpc = rpc;
+    rpc.registerHandler(IS_CHECKED, _ -> isChecked);
   }
 
   /** Call with a confirmed copy. Only the first call that succeeds does anything. */
-  synchronized void checkStart() throws InterruptedException {
-    if (!isChecked && store.getValue(CatalogueEdit.NEXT_ID_KEY) != null && isColdStart()) {
+  synchronized void checkStart(ControlStore store) throws InterruptedException {
+    if (!isChecked
+        && store.getValue(CatalogueEdit.NEXT_ID_KEY) != null
+        && isColdStart(ControlBackup.parseLayout(store.getCopy()))) {
       store.runTransaction(draft -> {
         draft.putValue(TitleIdGaps.COLD_START_KEY, "");
         return true;
@@ -32,16 +37,34 @@ final class ColdStartDetector {
     isChecked = true;
   }
 
-  /** Earlier releases do not answer. If they are the majority, a rolling upgrade has begun. */
-  private boolean isColdStart() throws InterruptedException {
-    Layout layout = ControlBackup.parseLayout(store.getCopy());
-    if (layout == null) {
+  private boolean isColdStart(@Nullable Layout layout) throws InterruptedException {
+    return layout != null
+        && isColdStart(
+            layout.getMemberIds(), layout.getGroup(Layout.CONTROL_GROUP_ID).getHostIds());
+  }
+
+  /**
+   * Throws {@link ReplicationException} if too few of the control group's {@code hostIds} answer.
+   */
+  boolean isColdStart(List<Integer> memberIds, List<Integer> hostIds) throws InterruptedException {
+    Map<Integer, Boolean> answers = rpc.callNodes(memberIds, IS_CHECKED, true);
+    if (answers.containsValue(true)) {
       return false;
     }
-    Map<Integer, Boolean> answers =
-        store.getRpc().callNodes(layout.getMemberIds(), IS_CHECKED, true);
-    List<Integer> hostIds = layout.getGroup(Layout.CONTROL_GROUP_ID).getHostIds();
-    return !answers.containsValue(true)
-        && 2 * hostIds.stream().filter(answers::containsKey).count() > hostIds.size();
+    List<Integer> silentIds = hostIds.stream().filter(id -> !answers.containsKey(id)).toList();
+    if (2 * silentIds.size() < hostIds.size()) {
+      return true;
+    }
+    for (int nodeId : silentIds) {
+      try {
+        rpc.callNode(nodeId, IS_CHECKED, true);
+      } catch (ReplicationException e) {
+        if (String.valueOf(e.getMessage()).contains(Transport.NO_HANDLER_PREFIX)) {
+          return false; // A rolling upgrade has begun.
+        }
+      }
+    }
+    throw new ReplicationException(
+        "no title id can be assigned until nodes " + silentIds + " answer");
   }
 }

@@ -35,6 +35,7 @@ public final class ControlStore implements AutoCloseable {
   private final CatalogueIndex catalogueIndex = new CatalogueIndex(copy);
   private final TableFile file;
   private final NodeRpc rpc;
+  private final ColdStartDetector coldStartDetector;
   private final ControlServer server;
   private final Supplier<List<Integer>> contactIds;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -113,6 +114,7 @@ public final class ControlStore implements AutoCloseable {
   ControlStore(Path file, NodeRpc rpc, Supplier<List<Integer>> contactIds) throws IOException {
     this.file = new TableFile(file, copy);
     this.rpc = rpc;
+    coldStartDetector = new ColdStartDetector(rpc);
     this.contactIds = contactIds;
     this.file.loadTable();
     server = new ControlServer(rpc, copy);
@@ -240,8 +242,8 @@ public final class ControlStore implements AutoCloseable {
     return pauseMonitor;
   }
 
-  NodeRpc getRpc() {
-    return rpc;
+  ColdStartDetector getColdStartDetector() {
+    return coldStartDetector;
   }
 
   ControlServer getServer() {

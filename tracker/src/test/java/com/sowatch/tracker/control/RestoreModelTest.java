@@ -316,7 +316,7 @@ class RestoreModelTest {
         if (stored.getPublicationMs() > signed.getPublicationMs()
             || (record.state() == DELETED
                 && (record.deletionEpochSecond() != stored.record().deletionEpochSecond()
-                    || record.version() < stored.record().version()))) {
+                    || (keepsHistory && record.version() < stored.record().version())))) {
           differing.add(stored);
         }
         if (!stored.record().isNewerThan(record)) {

@@ -1,0 +1,49 @@
+package com.sowatch.tracker.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sowatch.testing.ExpectedFailure;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ColdStartTest {
+  @TempDir private Path directory;
+
+  @Test
+  void silentHostsDoNotProveThatTheClusterHasKeptRunning() throws Exception {
+    try (var group = new MockControlGroup(directory)) {
+      MockControlGroup.Node node = group.addNode();
+      node.isPartitioned = true;
+      List<Integer> nodeIds = List.of(1, 2, 3);
+
+      assertThatThrownBy(() -> node.store.getColdStartDetector().isColdStart(nodeIds, nodeIds))
+          .hasMessageContaining("no title id can be assigned");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("K7")
+  void rollbackThatLostMoreIdsThanTheGapReusesNone() throws Exception {
+    try (var lost = new MockControlGroup(directory);
+        var rolledBack = new MockControlGroup(directory)) {
+      MockControlGroup.Node node = lost.addNode();
+      node.publishTitle("series", 1);
+      rolledBack.table.applyPage(lost.table.readAll(), true);
+      node.catalogue.registerTitles(
+          node.createGuard(),
+          IntStream.range(0, 2_100)
+              .mapToObj(index -> MockControlGroup.createRegistration("film " + index, 2))
+              .toList(),
+          null);
+      rolledBack.writeValue(TitleIdGaps.COLD_START_KEY, "");
+
+      int titleId = rolledBack.addNode().publishTitle("episode", 3).title().id();
+
+      assertThat(node.catalogue.findRecord(titleId)).isNull();
+    }
+  }
+}
