@@ -11,7 +11,7 @@ Found by `lab faults scenarios/fault-loaded.yaml`, in 3 of 10,002 schedules, whi
 3. During a loss, and just after an outage, the load understates the demand, so too many joins pass.
 
 **Partial fix.** An unknown viewer's heartbeat without a demand counts as a join. Beyond a burst of 1 s it is refused, with a retry time that grows to between 30 and 60 s, and the viewer stays on its fallback.
-A short pace admits no joins while more are refused than it would admit. No fix was tried for the third cause.
+A short pace admits no joins while more are refused than it would admit.
 
 | Seeds | Paced in the last 30 s, before | After |
 |---|---|---|
@@ -21,5 +21,21 @@ A short pace admits no joins while more are refused than it would admit. No fix 
 
 **Cost.** At an overloaded shard, a viewer that it has forgotten, and that needs no piece at that moment, also waits that long, and meanwhile asks servers directly.
 
-**Tests.** `FaultScheduleTest.overloadEndsWithTheFaultsOfSchedulesWithACrowd` and `PacerTest.waitingCrowdReplacesNoViewerUnderAShortPace` pass.
-`FaultScheduleTest.overloadEndsAfterACrowdHasJoinedDuringFaults` is an expected failure.
+**A fourth cause, from a count of the exchanges by kind.** The load hardly fell as viewers finished: heartbeats without a demand grew from a tenth of it to a half. By reading, a viewer whose next join is refused keeps its previous link awake.
+Meanwhile a queue under 4 s had no effect on anyone.
+
+**Second partial fix.** The interval of peers without a demand grows by twice the queue, up to 4 s. `RecoveryCheck` counts only paced replies, so it does not see this slowdown.
+
+| Eight sensitive timelines in five worlds each; the fix was chosen on these | Runs over 10% paced at the end | Mean paced in the last 60 s | Acknowledgements |
+|---|---|---|---|
+| Before | 2 | 5.7% | 1,283,000 |
+| Failed attempt at the third cause: joins also yield to the peak load of the last minute | 3 | 5.8% | 1,277,000 |
+| This fix | 0 | 2.4% | 1,273,000 |
+
+With the fix, none of 100001 to 100300 ends overloaded, nor of the unused seeds 200001 to 200300, which were not run without it. That is weak evidence: an unrelated change of the ranking had already taken the first range from 3 to 0,
+and any such change can make a seed fail again. Seed 200198 showed [another bug](paused-first-byte.md).
+
+**Cost.** Under overload, such a peer that dies stays listed for up to 13 s, against 9 to 13 s, and learns of a wake request later.
+
+**Tests.** `HeldExchangesTest.slightExcessOfPeersWithoutADemandPacesNobody`, `PacerTest.waitingCrowdReplacesNoViewerUnderAShortPace`, and the six loaded seeds of `FaultScheduleTest`.
+`PacerTest.crowdLeavesRoomForMembersThatReturnFromAnOutage` shows the third cause, as an expected failure.
