@@ -135,7 +135,8 @@ final class DeadlineMonitor {
   }
 
   private @Nullable FailureKind checkSilentTransfer(PieceJob job, long nowMs) {
-    job.silentUntilMs = nowMs;
+    // A later check follows a pause of this process, after which bytes may still be unread.
+    job.silentUntilMs = Math.min(nowMs, job.checkMs + MIN_CHECK_SPACING_MS);
     if (nowMs >= job.connectDeadlineMs) {
       connectTimeoutCount = (connectTimeoutCount + 1) % (MAX_SHORT_TIMEOUT_COUNT + 1);
       return FailureKind.UNREACHABLE;

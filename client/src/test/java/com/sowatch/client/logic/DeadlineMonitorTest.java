@@ -36,6 +36,19 @@ class DeadlineMonitorTest {
   }
 
   @Test
+  void pauseOfTheViewerIsNoDelayOfItsSources() {
+    var jobs = List.of(new PieceJob(0, 0, 0), new PieceJob(1, 0, 0));
+    Transfer transfer = createTransfer();
+    jobs.forEach(job -> monitor.onTransferStarted(job, transfer, 0));
+    for (PieceJob job : jobs) {
+      monitor.checkTransfer(job, transfer, 0, 20_000);
+      monitor.onTransferFinished(job, transfer, 20_000);
+    }
+
+    assertThat(findVerdict(_ -> 0).timeMs()).isLessThan(2_000);
+  }
+
+  @Test
   void replacesSilentServerWhileTheDeadlineAllowsAnotherFailure() {
     assertThat(findVerdict(_ -> 0)).isEqualTo(new Verdict(FailureKind.UNREACHABLE, 966));
   }
