@@ -178,6 +178,10 @@ public final class PieceFetcher {
     return queue == null ? 1 : queue.getSlotCount();
   }
 
+  boolean isTransferring() {
+    return downlink.getTransferCount() > 0;
+  }
+
   /** Returns the counts since the previous call, without leases or failures. */
   Usage takeUsage() {
     return usage.takeUsage();

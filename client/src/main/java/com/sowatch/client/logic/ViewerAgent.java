@@ -36,6 +36,8 @@ public final class ViewerAgent {
    */
   public record Start(long incarnation, boolean isRestart, long mapVersion) {}
 
+  private static final int MAX_BURST_TRANSFER_MS = 500;
+
   private final PathTable paths;
   private final ConnectivityReporter connectivity;
   private final PunchScheduler punches;
@@ -44,6 +46,9 @@ public final class ViewerAgent {
   private final ListRequester requester;
   private final TrackerClient client;
   private final @Nullable Copier copier;
+
+  /** The transfer that has completed a piece since the previous poll. */
+  private @Nullable Transfer acceptedTransfer;
 
   /**
    * Creates an idle viewer.
@@ -278,9 +283,7 @@ public final class ViewerAgent {
     boolean isAccepted = fetcher.onTransferFinished(transfer, isVerified, nowMs);
     if (isAccepted) {
       leaseTable.timing.recordPiece(fetcher.isLinkSlow());
-      for (TrackerLink link : client.getLinks()) {
-        link.advanceHeartbeat(nowMs);
-      }
+      acceptedTransfer = transfer;
     }
     return isAccepted;
   }
@@ -291,6 +294,7 @@ public final class ViewerAgent {
     long nextMs = Math.min(paths.poll(nowMs), punches.poll(nowMs));
     leaseTable.updatePaths(nowMs);
     nextMs = Math.min(nextMs, fetcher.poll(nowMs));
+    reportAcceptedPiece(nowMs);
     nextMs = Math.min(nextMs, leaseTable.getRetryMs());
     nextMs = Math.min(nextMs, copier == null ? nextMs : copier.poll(nowMs));
     nextMs = Math.min(nextMs, requester.poll(nowMs));
@@ -300,5 +304,16 @@ public final class ViewerAgent {
   /** Returns the measured rate of a downlink that is slower than one slot, else infinity. */
   public double getDownlinkLimitBytesPerMs(long nowMs) {
     return fetcher.getDownlinkLimitBytesPerMs(nowMs);
+  }
+
+  /** A window's pieces arrive in a burst. A heartbeat after the first would omit the others. */
+  private void reportAcceptedPiece(long nowMs) {
+    if (acceptedTransfer != null
+        && (!fetcher.isTransferring() || nowMs - acceptedTransfer.startedMs > MAX_BURST_TRANSFER_MS)) {
+      for (TrackerLink link : client.getLinks()) {
+        link.advanceHeartbeat(nowMs);
+      }
+    }
+    acceptedTransfer = null;
   }
 }

@@ -2,8 +2,8 @@ package com.sowatch.client.logic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.protocol.Title;
 import com.sowatch.testing.ExpectedFailure;
+import com.sowatch.protocol.Title;
 import org.junit.jupiter.api.Test;
 
 /** The demo's first two viewers, with its original timing: joins 2 s apart, and no lead. */
@@ -12,25 +12,39 @@ class CloseFollowerTest extends ClusterFixture {
       new Title(1, 19_500_000, Title.DEFAULT_PIECE_BYTES, 3_200);
 
   @Test
-  @ExpectedFailure("K30")
   void followerGetsMostPiecesFromAViewerTwoSecondsAhead() {
-    assertThat(countPeerPieces(2_000)).isGreaterThan(DEMO_TITLE.getPieceCount() / 2);
+    assertThat(countPeerPieces(2_000, true)).isGreaterThan(DEMO_TITLE.getPieceCount() / 2);
   }
 
   @Test
   void followerGetsMostPiecesFromAViewerTenSecondsAhead() {
-    assertThat(countPeerPieces(10_000)).isGreaterThan(DEMO_TITLE.getPieceCount() / 2);
+    assertThat(countPeerPieces(10_000, true)).isGreaterThan(DEMO_TITLE.getPieceCount() / 2);
   }
 
-  private long countPeerPieces(int leadMs) {
+  @Test
+  @ExpectedFailure("K30")
+  void followerLeavesItsServerForAViewerTwoSecondsAhead() {
+    assertThat(countPeerPieces(2_000, false)).isPositive();
+  }
+
+  private long countPeerPieces(int leadMs, boolean isLeaderFreeAtJoin) {
     cluster.isStartDirect = true;
     server.uploadBytesPerMs = 40_000;
     TestViewer leader = cluster.addViewer(2);
     leader.uploadBytesPerMs = 40_000;
+    leader.agent.setSlotCount(isLeaderFreeAtJoin ? 2 : 0, cluster.nowMs);
     leader.play(DEMO_TITLE, 0);
     cluster.runFor(leadMs);
     TestViewer follower = cluster.addViewer(2);
     follower.play(DEMO_TITLE, 0);
+    if (!isLeaderFreeAtJoin) {
+      cluster.scheduleEvent(
+          cluster.nowMs + 1_500,
+          () -> {
+            leader.agent.setSlotCount(2, cluster.nowMs);
+            leader.poll();
+          });
+    }
     return follower.fetchPieces(DEMO_TITLE.getPieceCount()).stream()
         .filter(transfer -> !transfer.getSource().isServer())
         .count();
