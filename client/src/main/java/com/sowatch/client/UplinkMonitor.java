@@ -38,8 +38,6 @@ final class UplinkMonitor {
   /** As of the last heartbeat that was not delayed, or that prolonged a yield. */
   private UploadTotals earlierTotals = new UploadTotals(0, 0);
 
-  private long minYieldDelayMs;
-  private int raisedDelayCount;
   private long yieldStartMs;
   private long yieldEndMs = Long.MIN_VALUE;
 
@@ -57,11 +55,10 @@ final class UplinkMonitor {
     } else if (!wasUploading || queueDelayMs >= BUSY_QUEUE_DELAY_MS) {
       delayedCount++;
       if (delayedCount >= MIN_DELAYED_COUNT && isYielding(nowMs)) {
-        prolongYield(queueDelayMs, nowMs);
+        yieldEndMs = Math.min(nowMs + YIELD_MS, yieldStartMs + MAX_YIELD_MS);
         earlierTotals = totals;
       } else if (delayedCount >= MIN_DELAYED_COUNT && areUploadsSlow(totals)) {
         yieldStartMs = nowMs;
-        minYieldDelayMs = queueDelayMs;
         yieldEndMs = nowMs + YIELD_MS;
       }
     }
@@ -69,18 +66,6 @@ final class UplinkMonitor {
 
   boolean isYielding(long nowMs) {
     return nowMs < yieldEndMs;
-  }
-
-  /** A route adds a constant delay, so one that stays above its own minimum is a queue's. */
-  private void prolongYield(long queueDelayMs, long nowMs) {
-    minYieldDelayMs = Math.min(minYieldDelayMs, queueDelayMs);
-    raisedDelayCount =
-        queueDelayMs - minYieldDelayMs < IDLE_QUEUE_DELAY_MS ? 0 : raisedDelayCount + 1;
-    if (raisedDelayCount >= MIN_DELAYED_COUNT) {
-      yieldStartMs = nowMs;
-      minYieldDelayMs = queueDelayMs; // A route that grows again prolongs the yield only once.
-    }
-    yieldEndMs = Math.min(nowMs + YIELD_MS, yieldStartMs + MAX_YIELD_MS);
   }
 
   private boolean areUploadsSlow(UploadTotals totals) {

@@ -75,18 +75,17 @@ class UplinkMonitorTest {
     assertThat(monitor.isYielding(nowMs)).isEqualTo(isYieldExpected);
   }
 
-  @ParameterizedTest
-  @CsvSource({"1, false", "5, true"})
-  void onlyAQueueThatKeepsRefillingProlongsAYield(int raisedCount, boolean isYieldExpected) {
+  @Test
+  void jitterOfALongerRouteDoesNotProlongAYield() {
     sendHeartbeats(1, 0, false, 19);
     sendHeartbeats(3, 150, true, 8);
 
-    while (nowMs < 30 * 60_000) {
-      sendHeartbeats(raisedCount, 210, false, 0);
+    while (nowMs < 11 * 60_000) {
+      sendHeartbeats(5, 210, false, 0);
       sendHeartbeats(2, 150, false, 0);
     }
 
-    assertThat(monitor.isYielding(nowMs)).isEqualTo(isYieldExpected);
+    assertThat(monitor.isYielding(nowMs)).isFalse();
   }
 
   /** Uploads run for a second between heartbeats, unless {@code megabits} is 0. */

@@ -191,6 +191,26 @@ class ViewerAccessTest extends ViewerFixture {
     assertThat(title.isOpen()).isEqualTo(isOpenExpected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"40000, 1000000, true", "5000, 1000000, false", "40000, 999999, false"})
+  void onlyAnExchangeSentWellAfterAWithdrawalOverrulesIt(
+      long ageMs, long acceptedSequence, boolean isOpenExpected) throws Exception {
+    startServer(Behavior.HONEST);
+    OpenTitle title = startViewer().openTitle("title");
+    TitleGrant grant = title.getGrant();
+    suspendedMs.addAndGet(40_000);
+    grant.renew();
+    grant.recordExchange(1_000_000);
+
+    var refusal = new Refusal(RefusalReason.NO_SOURCE, 0);
+    grant.recordReply(new Reply(0, 1, acceptedSequence, null, null, refusal, null));
+    grant.recordReply(createStaleWithdrawal(ageMs));
+    suspendedMs.addAndGet(31_000);
+    grant.getDueMs();
+
+    assertThat(title.isOpen()).isEqualTo(isOpenExpected);
+  }
+
   private static Reply createStaleWithdrawal(long ageMs) {
     return createReply(Refusal.createWithdrawal(0, ageMs, WITHDRAWAL_VERSION)).withStaleCatalogue();
   }

@@ -130,4 +130,20 @@ abstract class JobQueue {
         1,
         Limits.MAX_LIST_SIZE);
   }
+
+  /**
+   * Returns whether {@code source} ended a corrupt stitched copy of another piece than the job's.
+   */
+  final boolean isAwaitingVerdict(Source source, PieceJob job) {
+    for (PieceJob other : jobs) {
+      for (Transfer copy : other.suspectCopies) {
+        if (other != job
+            && !source.isServer()
+            && copy.getSource().getSourceId() == source.getSourceId()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
 }

@@ -39,6 +39,9 @@ final class ListRequester implements TrackerClient.Delegate {
   /** Spaces repair requests whose lists did not help. */
   private static final int REPAIR_SPACING_MS = 500;
 
+  /** A shard relists its only server, which may refuse each connection at once. */
+  private static final int MAX_IMMEDIATE_REPEAT_COUNT = 5;
+
   /** The wait for another list after a map version could not be stored. */
   private static final int STORAGE_RETRY_MS = 10_000;
 
@@ -80,6 +83,7 @@ final class ListRequester implements TrackerClient.Delegate {
   // What the latest list request was about, so that the same need is not asked for twice.
   private int requestedPiece = -1;
   private int requestedDiscardCount;
+  private int repeatCount;
   private long requestedMs;
   private boolean isListRequestPending;
 
@@ -177,7 +181,7 @@ final class ListRequester implements TrackerClient.Delegate {
     if (primary != null && leaseTable.getBlockedPiece() >= 0) {
       boolean isNewNeed =
           leaseTable.getBlockedPiece() != requestedPiece
-              || leaseTable.getDiscardCount() != requestedDiscardCount;
+              || (leaseTable.getDiscardCount() != requestedDiscardCount && repeatCount < MAX_IMMEDIATE_REPEAT_COUNT);
       long requestMs =
           Math.max(
               getListNotBeforeMs(),
@@ -233,6 +237,7 @@ final class ListRequester implements TrackerClient.Delegate {
     if (isPrimary) {
       isListRequestPending = purpose.isListRequest();
       if (isListRequestPending) {
+        repeatCount = firstPiece == requestedPiece ? repeatCount + 1 : 0;
         requestedPiece = firstPiece;
         requestedDiscardCount = leaseTable.getDiscardCount();
         requestedMs = nowMs;

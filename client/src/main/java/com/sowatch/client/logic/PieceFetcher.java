@@ -236,7 +236,7 @@ public final class PieceFetcher {
     if (transfer.getLength() >= MIN_SAMPLE_SHARE * queue.title.pieceBytes()) {
       downlink.recordSample(sample);
       queue.recordSample(sample, nowMs);
-      comparison.recordShortfall(queue.isBelowBitrate(sample) ? sample.bytesPerMs() : 0);
+      comparison.recordSample(job, sample, queue.isBelowBitrate(sample));
     }
     endTransfer(job, transfer, nowMs);
     queue.completeJob(job, nowMs);
@@ -456,7 +456,8 @@ public final class PieceFetcher {
     if (request == null || slow == null || !comparison.removeRequest(request)) {
       return;
     }
-    if (!job.isWaiting()) {
+    if (!job.isWaiting() && comparison.isFaster(request, slow, nowMs)) {
+      comparison.resetBackoff();
       discardSource(job, slow, FailureKind.SLOW, nowMs);
     }
     adoptRequest(job, request, nowMs);
@@ -501,28 +502,12 @@ public final class PieceFetcher {
         source != null
             && job.corruptPeer != null
             && source.getSourceId() == job.corruptPeer.getSourceId();
-    if (source == null || !(isCorrupt || isAwaitingVerdict(source, job))) {
+    if (source == null || queue == null || !(isCorrupt || queue.isAwaitingVerdict(source, job))) {
       return source;
     }
     selector.discardSource(source, isCorrupt ? FailureKind.CORRUPT : FailureKind.SUSPECTED, nowMs);
     selector.releaseSource(source, 0, nowMs);
     return selector.acquireSource(title.id(), job.piece, urgency, turnMs, nowMs);
-  }
-
-  /**
-   * Returns whether {@code source} ended a corrupt stitched copy of another piece than the job's.
-   */
-  private boolean isAwaitingVerdict(Source source, PieceJob job) {
-    for (PieceJob other : queue == null ? List.<PieceJob>of() : queue.jobs) {
-      for (Transfer copy : other.suspectCopies) {
-        if (other != job
-            && !source.isServer()
-            && copy.getSource().getSourceId() == source.getSourceId()) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   private void cancelTransfer(PieceJob job, long nowMs) {

@@ -30,6 +30,18 @@ final class ServerComparison {
   /** The first transfer from a source includes its slow start. */
   private static final int MIN_SHORTFALL_COUNT = 2;
 
+  /** More slots get this long to end a shortfall that the round trip causes. */
+  private static final int MIN_SHORTFALL_MS = 3_000;
+
+  /** Overlapping transfers can keep the buffer fuller than this, though each is below the bitrate. */
+  private static final int MAX_SHORTFALL_LEAD_MS = 2_000;
+
+  /** Each lost comparison doubles the time until a shortfall starts another, up to this. */
+  private static final int MAX_BACKOFF_MS = 45_000;
+
+  /** For this long, a cancelled request's bytes still arrive, and other transfers recover. */
+  private static final int DRAIN_MS = 1_000;
+
   private final DirectServers servers;
   private final PathLatency latency;
   private final TransferEnvironment environment;
@@ -39,6 +51,9 @@ final class ServerComparison {
 
   private @Nullable Transfer request;
   private double comparedBytesPerMs;
+
+  /** The rate to beat: that of the compared transfer, or of all if they are below the bitrate. */
+  private double referenceBytesPerMs;
 
   /** The latest request reached no server, so it says nothing about the downlink. */
   private boolean wasUnconnected;
@@ -53,7 +68,11 @@ final class ServerComparison {
   private long budgetMs = Long.MIN_VALUE;
 
   private int shortfallCount;
-  private double shortfallBytesPerMs;
+  private long shortfallStartMs;
+  private long lostMs = Long.MIN_VALUE;
+  private int backoffMs;
+  private Downlink.Sample latestSample = new Downlink.Sample(0, 0);
+  private long interferenceEndMs = Long.MIN_VALUE;
 
   ServerComparison(DirectServers servers, PathLatency latency, TransferEnvironment environment) {
     this.servers = servers;
@@ -61,18 +80,46 @@ final class ServerComparison {
     this.environment = environment;
   }
 
-  /** Records a completed transfer. {@code bytesPerMs} is 0 unless it was below the bitrate. */
-  void recordShortfall(double bytesPerMs) {
-    shortfallCount = bytesPerMs > 0 ? shortfallCount + 1 : 0;
-    shortfallBytesPerMs = bytesPerMs;
+  /** Records the completed transfer of {@code job}. */
+  void recordSample(PieceJob job, Downlink.Sample sample, boolean isBelowBitrate) {
+    if (!isBelowBitrate || hasInterferedSince(job.latestAttemptMs)) {
+      shortfallCount = 0;
+    } else if (shortfallCount++ == 0) {
+      shortfallStartMs = job.latestAttemptMs;
+    }
+    latestSample = sample;
   }
 
   /** A small piece meets its deadline at a fraction of the bitrate, so no check would find it. */
   void onTransferStarted(PieceJob job, Transfer transfer, long nowMs) {
-    if (shortfallCount >= MIN_SHORTFALL_COUNT && job.attemptCount == 1) {
+    if (shortfallCount >= MIN_SHORTFALL_COUNT
+        && nowMs >= Math.max(shortfallStartMs + MIN_SHORTFALL_MS, lostMs + backoffMs)
+        && nowMs >= job.turnMs - MAX_SHORTFALL_LEAD_MS
+        && request == null
+        && job.attemptCount == 1) {
       shortfallCount = 0;
-      tryStart(job, transfer, shortfallBytesPerMs, nowMs);
+      tryStart(job, transfer, latestSample.bytesPerMs(), nowMs);
+      referenceBytesPerMs = latestSample.totalBytesPerMs();
     }
+  }
+
+  void resetBackoff() {
+    backoffMs = 0;
+  }
+
+  /** Returns whether a request may have taken part of the downlink since {@code timeMs}. */
+  private boolean hasInterferedSince(long timeMs) {
+    return timeMs < interferenceEndMs
+        || (request != null && environment.getProgressBytes(request) > 0);
+  }
+
+  /** Returns whether {@code candidate}, the request, has outrun {@code transfer} by enough. */
+  boolean isFaster(Transfer candidate, Transfer transfer, long nowMs) {
+    double expectedBytes =
+        Math.max(
+            referenceBytesPerMs * (nowMs - silentUntilMs),
+            environment.getProgressBytes(transfer) - comparedBytes);
+    return environment.getProgressBytes(candidate) >= MIN_SPEEDUP * expectedBytes;
   }
 
   /** Starts a comparison with the job's running {@code transfer}, unless a limit forbids it. */
@@ -95,6 +142,7 @@ final class ServerComparison {
     comparedBytes = environment.getProgressBytes(transfer);
     comparedBytesPerMs =
         Math.max(bytesPerMs, (double) comparedBytes / Math.max(1, nowMs - job.silentUntilMs));
+    referenceBytesPerMs = comparedBytesPerMs;
     silentUntilMs = nowMs;
     request =
         new Transfer(
@@ -126,11 +174,7 @@ final class ServerComparison {
       }
     } else if (nowMs - silentUntilMs
         >= Math.max(MIN_DURATION_MS, DURATION_ROUND_TRIP_COUNT * latency.getTrackerRoundTripMs())) {
-      double expectedBytes =
-          Math.max(
-              comparedBytesPerMs * (nowMs - silentUntilMs),
-              environment.getProgressBytes(transfer) - comparedBytes);
-      if (requestBytes >= MIN_SPEEDUP * expectedBytes) {
+      if (isFaster(request, transfer, nowMs)) {
         return request;
       }
       // A server beyond the trackers gets its slow start, unless a full downlink is its distance.
@@ -159,6 +203,11 @@ final class ServerComparison {
     }
     long delayMs = computeDelayMs(compared, nowMs);
     budgetMs = Math.max(budgetMs, nowMs) + Math.max(MIN_COST_MS, DELAY_COST_FACTOR * delayMs);
+    if (environment.getProgressBytes(request) > 0) {
+      interferenceEndMs = nowMs + DRAIN_MS;
+    }
+    lostMs = nowMs;
+    backoffMs = Math.min(2 * backoffMs + MIN_SHORTFALL_MS, MAX_BACKOFF_MS);
     servers.recordSlowServer(request.getSource());
     wasUnconnected =
         environment.getProgressBytes(request) == 0 && !environment.isConnected(request);

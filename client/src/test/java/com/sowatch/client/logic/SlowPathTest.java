@@ -274,6 +274,39 @@ class SlowPathTest extends ClusterFixture {
         .allMatch(spacingMs -> spacingMs <= 250);
   }
 
+  @Test
+  @ExpectedFailure("paths-2")
+  void peerThatAComparisonSlowsDownIsKept() {
+    Title title = createTitle(1, 8_000);
+    TestViewer peer = addPeer(title, 8);
+    viewer.downlinkBytesPerMs = 375;
+    viewer.agent.setStartDirect(true);
+    viewer.play(title, 0);
+
+    for (int step = 0; step < 2_400; step++) {
+      peer.uploadBytesPerMs = server.gate.getUploadCount() > 0 ? 20 : 1_000;
+      cluster.runFor(50);
+    }
+
+    assertThat(viewer.acceptedTransfers).hasSizeGreaterThan(10);
+    assertThat(viewer.getReportedFailures()).noneMatch(failure -> failure.sourceId() == peer.getPeerId());
+  }
+
+  @Test
+  void nearServerThatMerelyFinishesFirstDiscardsNoPeer() {
+    Title title = new Title(1, 200_000_000, 64_000, 128);
+    addPeer(title, 8).roundTripMs = 60;
+    cluster.addServer(4);
+    viewer.restart();
+    viewer.downlinkBytesPerMs = 375;
+    readPieces(title, 3);
+    viewer.sentExchanges.clear();
+
+    readPieces(title, 468);
+
+    assertThat(viewer.getReportedFailures()).isEmpty();
+  }
+
   /** The downlink was slow for a first piece, and no longer is. */
   private void playBesideASlowPeer(int serverRoundTripMs) {
     addPeer(TITLE, 1).uploadBytesPerMs = 312;

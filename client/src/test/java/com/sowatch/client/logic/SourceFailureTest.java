@@ -202,4 +202,16 @@ class SourceFailureTest extends ClusterFixture {
 
     assertThat(viewer.fetchPieces(5).getLast().isDirect()).isFalse();
   }
+
+  @Test
+  void serverThatRefusesAtOnceCausesAtMostTwoRepairsASecond() {
+    server.isOverloaded = true;
+    viewer.play(TITLE, 0);
+    cluster.runFor(2_000);
+    viewer.sentExchanges.clear();
+
+    cluster.runFor(10_000);
+
+    assertThat(viewer.sentExchanges.size()).isBetween(1, 25);
+  }
 }
