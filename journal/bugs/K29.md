@@ -24,6 +24,10 @@ Found by a model running real transfers ([bytes-mode.md](../bytes-mode.md)): 0.6
 
 **Failed attempts,** at 400 ms with two runs sharing the cores. Keeping only the transfer that had itself shown slow start left 12.9% late, since used connections pause too. Also sparing it the comparison with a server lowered the server share to 65%, but made 23.1% late: a used connection to a server does rescue a new peer's piece.
 
+**A later cause: the server's send buffer** ([playback-7](playback-7.md)). On idle servers 400 ms away, without loss, four viewers' first pieces took 4.7 to 4.9 s, and 6 pieces were late. With that fix they took 3.5 to 3.6 s, and none was late (one run each; the table was not measured again). At 600 ms a first piece still takes 5.4 s, and a viewer without trackers gets 3.6 of 4 Mbit/s.
+
+The limit of 5.6 s for a connection was left: by arithmetic, a title cannot open above 6.7 s anyway.
+
 No timeout can make the remaining pieces punctual. Smaller pieces or a larger initial window on servers should, and were not measured.
 
 **Cost.** On such a path, a source that dies late in a transfer is replaced only after four silent round trips.

@@ -23,4 +23,14 @@ In the logs, most of the rest follows the leader's death: sources return to its 
 
 **A failed attempt.** A viewer on a server got a lead of 2 s if another had needed a server for the same or the next piece within 4.5 s, so that it fell behind far enough to follow. That passed the test below, but the demo gave 51, 59, 53 and 45%. It was removed, without measuring the scenarios. Only server bytes are at stake.
 
-**Test.** `CloseFollowerTest.followerGetsMostPiecesFromAViewerTwoSecondsAhead` is an expected failure. The demo with that timing fails only in some runs, so it cannot be one.
+**Fixed: a burst was reported after its first piece.** A viewer fetches up to three pieces in a row, and sent its heartbeat when the first ended. It now waits for the last. In the simulated cluster, a follower that joins 0.1 to 5 s behind a free viewer gets 9 of 10 pieces from it. Delivery costs were not measured again.
+
+**Open: a follower that is already on a server stays there,** as in the demo after its corrupt peer. A second attempt gave the viewer ahead a lead of 60 s, and the follower one of 2 s. It passed the expected failure below, but did not help the demo, where later joiners took the leader's slots first. It was removed.
+
+| The demo with its first timing, two at once on three cores | Peers' share |
+|---|---|
+| Before (62% ran alone) | 62, 64, 54% |
+| With the fix | 60, 55, 66, 61% |
+| With the second attempt too, beside other load | 58, 58, 56, 61, 53, 55% |
+
+**Tests.** `CloseFollowerTest.followerGetsMostPiecesFromAViewerTwoSecondsAhead` failed before the fix. `followerLeavesItsServerForAViewerTwoSecondsAhead` is an expected failure.

@@ -181,7 +181,8 @@ final class ListRequester implements TrackerClient.Delegate {
     if (primary != null && leaseTable.getBlockedPiece() >= 0) {
       boolean isNewNeed =
           leaseTable.getBlockedPiece() != requestedPiece
-              || (leaseTable.getDiscardCount() != requestedDiscardCount && repeatCount < MAX_IMMEDIATE_REPEAT_COUNT);
+              || (leaseTable.getDiscardCount() != requestedDiscardCount
+                  && repeatCount < MAX_IMMEDIATE_REPEAT_COUNT);
       long requestMs =
           Math.max(
               getListNotBeforeMs(),

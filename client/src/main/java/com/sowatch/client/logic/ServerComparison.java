@@ -33,7 +33,9 @@ final class ServerComparison {
   /** More slots get this long to end a shortfall that the round trip causes. */
   private static final int MIN_SHORTFALL_MS = 3_000;
 
-  /** Overlapping transfers can keep the buffer fuller than this, though each is below the bitrate. */
+  /**
+   * Overlapping transfers can keep the buffer fuller than this, though each is below the bitrate.
+   */
   private static final int MAX_SHORTFALL_LEAD_MS = 2_000;
 
   /** Each lost comparison doubles the time until a shortfall starts another, up to this. */

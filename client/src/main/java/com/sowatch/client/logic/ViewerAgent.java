@@ -309,7 +309,8 @@ public final class ViewerAgent {
   /** A window's pieces arrive in a burst. A heartbeat after the first would omit the others. */
   private void reportAcceptedPiece(long nowMs) {
     if (acceptedTransfer != null
-        && (!fetcher.isTransferring() || nowMs - acceptedTransfer.startedMs > MAX_BURST_TRANSFER_MS)) {
+        && (!fetcher.isTransferring()
+            || nowMs - acceptedTransfer.startedMs > MAX_BURST_TRANSFER_MS)) {
       for (TrackerLink link : client.getLinks()) {
         link.advanceHeartbeat(nowMs);
       }

@@ -2,8 +2,8 @@ package com.sowatch.client.logic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sowatch.testing.ExpectedFailure;
 import com.sowatch.protocol.Title;
+import com.sowatch.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** The demo's first two viewers, with its original timing: joins 2 s apart, and no lead. */

@@ -289,7 +289,8 @@ class SlowPathTest extends ClusterFixture {
     }
 
     assertThat(viewer.acceptedTransfers).hasSizeGreaterThan(10);
-    assertThat(viewer.getReportedFailures()).noneMatch(failure -> failure.sourceId() == peer.getPeerId());
+    assertThat(viewer.getReportedFailures())
+        .noneMatch(failure -> failure.sourceId() == peer.getPeerId());
   }
 
   @Test
