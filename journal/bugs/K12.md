@@ -21,4 +21,7 @@ B and C have the same disks and messages in both. If they elect a leader in the 
 | SIGTERM, and A dies afterwards | B leaves its final term and log position in C's memory, valid until B's next survey | It changes the rule on which durability rests |
 | A crash of the process alone | B keeps both in memory that outlasts the process, but not a reboot | The same, and a snapshot of a virtual machine would restore that memory too |
 
+**Second review: the argument holds** for a power loss or reboot. The second run has one old disk and no other disk fault, so durability is promised in it. Clients that hold acknowledgements cannot decide either, since they may have left.
+The three cases above are omissions, not impossibilities. The bug costs availability only.
+
 **Test.** `RecoveryTest.intactReplicaRestartsBesideDeadVoter` is the expected failure.

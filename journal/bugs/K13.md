@@ -10,4 +10,7 @@ That is a loss after one old disk. A regular change is safe because a second mem
 
 Making the survey ask fenced replicas too would close that, but a restart beside a dead tracker would then wait for it, which is what fencing is for. Without fencing, [K12](K12.md) would last for the whole outage instead of 15 s.
 
+**Second review: the argument holds,** for any rule and not only this one. In its last step, A and B see what they see when B restarts beside a dead, fenced C, where they must proceed without an operator.
+A timeout only moves the outage: if B may replace A after T, then A must wait for C whenever it has not heard from B for T. The bug costs availability only.
+
 **Test.** `RecoveryTest.fencedReplicaReturnsAsAnotherDies` is the expected failure.

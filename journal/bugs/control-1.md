@@ -22,22 +22,33 @@ they were ready 11 s after the restart, with all of the first cluster's titles a
 **Fixed: titles that the second cluster acknowledged, and the repair by hand.** The first cluster's control leader seals the second's table, commits its titles under their ids, and only then tells its trackers to
 set their data aside and rejoin (`FoundingMerger`). A first attempt had rejected this for two reasons:
 
-- Both catalogues begin at title id 0, and an id is in file names and signed records. Now founders that all share one zone start at a random id below 2^19. Only those can all be emptied by the loss of one zone.
-  That is the reproduction's setup, and the only one within the promise to survive a zone: otherwise three failure domains must lose their disks at once.
-  Random ids for every founding would help there too. I left those at 0 because both releases start there, and the lab and most reproductions rely on it.
-- The caller may be a leftover from before a restore. Now it needs a quorum and a proper superset of the members, and a restored cluster never yields.
+- Both catalogues begin at title id 0, and an id is in file names and signed records. So founders that all shared one zone started at a random id below 2^19.
+- The caller may be a leftover from before a restore. So it needed a quorum and a proper superset of the members, and a restored cluster never yields.
 
 **A wrong guess.** I expected the first cluster to have a leader. If its trackers have restarted too, they wait for an answer from every voter, which the founding ids prevent. A refusal by another founding now counts
 as the answer of an empty disk.
 
+**Fixed: other writes, several zones, and a first cluster without a quorum.** A reviewer called that merge fitted to its reproduction, and was right.
+
+- Titles now go through the restore's code, which orders withdrawals, deletions and replacements by their times. That replaced the merge's own rules.
+- Each guard key has the time of its write. For each lever and each map source, the later write wins.
+- Without zones, the founders usually hold the control quorum, so the first cluster had no leader to merge. If all its members answer, the one with the latest table now seals the second cluster, whose trackers rejoin first.
+- A rejoined tracker's old data has the form of a backup. It merges from there what is still missing (`DiscardedFoundings`), so no map crosses between foundings. The result gets a version above both.
+- Founders with any zone start at a random id. The documented deployment sets zones.
+
+**Who else knows of the first founding.** Servers, account services and content directories do, and already make the second cluster skip the ids that they know. They cannot prevent the founding: they may be behind the same partition,
+and they have the same evidence after a total loss, when a new cluster must accept writes.
+
 **Open.** The clusters stay apart, and the repair by hand discards the second's writes, in these cases:
 
-- It accepted a map, a policy lever, a split or a change of members. Those have no order relative to the first cluster's writes. A merge of the subjects that only one side wrote was not built.
-- Both wrote to one title name, or used one id. With n titles in both together, random ids collide with a probability of about n / 524,288. With founders in several zones or none, both start at 0.
-- The first cluster has no control quorum.
+- Both used one title id. Founders without zones start at 0, as programs written for both releases expect, so this happens unless a server, an account service or a content directory reports the used ids first.
+  With zones and n titles in both together, the probability is about n / 524,288. Renumbering was rejected: the acknowledged id is in file names, so no server would hold the title.
+- Each published other content under one name, and they have no title of it in common. A merge would delete content that nobody asked to replace.
+- The second accepted a split, a change of nodes or shards, or a restore.
 
-**Cost.** A cluster founded in one zone leaves up to half of its 1,048,576 title ids unused. A leftover tracker from before a restore stops the restored cluster's writes until 10 s after it is stopped.
+**Cost.** A cluster founded with zones leaves up to half of its 1,048,576 title ids unused. A leftover tracker from before a restore stops the restored cluster's writes until 10 s after it is stopped.
+A cluster that was founded again on purpose, and not restored, rejoins leftovers if together they are all of the old members. Clock skew can reverse two writes to one subject.
+Until the rejoined trackers have merged, the first cluster answers without the second's writes.
 
-**Tests.** `TransportTest.establishedConnectionEndsOnceFoundingIdsDiffer` and `MembershipFaultTest.secondFoundingIsReportedAndRefusesWrites` fail if ids are not compared.
-`MembershipFaultTest.secondFoundingRejoinsFirstWithItsTitles` fails without the merge. `SecondFoundingTest` has the refusals, and expected failures for a policy lever and for founders without a common zone.
-The reproduction passes in 4 of 4 runs of each variant.
+**Tests.** `TransportTest.establishedConnectionEndsOnceFoundingIdsDiffer` fails if ids are not compared. `SecondFoundingTest` has the order of writes and the refusals. On real trackers, `MembershipFaultTest` has both kinds of merge,
+the refusal, and the expected failure `foundingsThatUsedOneTitleIdKeepBothTitles`. The refusal's test now registers a colliding title, since its clusters would otherwise merge.

@@ -17,10 +17,11 @@ My first version kept the incarnations only in memory, so a restart of all other
 **Cost and limits.** 10 bytes in each Raft message, and one file write for each group at another member's restart. The survey does not wait for that write, so a power loss of all members just then loses it.
 Trackers of earlier releases neither send nor check them.
 
-**Leads, neither reproduced nor fixed.** A model testing this fix found them by reading, too late for a change:
+**Three gaps** that a model testing this fix found by reading. None was shown on real trackers.
 
-- A member keeps 64 incarnations for each node. A replacement that restarts that often, as on a disk that is full for minutes, evicts the frozen host's entry, which is then admitted again.
-- A failed write of the file is repeated only at the next change.
-- An append that was admitted just before a survey can be stored after its answer.
+- A member kept 64 incarnations for each node, so a replica that restarted that often, as on a full disk, evicted the frozen host's entry. A process now numbers its incarnations consecutively, and takes one entry (`IncarnationGuardTest`).
+  64 restarts of the whole process still evict it.
+- A failed write of the file was repeated only at the next change. Now it is every 2 s (`RecoveryTest.failedWriteOfIncarnationsIsRepeated`).
+- An append that was admitted just before a survey could be stored after its answer, and acknowledged. The sender is now checked again before the response. This race has no test.
 
 **Tests.** Both cases of `RecoveryTest.replacedReplicaThatStillRunsFormsNoQuorum` fail if nothing is superseded. The reproduction passes.

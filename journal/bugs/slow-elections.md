@@ -1,0 +1,13 @@
+# slow-elections: no election succeeds on slow disks
+
+Status: fixed
+
+**Found** as a lead by a model testing map feeds. With syncs of 300 ms on all three trackers, a drain left two groups without a leader for the 50 s observed, and over 70 terms passed. Release ec8b68cd does the same.
+
+**Cause.** An election takes three syncs in sequence: the candidate's vote, the voter's term and the voter's vote. The candidate gave up after a fixed 500 to 600 ms.
+
+**Fix.** A candidate's timeout doubles after each election without a winner, up to 8 times, until it sees a leader (`ElectionBackoff`). A voter sends no pre-vote for half a timeout after it has stored its vote.
+
+**Cost and limits.** Repeated split votes take longer. Syncs above about 1.3 s still need a higher `election_timeout_ms`.
+
+**Test.** `ElectionTest.electionThatTakesLongerThanItsTimeoutSucceeds`.
