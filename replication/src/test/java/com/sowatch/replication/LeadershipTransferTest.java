@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.sowatch.replication.raft.RaftReplicas;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,22 @@ class LeadershipTransferTest extends ClusterFixture {
 
     assertThatThrownBy(cluster.getNode(1).replica().transferLeadership(3)::join)
         .hasMessageContaining("exceeds the election timeout");
+  }
+
+  @Test
+  void transferBesideSlowDisksTakesOneElection() throws Exception {
+    cluster.useElectionTimeout(Duration.ofSeconds(1));
+    cluster.startNodes(1, 2, 3);
+    cluster.waitForConvergence(1, 2, 3);
+    TestCluster.Node leader = cluster.waitForLeader();
+    long term = leader.state().getLeaderTerm();
+    for (int nodeId : TestCluster.FOUNDER_IDS) {
+      RaftReplicas.delayVoteWrites(cluster.getNode(nodeId).replica(), Duration.ofMillis(500));
+    }
+
+    leader.replica().transferLeadership(leader.id() % 3 + 1).join();
+
+    assertThat(cluster.waitForLeader().state().getLeaderTerm()).isEqualTo(term + 1);
   }
 
   @Test

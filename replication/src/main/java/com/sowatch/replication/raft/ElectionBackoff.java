@@ -32,6 +32,11 @@ final class ElectionBackoff {
     return electionTimeout.multipliedBy(factor);
   }
 
+  /** The target of a transfer has no rival, so a short timeout would gain nothing. */
+  synchronized void recordTransfer() {
+    setNextFactor(MAX_FACTOR);
+  }
+
   synchronized void recordLeader() {
     setNextFactor(1);
   }

@@ -279,6 +279,10 @@ public final class RaftReplica implements Replica {
     }
   }
 
+  ElectionBackoff getBackoff() {
+    return backoff;
+  }
+
   RecoveryGate getGate() {
     return gate;
   }

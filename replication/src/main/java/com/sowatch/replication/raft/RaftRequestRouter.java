@@ -119,6 +119,7 @@ public final class RaftRequestRouter {
   private CompletableFuture<byte[]> handleTimeoutNow(int senderId, TimeoutNowRequest request) {
     RaftReplica replica = admitRequest(request.getGroupId(), senderId, request);
     replica.getGate().checkRecovered();
+    replica.getBackoff().recordTransfer();
     return invokeJraftBlocking(
         replica, done -> replica.getNode().handleTimeoutNowRequest(request, done));
   }
