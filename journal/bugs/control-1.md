@@ -28,27 +28,30 @@ set their data aside and rejoin (`FoundingMerger`). A first attempt had rejected
 **A wrong guess.** I expected the first cluster to have a leader. If its trackers have restarted too, they wait for an answer from every voter, which the founding ids prevent. A refusal by another founding now counts
 as the answer of an empty disk.
 
-**Fixed: other writes, several zones, and a first cluster without a quorum.** A reviewer called that merge fitted to its reproduction, and was right.
+**Fixed: other writes, and several zones.** A reviewer called that merge fitted to its reproduction, and was right.
 
 - Titles now go through the restore's code, which orders withdrawals, deletions and replacements by their times. That replaced the merge's own rules.
 - Each guard key has the time of its write. For each lever and each map source, the later write wins.
-- Without zones, the founders usually hold the control quorum, so the first cluster had no leader to merge. If all its members answer, the one with the latest table now seals the second cluster, whose trackers rejoin first.
-- A rejoined tracker's old data has the form of a backup. It merges from there what is still missing (`DiscardedFoundings`), so no map crosses between foundings. The result gets a version above both.
+- A rejoined tracker's old data has the form of a backup. It merges the maps from there (`DiscardedFoundings`), so no map crosses between foundings. The result gets a version above both.
 - Founders with any zone start at a random id. The documented deployment sets zones.
+
+**A failed attempt: merging without a quorum.** Unless the founders share a zone, they usually hold the control quorum. I let the member with the latest table seal the second cluster once all members answered,
+and its trackers merge their table after rejoining. That passed the reproduction with three zones, but testers found four bugs in 15 minutes ([moves-2](moves-2.md), [moves-3](moves-3.md), [merge-1](merge-1.md), [merge-2](merge-2.md)), so I removed it.
+The last has no fix: one stale table cannot tell a survivor from a removed tracker.
 
 **Who else knows of the first founding.** Servers, account services and content directories do, and already make the second cluster skip the ids that they know. They cannot prevent the founding: they may be behind the same partition,
 and they have the same evidence after a total loss, when a new cluster must accept writes.
 
 **Open.** The clusters stay apart, and the repair by hand discards the second's writes, in these cases:
 
+- The first cluster has no control quorum.
 - Both used one title id. Founders without zones start at 0, as programs written for both releases expect, so this happens unless a server, an account service or a content directory reports the used ids first.
   With zones and n titles in both together, the probability is about n / 524,288. Renumbering was rejected: the acknowledged id is in file names, so no server would hold the title.
 - Each published other content under one name, and they have no title of it in common. A merge would delete content that nobody asked to replace.
 - The second accepted a split, a change of nodes or shards, or a restore.
 
 **Cost.** A cluster founded with zones leaves up to half of its 1,048,576 title ids unused. A leftover tracker from before a restore stops the restored cluster's writes until 10 s after it is stopped.
-A cluster that was founded again on purpose, and not restored, rejoins leftovers if together they are all of the old members. Clock skew can reverse two writes to one subject.
-Until the rejoined trackers have merged, the first cluster answers without the second's writes.
+Clock skew can reverse two writes to one subject. Until they have merged their maps, the rejoined trackers have the first cluster's, possibly of a lower version.
 
-**Tests.** `TransportTest.establishedConnectionEndsOnceFoundingIdsDiffer` fails if ids are not compared. `SecondFoundingTest` has the order of writes and the refusals. On real trackers, `MembershipFaultTest` has both kinds of merge,
-the refusal, and the expected failure `foundingsThatUsedOneTitleIdKeepBothTitles`. The refusal's test now registers a colliding title, since its clusters would otherwise merge.
+**Tests.** `TransportTest.establishedConnectionEndsOnceFoundingIdsDiffer` fails if ids are not compared. `SecondFoundingTest` has the order of writes and the refusals. On real trackers, `MembershipFaultTest` has the merge,
+the refusal, and the expected failure `foundingsWithoutZonesOrQuorumKeepBothTitles`.

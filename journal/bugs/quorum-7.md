@@ -11,4 +11,4 @@ A member that is paused or slower than that is a case of control-1.
 
 **Cost.** A first start of several trackers takes up to 1.5 s longer. Each pair of members exchanges four small requests a second.
 
-**Test.** `NodeAnnouncerTest.oneAnnouncementKeepsEveryRestartedMemberFromFounding`.
+**Test.** `NodeAnnouncerTest.oneAnnouncementKeepsEveryRestartedMemberFromFounding`. The reproduction passed 20 of 20 attempts.

@@ -60,40 +60,20 @@ class MembershipFaultTest {
 
   @Test
   @Execution(ExecutionMode.CONCURRENT)
-  void secondFoundingRejoinsFirstWithoutQuorumWithItsMapAndPolicy() throws Exception {
-    var runner = CommandRunner.forCluster(cluster);
-    var maps = new MapClient(cluster.getAdminClient());
-    CatalogueEntry first = cluster.getAdminClient().registerTitle(createRegistration("first"));
-    runner.runCommand("policy", "block-peer", "5000000001", "--force");
-    MapWriteTest.pushMaps(maps, 50, false);
+  @ExpectedFailure("control-1")
+  void foundingsWithoutZonesOrQuorumKeepBothTitles() throws Exception {
+    cluster.getAdminClient().registerTitle(createRegistration("first"));
     addFourthTracker();
     restartFoundersEmpty();
-    waitForTrackers(3);
-    maps = new MapClient(cluster.getAdminClient());
-    runner.runCommand("policy", "block-peer", "5000000002", "--force");
-    MapWriteTest.pushMaps(maps, 60, false);
-    long secondVersion = MapWriteTest.pushMaps(maps, 70, true);
+    cluster.waitUntilReady();
+    cluster.getAdminClient().registerTitle(createRegistration("second"));
 
     cluster.getTracker(4).start();
-
-    waitForTrackers(4);
-    cluster.waitForStatus(s -> s.nodes().stream().allMatch(n -> n.mapVersion() > secondVersion));
-    assertThat(cluster.getAdminClient().listTitles()).containsExactly(first);
-    assertThat(runner.runCommand("policy", "show")).contains("5000000001", "5000000002");
-    var networkMap = new ByteArrayOutputStream();
-    maps.exportMap("network-map", maps.getActiveVersion().version(), null, networkMap);
-    assertThat(networkMap.toString(StandardCharsets.UTF_8)).contains("0.0.0.0/0");
-  }
-
-  @Test
-  @Execution(ExecutionMode.CONCURRENT)
-  @ExpectedFailure("control-1")
-  void foundingsThatUsedOneTitleIdKeepBothTitles() throws Exception {
-    foundTwiceWithSameTitleId();
 
     assertThatNoException()
         .isThrownBy(() ->
             await()
+                .atMost(Duration.ofSeconds(25))
                 .ignoreExceptions()
                 .until(() -> cluster.getAdminClient().listTitles().size() == 2));
   }
@@ -101,7 +81,12 @@ class MembershipFaultTest {
   @Test
   @Execution(ExecutionMode.CONCURRENT)
   void secondFoundingIsReportedAndRefusesWrites() throws Exception {
-    foundTwiceWithSameTitleId();
+    cluster.getAdminClient().registerTitle(createRegistration("first"));
+    addFourthTracker();
+    restartFoundersEmpty();
+    cluster.waitUntilReady();
+
+    cluster.getTracker(4).start();
 
     cluster.waitForStatus(
         s -> s.nodes().stream().allMatch(node -> node.health().contains("founded twice")));
@@ -114,17 +99,28 @@ class MembershipFaultTest {
   @Tag(ZONES_TAG)
   void secondFoundingRejoinsFirstWithItsTitles() throws Exception {
     CatalogueEntry first = cluster.getAdminClient().registerTitle(createRegistration("first"));
+    MapWriteTest.pushMaps(new MapClient(cluster.getAdminClient()), 50, false);
     cluster.addTracker();
     cluster.addTracker();
     waitForTrackers(5);
     restartFoundersEmpty();
     waitForTrackers(3);
     CatalogueEntry second = cluster.getAdminClient().registerTitle(createRegistration("second"));
+    var runner = CommandRunner.forCluster(cluster);
+    runner.runCommand("policy", "block-peer", "5000000002", "--force");
+    var maps = new MapClient(cluster.getAdminClient());
+    MapWriteTest.pushMaps(maps, 60, false);
+    long secondVersion = MapWriteTest.pushMaps(maps, 70, true);
 
     cluster.getTracker(4).start();
     cluster.getTracker(5).start();
 
     waitForTrackers(5);
+    cluster.waitForStatus(s -> s.nodes().stream().allMatch(n -> n.mapVersion() > secondVersion));
+    assertThat(runner.runCommand("policy", "show")).contains("5000000002");
+    var networkMap = new ByteArrayOutputStream();
+    maps.exportMap("network-map", maps.getActiveVersion().version(), null, networkMap);
+    assertThat(networkMap.toString(StandardCharsets.UTF_8)).contains("0.0.0.0/0");
     // No revision of the second founding's only epoch reaches this.
     assertThat(cluster.waitUntilReady().routingVersion()).isGreaterThan(1L << 32);
     for (LocalTracker tracker : cluster.getTrackers()) {
@@ -233,15 +229,6 @@ class MembershipFaultTest {
     String credential = Files.readString(cluster.getCredentialFile());
     return new AdminClient(
         new AdminSettings(List.of(tracker.getAdminUrl()), null), () -> credential);
-  }
-
-  private void foundTwiceWithSameTitleId() throws Exception {
-    cluster.getAdminClient().registerTitle(createRegistration("first"));
-    addFourthTracker();
-    restartFoundersEmpty();
-    cluster.waitUntilReady();
-    cluster.getAdminClient().registerTitle(createRegistration("colliding"));
-    cluster.getTracker(4).start();
   }
 
   private void addFourthTracker() throws Exception {

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Completes a {@link FoundingMerger}'s merge from the data that this tracker set aside when it
- * rejoined: the maps, and the table if this cluster had no quorum before.
+ * rejoined: the maps, which never cross between foundings.
  */
 public final class DiscardedFoundings {
   private static final Logger LOG = LoggerFactory.getLogger(DiscardedFoundings.class);
@@ -44,7 +44,6 @@ public final class DiscardedFoundings {
     if (!founding.isSealedFor(store)) {
       return;
     }
-    founding.mergeTable(store, control.getLayout().getValue());
     MapBackup backup;
     try {
       backup = new MapBackup(directory.resolve(MapBackup.DIRECTORY_NAME), new ControlBackup(table));

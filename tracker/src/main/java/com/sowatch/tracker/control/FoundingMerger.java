@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Takes back the members that have founded a second cluster after losing their disks. The control
  * leader seals that cluster's table, commits its writes, and then lets its nodes set their data
- * aside and rejoin. If this cluster needs those nodes for a quorum, they rejoin first. {@link
- * DiscardedFoundings} merges the rest. Each step is durable and can be repeated.
+ * aside and rejoin. {@link DiscardedFoundings} merges the maps. Each step is durable and can be
+ * repeated by the next leader.
  */
 final class FoundingMerger {
   private static final Logger LOG = LoggerFactory.getLogger(FoundingMerger.class);
@@ -43,7 +43,6 @@ final class FoundingMerger {
       @Nullable String foundingId,
       boolean isLeader,
       boolean isSealed,
-      long revision,
       SecondFounding.Summary summary) {}
 
   /** The ids of the founding that ends, and of the one that remains. */
@@ -81,7 +80,6 @@ final class FoundingMerger {
                 server.findFoundingId(),
                 server.isLeader(),
                 store.getValue(ControlServer.SEAL_KEY) != null,
-                store.getCopy().getRevision(),
                 SecondFounding.Summary.fromTable(store.getCopy())));
     rpc.registerHandler(
         SEAL,
@@ -97,39 +95,24 @@ final class FoundingMerger {
         });
   }
 
-  /** Merges other foundings. The control leader looks only at its {@code unreachableIds}. */
-  void mergeFoundings(Collection<Integer> unreachableIds) throws InterruptedException {
+  /** On the control leader, merges the other foundings that {@code nodeIds} belong to. */
+  void mergeFoundings(Collection<Integer> nodeIds) throws InterruptedException {
     String ownId = store.getServer().findFoundingId();
-    boolean isLeader = store.isLeader();
-    if (ownId == null || !layout.hasValue() || (!isLeader && store.isFollowingLeader())) {
+    if (ownId == null || !store.isLeader()) {
       return;
     }
-    Collection<Integer> nodeIds = isLeader ? unreachableIds : layout.getValue().getMemberIds();
     Map<Integer, FoundingStatus> statuses = crossFoundingRpc.callNodes(nodeIds, GET_STATUS, true);
-    if (!isLeader && !mayMergeWithoutLeader(statuses, ownId)) {
-      return;
-    }
     for (String otherId :
         statuses.values().stream().map(FoundingStatus::foundingId).distinct().toList()) {
       if (otherId != null && !otherId.equals(ownId)) {
         mergeFounding(
             new Merge(otherId, ownId),
-            Maps.filterValues(statuses, status -> otherId.equals(status.foundingId)),
-            isLeader);
+            Maps.filterValues(statuses, status -> otherId.equals(status.foundingId)));
       }
     }
   }
 
-  /** A seal is final, so this cluster must be sure to form again, and from this node's table. */
-  private boolean mayMergeWithoutLeader(Map<Integer, FoundingStatus> statuses, String ownId) {
-    return statuses.keySet().containsAll(layout.getValue().getMemberIds())
-        && statuses.values().stream()
-            .filter(status -> ownId.equals(status.foundingId))
-            .noneMatch(
-                status -> status.isLeader || status.revision > store.getCopy().getRevision());
-  }
-
-  private void mergeFounding(Merge merge, Map<Integer, FoundingStatus> statuses, boolean isLeader)
+  private void mergeFounding(Merge merge, Map<Integer, FoundingStatus> statuses)
       throws InterruptedException {
     for (FoundingStatus status : statuses.values()) {
       String ambiguity = status.summary.findAmbiguity(layout.getValue());
@@ -146,13 +129,9 @@ final class FoundingMerger {
       if (sourceIds.isEmpty() || !attempts.tryAcquire()) {
         return;
       }
-      if (isLeader) {
-        store.confirmCopy();
-      }
-      SecondFounding sealed = sealFounding(sourceIds.iterator().next(), merge);
-      if (isLeader) {
-        sealed.mergeTable(store, layout.getValue());
-      }
+      // A seal is final, so trackers without a quorum, such as leftovers, must not request one.
+      store.confirmCopy();
+      sealFounding(sourceIds.iterator().next(), merge).mergeTable(store, layout.getValue());
     }
     if (isSealed || sourceIds.isEmpty()) {
       LOG.warn("nodes {} of a second founding must rejoin this cluster", statuses.keySet());

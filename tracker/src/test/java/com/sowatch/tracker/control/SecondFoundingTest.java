@@ -3,12 +3,14 @@ package com.sowatch.tracker.control;
 import static com.sowatch.admin.TitleRecord.State.DELETED;
 import static com.sowatch.admin.TitleRecord.State.WITHDRAWN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.protocol.Json;
+import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
@@ -84,6 +86,28 @@ class SecondFoundingTest extends ModelCluster {
     ShardPolicy policy = PolicyMirror.parsePolicy(first.store.getValue(ControlPlane.POLICY_KEY));
     assertThat(policy.excludedSourceIds()).containsExactlyInAnyOrder(8L, 9L);
     assertThat(policy.copyBudgetPercent()).isEqualTo(25);
+
+    setExcludedIds(first, 9, Set.of(8L));
+    long revision = firstGroup.table.getRevision();
+    mergeTitles();
+    assertThat(firstGroup.table.getRevision()).isEqualTo(revision);
+  }
+
+  @Test
+  @ExpectedFailure("control-1")
+  void mergeKeepsTitleOfFoundersWithoutCommonZone() throws Exception {
+    try (var group = new MockControlGroup(directory)) {
+      group.writeValue(
+          ControlPlane.LAYOUT_KEY, secondGroup.table.getEntry(ControlPlane.LAYOUT_KEY).value());
+      MockControlGroup.Node founder = group.addNode();
+      FoundingMerger.reserveRandomIds(founder.store, layout.getMembers().subList(0, 3));
+      CatalogueEntry entry = founder.publishTitle("series", 2);
+
+      assertThatNoException()
+          .isThrownBy(() -> new SecondFounding(group.table).mergeTable(first.store, layout));
+
+      assertThat(first.catalogue.findTitle("series")).isEqualTo(entry);
+    }
   }
 
   @ParameterizedTest
