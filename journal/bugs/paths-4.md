@@ -10,4 +10,4 @@ Found by a model testing unequal paths. One viewer sent about 300 repair request
 
 **Cost.** A piece's later replacements wait up to 500 ms for a list.
 
-**Test.** `SourceFailureTest.serverThatRefusesAtOnceCausesAtMostTwoRepairsASecond` failed without the fix. One run of the reproduction had 22 exchanges and 30 failed transfers.
+**Test.** `SourceFailureTest.serverThatRefusesAtOnceCausesAtMostTwoRepairsASecond` failed without the fix, with 301 exchanges. Its first version, whose server answered 429, passed without it. One run of the reproduction had 22 exchanges and 30 failed transfers.

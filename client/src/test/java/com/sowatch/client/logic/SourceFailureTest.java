@@ -205,13 +205,19 @@ class SourceFailureTest extends ClusterFixture {
 
   @Test
   void serverThatRefusesAtOnceCausesAtMostTwoRepairsASecond() {
-    server.isOverloaded = true;
-    viewer.play(TITLE, 0);
-    cluster.runFor(2_000);
-    viewer.sentExchanges.clear();
+    viewer.firstByteDelayMs = 60_000;
+    viewer.play(TITLE, TITLE.getPieceCount() - 1);
 
-    cluster.runFor(10_000);
+    for (int elapsedMs = 0; elapsedMs < 10_000; elapsedMs += 5) {
+      cluster.runFor(5);
+      while (!viewer.startedTransfers.isEmpty()) {
+        Transfer transfer = viewer.startedTransfers.removeFirst();
+        viewer.cancelTransfer(transfer);
+        viewer.agent.onTransferFailed(transfer, FailureKind.UNREACHABLE, cluster.nowMs);
+        viewer.poll();
+      }
+    }
 
-    assertThat(viewer.sentExchanges.size()).isBetween(1, 25);
+    assertThat(viewer.sentExchanges.size()).isBetween(1, 30);
   }
 }
