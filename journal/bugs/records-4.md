@@ -1,0 +1,11 @@
+# records-4: a hung content directory blocks a small server's health routes
+
+Status: fixed
+
+Found by a model that tried to break the servers' fixes. On two cores, `/healthz`, `/readyz` and `/metrics` stopped answering.
+
+**Cause.** The scan and the catalogue's follower ran on virtual threads, and each kept a carrier while the disk blocked it.
+
+**Fix.** The scan has a platform thread, and the follower writes in the background ([records-8](records-8.md)).
+
+**Test.** The reproduction passes. No project test covers the scan's thread, since that needs a blocked system call and a JVM with two carriers.
