@@ -294,6 +294,25 @@ class SlowPathTest extends ClusterFixture {
   }
 
   @Test
+  @ExpectedFailure("paths-1")
+  void healthyPeerIsKeptOnADownlinkNearTheBitrate() {
+    Title title = new Title(1, 200_000_000, 250_000, 500);
+    TestViewer peer = addPeer(title, 8);
+    peer.roundTripMs = 60;
+    cluster.addServer(4);
+    viewer.restart();
+    viewer.downlinkBytesPerMs = 562;
+    viewer.agent.setStartDirect(true);
+    openTitle(title);
+    new TestReader(viewer, 0, 4_000, _ -> 500_000);
+
+    cluster.runFor(80_000);
+
+    assertThat(viewer.getReportedFailures())
+        .noneMatch(failure -> failure.sourceId() == peer.getPeerId());
+  }
+
+  @Test
   void nearServerThatMerelyFinishesFirstDiscardsNoPeer() {
     Title title = new Title(1, 200_000_000, 64_000, 128);
     addPeer(title, 8).roundTripMs = 60;
