@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** Founders know only their seeds. A member announced itself to one other member every 500 ms, and the founders did not wait for that. Nor did an announcement stop a founding until the table had been fetched.
 
-**Fix.** A member announces itself to all members at each step. A leader with an empty table waits until 1.5 s after its start, and founds nothing once a member has announced itself.
+**Fix.** A member announces itself to all members at each step. A leader with an empty table waits until 1.5 s after its start, and founds nothing for 10 s after an announcement.
 A member that is paused or slower than that is a case of control-1.
 
 **Cost.** A first start of several trackers takes up to 1.5 s longer. Each pair of members exchanges four small requests a second.

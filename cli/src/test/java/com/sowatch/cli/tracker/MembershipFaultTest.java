@@ -121,6 +121,7 @@ class MembershipFaultTest {
     var networkMap = new ByteArrayOutputStream();
     maps.exportMap("network-map", maps.getActiveVersion().version(), null, networkMap);
     assertThat(networkMap.toString(StandardCharsets.UTF_8)).contains("0.0.0.0/0");
+    MapWriteTest.pushMaps(maps, 80, true);
     // No revision of the second founding's only epoch reaches this.
     assertThat(cluster.waitUntilReady().routingVersion()).isGreaterThan(1L << 32);
     for (LocalTracker tracker : cluster.getTrackers()) {

@@ -28,11 +28,15 @@ final class NodeAnnouncer {
   /** The interval between announcements, plus the timeout of one to a silent member. */
   private static final Duration FOUNDING_DELAY = Duration.ofMillis(1_500);
 
+  /** An operator may stop a leftover tracker in order to found a new cluster. */
+  private static final Duration ANNOUNCEMENT_RETENTION = Duration.ofSeconds(10);
+
   private final long startNs = System.nanoTime();
   private final TrackerNode self;
   private final Setting<Layout> layout;
   private final NodeRpc rpc;
   private final Map<Integer, Relocation> relocations = new ConcurrentHashMap<>();
+  private volatile long announcementExpiryNs = startNs;
   private int nextIndex;
 
   /** An announced address. It applies for as long as the layout has {@code layoutAddress}. */
@@ -49,6 +53,7 @@ final class NodeAnnouncer {
           relocations.put(
               node.id(),
               new Relocation(node.id(), node.replicationAddress(), findLayoutAddress(node.id())));
+          announcementExpiryNs = System.nanoTime() + ANNOUNCEMENT_RETENTION.toNanos();
           return true;
         });
     rpc.registerHandler(
@@ -59,7 +64,7 @@ final class NodeAnnouncer {
   /** Waits for running members to announce themselves, and throws if one has. */
   void checkNoMemberExists() throws InterruptedException {
     TimeUnit.NANOSECONDS.sleep(startNs + FOUNDING_DELAY.toNanos() - System.nanoTime());
-    if (!relocations.isEmpty()) {
+    if (System.nanoTime() - announcementExpiryNs < 0) {
       throw new ReplicationException("the cluster already exists on nodes " + getAnnouncedIds());
     }
   }

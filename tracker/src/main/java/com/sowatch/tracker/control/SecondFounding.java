@@ -4,6 +4,7 @@ import com.sowatch.admin.TitleRecord;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.protocol.Json;
 import com.sowatch.replication.ReplicationException;
+import com.sowatch.tracker.map.ControlMapCluster;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +20,10 @@ final class SecondFounding {
   static final String REFUSAL_PREFIX =
       "the cluster was founded twice, and cannot merge the other founding: ";
 
+  /** Bounds the refusal of map changes, since every copy of this founding's maps may be lost. */
+  private static final int MAP_MERGE_TIMEOUT_MS = 120_000;
+
+  private static final String STARTED_PREFIX = "control/merge-started/";
   private static final String MERGED_PREFIX = "control/merged/";
   private static final Set<String> MERGEABLE_CATEGORIES =
       Set.of("titles", "policy", "maps", "map-reverts");
@@ -73,7 +78,26 @@ final class SecondFounding {
       checkCondition(
           MERGEABLE_CATEGORIES.contains(subject.split("/", 2)[0]), "it has a write to " + subject);
     }
-    index.listRecords().forEach(record -> checkRecord(record, target.getCatalogueIndex()));
+    // Once titles are being copied, a refusal would lose the rest, so the later publication wins.
+    boolean isStarted = target.getValue(STARTED_PREFIX + getId()) != null;
+    for (TitleRecord record : index.listRecords()) {
+      checkId(record, target.getCatalogueIndex());
+      if (!isStarted) {
+        checkName(record, target.getCatalogueIndex());
+      }
+    }
+  }
+
+  /** Keeps later registrations from making {@link #checkMerge} fail. */
+  void startMerge(ControlStore target, Layout targetLayout) throws InterruptedException {
+    new Catalogue(target)
+        .runEdit(edit -> {
+          edit.reserveLostIds(
+              index.listRecords().stream().mapToInt(TitleRecord::getId).max().orElse(-1));
+          checkMerge(target, targetLayout);
+          edit.writeValue(STARTED_PREFIX + getId(), "");
+          return true;
+        });
   }
 
   /** Commits the titles and the policy once, or throws as {@link #checkMerge} does. */
@@ -81,7 +105,7 @@ final class SecondFounding {
     if (isMerged(target, getId())) {
       return;
     }
-    checkMerge(target, targetLayout);
+    startMerge(target, targetLayout);
     new ControlBackup(table).restoreTitles(target);
     new Catalogue(target)
         .runEdit(edit -> {
@@ -91,6 +115,10 @@ final class SecondFounding {
             RoutingVersion.writeRestoredVersion(
                 edit.getDraft(), target.getCopy(), table, System.currentTimeMillis());
             edit.writeValue(MERGED_PREFIX + getId(), "");
+            if (!listSubjects("maps/").isEmpty()) {
+              long expiryMs = System.currentTimeMillis() + MAP_MERGE_TIMEOUT_MS;
+              edit.writeValue(ControlMapCluster.PENDING_MERGE_KEY, Long.toString(expiryMs));
+            }
           }
           return true;
         });
@@ -143,11 +171,14 @@ final class SecondFounding {
         .toList();
   }
 
-  private void checkRecord(TitleRecord record, CatalogueIndex target) {
+  private void checkId(TitleRecord record, CatalogueIndex target) {
     TitleRecord known = target.findRecord(record.getId());
     checkCondition(
         known == null || known.entry().equals(record.entry()),
         "both use title id " + record.getId());
+  }
+
+  private void checkName(TitleRecord record, CatalogueIndex target) {
     // Without a common title, nobody has asked for one content to replace, and so delete, another.
     List<TitleRecord> rivals = target.listRecords(record.entry().name());
     if (record.isCurrent() && rivals.stream().allMatch(r -> index.findRecord(r.getId()) == null)) {

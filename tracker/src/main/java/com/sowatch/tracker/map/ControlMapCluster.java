@@ -28,6 +28,9 @@ public record ControlMapCluster(ControlPlane plane) implements MapCluster {
   /** Present while viewers may have seen a higher version, which the control group has lost. */
   public static final String RENUMBERING_KEY = "maps/renumbering";
 
+  /** The Unix time in ms until which changes wait for the maps of a second founding. */
+  public static final String PENDING_MERGE_KEY = "maps/pending-merge";
+
   /** Returns the version that a value of {@link #HEAD_KEY} names, or 0 for null. */
   public static long parseHeadVersion(@Nullable String head) {
     return VersionInfo.parseVersion(head);
@@ -85,7 +88,12 @@ public record ControlMapCluster(ControlPlane plane) implements MapCluster {
     if (!diskProblem.isEmpty()) {
       throw new HttpError(503, "tracker " + plane.getNodeId() + ": " + diskProblem);
     }
-    return callControlGroup(() -> WriteGuard.fromCall(call, plane.getStore()));
+    WriteGuard guard = callControlGroup(() -> WriteGuard.fromCall(call, plane.getStore()));
+    String expiryMs = plane.getStore().getValue(PENDING_MERGE_KEY);
+    if (expiryMs != null && System.currentTimeMillis() < Long.parseLong(expiryMs)) {
+      throw new HttpError(503, "the maps of a second founding are being merged; try again");
+    }
+    return guard;
   }
 
   @Override

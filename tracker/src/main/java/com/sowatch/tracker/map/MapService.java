@@ -164,6 +164,7 @@ public final class MapService implements AutoCloseable {
             throw new HttpError(409, "another tracker has merged the second founding's maps");
           }
           table.putValue(key, "");
+          table.putValue(ControlMapCluster.PENDING_MERGE_KEY, null);
           names.forEach(name ->
               Subscriptions.putSubscription(table, guard, name, backup.subscriptions.get(name)));
         });

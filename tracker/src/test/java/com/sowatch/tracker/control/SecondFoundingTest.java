@@ -160,6 +160,20 @@ class SecondFoundingTest extends ModelCluster {
   }
 
   @Test
+  void registrationDuringMergeDoesNotAbortIt() throws Exception {
+    second.publishTitle("series", 2);
+    CatalogueEntry other = second.publishTitle("other", 3);
+    new SecondFounding(secondGroup.table).startMerge(first.store, layout);
+    awaitClockTick();
+    CatalogueEntry later = first.publishTitle("series", 4);
+
+    mergeTitles();
+
+    assertThat(first.catalogue.findTitle("other")).isEqualTo(other);
+    assertThat(first.catalogue.findTitle("series")).isEqualTo(later);
+  }
+
+  @Test
   void sharedIdIsRefused() throws Exception {
     int titleId = first.publishTitle("series", 2).title().id();
     second.returnRecord(
