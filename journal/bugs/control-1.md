@@ -50,8 +50,10 @@ and they have the same evidence after a total loss, when a new cluster must acce
 - Each published other content under one name, and they have no title of it in common. A merge would delete content that nobody asked to replace.
 - The second accepted a split, a change of nodes or shards, or a restore.
 
+Also open, without an expected failure: the map version that a tracker reports can fall between its rejoin and the merge of the maps.
+
 **Cost.** A cluster founded with zones leaves up to half of its 1,048,576 title ids unused. A leftover tracker from before a restore stops the restored cluster's writes until 10 s after it is stopped.
-Clock skew can reverse two writes to one subject. A map source is one subject, so a later patch on one side discards a push on the other. Until they have merged their maps, the rejoined trackers have the first cluster's, possibly of a lower version.
+Clock skew can reverse two writes to one subject. A map source is one subject, so a later patch on one side discards a push on the other.
 
 **Tests.** `TransportTest.establishedConnectionEndsOnceFoundingIdsDiffer` fails if ids are not compared. `SecondFoundingTest` has the order of writes and the refusals. On real trackers, `MembershipFaultTest` has the merge,
 the refusal, and the expected failure `foundingsWithoutZonesOrQuorumKeepBothTitles`.

@@ -7,5 +7,6 @@ Status: fixed
 **Cause.** The second founding's table was still unmerged, and a merge does not keep the times of the writes that it copies.
 
 **Fix.** I removed that merge. The first cluster needs a quorum, and commits the table before any tracker rejoins.
+The third founding remained possible, since the id to join was only in memory. A tracker without a layout now reads it from the seal in its discarded data, and founds nothing.
 
-**Test.** `MembershipFaultTest.secondFoundingIsReportedAndRefusesWrites`.
+**Test.** `MembershipFaultTest.secondFoundingIsReportedAndRefusesWrites` has the refusal without a quorum. The restart has no test in the repository.

@@ -75,7 +75,7 @@ public final class Tracker implements AutoCloseable {
     CompilerThreads.lowerPriority();
     var tracker = new Tracker(config);
     try {
-      tracker.startParts(null);
+      tracker.startParts(DiscardedData.findPendingFoundingId(config.dataDirectory()));
     } catch (IOException | RuntimeException e) {
       tracker.closeParts();
       throw e;

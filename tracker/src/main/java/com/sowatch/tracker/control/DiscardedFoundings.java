@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +29,17 @@ public final class DiscardedFoundings {
     pendingDirectories = new ArrayDeque<>(directories);
   }
 
+  /** Returns the id of the founding that sealed the table in {@code directory}, or null. */
+  public static @Nullable String readTargetId(Path directory) throws IOException {
+    return loadTable(directory).getEntry(ControlServer.SEAL_KEY).value();
+  }
+
+  private static ControlTable loadTable(Path directory) throws IOException {
+    var table = new ControlTable();
+    new TableFile(directory.resolve(ControlBackup.FILE_NAME), table).loadTable();
+    return table;
+  }
+
   /** Call from one thread. */
   public void mergeNextDirectory() throws IOException, InterruptedException {
     if (!pendingDirectories.isEmpty() && control.getStore().isFollowingLeader()) {
@@ -38,8 +50,7 @@ public final class DiscardedFoundings {
 
   private void mergeDirectory(Path directory) throws IOException, InterruptedException {
     ControlStore store = control.getStore();
-    var table = new ControlTable();
-    new TableFile(directory.resolve(ControlBackup.FILE_NAME), table).loadTable();
+    ControlTable table = loadTable(directory);
     var founding = new SecondFounding(table);
     if (!founding.isSealedFor(store)) {
       return;
