@@ -118,3 +118,51 @@ It passed at a37340d0 (one run). At ec8b68cd, two runs lost the write, and one f
 
 All 23 assert the promised result. Those of control-1 now use mocks, and assert a merge in place of showing the loss on processes. That of history-8 cannot pass without a new step.
 K31, K5 and W9 are open without one. K18, W1 and W2 share those of load-3, K30 and K26.
+
+## Third review
+
+By a model that wrote none of the changes, from 4a97d165 to 2fb5570e. Verdicts come from reading; nothing was run.
+
+### Changed checks
+
+No fault test's limits, timing, workload or seed remain eased.
+
+| Check | Verdict |
+|---|---|
+| `StoredDataTest`, `TitleLifecycleTest` | As strict: they expect K7's gap, or the id that was assigned, in place of 1 |
+| `ControlBackupTest` | Stricter for two-losses, with both orders, but only for followers of this release. K7's rollback case was dropped, and is back in `ColdStartTest` |
+| `RestoreModelTest` | The same seeds and rounds, and more cases. Its earlier followers had used a new rule until 05a5ceee. It assigns times at once, which trackers do within 100 ms |
+| `WithdrawalFallbackTest` | **Eased** to a clean stop in place of a crash, and restored in 05a5ceee. delivery-2 keeps its 4,001 titles and 60 s |
+| `accountServicesShareAShardsJoinRate` | **Eased** in c97a3b01, where a rising rate could hide the bug. It now requires a steady rate, with the same bounds |
+| `FaultScheduleTest`, `PacerTest` | K15's seeds and limits are unchanged. They pass narrowly, and the check does not count the new delay of idle peers. The remaining cause is an expected failure |
+| `ViewerAccessTest` | Accepted: one case's old input equalled audit-1's, with the opposite result. A new case covers the order of exchange and withdrawal |
+| `SecondFoundingTest` | An expected failure and the repeated merge were **removed** in 6aa7b662; both are back. The other refusals rightly became merges |
+| `IsolationTest`, `ShardRankingTest`, `DiskProbeTest`, `MembershipFaultTest`, `ControlFailureTest` | As strict or stricter |
+| `CloseFollowerTest` | K30's case keeps its timing and limit, and a harder one is the expected failure |
+| `transferBesideSlowDisksTakesOneElection`, `replacedTitleOutlastsASuccessorWhoseOnlyServerHasDied` | New, and may be intermittent: both rely on short margins of real time |
+
+### Documents
+
+| Text | Verdict |
+|---|---|
+| A directory's entries (access-7, access-11) | Had been corrected to match a silent omission. That is now the open bug second-format |
+| Files stay 7 days after a returned deletion | Narrows S11. Accepted as a cost: delivery stops, the operator may remove them, and the README says so |
+| K31 under "Limits" | Accepted, since the gate is a cost target. That `peak` at 2M now finishes rests on a unit test |
+| A late shard moves "if one is healthy" | Narrows C17, and the README says so |
+| Wall clocks order two foundings' writes | Narrows C24. A later patch also discards the other founding's push, which the README does not list as a loss |
+
+### Fixes
+
+None was found to be fitted to a script. Title ids still start at 0 without zones, partly because scripts expect that; K7 and control-1 stay open.
+
+| Ids | Verdict |
+|---|---|
+| moves-2 | Marked fixed, but the map version still falls during a merge, against M1. No expected failure shows it |
+| merge-3 | A registration during a merge can now replace a title without `--replace` |
+| playback-7, records-2, two-losses, quorum-5 | Partial, as the README says |
+| merge-4, records-4 | No project test fails without the fix. Parts of titles-5, access-1, records-8 and playback-7 lack one too |
+
+### Open bugs
+
+All 28 have a README row. K5 and W9 have no expected failure, and K18, W1 and W2 share others'. That of K22 omits the server's half.
+That of local-subnets contradicts K20's test, and that of paths-1 fails for a reason that was not traced.
