@@ -111,9 +111,7 @@ One file for each design decision: the problem, every option with its numbers, a
 ### Open
 
 - [alto-16: a trusted Ed25519 client certificate gets 401](bugs/alto-16.md)
-- [audit-1: a withdrawal that only stale trackers report does not stop cached playback](bugs/audit-1.md)
 - [control-1: emptied founders found a second cluster](bugs/control-1.md)
-- [delivery-2: a server that cannot poll the catalogue serves a withdrawn title](bugs/delivery-2.md)
 - [history-8: a drill's deletion destroys a file of a production cluster that was itself restored](bugs/history-8.md)
 - [K3: a forced recovery replaces a newer copy, and a sole survivor's old disk leads](bugs/K3.md)
 - [K5: unexplained violations in runs with a lagging generator](bugs/K5.md)
@@ -130,17 +128,30 @@ One file for each design decision: the problem, every option with its numbers, a
 - [K27: a large failover expires live sources, and a zone's loss overloads a survivor](bugs/K27.md)
 - [K29: pieces are late at round trips of 200 ms and more](bugs/K29.md)
 - [K30: close followers take their pieces from servers](bugs/K30.md)
-- [K31: `mass-return` misses the gate, and a full-size simulation filled its heap](bugs/K31.md)
-- [late-shard: one shard with late commits stays on its tracker](bugs/late-shard.md)
 - [load-3: real CPU saturation takes goodput to 0 (K18)](bugs/load-3.md)
+- [local-subnets: viewers behind one public address connect locally only by multicast](bugs/local-subnets.md)
+- [paths-1: comparisons disturb small pieces on a downlink near the bitrate](bugs/paths-1.md)
+- [paths-2: on a downlink below the bitrate, comparisons discard healthy peers](bugs/paths-2.md)
 - [plain-write-delay: a write without headers that a proxy delays can run after a later one](bugs/plain-write-delay.md)
-- [two-losses: writes that two restores have lost are not ordered against each other](bugs/two-losses.md)
+- [retained-1: a restore loses an undo if both releases then replaced the title](bugs/retained-1.md)
+- [second-format: a second format in a subdirectory is not published](bugs/second-format.md)
 - [W1: the demo's timing was made easier](bugs/W1.md)
 - [W2: needs without a reply counted as explicit overload](bugs/W2.md)
 - [W9: tests of real processes fail now and then under contention](bugs/W9.md)
 
 ### Fixed
 
+- [access-1: a server whose content directory is gone stays listed and ready](bugs/access-1.md)
+- [access-2: a server that listens on a wildcard copies from another ISP](bugs/access-2.md)
+- [access-3: a server with another ring's access keys reports ready](bugs/access-3.md)
+- [access-4: after one run as another user, `publish --each` stops after its first batch](bugs/access-4.md)
+- [access-5: a restarted server reports a title that it had found damaged](bugs/access-5.md)
+- [access-6: the file of an interrupted copy stays, and blocks later copies](bugs/access-6.md)
+- [access-7: `publish` omits playlists that do not end in `.m3u8`](bugs/access-7.md)
+- [access-8: the first viewer of a reused name gets "deleted"](bugs/access-8.md)
+- [access-9: a title with an unreadable sector stays reported](bugs/access-9.md)
+- [access-10: an address without a port, an empty path and other bad values are accepted](bugs/access-10.md)
+- [access-11: directories that an earlier release published are refused](bugs/access-11.md)
 - [admin-addresses: only the first address of a tracker's host name was used](bugs/admin-addresses.md)
 - [alto-1: `map import` dropped rows of a pipe](bugs/alto-1.md)
 - [alto-2: `map import` dropped rows with another separator](bugs/alto-2.md)
@@ -158,6 +169,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [alto-14: `follow --stop` accepted a misspelled ISP](bugs/alto-14.md)
 - [alto-15: following stopped while the control leader could not send maps](bugs/alto-15.md)
 - [alto-stream-credential: an ALTO update stream outlasted its credential](bugs/alto-stream-credential.md)
+- [audit-1: a withdrawal that only stale trackers report does not stop cached playback](bugs/audit-1.md)
+- [batch-conflict: one conflict leaves a batch's later titles without files](bugs/batch-conflict.md)
 - [catalogue-1: a resumed tracker ran abandoned writes, which deleted a later title](bugs/catalogue-1.md)
 - [catalogue-2: `publish` exited with 0 and registered nothing](bugs/catalogue-2.md)
 - [catalogue-3: `publish --each` skips a title whose key or playlist kept its length](bugs/catalogue-3.md)
@@ -199,6 +212,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [core-12: traversal off listed a peer behind NAT](bugs/core-12.md)
 - [decayed-successor: a replaced title expires although its successor is corrupt on disk](bugs/decayed-successor.md)
 - [delivery-1: `publish` omits whole renditions of an HLS title](bugs/delivery-1.md)
+- [delivery-2: a server that cannot poll the catalogue serves a withdrawn title](bugs/delivery-2.md)
 - [delivery-3: a removed key still yields a server's TLS key](bugs/delivery-3.md)
 - [delivery-5: a drill's deletion reaches production when both have the default `cluster_id`](bugs/delivery-5.md)
 - [delivery-6: after a rotation and a restore, `--undo` and `publish` cannot revive a title](bugs/delivery-6.md)
@@ -208,6 +222,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [disks-2: a backup with many titles for each name cannot be restored](bugs/disks-2.md)
 - [downlink-near-slot-rate: pieces were late on a downlink just below the slot rate](bugs/downlink-near-slot-rate.md)
 - [duplicate-node-id: a second process with a running tracker's id joins the cluster](bugs/duplicate-node-id.md)
+- [early-drain: `node drain` says "drained" after a missed poll](bugs/early-drain.md)
 - [empty-forwarded-hop: an empty element in a forwarded header hides the viewer's address](bugs/empty-forwarded-hop.md)
 - [feeds-1: an outage of all admin listeners made every tracker unready](bugs/feeds-1.md)
 - [feeds-2: a refused second process forms a quorum after a pause of the first](bugs/feeds-2.md)
@@ -259,11 +274,22 @@ One file for each design decision: the problem, every option with its numbers, a
 - [K21: the account service has more power than it needs](bugs/K21.md)
 - [K23: one client address could take a listener's connections or a server's slots](bugs/K23.md)
 - [K28: with drifting clocks, late pieces rose steadily](bugs/K28.md)
+- [K31: `mass-return` misses the gate, and a full-size simulation filled its heap](bugs/K31.md)
 - [K32: a copy loses its file lock, and republishing hides a withdrawal](bugs/K32.md)
 - [K33: terms shorter than a lease never freed a dead viewer's slot](bugs/K33.md)
 - [K34: readiness, replication keys and join rates are weaker than they appear](bugs/K34.md)
 - [late-recovery: an abandoned forced recovery runs later](bugs/late-recovery.md)
+- [late-shard: one shard with late commits stays on its tracker](bugs/late-shard.md)
 - [lease-renewals: valid renewals were refused](bugs/lease-renewals.md)
+- [leases-1: a long lease history stopped the previous build's leaders](bugs/leases-1.md)
+- [leases-2: accusers whose leases were forgotten never banned](bugs/leases-2.md)
+- [leases-3: a restarted tracker that missed an undo ends playback](bugs/leases-3.md)
+- [leases-4: a lease archive's padding was read as viewers](bugs/leases-4.md)
+- [leases-5: many busy peers hid one with a free window](bugs/leases-5.md)
+- [levers-1: `disable-peers` hid other ISPs' peers](bugs/levers-1.md)
+- [levers-2: `status` without a quorum shows healthy servers as down](bugs/levers-2.md)
+- [levers-3: a lost server keeps the PID of an earlier map](bugs/levers-3.md)
+- [levers-4: a replacement drops a pinned split](bugs/levers-4.md)
 - [lists-1: NO_SOURCE beside a server whose idle slots another shard held](bugs/lists-1.md)
 - [lists-2: a new leader renewed leases beyond a lower limit](bugs/lists-2.md)
 - [lists-3: lists cycled through seven unreachable servers](bugs/lists-3.md)
@@ -302,12 +328,22 @@ One file for each design decision: the problem, every option with its numbers, a
 - [members-4: `map push` blocks on a tracker whose disk hangs](bugs/members-4.md)
 - [members-5: a tracker with a hung disk keeps its shards](bugs/members-5.md)
 - [members-6: no tracker is ready after a recovery that lost the latest map](bugs/members-6.md)
+- [merge-1: an interrupted merge reorders writes](bugs/merge-1.md)
+- [merge-2: a removed tracker takes over a new cluster](bugs/merge-2.md)
+- [merge-3: a registration aborts an interrupted merge](bugs/merge-3.md)
+- [merge-4: a patch during a merge discards the second founding's map](bugs/merge-4.md)
+- [moves-1: a link slower than the ping timeout blocks `node drain`](bugs/moves-1.md)
+- [moves-2: reads during a merge lack the second founding's writes](bugs/moves-2.md)
+- [moves-3: a write during a merge aborts it for good](bugs/moves-3.md)
 - [operator-1: failing JSON patches erased prefixes or a row of costs](bugs/operator-1.md)
 - [operator-2: `map import` still dropped rows after a quote, and read `1,250` as 1](bugs/operator-2.md)
 - [operator-3: a restore soon after a key rotation loses titles and undoes withdrawals](bugs/operator-3.md)
 - [operator-4: a cost patch after renaming 10,000 PIDs crashed two trackers](bugs/operator-4.md)
 - [operator-5: concurrent map patches were refused](bugs/operator-5.md)
+- [paths-3: a longer route with jitter stopped uploads without a bound](bugs/paths-3.md)
+- [paths-4: a viewer floods its tracker when the only server is dead](bugs/paths-4.md)
 - [paused-download: the simulator never finished a download that completed during a pause](bugs/paused-download.md)
+- [paused-first-byte: after a pause, a viewer waited as long for a dead server](bugs/paused-first-byte.md)
 - [peers-1: a server that polls only a stale tracker serves a withdrawn title](bugs/peers-1.md)
 - [peers-2: a restart forgets a withdrawal that a server learned without the catalogue](bugs/peers-2.md)
 - [peers-3: a server with a rejected credential misses an undo](bugs/peers-3.md)
@@ -319,6 +355,24 @@ One file for each design decision: the problem, every option with its numbers, a
 - [playback-2: one seek disabled server comparisons](bugs/playback-2.md)
 - [playback-3: with a read timeout below 4 s, no stall counted as late](bugs/playback-3.md)
 - [playback-4: a slow downlink fetched its first piece twice](bugs/playback-4.md)
+- [playback-5: a title in small pieces starves on a slow peer](bugs/playback-5.md)
+- [playback-6: a distant server lost every comparison with a slow peer](bugs/playback-6.md)
+- [playback-7: viewers fell below the bitrate on idle servers 600 ms away](bugs/playback-7.md)
+- [quorum-1: a forced recovery keeps lost trackers as members](bugs/quorum-1.md)
+- [quorum-2: a slow link blocks `node drain`](bugs/quorum-2.md)
+- [quorum-3: a disk that stalls at every write is never rebuilt](bugs/quorum-3.md)
+- [quorum-4: a restore stops at a tracker whose disk is nearly full](bugs/quorum-4.md)
+- [quorum-5: shards added after a recovery keep one replica](bugs/quorum-5.md)
+- [quorum-6: a failed link to the only target blocks `node remove`](bugs/quorum-6.md)
+- [quorum-7: emptied founders found a second cluster beside a reachable member](bugs/quorum-7.md)
+- [records-1: a restore undoes what an earlier release published during an upgrade](bugs/records-1.md)
+- [records-2: one hung title file unlists all titles of a server](bugs/records-2.md)
+- [records-3: a server that learns of an undo by datagram does not report the title](bugs/records-3.md)
+- [records-4: a hung content directory blocks a small server's health routes](bugs/records-4.md)
+- [records-5: a backup's publication loses to an earlier deletion that was returned first](bugs/records-5.md)
+- [records-6: a revived title lacks its file](bugs/records-6.md)
+- [records-7: `publish` cannot repair a title whose header gives a read error](bugs/records-7.md)
+- [records-8: a hung sync keeps a server from learning of withdrawals](bugs/records-8.md)
 - [recovery-map-version: a forced recovery lowers the map version](bugs/recovery-map-version.md)
 - [recovery-skips-group: `node recover` skips a group, and late commands apply](bugs/recovery-skips-group.md)
 - [replication-removed-key: a connection between trackers outlasts its removed key](bugs/replication-removed-key.md)
@@ -333,6 +387,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [restore-9: `restore` refused a table that was copied during an append](bugs/restore-9.md)
 - [restore-disk: a restore does not leave a tracker whose disk has failed](bugs/restore-disk.md)
 - [restore-leads: a restore skipped its confirmation, and forgot pinned splits](bugs/restore-leads.md)
+- [restore-staging: `restore` deletes a backup in `data_directory/restore`](bugs/restore-staging.md)
+- [retained-2: a server with a hung disk does not exit on SIGTERM](bugs/retained-2.md)
 - [runbook-1: a restore revives a replaced title, and shortens its retention](bugs/runbook-1.md)
 - [runbook-2: a tracker that missed a key rotation captures its clients](bugs/runbook-2.md)
 - [runbook-3: after an undone withdrawal, a name gives the title that it replaced](bugs/runbook-3.md)
@@ -346,11 +402,14 @@ One file for each design decision: the problem, every option with its numbers, a
 - [sdk-4: with a round trip above 2.8 s, no piece arrived](bugs/sdk-4.md)
 - [sdk-5: manifest downloads starved each other on a lossy slow link](bugs/sdk-5.md)
 - [shard-growth-limit: `shard grow 4096` is accepted and cannot be undone](bugs/shard-growth-limit.md)
+- [shared-admin-url: one disk counts twice toward a map's majority](bugs/shared-admin-url.md)
 - [silent-upstream-stream: an update stream that delivered nothing was never replaced by polling](bugs/silent-upstream-stream.md)
 - [slow-copies: a copy or a manifest on a slow path never completes](bugs/slow-copies.md)
+- [slow-elections: no election succeeds on slow disks](bugs/slow-elections.md)
 - [stale-pacing: the gateway paced cached segments by an old estimate](bugs/stale-pacing.md)
 - [start-1: a starting tracker answered without its policy or its routes](bugs/start-1.md)
 - [state-read-error: a read error at a viewer's start deleted its credential](bugs/state-read-error.md)
+- [stored-families: stored locations can lack every server of one address family](bugs/stored-families.md)
 - [swarm-1: a renewed and restarted server is useless during a later tracker outage](bugs/swarm-1.md)
 - [swarm-2: a viewer whose uploads resumed on a fallback shard fell silent](bugs/swarm-2.md)
 - [swarm-6: a slow first piece excused a slow peer](bugs/swarm-6.md)
@@ -367,6 +426,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [titles-7: a restore forgets a replaced title's retention](bugs/titles-7.md)
 - [tls-key-mismatch: a listener started with the key of another certificate](bugs/tls-key-mismatch.md)
 - [trickling-peer: a viewer stays on a trickling peer after its servers have moved](bugs/trickling-peer.md)
+- [two-losses: writes that two restores have lost are not ordered against each other](bugs/two-losses.md)
 - [undo-hold-clock: the hold after an undo compared two trackers' clocks](bugs/undo-hold-clock.md)
 - [uplink-longer-route: a longer route stopped uploads for up to two hours](bugs/uplink-longer-route.md)
 - [viewer-1: at a round trip of 1 s, no byte arrived](bugs/viewer-1.md)

@@ -1,5 +1,6 @@
 package com.sowatch.server.catalogue;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sowatch.protocol.FileMoves;
 import com.sowatch.protocol.Json;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.zip.GZIPInputStream;
@@ -26,6 +28,7 @@ import tools.jackson.databind.JavaType;
  */
 public final class StoredCopy<T> {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoredCopy.class);
+  private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(10);
 
   private record Document<T>(String format, T content) {}
 
@@ -67,20 +70,29 @@ public final class StoredCopy<T> {
   /** Flushes on a platform thread, so that a hung disk blocks nothing else. Call it regularly. */
   public void startFlush() {
     if (pendingContent.get() != null && isFlushing.compareAndSet(false, true)) {
-      Thread.ofPlatform()
-          .name("copy-writer")
-          .daemon()
-          .start(() -> {
-            try {
-              flushContent();
-            } finally {
-              isFlushing.set(false);
-            }
-          });
+      startWriter();
     }
   }
 
-  public synchronized void flushContent() {
+  /** Flushes before an exit, which a hung disk may delay only by {@link #FLUSH_TIMEOUT}. */
+  public void flushContent() {
+    Uninterruptibles.joinUninterruptibly(startWriter(), FLUSH_TIMEOUT);
+  }
+
+  private Thread startWriter() {
+    return Thread.ofPlatform()
+        .name("copy-writer")
+        .daemon()
+        .start(() -> {
+          try {
+            writePendingContent();
+          } finally {
+            isFlushing.set(false);
+          }
+        });
+  }
+
+  private synchronized void writePendingContent() {
     T content = pendingContent.get();
     if (content != null && writeContent(content)) {
       pendingContent.compareAndSet(content, null);

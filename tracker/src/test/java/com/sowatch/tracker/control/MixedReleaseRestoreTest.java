@@ -10,6 +10,7 @@ import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.Json;
 import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,12 +56,7 @@ class MixedReleaseRestoreTest {
                 .ints(2 + index % 7, 0, OPERATIONS.length())
                 .mapToObj(each -> OPERATIONS.substring(each, each + 1))
                 .collect(Collectors.joining());
-        for (int step = 0; step < operations.length(); step++) {
-          runOperation(node, operations + " " + index, operations.charAt(step), step);
-          pollChanges(node);
-          untimedWrites.assignTimes();
-          pollChanges(node);
-        }
+        runOperations(node, untimedWrites, operations + " " + index, operations, 0);
       }
       ControlBackup backup = node.createBackup();
       MockControlGroup.Node target = restored.addNode();
@@ -73,6 +70,41 @@ class MixedReleaseRestoreTest {
       target.catalogue.mergeRecords(returned, signer);
 
       assertThat(describeNames(target)).containsExactlyInAnyOrderElementsOf(describeNames(node));
+    }
+  }
+
+  @Test
+  @ExpectedFailure("retained-1")
+  void undoAfterTheBackupOutlastsReplacementsThroughBothReleases(@TempDir Path directory)
+      throws Exception {
+    try (var lost = new MockControlGroup(directory);
+        var restored = new MockControlGroup(directory)) {
+      MockControlGroup.Node node = lost.addNode();
+      var untimedWrites = new UntimedWrites(node.store);
+      runOperations(node, untimedWrites, "film", "pW", 0);
+      ControlBackup backup = node.createBackup();
+      runOperations(node, untimedWrites, "film", "UpP", 2);
+      MockControlGroup.Node target = restored.addNode();
+
+      backup.restoreInto(target.store, target.createGuard(), true);
+      target.catalogue.mergeRecords(List.copyOf(followerRecords.values()).reversed(), signer);
+
+      assertThat(describeNames(target)).isEqualTo(describeNames(node));
+    }
+  }
+
+  private void runOperations(
+      MockControlGroup.Node node,
+      UntimedWrites untimedWrites,
+      String name,
+      String operations,
+      int firstDigit)
+      throws InterruptedException {
+    for (int step = 0; step < operations.length(); step++) {
+      runOperation(node, name, operations.charAt(step), firstDigit + step);
+      pollChanges(node);
+      untimedWrites.assignTimes();
+      pollChanges(node);
     }
   }
 
