@@ -134,6 +134,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [paths-2: on a downlink below the bitrate, comparisons discard healthy peers](bugs/paths-2.md)
 - [plain-write-delay: a write without headers that a proxy delays can run after a later one](bugs/plain-write-delay.md)
 - [retained-1: a restore loses an undo if both releases then replaced the title](bugs/retained-1.md)
+- [retained-3: small pieces stall if no tracker has ever answered](bugs/retained-3.md)
 - [second-format: a second format in a subdirectory is not published](bugs/second-format.md)
 - [W1: the demo's timing was made easier](bugs/W1.md)
 - [W2: needs without a reply counted as explicit overload](bugs/W2.md)

@@ -16,4 +16,4 @@ Found by a model testing the fix of [playback-5](playback-5.md), which caused it
 
 The reproduction asks for 85%, so the bug stays open. The rest was not traced, and may be [paths-2](paths-2.md).
 
-**Tests.** `SlowPathTest.nearServerThatMerelyFinishesFirstDiscardsNoPeer` failed without the fix. `healthyPeerIsKeptOnADownlinkNearTheBitrate` is an expected failure. In that model, the peer was reported as `SUSPECTED` in all 12 cases with 250 kB pieces, on downlinks of 1.04 to 1.3 times the bitrate, and in none of 12 with 64 kB pieces.
+**Tests.** `SlowPathTest.nearServerThatMerelyFinishesFirstDiscardsNoPeer` failed without the fix. The rest has no expected failure of its own. One was added and removed again: it failed only because the test's reader assumed 2 MB pieces. With that corrected, the model kept the peer in all of 24 cases, on downlinks of 1.04 to 1.3 times the bitrate.

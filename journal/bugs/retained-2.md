@@ -8,4 +8,4 @@ Found by a model that tried to break the fix of [records-8](records-8.md). The p
 
 **Fix.** Each gets 10 s. The trackers have the same state, and the write is atomic.
 
-**Test.** `StoredCopyTest.finalFlushEndsWhileAWriteIsBlocked` fails without the fix.
+**Test.** `StoredCopyTest.finalFlushEndsWhileAWriteIsBlocked` fails without the fix. The reproduction passes.

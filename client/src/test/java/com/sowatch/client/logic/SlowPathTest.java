@@ -294,22 +294,26 @@ class SlowPathTest extends ClusterFixture {
   }
 
   @Test
-  @ExpectedFailure("paths-1")
-  void healthyPeerIsKeptOnADownlinkNearTheBitrate() {
-    Title title = new Title(1, 200_000_000, 250_000, 500);
-    TestViewer peer = addPeer(title, 8);
-    peer.roundTripMs = 60;
-    cluster.addServer(4);
+  void smallPiecesPlayWithoutABuffer() {
+    assertThat(measureStallMsOfSmallPieces()).isLessThan(3_000);
+  }
+
+  @Test
+  @ExpectedFailure("retained-3")
+  void smallPiecesPlayIfNoTrackerHasEverAnswered() {
+    cluster.shards.forEach(shard -> shard.isReachable = false);
+    assertThat(measureStallMsOfSmallPieces()).isLessThan(3_000);
+  }
+
+  private long measureStallMsOfSmallPieces() {
+    Title title = new Title(1, 200_000_000, 64_000, 256);
+    server.uploadBytesPerMs = 10_000;
     viewer.restart();
-    viewer.downlinkBytesPerMs = 562;
     viewer.agent.setStartDirect(true);
     openTitle(title);
-    new TestReader(viewer, 0, 4_000, _ -> 500_000);
-
-    cluster.runFor(80_000);
-
-    assertThat(viewer.getReportedFailures())
-        .noneMatch(failure -> failure.sourceId() == peer.getPeerId());
+    var reader = new TestReader(viewer, title, 0, 0, _ -> 250_000);
+    cluster.runFor(30_000);
+    return reader.stallMs;
   }
 
   @Test

@@ -2,6 +2,7 @@ package com.sowatch.client.logic;
 
 import static com.sowatch.client.logic.ClusterFixture.TITLE;
 
+import com.sowatch.protocol.Title;
 import java.util.function.IntUnaryOperator;
 
 /** A player that reads one second of video at a time, and buffers a few seconds. */
@@ -10,6 +11,7 @@ final class TestReader {
   private static final int CHUNK_BYTES = 128 * 1_024;
 
   private final TestViewer viewer;
+  private final Title title;
   private final TestCluster cluster;
   private final IntUnaryOperator bytesOfSecond;
   private final int bufferMs;
@@ -22,6 +24,12 @@ final class TestReader {
   long stallMs;
 
   TestReader(TestViewer viewer, long position, int bufferMs, IntUnaryOperator bytesOfSecond) {
+    this(viewer, TITLE, position, bufferMs, bytesOfSecond);
+  }
+
+  TestReader(
+      TestViewer viewer, Title title, long position, int bufferMs, IntUnaryOperator bytesOfSecond) {
+    this.title = title;
     this.viewer = viewer;
     this.position = position;
     this.bufferMs = bufferMs;
@@ -44,8 +52,8 @@ final class TestReader {
       return;
     }
     while (position < secondEndPosition || advanceSecond()) {
-      int piece = (int) (position / TITLE.pieceBytes());
-      if (!viewer.containsPiece(TITLE.id(), piece)) {
+      int piece = (int) (position / title.pieceBytes());
+      if (!viewer.containsPiece(title.id(), piece)) {
         if (piece != awaitedPiece) {
           viewer.readAt(position);
           awaitedPiece = piece;
@@ -56,7 +64,7 @@ final class TestReader {
         }
         break;
       }
-      long pieceEndPosition = (piece + 1L) * TITLE.pieceBytes();
+      long pieceEndPosition = (piece + 1L) * title.pieceBytes();
       position = Math.min(position + CHUNK_BYTES, Math.min(secondEndPosition, pieceEndPosition));
       viewer.readAt(position - 1);
     }
