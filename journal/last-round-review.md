@@ -165,4 +165,4 @@ None was found to be fitted to a script. Title ids still start at 0 without zone
 ### Open bugs
 
 All 28 have a README row. K5 and W9 have no expected failure, and K18, W1 and W2 share others'. That of K22 omits the server's half.
-That of local-subnets contradicts K20's test, and that of paths-1 fails for a reason that was not traced.
+That of local-subnets contradicts K20's test, and that of paths-1 failed for a reason that was not traced; its author then found it wrong, and removed it.
