@@ -16,3 +16,25 @@ It covers B2 to B5, C1, C2, C4 to C11, C13, C14, A1 to A3, A7, A8 and O16 at the
 | `flash-crowd`, `cost-change`, `mass-departure`, `peak` in `sim` at scale 0.1 | a37340d0 | No violation, gate met |
 | `tracker-failure` on real trackers, 40,000 viewers | e3d12c6a | No violation, gate met |
 | The 125 earlier reproductions, variants and cases, once | 703950fc | 123 pass. load-3 is open, and `tools/check-forced-recovery` replaces one of restore-1's. At e3d12c6a, maps-16's setup once got a 503 on overloaded cores |
+
+## After the second group of fixes
+
+The last product change is 9cd129e8. Another model that wrote none of the code audited it in the same way. With all disks rolled back, as a control, its checker reported violations.
+
+| Seed | Faults | Exchanges | Admin operations | Violations |
+|---|---|---|---|---|
+| 130004 | A split, a crash during a change of members, a full disk, one-way cuts, a replacement, shard growth, a pause of all | 87,321 | 3,601 | 0 |
+| 130806 | On five trackers: random cuts, transfers, fencing, slow disks, rapid restarts | 57,379 | 2,701 | 0 |
+| 131207 | A kill, a pause, isolation, a transfer, an old disk, power loss, a replacement | 77,518 | 4,091 | 0 |
+
+It covers B2 to B5, C1, C2, C4 to C11, C13, C14, A1 to A3, A7, A8, R2 and O16, and parts of C16, C18, C19, C23, C24, R1, R13, A5, M1, M2, M4 and O14. Playback (B1, C12, V1, V2) was checked at 8654fa6b, without proof that corrupt bytes reached a viewer. Overload, restores and upgrades were not audited. In seed 130806, two shards gave no list for 14.5 s during a cut of 13 s, which probably took their quorums.
+
+| Other runs | Commit | Result |
+|---|---|---|
+| The 125 reproductions, variants and cases, once | 9cd129e8 | 122 pass. The others are load-3, the replaced script of restore-1, and `variable_bitrate_peak` |
+| Those of lost writes three times, and those of maps-2 and maps-3 at least five times | 9cd129e8 | All pass, with `tools/check-forced-recovery` for the replaced one |
+| 3,000 new schedules of `fault-base` | 9cd129e8 | None failed |
+| `cost-change` and `peak`; `flash-crowd` and `mass-departure`, in `sim` at scale 0.1 | 9cd129e8; 2fb5570e | No violation, gate met |
+| The packet limit with a kill; with a partition | 9cd129e8; 8d48f633 | Both pass. An earlier run with a kill was void, since its generator lagged |
+
+**A lead.** `variable_bitrate_peak` stalled for 4.2 and 12.4 s in both runs that shared their cores with about ten other scripts. On cores of its own it passed 10 of 10 times, and 4a97d165 7 of 7. The older build was not run under the same load, and the cause was not traced.
