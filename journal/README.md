@@ -135,7 +135,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [plain-write-delay: a write without headers that a proxy delays can run after a later one](bugs/plain-write-delay.md)
 - [retained-1: a restore loses an undo if both releases then replaced the title](bugs/retained-1.md)
 - [retained-3: small pieces stall if no tracker has ever answered](bugs/retained-3.md)
-- [second-format: a second format in a subdirectory is not published](bugs/second-format.md)
 - [W1: the demo's timing was made easier](bugs/W1.md)
 - [W2: needs without a reply counted as explicit overload](bugs/W2.md)
 - [W9: tests of real processes fail now and then under contention](bugs/W9.md)
@@ -402,6 +401,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [sdk-3: a search's requests starved each other on a throttled downlink](bugs/sdk-3.md)
 - [sdk-4: with a round trip above 2.8 s, no piece arrived](bugs/sdk-4.md)
 - [sdk-5: manifest downloads starved each other on a lossy slow link](bugs/sdk-5.md)
+- [second-format: a second format in a subdirectory is not published](bugs/second-format.md)
 - [shard-growth-limit: `shard grow 4096` is accepted and cannot be undone](bugs/shard-growth-limit.md)
 - [shared-admin-url: one disk counts twice toward a map's majority](bugs/shared-admin-url.md)
 - [silent-upstream-stream: an update stream that delivered nothing was never replaced by polling](bugs/silent-upstream-stream.md)

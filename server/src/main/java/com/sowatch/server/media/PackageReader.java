@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,8 +66,8 @@ final class PackageReader {
               root, path -> hasExtension(path, extension) && !builder.containsPath(path));
       if (!paths.isEmpty()) {
         LOGGER.warn(
-            "{} is not part of {}; for both formats, put a master playlist and an MPD at the same"
-                + " depth",
+            "{} is not part of {}; for both formats, put one master playlist and one MPD at the"
+                + " same depth, or one of them in hls/ or dash/ beside the other",
             PackageDirectory.quoteText(paths.getFirst()),
             root);
       }
@@ -117,7 +118,30 @@ final class PackageReader {
                     PackageDirectory.quoteText(candidates.get(1))));
       }
     }
-    return kinds.stream().flatMap(List::stream).toList();
+    if (masters.isEmpty() && !mpds.isEmpty()) {
+      for (String path : listFormatDirectory(root, mpds.getFirst(), "hls/", ".m3u8")) {
+        if (hls.isMasterPlaylist(path)) {
+          masters.add(path);
+        }
+      }
+    } else if (mpds.isEmpty() && !masters.isEmpty()) {
+      mpds.addAll(listFormatDirectory(root, masters.getFirst(), "dash/", ".mpd"));
+    }
+    // Several in a subdirectory are one for each rendition, and none of them is an entry.
+    return kinds.stream().filter(kind -> kind.size() == 1).map(List::getFirst).toList();
+  }
+
+  /** A subdirectory beside {@code entryPath} that is named after a format is no leftover. */
+  private static List<String> listFormatDirectory(
+      Path root, String entryPath, String directoryName, String extension) throws IOException {
+    String prefix = entryPath.substring(0, entryPath.lastIndexOf('/') + 1) + directoryName;
+    if (!Files.isDirectory(root.resolve(prefix), LinkOption.NOFOLLOW_LINKS)) {
+      return List.of();
+    }
+    return listShallowestPlaylists(root.resolve(prefix), path -> hasExtension(path, extension))
+        .stream()
+        .map(prefix::concat)
+        .toList();
   }
 
   private static List<String> listShallowestPlaylists(Path root, Predicate<String> filter)

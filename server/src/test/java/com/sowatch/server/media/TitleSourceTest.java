@@ -11,7 +11,6 @@ import com.sowatch.protocol.content.Manifest;
 import com.sowatch.protocol.content.Track;
 import com.sowatch.server.content.ContentDirectory;
 import com.sowatch.server.content.StagedTitle;
-import com.sowatch.testing.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -76,7 +75,6 @@ class TitleSourceTest {
   }
 
   @Test
-  @ExpectedFailure("second-format")
   void masterPlaylistBelowAnMpdIsPublished() throws IOException {
     writeMpd("<SegmentTemplate media=\"$Number$.m4s\" duration=\"10\"/>");
     writeText("hls/master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nvideo.m3u8\n");
@@ -84,6 +82,22 @@ class TitleSourceTest {
     writeFiles(5_000, "1.m4s", "hls/v.ts");
 
     assertThat(listPathsInPieces(publishDirectory())).contains("1.m4s", "hls/v.ts");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"dash, true", "old, false", "old/dash, false"})
+  void mpdBelowAMasterPlaylistIsPublishedFromItsFormatsDirectory(String name, boolean isPublished)
+      throws IOException {
+    writeMpd("<BaseURL>v.mp4</BaseURL>");
+    writeText("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nvideo.m3u8\n");
+    writePlaylist("video.m3u8", "#EXTINF:10,\nv.ts");
+    writeFiles(5_000, "v.ts", name + "/v.mp4");
+    Files.move(root.resolve("a.mpd"), root.resolve(name + "/a.mpd"));
+
+    FileIndex index = publishDirectory();
+
+    assertThat(index.files().getFirst().path()).isEqualTo("master.m3u8");
+    assertThat(listPathsInPieces(index).contains(name + "/v.mp4")).isEqualTo(isPublished);
   }
 
   @Test
