@@ -386,6 +386,19 @@ class RecoveryTest extends ClusterFixture {
   }
 
   @Test
+  void appendThatIsStoredAfterItsSenderWasReplacedIsNotAcknowledged() throws Exception {
+    cluster.startNodes(1, 2, 3);
+    cluster.commitEntries(1);
+    cluster.waitForConvergence(1, 2, 3);
+
+    var response =
+        RaftReplicas.sendAppendDuringSurvey(
+            cluster.getNode(3).replica(), 3, cluster.getNode(1).replica(), 1);
+
+    assertThatThrownBy(response::join).hasMessageContaining("has since started as node 3");
+  }
+
+  @Test
   void failedWriteOfIncarnationsIsRepeated() throws Exception {
     Path file = cluster.getGroupDirectory(1).resolve("incarnations");
     cluster.startNodes(1);

@@ -4,6 +4,7 @@ import static com.sowatch.cli.tracker.ControlFailureTest.createRegistration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.AdminClient;
@@ -16,9 +17,14 @@ import com.sowatch.testing.ExpectedFailure;
 import com.sowatch.tracker.map.MapClient;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -133,6 +139,46 @@ class MembershipFaultTest {
 
   @Test
   @Execution(ExecutionMode.CONCURRENT)
+  @Tag(ZONES_TAG)
+  void mapRequestsWaitForTheMergeOfTheMaps() throws Exception {
+    MapWriteTest.pushMaps(new MapClient(cluster.getAdminClient()), 50, false);
+    cluster.addTracker();
+    cluster.addTracker();
+    waitForTrackers(5);
+    restartFoundersEmpty();
+    waitForTrackers(3);
+    var maps = new MapClient(cluster.getAdminClient());
+    MapWriteTest.pushMaps(maps, 60, false);
+    long secondVersion = MapWriteTest.pushMaps(maps, 70, true);
+    cluster.waitForStatus(s -> s.nodes().stream().allMatch(n -> n.mapVersion() == secondVersion));
+    // Without their files, the founders rejoin but cannot merge the maps.
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      Files.move(getDataDirectory(nodeId).resolve("maps"), directory.resolve("maps-" + nodeId));
+    }
+
+    cluster.getTracker(4).start();
+    cluster.getTracker(5).start();
+    waitForTrackers(5);
+
+    assertThat(sendRequest("DELETE", "/v1/maps/subscription", 30)).isEqualTo(503);
+    assertThat(sendRequest("GET", "/v1/maps/version", 30)).isEqualTo(503);
+    for (String path : List.of("/v1/maps", "/alto/network-map")) {
+      assertThatThrownBy(() -> sendRequest("GET", path, 2))
+          .isInstanceOf(HttpTimeoutException.class);
+    }
+
+    cluster.getTracker(2).kill();
+    try (var discarded = Files.newDirectoryStream(getDataDirectory(2), "discarded-*")) {
+      Path mapDirectory = discarded.iterator().next().resolve("maps");
+      Files.move(directory.resolve("maps-2"), mapDirectory, StandardCopyOption.REPLACE_EXISTING);
+    }
+    cluster.getTracker(2).start();
+    cluster.waitForStatus(s -> s.nodes().stream().allMatch(n -> n.mapVersion() > secondVersion));
+    assertThat(maps.getActiveVersion().version()).isGreaterThan(secondVersion);
+  }
+
+  @Test
+  @Execution(ExecutionMode.CONCURRENT)
   void recoveryNeedsEveryCopyThatIsNotLostAndRaisesMapVersion() throws Exception {
     addFourthTracker();
     var maps = new MapClient(cluster.getAdminClient());
@@ -224,6 +270,24 @@ class MembershipFaultTest {
     tracker.start();
 
     assertThat(cluster.waitUntilReady().nodes()).allMatch(node -> node.health().equals("ready"));
+  }
+
+  private Path getDataDirectory(int nodeId) {
+    return cluster.getTracker(nodeId).getConfig().dataDirectory();
+  }
+
+  /** Returns the status of tracker 1's response. */
+  private int sendRequest(String method, String path, int timeoutSeconds) throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(cluster.getTracker(1).getAdminUrl().resolve(path))
+            .method(method, HttpRequest.BodyPublishers.noBody())
+            .header(
+                "Authorization", "Bearer " + Files.readString(cluster.getCredentialFile()).strip())
+            .timeout(Duration.ofSeconds(timeoutSeconds))
+            .build();
+    try (var client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+    }
   }
 
   private AdminClient createClient(LocalTracker tracker) throws IOException {

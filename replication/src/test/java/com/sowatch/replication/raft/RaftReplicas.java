@@ -6,11 +6,14 @@ import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.Replicator;
 import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.util.ThreadId;
 import com.sowatch.replication.Replica;
+import com.sowatch.replication.transport.Lane;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.apache.commons.lang3.ThreadUtils;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.commons.lang3.reflect.FieldUtils;
@@ -28,6 +31,40 @@ public final class RaftReplicas {
           ThreadUtils.sleepQuietly(delay);
           return true;
         });
+  }
+
+  /**
+   * Sends an append in a new term from {@code sender}. While {@code receiver} stores the term, a
+   * survey supersedes the request's incarnation.
+   */
+  public static CompletableFuture<byte[]> sendAppendDuringSurvey(
+      Replica sender, int senderId, Replica receiver, int receiverId) {
+    var target = (RaftReplica) receiver;
+    long incarnation = 1;
+    target
+        .getStorage()
+        .setVoteFilter(_ -> {
+          target.getMembers().getIncarnations().supersedeOthers(senderId, incarnation + 1);
+          return true;
+        });
+    AppendEntriesRequest request =
+        AppendEntriesRequest.newBuilder()
+            .setGroupId(target.getNode().getGroupId())
+            .setServerId(Peers.toPeer(senderId).toString())
+            .setPeerId(Peers.toPeer(receiverId).toString())
+            .setTerm(target.getTerm() + 100)
+            .setPrevLogIndex(0)
+            .setPrevLogTerm(0)
+            .setCommittedIndex(0)
+            .build();
+    var host = (HostContext) Failable.get(() -> FieldUtils.readField(sender, "host", true));
+    return host.transport()
+        .sendRequest(
+            receiverId,
+            Lane.LOG,
+            RaftMethod.APPEND_ENTRIES.name(),
+            new IncarnationGuard(incarnation).encodeMessage(request),
+            Duration.ofSeconds(30));
   }
 
   /** Starts a transfer without checking that the target is reachable. */

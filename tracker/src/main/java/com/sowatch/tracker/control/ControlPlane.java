@@ -117,6 +117,11 @@ public final class ControlPlane implements AutoCloseable {
     tasks.forEach(RepeatingTask::start);
   }
 
+  /** Returns whether this node has left a second founding, and no leader has answered it since. */
+  public boolean isRejoining() {
+    return !mayFoundCluster && store.getConfirmationAgeMs() == Long.MAX_VALUE;
+  }
+
   public int getNodeId() {
     return settings.self().id();
   }

@@ -118,10 +118,22 @@ final class SecondFounding {
             if (!listSubjects("maps/").isEmpty()) {
               long expiryMs = System.currentTimeMillis() + MAP_MERGE_TIMEOUT_MS;
               edit.writeValue(ControlMapCluster.PENDING_MERGE_KEY, Long.toString(expiryMs));
+              writeMinMapVersion(edit);
             }
           }
           return true;
         });
+  }
+
+  private void writeMinMapVersion(CatalogueEdit edit) {
+    String head = table.getEntry(ControlMapCluster.HEAD_KEY).value();
+    if (head != null) {
+      long maxVersion =
+          Math.max(
+              ControlMapCluster.parseHeadVersion(head),
+              ControlMapCluster.parseHeadVersion(edit.readValue(ControlMapCluster.HEAD_KEY)));
+      edit.writeValue(ControlMapCluster.MIN_VERSION_KEY, Long.toString(maxVersion + 1));
+    }
   }
 
   /** Returns the map sources that this founding wrote last. */

@@ -48,8 +48,7 @@ record AdminRoutes(
     Access access = Access.OPERATOR;
     http.addRoute("GET", PATH, access, pool.wrapHandler(this::sendStatus));
     http.addRoute("POST", PATH, access, pool.wrapHandler(this::handlePush));
-    http.addRoute(
-        "GET", PATH + "/version", access, call -> call.sendJson(replica.getActive().info()));
+    http.addRoute("GET", PATH + "/version", access, this::sendVersion);
     http.addRoute("GET", PATH + "/history", access, this::sendHistory);
     http.addRoute("GET", PATH + "/diff", access, pool.wrapHandler(this::sendDiff));
     http.addRoute("GET", PATH + "/export/{name}", access, pool.wrapHandler(this::sendExport));
@@ -62,8 +61,17 @@ record AdminRoutes(
   /** A tracker that is cut off or behind answers 503, so that the client asks the next one. */
   private MapVersion readCurrentVersion() throws IOException, InterruptedException {
     cluster.confirmLocalValues();
-    return replica.awaitHead(
-        cluster.readLocalValues(MapPublisher.HEAD_KEY).get(MapPublisher.HEAD_KEY));
+    replica.awaitHead(cluster.readLocalValues(MapPublisher.HEAD_KEY).get(MapPublisher.HEAD_KEY));
+    return replica.awaitRequiredVersion(cluster.findMinVersion());
+  }
+
+  private void sendVersion(HttpCall call) throws IOException {
+    long minVersion = cluster.findMinVersion();
+    VersionInfo info = replica.getActive().info();
+    if (info.version() < minVersion) {
+      throw new HttpError(503, "this tracker lacks the merged maps of a second founding");
+    }
+    call.sendJson(info);
   }
 
   /** A version that this tracker has reached is immutable, and so needs no control group. */

@@ -81,7 +81,8 @@ final class MapPublisher {
 
   /** Returns a version at least as new as any that was committed before the call. */
   MapVersion readLatestVersion() throws IOException, InterruptedException {
-    return replica.awaitHead(cluster.readLatestValue(HEAD_KEY));
+    replica.awaitHead(cluster.readLatestValue(HEAD_KEY));
+    return replica.awaitRequiredVersion(cluster.findMinVersion());
   }
 
   /** Like {@link #readLatestVersion}, but accepts the loss of versions that no tracker offers. */

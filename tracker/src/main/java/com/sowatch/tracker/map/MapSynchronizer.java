@@ -53,11 +53,10 @@ final class MapSynchronizer {
    * asks the control group, since the tracker may have started from an old or empty disk.
    */
   MapVersion awaitLocalHead() throws IOException, InterruptedException {
-    MapVersion version =
-        replica.awaitHead(
-            hasCaughtUp ? readLocalHead() : cluster.readLatestValue(MapPublisher.HEAD_KEY));
+    replica.awaitHead(
+        hasCaughtUp ? readLocalHead() : cluster.readLatestValue(MapPublisher.HEAD_KEY));
     hasCaughtUp = true;
-    return version;
+    return replica.awaitRequiredVersion(cluster.findMinVersion());
   }
 
   private @Nullable String readLocalHead() {
