@@ -10,19 +10,32 @@ final class CostDefaults {
     float[] column = new float[costs.getSize()];
     float highestCost = 0;
     for (int group = 0; group < costs.getSize(); group++) {
-      float lowestCost = Float.POSITIVE_INFINITY;
       costs.copyColumn(group, column);
       for (float cost : column) {
-        if (cost < lowestCost) {
-          lowestCost = cost;
-        }
         if (cost > highestCost) {
           highestCost = cost;
         }
       }
-      diagonalCosts[group] = lowestCost / 2;
+      diagonalCosts[group] = computeDiagonalCost(column);
     }
     missingCost = highestCost > 0 ? 2 * highestCost : 1;
+  }
+
+  /** Returns half the lowest cost to {@code group}; infinity if it has none. */
+  static float computeDiagonalCost(CostMatrix costs, int group) {
+    float[] column = new float[costs.getSize()];
+    costs.copyColumn(group, column);
+    return computeDiagonalCost(column);
+  }
+
+  private static float computeDiagonalCost(float[] column) {
+    float lowestCost = Float.POSITIVE_INFINITY;
+    for (float cost : column) {
+      if (cost < lowestCost) {
+        lowestCost = cost;
+      }
+    }
+    return lowestCost / 2;
   }
 
   /** Returns twice the highest cost in the map. */

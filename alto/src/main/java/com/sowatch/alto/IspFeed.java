@@ -96,7 +96,7 @@ final class IspFeed {
   }
 
   void refineCosts(CostMatrix.Editor costs) {
-    DoubleSummaryStatistics operatorRange = measureRange(operatorMaps.costs(), ispGroups);
+    DoubleSummaryStatistics operatorRange = measureOperatorRange();
     DoubleSummaryStatistics feedRange = measureRange(feedMaps.costs(), feedGroups);
     // Without a diagonal, the feed's nearest neighbors must still cost more than a group itself.
     boolean hasDiagonal =
@@ -117,6 +117,20 @@ final class IspFeed {
         }
       }
     }
+  }
+
+  /** A range of one value would erase the feed's order, so it extends to the default diagonal. */
+  private DoubleSummaryStatistics measureOperatorRange() {
+    CostMatrix costs = operatorMaps.costs();
+    DoubleSummaryStatistics range = measureRange(costs, ispGroups);
+    if (range.getMin() == range.getMax()) {
+      Arrays.stream(ispGroups)
+          .filter(group -> Float.isNaN(costs.getCost(group, group)))
+          .mapToDouble(group -> CostDefaults.computeDiagonalCost(costs, group))
+          .filter(cost -> cost < range.getMax())
+          .forEach(range);
+    }
+    return range;
   }
 
   private float getFeedCost(int sourceGroup, int destinationGroup) {

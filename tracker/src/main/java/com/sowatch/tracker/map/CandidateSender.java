@@ -80,9 +80,14 @@ final class CandidateSender {
     }
   }
 
+  /** Returns how many of {@code peerCount} peers form a majority with this tracker. */
+  static int countRequiredPeers(int peerCount) {
+    return (peerCount + 1) / 2;
+  }
+
   /** Returns once the peers that have stored the candidate form a majority with this tracker. */
   void awaitMajority() throws IOException, InterruptedException {
-    int requiredCount = (peerCount + 1) / 2;
+    int requiredCount = countRequiredPeers(peerCount);
     int storedCount = 0;
     List<String> causes =
         new ArrayList<>(

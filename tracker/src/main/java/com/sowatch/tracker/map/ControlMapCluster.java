@@ -1,5 +1,6 @@
 package com.sowatch.tracker.map;
 
+import com.sowatch.tracker.control.ClusterView;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import com.sowatch.protocol.Json;
@@ -59,6 +60,12 @@ public record ControlMapCluster(ControlPlane plane) implements MapCluster {
   @Override
   public boolean isControlLeader() {
     return plane.getStore().isLeader();
+  }
+
+  @Override
+  public boolean hasRunningMajority() throws InterruptedException {
+    ClusterView view = plane.collectView();
+    return 2 * view.reports().size() > view.layout().getMemberIds().size();
   }
 
   @Override

@@ -40,6 +40,9 @@ public interface MapCluster {
 
   boolean isControlLeader();
 
+  /** Returns whether a majority of the members answer on the replication port. */
+  boolean hasRunningMajority() throws InterruptedException;
+
   /**
    * Returns the entries of the local replica whose keys start with {@code prefix}; may be stale.
    */

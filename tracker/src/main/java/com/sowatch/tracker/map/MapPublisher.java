@@ -212,11 +212,11 @@ final class MapPublisher {
         return false;
       }
       // The control group has just answered, so other trackers run.
-      if (!peers.isEmpty()
-          && getStorageProblem().isEmpty()
-          && peers.stream().noneMatch(peerClient::isReachable)
+      if (getStorageProblem().isEmpty()
+          && !isMajorityReachable(peers)
+          && cluster.hasRunningMajority()
           && claimSendFailure(info.version())) {
-        String problem = "cannot send map version " + info.version() + " to any admin listener";
+        String problem = "cannot send map version " + info.version() + " to enough admin listeners";
         storageFailure = new StorageFailure(problem, System.nanoTime());
       }
       throw e;
@@ -256,6 +256,12 @@ final class MapPublisher {
           "version %d may or may not be committed; see 'sowatch map history': %s"
               .formatted(info.version(), e.getMessage()));
     }
+  }
+
+  private boolean isMajorityReachable(List<URI> peers) {
+    int requiredCount = CandidateSender.countRequiredPeers(peers.size());
+    return peers.stream().filter(peerClient::isReachable).limit(requiredCount).count()
+        == requiredCount;
   }
 
   /** If a second tracker cannot send {@code version} either, moving leaderships does not help. */

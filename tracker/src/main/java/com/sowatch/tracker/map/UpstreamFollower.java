@@ -102,6 +102,8 @@ final class UpstreamFollower {
     if (streamUrl == null) {
       while (!isStopped) {
         publishMaps(connection.fetchMaps(resources));
+        // A stream that appears later must show that it delivers maps.
+        needsFullMaps = true;
         reportStatus("polling");
         Thread.sleep(Duration.ofSeconds(subscription.pollIntervalSeconds()));
         if (hasDirectoryChanged(connection, resources)) {
@@ -123,13 +125,25 @@ final class UpstreamFollower {
         throw e;
       }
       // A server may advertise a stream that it refuses, or that a proxy blocks or buffers.
-      if (System.nanoTime() - nextPollNs >= 0) {
-        SourceMaps maps = connection.fetchMaps(connection.readDirectory());
-        boolean isIncomplete = !maps.maps().equals(selectResumeBase().maps());
-        publishMaps(isIncomplete ? FollowedMaps.markIncompleteStream(maps) : maps);
-        nextPollNs = computeNextPollNs();
-      }
+      pollIfDue(connection, selectResumeBase());
       throw new IOException(e.getMessage() + "; polling meanwhile", e);
+    } catch (AltoException e) {
+      // After an invalid patch, a stream of full maps comes first.
+      if ((stream == null || !stream.hasReceivedMaps)
+          && selectResumeBase().equals(SourceMaps.EMPTY)) {
+        pollIfDue(connection, FollowedMaps.selectResumeBase(current, subscription.id()));
+      }
+      throw e;
+    }
+  }
+
+  private void pollIfDue(UpstreamConnection connection, SourceMaps streamedMaps)
+      throws IOException, InterruptedException {
+    if (System.nanoTime() - nextPollNs >= 0) {
+      SourceMaps maps = connection.fetchMaps(connection.readDirectory());
+      boolean isIncomplete = !maps.maps().equals(streamedMaps.maps());
+      publishMaps(isIncomplete ? FollowedMaps.markIncompleteStream(maps) : maps);
+      nextPollNs = computeNextPollNs();
     }
   }
 

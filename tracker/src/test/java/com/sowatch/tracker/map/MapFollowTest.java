@@ -126,6 +126,11 @@ class MapFollowTest {
         call -> call.sendBytes(200, "text/event-stream", new byte[0]));
     upstream.addRoute(
         "POST",
+        "/invalid/stream",
+        Access.PUBLIC,
+        call -> call.sendBytes(200, "text/event-stream", "event: ping\ndata: 1\n\n".getBytes(UTF_8)));
+    upstream.addRoute(
+        "POST",
         "/idle/stream",
         Access.PUBLIC,
         call -> {
@@ -347,6 +352,27 @@ class MapFollowTest {
     try (var _ = followStaticServer(IDLE_STREAM.replace("idle/stream", "refused"))) {
       cluster.assertConverges(1, 3);
       documents.put("directory", documents.get("directory").replace("refused", "idle/stream"));
+      waitUntil(() -> getFollowStatus().equals("streaming"));
+      documents.put("c", formatCosts(5));
+      cluster.assertConverges(2, 5);
+    }
+  }
+
+
+  @Test
+  void serverWhoseStreamIsInvalidIsPolled() throws Exception {
+    try (var _ = followStaticServer(IDLE_STREAM.replace("idle/", "invalid/"))) {
+      cluster.assertConverges(1, 3);
+      documents.put("c", formatCosts(5));
+      cluster.assertConverges(2, 5);
+    }
+  }
+
+  @Test
+  void pollingContinuesIfANewStreamDeliversOnlyKeepAlives() throws Exception {
+    try (var _ = followStaticServer("")) {
+      cluster.assertConverges(1, 3);
+      documents.put("directory", documents.get("directory").replace("}}}", "}" + IDLE_STREAM + "}}"));
       waitUntil(() -> getFollowStatus().equals("streaming"));
       documents.put("c", formatCosts(5));
       cluster.assertConverges(2, 5);

@@ -442,6 +442,25 @@ class MapReplicationTest {
     TestCluster.waitUntil(() -> first.problem.startsWith("cannot send map version 2"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void trackerThatReachesAMinorityReportsThatIfAMajorityRuns(
+      boolean hasRunningMajority, @TempDir Path directory) throws Exception {
+    try (var largeCluster = new TestCluster(directory, 5)) {
+      Node sender = largeCluster.nodes.getFirst();
+      largeCluster.hasRunningMajority = hasRunningMajority;
+      largeCluster.nodes.subList(2, 5).forEach(Node::stopNode);
+
+      assertThatThrownBy(() -> sender.pushFullMaps(3)).hasMessageContaining("of 5 trackers");
+      if (hasRunningMajority) {
+        TestCluster.waitUntil(() -> sender.problem.startsWith("cannot send map version 1"));
+      } else {
+        Thread.sleep(500);
+        assertThat(sender.problem).isEmpty();
+      }
+    }
+  }
+
   @Test
   void onlyOneTrackerReportsThatItCannotSendAVersion() throws Exception {
     second.stopNode();

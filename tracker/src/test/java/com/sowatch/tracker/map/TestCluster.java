@@ -43,6 +43,7 @@ final class TestCluster implements AutoCloseable {
   final Map<String, String> table = new ConcurrentHashMap<>();
   final List<Node> nodes = new ArrayList<>();
   volatile int leaderIndex;
+  volatile boolean hasRunningMajority = true;
   volatile boolean isCredentialValid = true;
 
   /** Runs once, after the next write of the head is applied. */
@@ -186,6 +187,11 @@ final class TestCluster implements AutoCloseable {
     @Override
     public void reportProblem(String problem) {
       this.problem = problem;
+    }
+
+    @Override
+    public boolean hasRunningMajority() {
+      return hasRunningMajority;
     }
 
     @Override

@@ -1,0 +1,11 @@
+# answers-2: a new stream of keep-alives ended polling
+
+Status: fixed
+
+Found by a model testing maps and operator commands. A polled upstream added a stream that delivered nothing, and `map show` said "streaming" beside stale maps. It is the third trigger of [alto-8](alto-8.md).
+
+**Cause.** The first stream resumed from the polled tags, so its silence looked like an absence of changes.
+
+**Fix.** After a poll, the follower asks a stream for full maps. That state is not stored, which would cost every polled source a version at the upgrade; a new control leader that finds the new stream first still resumes.
+
+**Test.** `MapFollowTest.pollingContinuesIfANewStreamDeliversOnlyKeepAlives` failed before the fix.
