@@ -169,6 +169,13 @@ One file for each design decision: the problem, every option with its numbers, a
 - [alto-14: `follow --stop` accepted a misspelled ISP](bugs/alto-14.md)
 - [alto-15: following stopped while the control leader could not send maps](bugs/alto-15.md)
 - [alto-stream-credential: an ALTO update stream outlasted its credential](bugs/alto-stream-credential.md)
+- [answers-1: an upstream with an invalid stream was never polled](bugs/answers-1.md)
+- [answers-2: a new stream of keep-alives ended polling](bugs/answers-2.md)
+- [answers-3: a feed made all costs inside an ISP equal](bugs/answers-3.md)
+- [answers-4: following stopped while the control leader reached a minority](bugs/answers-4.md)
+- [answers-5: a smaller map collapsed a split](bugs/answers-5.md)
+- [answers-6: a cost of a PID that the same push removes was dropped](bugs/answers-6.md)
+- [answers-7: trackers were ready with advertised addresses that nobody can use](bugs/answers-7.md)
 - [audit-1: a withdrawal that only stale trackers report does not stop cached playback](bugs/audit-1.md)
 - [batch-conflict: one conflict leaves a batch's later titles without files](bugs/batch-conflict.md)
 - [catalogue-1: a resumed tracker ran abandoned writes, which deleted a later title](bugs/catalogue-1.md)

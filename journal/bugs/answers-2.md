@@ -8,4 +8,6 @@ Found by a model testing maps and operator commands. A polled upstream added a s
 
 **Fix.** After a poll, the follower asks a stream for full maps. That state is not stored, which would cost every polled source a version at the upgrade; a new control leader that finds the new stream first still resumes.
 
-**Test.** `MapFollowTest.pollingContinuesIfANewStreamDeliversOnlyKeepAlives` failed before the fix.
+The finder then showed a likelier trigger, which that fix missed: a reopened stream of maps without tags. A substream without a quoted tag now counts as incomplete until its first update.
+
+**Tests.** `MapFollowTest.pollingContinuesIfANewStreamDeliversOnlyKeepAlives` and `UpdateStreamTest.streamOwesTheMapsWhoseTagsWereNotQuoted` failed before the fix.

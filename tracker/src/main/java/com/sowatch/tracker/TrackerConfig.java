@@ -79,6 +79,15 @@ public record TrackerConfig(
       if (url == null && isWildcard(address)) {
         throw new IllegalArgumentException("url is required, since " + address + " is a wildcard");
       }
+      if (url != null) {
+        String scheme = tls == null ? "http" : "https";
+        // At another address, a proxy may speak the other scheme.
+        if (url.getHost() == null
+            || (address.toString().equals(url.getAuthority()) && !scheme.equals(url.getScheme()))) {
+          throw new IllegalArgumentException(
+              "url is " + url + "; expected " + scheme + "://HOST:PORT");
+        }
+      }
     }
 
     /** Returns the settings with which this tracker calls itself and the others. */
@@ -136,6 +145,15 @@ public record TrackerConfig(
       Arguments.checkRange("shardCount", shardCount, 1, Limits.MAX_SHARD_COUNT);
     }
     Arguments.checkRange("servingThreadCount", servingThreadCount, 1, 256);
+    if (publicAddress != null) {
+      checkPort("publicAddress", publicAddress);
+      int maxPort = 65_536 - servingThreadCount;
+      if (isWildcard(publicAddress) || publicAddress.port() > maxPort) {
+        throw new IllegalArgumentException(
+            "publicAddress is %s; expected no wildcard, and a port up to %d"
+                .formatted(publicAddress, maxPort));
+      }
+    }
     if (admissionLimit != null) {
       Arguments.checkRange("admissionLimit", admissionLimit, 1, Integer.MAX_VALUE);
     }

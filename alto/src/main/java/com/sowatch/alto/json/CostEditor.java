@@ -5,6 +5,7 @@ import com.sowatch.alto.CostMatrix;
 import com.sowatch.alto.MapPair;
 import com.sowatch.alto.NetworkMap;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -70,6 +71,19 @@ final class CostEditor {
       throw AltoException.forSyntax(
           "the patch sets over %d costs of removed PIDs; send a full cost map"
               .formatted(MAX_TEMPORARY_COST_COUNT));
+    }
+  }
+
+  /** Throws if a cost that was set for a removed PID remains. */
+  void checkRemovedPids() {
+    if (!temporaryCosts.isEmpty()) {
+      int pairIndex = Collections.min(temporaryCosts.keySet());
+      int source = pairIndex / pids.getPidCount();
+      int destination = pairIndex % pids.getPidCount();
+      throw CostMapReader.createUnknownPidError(
+          pids.getPidName(source),
+          pids.getPidName(destination),
+          pids.getPidName(Math.max(source, destination)));
     }
   }
 

@@ -29,6 +29,8 @@ final class CostMapReader extends DocumentReader {
   /** The group that last followed each group in a row; the last element is for the row's start. */
   private final int[] nextGroups;
 
+  private boolean hasRowOperation;
+
   /**
    * Creates a reader that changes {@code costs} and {@code meta}.
    *
@@ -111,9 +113,21 @@ final class CostMapReader extends DocumentReader {
   private void checkPids(String sourceName, String destinationName) {
     for (String name : List.of(sourceName, destinationName)) {
       if (network.findPid(name) < 0) {
-        throw AltoException.forFieldValue(
-            getField(sourceName, destinationName), name, "is not a PID of the network map");
+        throw createUnknownPidError(sourceName, destinationName, name);
       }
+    }
+  }
+
+  static AltoException createUnknownPidError(
+      String sourceName, String destinationName, String name) {
+    return AltoException.forFieldValue(
+        getField(sourceName, destinationName), name, "is not a PID of the network map");
+  }
+
+  /** An operation on rows also carries costs that the document does not state. */
+  void checkRemovedPids() {
+    if (!hasRowOperation) {
+      costs.checkRemovedPids();
     }
   }
 
@@ -212,6 +226,7 @@ final class CostMapReader extends DocumentReader {
 
   @Override
   void moveDataToTree(List<String> path, ObjectNode rows) {
+    hasRowOperation = true;
     int size = network.getPidCount();
     if (path.isEmpty()) {
       if (size * size > MAX_LOADED_COST_COUNT) {

@@ -61,6 +61,7 @@ public final class MapDraft {
             isPatch ? costMeta : JsonFields.createObject(),
             meta -> checkStatedMeta(meta, isPatch));
     reader.readDocument(stream, isPatch);
+    reader.checkRemovedPids();
     costMeta = reader.getMeta();
     CostType costType = JsonFields.getCostType(costMeta, "meta/cost-type");
     costMaps = new MapPair(network, costType, costs.buildCosts());

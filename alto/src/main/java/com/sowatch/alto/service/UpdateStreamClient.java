@@ -7,7 +7,9 @@ import com.sowatch.alto.json.JsonInput;
 import com.sowatch.alto.json.MapDraft;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -22,11 +24,19 @@ public final class UpdateStreamClient {
   private final MapDraft draft;
   private boolean isReadingUpdate;
 
+  /** The substreams without a quoted tag, until their first update. */
+  private final Set<String> pendingIds = new HashSet<>();
+
   /** {@code base} must be the maps that were passed to {@link #createRequest}. */
   public UpdateStreamClient(UpstreamResources resources, SourceMaps base, InputStream input) {
     this.resources = resources;
     this.events = new EventStreamReader(input);
     this.draft = new MapDraft(base);
+    for (var substream : createRequest(resources, base).path("add").properties()) {
+      if (!substream.getValue().has("tag")) {
+        pendingIds.add(substream.getKey());
+      }
+    }
   }
 
   /** Returns the request that opens a stream. It quotes the tags of {@code base}, if any. */
@@ -47,9 +57,9 @@ public final class UpdateStreamClient {
     }
   }
 
-  /** Returns false before the first maps, and while a network map is held back. */
+  /** Returns false while the server owes a map, or a network map is held back. */
   public boolean hasConsistentMaps() {
-    return draft.hasMatchingCosts();
+    return pendingIds.isEmpty() && draft.hasMatchingCosts();
   }
 
   public boolean isReadingUpdate() {
@@ -82,6 +92,7 @@ public final class UpdateStreamClient {
     boolean isPatch =
         List.of(AltoResource.MERGE_PATCH_MEDIA_TYPE, AltoResource.JSON_PATCH_MEDIA_TYPE)
             .contains(mediaType);
+    pendingIds.remove(substreamId);
     if (substreamId.equals(resources.networkId())) {
       draft.readNetworkMap(data, isPatch);
     } else if (substreamId.equals(resources.costId())) {

@@ -98,6 +98,19 @@ class UpdateStreamTest {
   }
 
   @Test
+  void streamOwesTheMapsWhoseTagsWereNotQuoted() throws IOException {
+    List<MapPair> versions = List.of(createRandomMaps(new Random(1)));
+    var base = new SourceMaps(versions.getFirst(), "{}", "{}");
+    String stream =
+        formatStream(new UpdateStream(UpdateStreamClient.createRequest(OWN, base)), versions);
+    var client = new UpdateStreamClient(OWN, base, openText(stream));
+
+    assertThat(client.hasConsistentMaps()).isFalse();
+    readAllMaps(client, new ArrayList<>());
+    assertThat(client.hasConsistentMaps()).isTrue();
+  }
+
+  @Test
   void currentTagsSkipTheFullMapsAndOptOutSkipsPatches() throws IOException {
     Random random = new Random(1);
     List<MapPair> versions = List.of(createRandomMaps(random), createRandomMaps(random));

@@ -41,7 +41,8 @@ public record SplitRealigner(ControlStore store, Supplier<Topology> topologies) 
         }
         retainedCount += code == null ? 0 : 1;
       }
-      return 2 * retainedCount < codesByName.size() || topology.getGroupCount() >= 2 * groupCount;
+      return 4 * retainedCount < 3 * codesByName.size()
+          || topology.getGroupCount() >= 2 * groupCount;
     }
   }
 

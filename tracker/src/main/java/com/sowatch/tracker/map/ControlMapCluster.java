@@ -1,10 +1,10 @@
 package com.sowatch.tracker.map;
 
-import com.sowatch.tracker.control.ClusterView;
 import com.sowatch.http.HttpCall;
 import com.sowatch.http.HttpError;
 import com.sowatch.protocol.Json;
 import com.sowatch.replication.ReplicationException;
+import com.sowatch.tracker.control.ClusterView;
 import com.sowatch.tracker.control.ControlPlane;
 import com.sowatch.tracker.control.ControlStore;
 import com.sowatch.tracker.control.Layout;

@@ -128,7 +128,8 @@ class MapFollowTest {
         "POST",
         "/invalid/stream",
         Access.PUBLIC,
-        call -> call.sendBytes(200, "text/event-stream", "event: ping\ndata: 1\n\n".getBytes(UTF_8)));
+        call ->
+            call.sendBytes(200, "text/event-stream", "event: ping\ndata: 1\n\n".getBytes(UTF_8)));
     upstream.addRoute(
         "POST",
         "/idle/stream",
@@ -358,7 +359,6 @@ class MapFollowTest {
     }
   }
 
-
   @Test
   void serverWhoseStreamIsInvalidIsPolled() throws Exception {
     try (var _ = followStaticServer(IDLE_STREAM.replace("idle/", "invalid/"))) {
@@ -372,7 +372,8 @@ class MapFollowTest {
   void pollingContinuesIfANewStreamDeliversOnlyKeepAlives() throws Exception {
     try (var _ = followStaticServer("")) {
       cluster.assertConverges(1, 3);
-      documents.put("directory", documents.get("directory").replace("}}}", "}" + IDLE_STREAM + "}}"));
+      documents.put(
+          "directory", documents.get("directory").replace("}}}", "}" + IDLE_STREAM + "}}"));
       waitUntil(() -> getFollowStatus().equals("streaming"));
       documents.put("c", formatCosts(5));
       cluster.assertConverges(2, 5);
