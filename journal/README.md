@@ -176,6 +176,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [answers-5: a smaller map collapsed a split](bugs/answers-5.md)
 - [answers-6: a cost of a PID that the same push removes was dropped](bugs/answers-6.md)
 - [answers-7: trackers were ready with advertised addresses that nobody can use](bugs/answers-7.md)
+- [answers-8: slow backups exhausted the heap](bugs/answers-8.md)
 - [audit-1: a withdrawal that only stale trackers report does not stop cached playback](bugs/audit-1.md)
 - [batch-conflict: one conflict leaves a batch's later titles without files](bugs/batch-conflict.md)
 - [catalogue-1: a resumed tracker ran abandoned writes, which deleted a later title](bugs/catalogue-1.md)

@@ -41,6 +41,7 @@ public final class MapService implements AutoCloseable {
   private final MapSynchronizer synchronizer;
   private final MapPublisher publisher;
   private final Subscriptions subscriptions;
+  private final PinnedVersions pins;
 
   /** One version, as the content of a snapshot file. */
   public record Snapshot(long version, ResponseBody content) {}
@@ -62,13 +63,13 @@ public final class MapService implements AutoCloseable {
     synchronizer = new MapSynchronizer(replica, receiver, cluster, peerClient);
     publisher = new MapPublisher(store, replica, cluster, peerClient, executor);
     subscriptions = new Subscriptions(cluster);
+    pins =
+        new PinnedVersions(() -> replica.getActive().sources(), Runtime.getRuntime().maxMemory());
   }
 
   /** Adds the routes to {@code http}, and starts replicating and following. */
   public void start(HttpService http) {
     MapUpdater updater = new MapUpdater(publisher, replica, subscriptions);
-    var pins =
-        new PinnedVersions(() -> replica.getActive().sources(), Runtime.getRuntime().maxMemory());
     // Separate pools, so that no kind of request can starve another.
     new AdminRoutes(cluster, store, replica, publisher, updater, subscriptions, pins)
         .addRoutes(http, new HandlerPool(executor, 16));
@@ -98,7 +99,14 @@ public final class MapService implements AutoCloseable {
     MapVersion version = publisher.readLatestVersion();
     return new Snapshot(
         version.getVersion(),
-        output -> MapFile.writeVersion(version.info(), null, version.getContent(), output));
+        output -> {
+          pins.pinVersions(List.of(version.getVersion()));
+          try {
+            MapFile.writeVersion(version.info(), null, version.getContent(), output);
+          } finally {
+            pins.unpinVersions();
+          }
+        });
   }
 
   /** Returns the active topology; status 503 unless it is that of the committed version. */

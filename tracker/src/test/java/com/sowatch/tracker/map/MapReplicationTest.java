@@ -14,11 +14,16 @@ import com.sowatch.http.HttpError;
 import com.sowatch.tracker.map.MapClient.ChangeOptions;
 import com.sowatch.tracker.map.TestCluster.Node;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -490,5 +495,31 @@ class MapReplicationTest {
 
     assertThatThrownBy(() -> third.client.listChanges(null, null, 5))
         .hasMessageContaining("version 2 is not in this tracker's history");
+  }
+
+  @Test
+  void slowBackupsDoNotEachKeepAVersion() throws Exception {
+    ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    List<Future<?>> backups = new ArrayList<>();
+    try {
+      for (int cost = 4; cost < 9; cost++) {
+        MapService.Snapshot snapshot = first.service.readSnapshot();
+        var input = new PipedInputStream(1);
+        var output = new PipedOutputStream(input);
+        backups.add(
+            executor.submit(() -> {
+              snapshot.content().writeTo(output);
+              return null;
+            }));
+        TestCluster.waitUntil(() -> input.available() > 0);
+        first.pushCostPatch(cost);
+      }
+
+      assertThatThrownBy(() -> backups.getFirst().get(10, TimeUnit.SECONDS))
+          .hasCauseInstanceOf(InterruptedIOException.class);
+      assertThat(backups.getLast()).isNotDone();
+    } finally {
+      executor.shutdownNow();
+    }
   }
 }

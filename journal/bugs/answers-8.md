@@ -1,0 +1,13 @@
+# answers-8: slow backups exhausted the heap
+
+Status: fixed
+
+Found by a model testing maps and operator commands. Four backups at 5 Mbit/s, each of another version of 6,000 PIDs, beside ALTO downloads and an export, crashed a tracker with 2 GB.
+
+**Cause.** A backup kept its version outside the budget that [alto-12](alto-12.md) introduced.
+
+**Fix.** It counts against that budget. Snapshots for other trackers still do not: there is at most one for each tracker, and a client must not be able to interrupt a catch-up.
+
+**Cost.** A backup fails if slow responses hold too many later versions.
+
+**Test.** `MapReplicationTest.slowBackupsDoNotEachKeepAVersion` failed before the fix.
