@@ -172,6 +172,7 @@ public final class Catalogue {
     runEdit(edit -> {
       for (TitleRecord record : records) {
         if (record.equals(edit.findRecord(record.getId()))) {
+          UntimedWrites.recordDecisions(edit, listRecords(record.entry().name()));
           edit.changeState(record, TitleRecord.State.DELETED);
         }
       }

@@ -224,6 +224,7 @@ final class CatalogueEdit {
         && decisions.findLatestDecision(name).timeMs == 0) {
       recordReturnedState(existing); // An earlier release stored its decisions only in the record.
     }
+    UntimedWrites.recordDecisions(this, index.listRecords(name));
     if (existing != null && existing.entry().equals(registration.createEntry(existing.getId()))) {
       recordPublication(existing, retention);
       supersedeDeletion(existing, readNumber(UNVERIFIED_PREFIX + existing.getId()));
@@ -384,10 +385,8 @@ final class CatalogueEdit {
 
   void recordReturnedState(TitleRecord returned) {
     String name = returned.entry().name();
-    // The expiry of a replaced title says nothing about its name.
-    boolean mayBeExpiry =
-        returned.state() == TitleRecord.State.DELETED && returned.deletionEpochSecond() != 0;
-    if (!mayBeExpiry && returned.version() > decisions.findDecision(RETURNED_PREFIX, name).timeMs) {
+    if (!DecisionReader.mayBeExpiry(returned)
+        && returned.version() > decisions.findDecision(RETURNED_PREFIX, name).timeMs) {
       writeValue(
           RETURNED_PREFIX + name, Json.toText(new Decision(returned.state(), returned.version())));
     }

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Orders operators' writes and returned records, by the times that an edit has stored. */
 final class DecisionReader {
+  /** Bounds what replacements and merges add to the time of a decision. */
+  static final int MAX_VERSION_INCREMENT = 100;
+
   private final CatalogueEdit edit;
   private final CatalogueIndex index;
   private final long epoch;
@@ -46,6 +49,18 @@ final class DecisionReader {
       }
     }
     return Math.max(now.toEpochMilli(), latestMs + 1);
+  }
+
+  /** Returns whether only the record's version has the time of its name's latest write. */
+  boolean isDecidedByEarlierRelease(TitleRecord record) {
+    return record.version() - MAX_VERSION_INCREMENT
+        > Math.max(
+            findPublication(record).timeMs(), findLatestDecision(record.entry().name()).timeMs());
+  }
+
+  /** The expiry of a replaced title says nothing about its name. */
+  static boolean mayBeExpiry(TitleRecord record) {
+    return record.state() == TitleRecord.State.DELETED && record.deletionEpochSecond() != 0;
   }
 
   boolean hasLaterClaim(TitleRecord record) {

@@ -7,6 +7,7 @@ import static com.sowatch.tracker.control.CatalogueEdit.RETURNED_PREFIX;
 import static com.sowatch.tracker.control.CatalogueEdit.UNVERIFIED_PREFIX;
 import static com.sowatch.tracker.control.CatalogueEdit.WITHDRAWAL_PREFIX;
 import static com.sowatch.tracker.control.CatalogueEdit.YIELDED_PREFIX;
+import static com.sowatch.tracker.control.DecisionReader.MAX_VERSION_INCREMENT;
 
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.Json;
@@ -23,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * earlier restore lost.
  */
 final class DecisionRestorer {
-  /** Bounds what replacements and merges add to the time of a decision. */
-  private static final int MAX_VERSION_INCREMENT = 100;
-
   private final ControlTable backup;
   private final CatalogueEdit edit;
   private final Set<String> publishedNames = new HashSet<>();
@@ -55,7 +53,7 @@ final class DecisionRestorer {
       return false;
     }
     TitleRecord current = edit.findCurrentRecord(name);
-    if (current != null && isDecidedByEarlierRelease(current)) {
+    if (current != null && edit.decisions.isDecidedByEarlierRelease(current)) {
       edit.recordReturnedState(current);
     }
     restoreTitle(record);
@@ -66,13 +64,6 @@ final class DecisionRestorer {
       edit.reapplyDecisions(name, edit.listTitleIds(name));
     }
     return true;
-  }
-
-  private boolean isDecidedByEarlierRelease(TitleRecord record) {
-    return record.version() - MAX_VERSION_INCREMENT
-        > Math.max(
-            edit.decisions.findPublication(record).timeMs(),
-            edit.decisions.findLatestDecision(record.entry().name()).timeMs());
   }
 
   /** Only a history that had lost the deletion can have published the same id after it. */

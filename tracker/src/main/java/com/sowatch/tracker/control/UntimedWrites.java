@@ -63,9 +63,11 @@ final class UntimedWrites {
                 || latest.equals(
                     edit.decisions.findDecision(CatalogueEdit.WITHDRAWAL_PREFIX, name)));
     if (isReversed) {
+      long timeMs =
+          Math.max(current.version(), Math.max(latest.timeMs(), publication.timeMs()) + 1);
       edit.writeValue(
           CatalogueEdit.WITHDRAWAL_PREFIX + name,
-          Json.toText(new Decision(current.state(), latest.timeMs() + 1)));
+          Json.toText(new Decision(current.state(), timeMs)));
     }
     if (isReversed || claimMs != publication.claimMs()) {
       // A later time also makes followers fetch the record's history again.
@@ -76,6 +78,32 @@ final class UntimedWrites {
                   Math.max(publication.timeMs() + 1, claimMs),
                   claimMs,
                   publication.retentionSeconds())));
+    }
+  }
+
+  /**
+   * Adds to a name's history the state that an earlier release has stored only in its {@code
+   * records}. After a restore, a later publication inherits the history's state.
+   */
+  static void recordDecisions(CatalogueEdit edit, List<TitleRecord> records) {
+    for (TitleRecord record : records) {
+      if (DecisionReader.mayBeExpiry(record) || !edit.decisions.isDecidedByEarlierRelease(record)) {
+        continue;
+      }
+      String name = record.entry().name();
+      Decision withdrawal = edit.decisions.findDecision(CatalogueEdit.WITHDRAWAL_PREFIX, name);
+      if (withdrawal.timeMs() > 0 && withdrawal.equals(edit.decisions.findLatestDecision(name))) {
+        // assignTimes updates this key only while it is the latest.
+        TitleRecord.State state =
+            record.state() == TitleRecord.State.DELETED
+                ? TitleRecord.State.AVAILABLE
+                : record.state();
+        edit.writeValue(
+            CatalogueEdit.WITHDRAWAL_PREFIX + name,
+            Json.toText(new Decision(state, record.version())));
+      } else {
+        edit.recordReturnedState(record);
+      }
     }
   }
 

@@ -5,12 +5,15 @@ import static com.sowatch.admin.TitleRecord.State.DELETED;
 import static com.sowatch.admin.TitleRecord.State.WITHDRAWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
+import com.sowatch.admin.TitleRegistration;
 import com.sowatch.protocol.Json;
 import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.auth.KeyRing;
-import com.sowatch.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -29,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Random writes through trackers of this release and of ec8b68cd, which a restore must keep. */
 class MixedReleaseRestoreTest {
   private static final int NAME_COUNT = Integer.getInteger("sowatch.restore.names", 200);
+  private static final int NAMES_PER_ROUND = 50;
 
   /** Publish, withdraw, undo and delete; in upper case through the earlier release. */
   private static final String OPERATIONS = "ppwudPPWUD";
@@ -74,7 +79,128 @@ class MixedReleaseRestoreTest {
   }
 
   @Test
-  @ExpectedFailure("retained-1")
+  void writesAfterTheBackupAreReturned(@TempDir Path directory) throws Exception {
+    var random = new Random(Long.getLong("sowatch.restore.seed", 2));
+    List<String> differences = new ArrayList<>();
+    for (int round = 0; round < NAME_COUNT / NAMES_PER_ROUND; round++) {
+      Map<String, List<String>> phasesByName = new TreeMap<>();
+      for (int index = 0; index < NAMES_PER_ROUND; index++) {
+        String operations = drawEffectiveOperations(random, 3 + index % 5);
+        int[] ends = random.ints(2, 0, operations.length()).sorted().toArray();
+        List<String> phases =
+            List.of(
+                operations.substring(0, ends[0]),
+                operations.substring(ends[0], ends[1]),
+                operations.substring(ends[1]));
+        phasesByName.put(String.join("-", phases), phases);
+      }
+      differences.addAll(findRestoreDifferences(directory, phasesByName, round % 2 == 0, random));
+    }
+    assertThat(differences).as("%d differences", differences.size()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "pW--Upe",
+        "pW--DpP",
+        "pwDp--P",
+        "-pWp-UPe",
+        "P-PW-UPpe",
+        "-pw-PrPUP",
+        "-PwP-UPep",
+        "PW--UPep",
+        "P-W-r"
+      })
+  void untimedDecisionOutlastsLaterPublications(String phases, @TempDir Path directory)
+      throws Exception {
+    var random = new Random(3);
+    Map<String, List<String>> phasesByName = new TreeMap<>();
+    for (int index = 0; index < 10; index++) {
+      phasesByName.put("order " + index, Splitter.on('-').splitToList(phases));
+    }
+
+    assertThat(findRestoreDifferences(directory, phasesByName, false, random)).isEmpty();
+  }
+
+  /** A name's phases are its writes before the backup, until one follower stops, and after that. */
+  private Set<String> findRestoreDifferences(
+      Path directory,
+      Map<String, List<String>> phasesByName,
+      boolean isFollowerFirst,
+      Random random)
+      throws Exception {
+    followerRecords.clear();
+    followerRevision = 0;
+    try (var lost = new MockControlGroup(directory);
+        var restored = new MockControlGroup(directory)) {
+      MockControlGroup.Node node = lost.addNode();
+      var untimedWrites = new UntimedWrites(node.store);
+      runPhase(node, untimedWrites, phasesByName, 0);
+      ControlBackup backup = node.createBackup();
+      runPhase(node, untimedWrites, phasesByName, 1);
+      List<SignedTitleRecord> returned = new ArrayList<>(followerRecords.values());
+      runPhase(node, untimedWrites, phasesByName, 2);
+      returned.addAll(followerRecords.values());
+      Collections.shuffle(returned, random);
+      MockControlGroup.Node target = restored.addNode();
+
+      if (isFollowerFirst) {
+        returnRecords(target, returned);
+      }
+      backup.restoreInto(target.store, target.createGuard(), true);
+      returnRecords(target, returned);
+
+      return Sets.symmetricDifference(
+          Set.copyOf(describeNames(target)), Set.copyOf(describeNames(node)));
+    }
+  }
+
+  /**
+   * Leaves out the writes that the earlier release would refuse or ignore. Adds the expiry of
+   * replaced titles (e), and a repeated publication (r).
+   */
+  private static String drawEffectiveOperations(Random random, int count) {
+    var operations = new StringBuilder();
+    TitleRecord.State state = DELETED;
+    while (operations.length() < count) {
+      String choices =
+          switch (state) {
+            case AVAILABLE -> "ppPPwWWudDer";
+            case WITHDRAWN -> "ppPPuUUwdDer";
+            case DELETED -> "pP";
+          };
+      char operation = choices.charAt(random.nextInt(choices.length()));
+      operations.append(operation);
+      state =
+          STATES.getOrDefault(
+              Character.toLowerCase(operation), state == DELETED ? AVAILABLE : state);
+    }
+    return operations.toString();
+  }
+
+  private void returnRecords(MockControlGroup.Node target, List<SignedTitleRecord> records)
+      throws InterruptedException {
+    var untimedWrites = new UntimedWrites(target.store);
+    for (List<SignedTitleRecord> batch : Lists.partition(records, 50)) {
+      target.catalogue.mergeRecords(batch, signer);
+      untimedWrites.assignTimes();
+    }
+  }
+
+  private void runPhase(
+      MockControlGroup.Node node,
+      UntimedWrites untimedWrites,
+      Map<String, List<String>> phasesByName,
+      int phase)
+      throws InterruptedException {
+    for (var each : phasesByName.entrySet()) {
+      int firstDigit = String.join("", each.getValue().subList(0, phase)).length();
+      runOperations(node, untimedWrites, each.getKey(), each.getValue().get(phase), firstDigit);
+    }
+  }
+
+  @Test
   void undoAfterTheBackupOutlastsReplacementsThroughBothReleases(@TempDir Path directory)
       throws Exception {
     try (var lost = new MockControlGroup(directory);
@@ -123,6 +249,11 @@ class MixedReleaseRestoreTest {
     TitleRecord.State state = STATES.get(Character.toLowerCase(operation));
     if (Character.isUpperCase(operation)) {
       node.store.runTransaction(draft -> writeUntimed(node, draft, name, state, digit));
+    } else if (operation == 'e') {
+      catalogue.deleteRecords(catalogue.listReplacedRecords(name));
+    } else if (operation == 'r') {
+      catalogue.registerTitles(
+          guard, List.of(TitleRegistration.fromEntry(catalogue.findTitle(name))), null);
     } else if (state == null) {
       catalogue.registerTitles(
           guard, List.of(MockControlGroup.createRegistration(name, digit)), Duration.ofDays(1));
