@@ -1,5 +1,8 @@
 package com.sowatch.core.routing;
 
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
 import com.sowatch.alto.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,7 +16,7 @@ import java.util.stream.IntStream;
 
 /**
  * Splits titles that are, or within a minute will be, a large part of a shard's load, and merges
- * them when they have cooled. Its only state is how long each title has been cool.
+ * them when they have cooled. Its only state is how long each title has been cool or uneven.
  */
 public final class SplitPlanner {
   /** Below this size a swarm is no burden, and splitting it would cost offload. */
@@ -32,9 +35,19 @@ public final class SplitPlanner {
 
   private static final double PREDICTION_SECONDS = 60;
   private static final int MIN_SAMPLE_SIZE = 32;
+  private static final int MIN_KEYS_PER_PARTITION = 8;
   private static final int MERGE_DELAY_MS = 120_000;
 
+  /** A split is uneven if one partition exceeds this multiple of the mean, or this share. */
+  private static final double MAX_PARTITION_RATIO = 2;
+
+  private static final double MAX_PARTITION_SHARE = 0.75;
+
+  /** A failover or a pause distorts the reported loads for less than this time. */
+  private static final int REBALANCE_DELAY_MS = 10_000;
+
   private final Map<Integer, Long> coolSinceMs = new HashMap<>();
+  private final Map<Integer, Long> unevenSinceMs = new HashMap<>();
 
   /** Returns the splits that should replace those of {@code routing}; equal if none should. */
   public Map<Integer, TitleSplit> planSplits(
@@ -53,11 +66,13 @@ public final class SplitPlanner {
             MIN_SPLIT_VIEWER_COUNT, MAX_SHARE_OF_SHARD * totalSize / Math.max(1, loads.size()));
     Map<Integer, TitleSplit> splits = new TreeMap<>(routing.splits());
     Map<Integer, Double> titleSizes = new HashMap<>();
+    Set<Integer> hotTitleIds = new HashSet<>();
     for (ShardLoad load : loads) {
       for (ShardLoad.TitleLoad title : load.titles()) {
         double size = title.viewerCount() + title.joinsPerSecond() * PREDICTION_SECONDS;
         titleSizes.merge(title.titleId(), size, Double::sum);
         if (size > sizeLimit && loads.size() > 1) {
+          hotTitleIds.add(title.titleId());
           var whole =
               new TitleSplit(
                   List.of(new TitleSplit.Partition(0, routing.findHomeShard(title.titleId()))));
@@ -75,6 +90,21 @@ public final class SplitPlanner {
         }
       }
     }
+    unevenSinceMs.keySet().retainAll(hotTitleIds);
+    routing.splits().forEach((titleId, split) -> {
+      // Such a title can get no further partition, so only its boundaries can spread a crowd.
+      if (hotTitleIds.contains(titleId) && split.partitions().size() >= shardCount) {
+        long[] keys = mergeSamples(loads, titleId);
+        if (loads.size() < shardCount || !isUneven(split, keys)) {
+          unevenSinceMs.remove(titleId);
+        } else if (nowMs - unevenSinceMs.computeIfAbsent(titleId, _ -> nowMs) >= REBALANCE_DELAY_MS) {
+          unevenSinceMs.remove(titleId);
+          double sizeRatio = titleSizes.getOrDefault(titleId, 0.0) / sizeLimit;
+          splits.put(titleId, rebalanceSplit(split, shardCount, keys, sizeRatio));
+        }
+      }
+    });
+
     coolSinceMs.keySet().retainAll(splits.keySet());
     for (int titleId : routing.splits().keySet()) {
       if (loads.size() < shardCount || titleSizes.getOrDefault(titleId, 0.0) > sizeLimit / 2) {
@@ -94,11 +124,64 @@ public final class SplitPlanner {
             .sorted()
             .distinct()
             .toArray();
+    return divideKeys(keys, shardIds, TOLERANCE_DIVISOR);
+  }
+
+  /** Returns the title's sorted keys from all shards, in proportion to their viewers. */
+  private static long[] mergeSamples(Collection<ShardLoad> loads, int titleId) {
+    List<ShardLoad.TitleLoad> titles =
+        loads.stream()
+            .flatMap(load -> load.titles().stream())
+            .filter(title -> title.titleId() == titleId)
+            .toList();
+    // Joins do not count: the viewers that a new boundary moves also join.
+    ShardLoad.TitleLoad largest =
+        Collections.max(titles, Comparator.comparingInt(ShardLoad.TitleLoad::viewerCount));
+    double keysPerViewer = (double) largest.sampleKeys().size() / Math.max(1, largest.viewerCount());
+    return titles.stream()
+        .flatMap(title -> title.sampleKeys().stream().limit(Math.round(keysPerViewer * title.viewerCount())))
+        .mapToLong(key -> key)
+        .sorted()
+        .distinct()
+        .toArray();
+  }
+
+  private static boolean isUneven(TitleSplit split, long[] keys) {
+    double maxShare = Math.min(MAX_PARTITION_RATIO / split.partitions().size(), MAX_PARTITION_SHARE);
+    int endIndex = keys.length;
+    for (TitleSplit.Partition partition : split.partitions().reversed()) {
+      int position = Arrays.binarySearch(keys, partition.firstKey());
+      int startIndex = position < 0 ? -position - 1 : position;
+      if (endIndex - startIndex > Math.max(4 * MIN_SAMPLE_SIZE, maxShare * keys.length)) {
+        return true;
+      }
+      endIndex = startIndex;
+    }
+    return false;
+  }
+
+  private static TitleSplit rebalanceSplit(TitleSplit split, int shardCount, long[] keys, double sizeRatio) {
+    List<Integer> shardIds =
+        IntStream.concat(
+                split.partitions().stream().mapToInt(TitleSplit.Partition::shardId),
+                IntStream.range(0, shardCount))
+            .boxed()
+            .distinct()
+            .limit(keys.length / MIN_KEYS_PER_PARTITION)
+            .toList();
+    return divideKeys(keys, shardIds, chooseToleranceDivisor(sizeRatio / shardIds.size()));
+  }
+
+  private static int chooseToleranceDivisor(double partitionRatio) {
+    return partitionRatio > MIN_EVEN_PARTITION_RATIO ? EVEN_TOLERANCE_DIVISOR : TOLERANCE_DIVISOR;
+  }
+
+  private static TitleSplit divideKeys(long[] keys, List<Integer> shardIds, int toleranceDivisor) {
     List<TitleSplit.Partition> partitions = new ArrayList<>();
     for (int part = 0; part < shardIds.size(); part++) {
       partitions.add(
           new TitleSplit.Partition(
-              part == 0 ? 0 : findBoundary(keys, part, shardIds.size(), TOLERANCE_DIVISOR),
+              part == 0 ? 0 : findBoundary(keys, part, shardIds.size(), toleranceDivisor),
               shardIds.get(part)));
     }
     return new TitleSplit(partitions);
@@ -132,7 +215,7 @@ public final class SplitPlanner {
       int partCount =
           Math.min(
               (int) Math.ceil(1.5 * partitionRatio), shardSizes.length - partitions.size() + 1);
-      partCount = Math.min(partCount, keys.length / 8);
+      partCount = Math.min(partCount, keys.length / MIN_KEYS_PER_PARTITION);
       if (partition.shardId() != shardId
           || partitionRatio <= 1
           || keys.length < MIN_SAMPLE_SIZE
@@ -142,10 +225,7 @@ public final class SplitPlanner {
       }
       double partSize = partitionRatio * sizeLimit / partCount;
       shardSizes[shardId] -= partSize * (partCount - 1);
-      int toleranceDivisor =
-          partSize > MIN_EVEN_PARTITION_RATIO * sizeLimit
-              ? EVEN_TOLERANCE_DIVISOR
-              : TOLERANCE_DIVISOR;
+      int toleranceDivisor = chooseToleranceDivisor(partSize / sizeLimit);
       result.add(partition);
       for (int part = 1; part < partCount; part++) {
         int target =

@@ -1,5 +1,7 @@
 package com.sowatch.core.routing;
 
+import java.util.function.IntUnaryOperator;
+import java.util.function.IntFunction;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +20,12 @@ class SplitPlannerTest {
   private static final int TITLE = 3;
   private static final TrackerDirectory DIRECTORY =
       new TrackerDirectory(1, Collections.nCopies(SHARD_COUNT, List.of(Endpoint.fromIpv4(1, 1))));
+
+  private static final TitleSplit EVEN_SPLIT =
+      new TitleSplit(
+          IntStream.range(0, SHARD_COUNT)
+              .mapToObj(id -> new TitleSplit.Partition((long) id << 60, id))
+              .toList());
 
   private final SplitPlanner planner = new SplitPlanner();
 
@@ -59,6 +67,51 @@ class SplitPlannerTest {
     assertThat(planSplits(splits, 1_000, 0, 1_000)).isEqualTo(splits);
     assertThat(planSplits(splits, 1_000, 0, 60_000)).isEqualTo(splits);
     assertThat(planSplits(splits, 1_000, 0, 130_000)).isEmpty();
+  }
+
+  @Test
+  void crowdInOneOfAsManyPartitionsAsShardsIsSpreadOnce() {
+    List<Long> crowdKeys = keys.stream().map(key -> (3L << 60) | (key >>> 5)).toList();
+    List<ShardLoad> loads = createLoads(id -> id == 3 ? 50_000 : 0, _ -> crowdKeys);
+    assertThat(replanSplit(EVEN_SPLIT, loads, 0)).isEqualTo(EVEN_SPLIT);
+
+    TitleSplit split = replanSplit(EVEN_SPLIT, loads, 10_000);
+
+    assertThat(crowdKeys.stream().collect(groupingBy(split::findShard, counting())).values())
+        .hasSize(SHARD_COUNT)
+        .allMatch(keyCount -> keyCount <= 1.7 * keys.size() / SHARD_COUNT);
+    assertThat(replanSplit(split, loads, 11_000)).as("while viewers move").isEqualTo(split);
+    assertThat(replanSplit(split, loads, 30_000)).isEqualTo(split);
+  }
+
+  @Test
+  void briefOrSlightImbalanceMovesNoBoundary() {
+    IntFunction<List<Long>> ownKeys =
+        id -> keys.stream().map(key -> ((long) id << 60) | (key >>> 3)).toList();
+    List<ShardLoad> burst = createLoads(id -> id == 3 ? 90_000 : 10_000, ownKeys);
+    List<ShardLoad> uneven = createLoads(id -> id == 3 ? 20_000 : 10_000, ownKeys);
+
+    for (int second = 0; second < 60; second++) {
+      assertThat(replanSplit(EVEN_SPLIT, second % 20 < 5 ? burst : uneven, second * 1_000L))
+          .isEqualTo(EVEN_SPLIT);
+    }
+  }
+
+  private TitleSplit replanSplit(TitleSplit split, List<ShardLoad> loads, long nowMs) {
+    return planner
+        .planSplits(new RoutingTable(DIRECTORY, Map.of(TITLE, split)), loads, nowMs)
+        .get(TITLE);
+  }
+
+  private static List<ShardLoad> createLoads(
+      IntUnaryOperator viewerCounts, IntFunction<List<Long>> sampleKeys) {
+    return IntStream.range(0, SHARD_COUNT)
+        .mapToObj(id -> {
+          int count = viewerCounts.applyAsInt(id);
+          var title = new ShardLoad.TitleLoad(TITLE, count, 0, sampleKeys.apply(id));
+          return new ShardLoad(id, count, 0, count == 0 ? List.of() : List.of(title));
+        })
+        .toList();
   }
 
   private Map<Integer, TitleSplit> planSplits(
