@@ -69,7 +69,7 @@ public abstract sealed class ClientRecorder permits ViewerRecorder, ServerRecord
         link.setEchoFresh(false);
       }
       link.onExchangeBegun(exchange, nowMs);
-      link.firstSentLagMs = partition.getClockLagMs();
+      link.firstSentLagMs = partition.getClockLagMs() + partition.getHostLagMs();
       if (exchange.offer() != null) {
         changes = link.listChanges(exchange.offer().update());
         link.onChangesSent(changes);

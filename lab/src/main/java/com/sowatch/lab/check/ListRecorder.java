@@ -92,7 +92,7 @@ final class ListRecorder {
       if (lease.shardId == exchange.shardId() && !isHeld(lease.id, exchange.usage())) {
         leases.removeRecord(lease);
         long releasedMs =
-            Math.max(lease.grantedMs, nowMs - partition.settings.getClockToleranceMs());
+            Math.max(lease.grantedMs, nowMs + partition.getHostLagMs() - partition.settings.getClockToleranceMs());
         partition.recordObservation(
             new Observation.LeaseReleased(releasedMs, lease.sourceId, viewer.id, lease.id));
       }
@@ -135,11 +135,11 @@ final class ListRecorder {
   /**
    * The viewer ignores the list, but a tracker still must not have issued it for a silent source.
    */
-  void onStaleList(int shardId, SourceList list, long nowMs) {
+  void onStaleList(int shardId, SourceList list, int readDelayMs, long nowMs) {
     for (Assignment assignment : list.assignments()) {
       partition.recordObservation(
           new Observation.SourceListed(
-              nowMs, assignment.sourceId(), shardId, viewer.id, 0, list.titleId(), 0, 0));
+              nowMs, assignment.sourceId(), shardId, viewer.id, 0, list.titleId(), 0, 0, readDelayMs));
     }
   }
 
@@ -191,7 +191,7 @@ final class ListRecorder {
                 firstSentMs,
                 demand.titleId(),
                 demand.firstPiece(),
-                extension.endPiece()));
+                extension.endPiece(), 0));
       }
     }
     List<SourceFailure> failures = exchange.usage().failures();
@@ -276,7 +276,7 @@ final class ListRecorder {
               firstSentMs,
               list.titleId(),
               list.firstPiece() + assignment.skippedPieceCount(),
-              assignment.endPiece()));
+assignment.endPiece(), 0));
     }
   }
 

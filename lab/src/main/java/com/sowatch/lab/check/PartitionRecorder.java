@@ -1,5 +1,8 @@
 package com.sowatch.lab.check;
 
+import com.sowatch.protocol.Reply;
+import com.google.common.collect.MapMaker;
+import java.util.BitSet;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.source.TrackerTransport;
 import java.util.ArrayList;
@@ -12,6 +15,9 @@ import org.agrona.collections.Long2ObjectHashMap;
 
 /** Records the viewers and servers that one thread at a time runs. Its time must never fall. */
 public final class PartitionRecorder {
+  /** A shorter lag is only a long round trip, with which a viewer must still get its pieces. */
+  private static final int MIN_ISOLATING_LAG_MS = 1_000;
+
   final RecorderSettings settings;
   final Measurements measurements;
 
@@ -20,6 +26,9 @@ public final class PartitionRecorder {
 
   /** The highest map version served to each viewer that has gone, in case it restarts. */
   final Long2LongHashMap closedMapVersions = new Long2LongHashMap(0);
+
+  /** The seconds in which the generator's lag cut this partition off from the other hosts. */
+  final BitSet laggingSeconds = new BitSet();
 
   final AnswerChecker answers;
 
@@ -35,6 +44,8 @@ public final class PartitionRecorder {
   private long secondEndMs = 1_000;
   private int trackerFaultCount;
   private int clockLagMs;
+  private int hostLagMs;
+  private final Map<Reply, Integer> readDelaysMs = new MapMaker().weakKeys().makeMap();
 
   PartitionRecorder(
       RecorderSettings settings, ObservationRouter router, int index, Executor checkExecutor) {
@@ -96,6 +107,30 @@ public final class PartitionRecorder {
   /** Sets how far the recorded times are behind real time, in which trackers expire leases. */
   public void setClockLagMs(int lagMs) {
     clockLagMs = lagMs;
+  }
+
+  /**
+   * Sets how far this partition, at {@code nowMs}, is behind the other hosts of its run. What it
+   * sends leaves that much later than it is recorded.
+   */
+  public void setHostLagMs(int lagMs, long nowMs) {
+    hostLagMs = lagMs;
+    if (lagMs >= MIN_ISOLATING_LAG_MS) {
+      laggingSeconds.set((int) (nowMs / 1_000), (int) Math.ceilDiv(nowMs + lagMs, 1_000));
+    }
+  }
+
+  /** Notes that {@code reply} may have waited in the socket for up to {@code delayMs}. */
+  public void recordReadDelay(Reply reply, int delayMs) {
+    readDelaysMs.put(reply, delayMs);
+  }
+
+  int getReadDelayMs(Reply reply) {
+    return readDelaysMs.getOrDefault(reply, 0);
+  }
+
+  int getHostLagMs() {
+    return hostLagMs;
   }
 
   int getClockLagMs() {

@@ -227,10 +227,16 @@ final class PlaybackScorer {
     gaps.add(new DeliveryGap(fetch.lastDeliveryMs, periodEndMs));
     for (DeliveryGap gap : gaps) {
       long startMs = Math.max(gap.startMs(), periodStartMs);
-      long endMs = Math.min(gap.endMs(), periodEndMs);
-      if (endMs - StarvationChecker.STARVATION_MS >= startMs) {
-        measurements.starvations.add(
-            new StarvationChecker.Starvation(viewer.id, title.id(), fetch.piece, startMs, endMs));
+      long gapEndMs = Math.min(gap.endMs(), periodEndMs);
+      // While its generator lags, a viewer reaches no server on another host.
+      while (gapEndMs - StarvationChecker.STARVATION_MS >= startMs) {
+        int lagSecond = viewer.partition.laggingSeconds.nextSetBit((int) (startMs / 1_000));
+        long endMs = lagSecond < 0 ? gapEndMs : Math.min(gapEndMs, lagSecond * 1_000L);
+        if (endMs - StarvationChecker.STARVATION_MS >= startMs) {
+          measurements.starvations.add(
+              new StarvationChecker.Starvation(viewer.id, title.id(), fetch.piece, startMs, endMs));
+        }
+        startMs = endMs + 1_000;
       }
     }
   }

@@ -60,6 +60,7 @@ public final class ServerRecorder extends ClientRecorder {
   @Override
   void onClosed(long nowMs) {
     endAvailability(nowMs);
+    availableSeconds.andNot(partition.laggingSeconds);
     if (!availableSeconds.isEmpty()) {
       measurements.availabilities.add(
           new StarvationChecker.Availability(

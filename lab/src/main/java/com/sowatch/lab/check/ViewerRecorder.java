@@ -286,7 +286,7 @@ public final class ViewerRecorder extends ClientRecorder {
   @Override
   void onStaleReply(Reply reply, long nowMs) {
     if (reply.list() != null) {
-      lists.onStaleList(reply.shardId(), reply.list(), nowMs);
+      lists.onStaleList(reply.shardId(), reply.list(), partition.getReadDelayMs(reply), nowMs);
     }
   }
 

@@ -60,6 +60,7 @@ final class ClientSocket implements AutoCloseable {
 
   private final MessageHandler handler;
   private long discardedCount;
+  private int readCount;
 
   /** Binds a socket that only the calling thread may use. */
   ClientSocket(
@@ -104,10 +105,12 @@ final class ClientSocket implements AutoCloseable {
     return count;
   }
 
-  /** Sends the queued exchanges and handles the replies that have arrived, without blocking. */
-  void poll() {
+  /** Sends the queued exchanges and handles the replies that have arrived, without blocking. Returns whether it has read them all. */
+  boolean poll() {
     socket.flush();
+    readCount = 0;
     loop.runNow();
+    return readCount < UdpSocket.Capacity.LARGE.getMaxReadCount();
   }
 
   /** Returns the datagrams that a full buffer dropped, or that failed authentication. */
@@ -125,6 +128,7 @@ final class ClientSocket implements AutoCloseable {
   }
 
   private void receiveDatagram(ByteBuffer datagram, InetSocketAddress sender) {
+    readCount++;
     try {
       long peerId = ClientCodec.readRecipientId(datagram);
       handler.onMessage(peerId, sender, openMessage(peerId, datagram));

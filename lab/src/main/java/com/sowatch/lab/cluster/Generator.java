@@ -57,6 +57,8 @@ final class Generator implements HostRuntime, AutoCloseable {
   /** A shorter lag cannot make a retransmission timeout expire before a received reply. */
   private static final int MIN_SUSPENSION_MS = 10;
 
+  private static final int MAX_IGNORED_READ_DELAY_MS = 200;
+
   private record Arrival(long peerId, Reply reply) {}
 
   private record OtherArrival(long peerId, TrackerMessage message, Endpoint origin) {}
@@ -75,6 +77,9 @@ final class Generator implements HostRuntime, AutoCloseable {
   private final Interner<Route> routes = Interners.newStrongInterner();
   private int trackerFaultCount;
   private long discardedCount;
+
+  /** Every unread reply has arrived after this time. */
+  private long socketEmptyMs;
 
   /** Builds the group on the calling thread, which must also call {@link #runGroup}. */
   Generator(
@@ -133,12 +138,15 @@ final class Generator implements HostRuntime, AutoCloseable {
         recorder.onTrackerFault(doneMs);
       }
       recorder.setClockLagMs(time.getLagMs(clock));
+      recorder.setHostLagMs(time.getHostLagMs(clock, doneMs + MAX_STEP_MS), doneMs);
       port.receiveMessages(group::deliverTransferMessage);
       group.runUntil(Math.min(endMs, Math.min(nowMs, doneMs + MAX_STEP_MS)));
       time.setProgress(thread, group.getNowMs());
-      departures.sendUntil(time.getNowMs(clock) + 1);
-      socket.poll();
+      long pollMs = time.getNowMs(clock);
+      departures.sendUntil(pollMs + 1);
+      boolean isSocketEmpty = socket.poll();
       deliverReplies(time.getNowMs(clock));
+      socketEmptyMs = isSocketEmpty ? pollMs : socketEmptyMs;
       for (long timeMs = doneMs; timeMs < group.getNowMs(); timeMs++) {
         long lagMs = clock.getNowMs() - timeMs - 1;
         (measurements.isScored(timeMs) ? lags : warmUpLags).recordValue(lagMs);
@@ -264,6 +272,9 @@ final class Generator implements HostRuntime, AutoCloseable {
   private void deliverReplies(long nowMs) {
     for (Arrival arrival : arrivals) {
       countReply(arrival.reply(), nowMs);
+      if (nowMs - socketEmptyMs > MAX_IGNORED_READ_DELAY_MS) {
+        recorder.recordReadDelay(arrival.reply(), (int) (nowMs - socketEmptyMs));
+      }
       deliverCopy(arrival, nowMs, datagrams.sampleDelayMs(nowMs));
       deliverCopy(arrival, nowMs, datagrams.sampleDuplicateDelayMs(nowMs));
     }

@@ -34,6 +34,11 @@ final class HostTime {
     return (int) (realMs - limitTime(realMs));
   }
 
+  /** Returns how far a thread at {@code threadMs} is behind the hosts of other processes. */
+  int getHostLagMs(RunClock clock, long threadMs) {
+    return canStop ? 0 : (int) Math.max(0, clock.getNowMs() - threadMs);
+  }
+
   private long limitTime(long realMs) {
     long nowMs = realMs;
     for (int thread = 0; canStop && thread < progressMs.length(); thread++) {

@@ -209,6 +209,55 @@ class ScoringTest {
     assertThat(run.finish().getViolationCount(Promise.LIVE_SOURCE)).isPositive();
   }
 
+  /** Partition 0 has the viewer, and partition 1 the server. */
+  @ParameterizedTest
+  @CsvSource({"0, 25000, 0", "1, 25000, 0", "0, 28000, 1", "1, 28000, 1", "2, 25000, 1"})
+  void lagOfEitherHostExcusesAStarvationOnlyWhileItLasts(int laggingIndex, long endMs, int expectedCount) {
+    RunRecorder hosts = createHosts();
+    var titleIds = new BitSet();
+    titleIds.set(TITLE.id());
+    hosts.getPartition(1).addServer(2, 1, (_, _) -> {}, 0).setTitles(titleIds, 0);
+    ViewerRecorder waiting = hosts.getPartition(0).addViewer(1, 0, true, (_, _) -> {}, 0);
+    waiting.onPlay(TITLE, 0, 0);
+    hosts.getPartition(laggingIndex).setHostLagMs(7_400, 10_000);
+    waiting.onStop(endMs);
+
+    assertThat(countViolations(hosts, Promise.LIVE_SOURCE)).isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7400, 0", "4000, 1"})
+  void listThatWaitedInTheSocketCountsFromItsEarliestArrival(int delayMs, int expectedCount) {
+    RunRecorder hosts = createHosts();
+    hosts.getPartition(1).recordObservation(new Observation.MessageSent(0, 2, 0, List.of(), 0));
+    Reply reply = createReply(createRequest(1, Purpose.JOIN), 2);
+    hosts.getPartition(0).recordReadDelay(reply, delayMs);
+    hosts.getPartition(0).addViewer(1, 0, true, (_, _) -> {}, 0).receiveReply(reply, 25_000);
+
+    assertThat(countViolations(hosts, Promise.SILENCE)).isEqualTo(expectedCount);
+  }
+
+  /** The lease ends at 32 s in real time, by its expiry or by its release. */
+  @ParameterizedTest
+  @CsvSource({"false, 31000, 1", "false, 32000, 0", "true, 31000, 1", "true, 32000, 0"})
+  void leaseOnALaggingHostCountsInRealTime(boolean isReleased, long grantMs, int expectedCount) {
+    RunRecorder hosts = createHosts();
+    hosts.getPartition(1).addServer(2, 1, (_, _) -> {}, 0);
+    hosts.getPartition(0).setHostLagMs(2_000, 0);
+    Exchange join = createRequest(1, Purpose.JOIN);
+    ViewerRecorder first = hosts.getPartition(0).addViewer(1, 0, true, (_, _) -> {}, 0);
+    first.sendExchange(ENDPOINT, join, 0);
+    first.receiveReply(createReply(join, 2), 2_100);
+    if (isReleased) {
+      first.sendExchange(ENDPOINT, new Exchange(0, 1, 2, Purpose.HEARTBEAT, Stamp.NONE, 1, null, null, Usage.NONE, 0), 29_990);
+    }
+    ViewerRecorder second = hosts.getPartition(2).addViewer(3, 0, true, (_, _) -> {}, 0);
+    second.sendExchange(ENDPOINT, join, grantMs);
+    second.receiveReply(createReply(join, 2), grantMs);
+
+    assertThat(countViolations(hosts, Promise.SLOTS)).isEqualTo(expectedCount);
+  }
+
   @Test
   void refetchOfEvictedPieceIsNoStarvation() {
     viewer.addCachedPieces(TITLE.id(), 1, 9);
@@ -313,6 +362,16 @@ class ScoringTest {
     assertThat(run.finish().getViolationExamples())
         .extracting(Violation::promise)
         .containsExactlyInAnyOrder(Promise.SLOTS, Promise.HASH);
+  }
+
+  private static RunRecorder createHosts() {
+    return new RunRecorder(new RecorderSettings(0, 100_000, 30, 0, new RecorderSettings.Export(1, 50)), 3);
+  }
+
+  private static long countViolations(RunRecorder hosts, Promise promise) {
+    Measurements measurements = hosts.finish();
+    measurements.completeChecks();
+    return measurements.getViolationCount(promise);
   }
 
   private Exchange sendRequest(long sequence, Purpose purpose, long nowMs) {

@@ -43,6 +43,6 @@ class SourceCheckerTest {
   }
 
   private static Observation createListing(long timeMs, int shardId) {
-    return new Observation.SourceListed(timeMs, SOURCE_ID, shardId, 1, timeMs, 0, 0, 0);
+    return new Observation.SourceListed(timeMs, SOURCE_ID, shardId, 1, timeMs, 0, 0, 0, 0);
   }
 }
