@@ -2,7 +2,6 @@ package com.sowatch.core.runtime;
 
 import com.sowatch.alto.MapTopology;
 import com.sowatch.alto.Topology;
-import com.sowatch.core.ShardCapacity;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.retention.WakeRequest;
 import com.sowatch.core.routing.RoutingTable;
@@ -35,7 +34,7 @@ public final class NodeContext {
 
   public volatile Topology topology = MapTopology.EMPTY;
   public volatile ShardPolicy policy = ShardPolicy.DEFAULT;
-  public volatile ShardCapacity capacity = ShardCapacity.UNLIMITED;
+  public final HeapDivider heap = new HeapDivider();
   public volatile @Nullable RoutingTable routing;
 
   final int batchIntervalMs;

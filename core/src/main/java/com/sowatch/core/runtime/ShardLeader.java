@@ -170,7 +170,7 @@ public final class ShardLeader {
       drainListener = null;
     }
     try {
-      applyNodeContext();
+      applyNodeContext(nowMs);
       shard.setQueueMs(admission.queueMs());
       if (drainListener == null && log.isStarted() && !isBacklogged(nowMs)) {
         shard.tick(nowMs);
@@ -184,7 +184,7 @@ public final class ShardLeader {
 
   /** Runs {@code function} on the working state, which may be uncommitted. */
   public <T> T callShard(ShardFunction<T> function) {
-    applyNodeContext();
+    applyNodeContext(runtime.scheduler.readMs());
     return function.apply(shard, runtime.scheduler.readMs());
   }
 
@@ -210,9 +210,9 @@ public final class ShardLeader {
   }
 
   @SuppressWarnings("ReferenceEquality") // Comparing by value would cost a scan in every cycle.
-  private void applyNodeContext() {
+  private void applyNodeContext(long nowMs) {
     shard.setTopology(node.topology);
-    shard.setCapacity(node.capacity);
+    shard.setCapacity(node.heap.computeCapacity(shardId, nowMs));
     appliedRouting = Objects.requireNonNull(node.routing);
     shard.setRouting(appliedRouting);
     ShardPolicy policy = node.policy;

@@ -1,7 +1,6 @@
 package com.sowatch.tracker.shard;
 
 import com.sowatch.alto.Topology;
-import com.sowatch.core.ShardCapacity;
 import com.sowatch.core.ShardObserver;
 import com.sowatch.core.ShardPolicy;
 import com.sowatch.core.member.ClockReadings;
@@ -153,6 +152,7 @@ public final class DataPlane implements AutoCloseable {
     if (node.context.routing == null) {
       confirmationDeadlineMs = MonotonicClock.readMs() + CONFIRMATION_TIMEOUT_MS;
     }
+    node.context.heap.recordRouting(routing, MonotonicClock.readMs());
     node.context.routing = routing;
     startReceivingIfReady();
   }
@@ -308,7 +308,7 @@ public final class DataPlane implements AutoCloseable {
   private synchronized void divideHeap() {
     long heapBytes = Runtime.getRuntime().maxMemory();
     long sharedBytes = heapBytes - Math.min(IDLE_HEAP_BYTES, heapBytes / 2);
-    node.context.capacity = new ShardCapacity(sharedBytes / Math.max(1, node.replicas.size()));
+    node.context.heap.setHeap(sharedBytes, node.replicas.size());
   }
 
   private ServingThread getThread(int shardId) {

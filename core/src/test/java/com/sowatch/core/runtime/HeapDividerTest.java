@@ -1,0 +1,41 @@
+package com.sowatch.core.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sowatch.core.routing.RoutingTable;
+import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Timing;
+import com.sowatch.protocol.TrackerDirectory;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class HeapDividerTest {
+  private final HeapDivider divider = new HeapDivider();
+
+  @Test
+  void earlierShardsKeepTheirShareUntilTheMovedRecordsHaveExpired() {
+    divider.recordRouting(new RoutingTable(createDirectory(3), Map.of(), null, 6), 0);
+    divider.setHeap(600, 6);
+    assertShares(200, 100, 1_000_000);
+
+    var migration = new RoutingTable.Migration(createDirectory(3), 50);
+    divider.recordRouting(new RoutingTable(createDirectory(6), Map.of(), migration, 6), 1_000_000);
+    assertShares(200, 100, 2_000_000);
+
+    divider.recordRouting(new RoutingTable(createDirectory(6), Map.of()), 2_000_000);
+    divider.recordRouting(new RoutingTable(createDirectory(6), Map.of()), 2_300_000);
+    assertShares(200, 100, 2_000_000 + Timing.HOLDINGS_RETENTION_MS);
+    assertShares(100, 100, 2_400_000);
+  }
+
+  private void assertShares(long earlierBytes, long addedBytes, long nowMs) {
+    assertThat(divider.computeCapacity(2, nowMs).heapBytes()).isEqualTo(earlierBytes);
+    assertThat(divider.computeCapacity(3, nowMs).heapBytes()).isEqualTo(addedBytes);
+  }
+
+  private static TrackerDirectory createDirectory(int shardCount) {
+    return new TrackerDirectory(1, Collections.nCopies(shardCount, List.of(Endpoint.fromIpv4(1, 1))));
+  }
+}
