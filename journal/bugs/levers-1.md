@@ -8,8 +8,8 @@ Found by a model testing the operator's levers. With 3,000 peers in a disabled I
 
 **Fix.** They leave the index with their next heartbeat, or when a search meets them. All 20 viewers now get the peer.
 
-A second model showed the same with dormant peers: 200 disabled ones kept another ISP's from being woken. They now leave that index too. So do blocked peers, for which `blockedPeersHideNoOtherPeerAndReturnWithTheUndo` shows the same bug.
+Blocked peers had the same bug, which `blockedPeersHideNoOtherPeerAndReturnWithTheUndo` shows, and so had dormant ones: see [leases-6](leases-6.md).
 
 **Cost.** A change of the lever takes one pass over the shard's members.
 
-**Test.** `ShardAnswerTest.peersOfAServerOnlyIspHideNoOtherPeerAndReturnWithTheUndo` and `dormantPeersOfAServerOnlyIspHideNoOtherAndReturnWithTheUndo`.
+**Test.** `ShardAnswerTest.peersOfAServerOnlyIspHideNoOtherPeerAndReturnWithTheUndo`.

@@ -1,16 +1,16 @@
 package com.sowatch.core.routing;
 
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.Set;
 import com.sowatch.alto.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -91,19 +91,22 @@ public final class SplitPlanner {
       }
     }
     unevenSinceMs.keySet().retainAll(hotTitleIds);
-    routing.splits().forEach((titleId, split) -> {
-      // Such a title can get no further partition, so only its boundaries can spread a crowd.
-      if (hotTitleIds.contains(titleId) && split.partitions().size() >= shardCount) {
-        long[] keys = mergeSamples(loads, titleId);
-        if (loads.size() < shardCount || !isUneven(split, keys)) {
-          unevenSinceMs.remove(titleId);
-        } else if (nowMs - unevenSinceMs.computeIfAbsent(titleId, _ -> nowMs) >= REBALANCE_DELAY_MS) {
-          unevenSinceMs.remove(titleId);
-          double sizeRatio = titleSizes.getOrDefault(titleId, 0.0) / sizeLimit;
-          splits.put(titleId, rebalanceSplit(split, shardCount, keys, sizeRatio));
-        }
-      }
-    });
+    routing
+        .splits()
+        .forEach((titleId, split) -> {
+          // Such a title can get no further partition, so only its boundaries can spread a crowd.
+          if (hotTitleIds.contains(titleId) && split.partitions().size() >= shardCount) {
+            long[] keys = mergeSamples(loads, titleId);
+            if (loads.size() < shardCount || !isUneven(split, keys)) {
+              unevenSinceMs.remove(titleId);
+            } else if (nowMs - unevenSinceMs.computeIfAbsent(titleId, _ -> nowMs)
+                >= REBALANCE_DELAY_MS) {
+              unevenSinceMs.remove(titleId);
+              double sizeRatio = titleSizes.getOrDefault(titleId, 0.0) / sizeLimit;
+              splits.put(titleId, rebalanceSplit(split, shardCount, keys, sizeRatio));
+            }
+          }
+        });
 
     coolSinceMs.keySet().retainAll(splits.keySet());
     for (int titleId : routing.splits().keySet()) {
@@ -137,9 +140,11 @@ public final class SplitPlanner {
     // Joins do not count: the viewers that a new boundary moves also join.
     ShardLoad.TitleLoad largest =
         Collections.max(titles, Comparator.comparingInt(ShardLoad.TitleLoad::viewerCount));
-    double keysPerViewer = (double) largest.sampleKeys().size() / Math.max(1, largest.viewerCount());
+    double keysPerViewer =
+        (double) largest.sampleKeys().size() / Math.max(1, largest.viewerCount());
     return titles.stream()
-        .flatMap(title -> title.sampleKeys().stream().limit(Math.round(keysPerViewer * title.viewerCount())))
+        .flatMap(title ->
+            title.sampleKeys().stream().limit(Math.round(keysPerViewer * title.viewerCount())))
         .mapToLong(key -> key)
         .sorted()
         .distinct()
@@ -147,7 +152,8 @@ public final class SplitPlanner {
   }
 
   private static boolean isUneven(TitleSplit split, long[] keys) {
-    double maxShare = Math.min(MAX_PARTITION_RATIO / split.partitions().size(), MAX_PARTITION_SHARE);
+    double maxShare =
+        Math.min(MAX_PARTITION_RATIO / split.partitions().size(), MAX_PARTITION_SHARE);
     int endIndex = keys.length;
     for (TitleSplit.Partition partition : split.partitions().reversed()) {
       int position = Arrays.binarySearch(keys, partition.firstKey());
@@ -160,7 +166,8 @@ public final class SplitPlanner {
     return false;
   }
 
-  private static TitleSplit rebalanceSplit(TitleSplit split, int shardCount, long[] keys, double sizeRatio) {
+  private static TitleSplit rebalanceSplit(
+      TitleSplit split, int shardCount, long[] keys, double sizeRatio) {
     List<Integer> shardIds =
         IntStream.concat(
                 split.partitions().stream().mapToInt(TitleSplit.Partition::shardId),

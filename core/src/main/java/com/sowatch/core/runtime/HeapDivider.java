@@ -12,7 +12,8 @@ import java.util.TreeMap;
  */
 public final class HeapDivider {
   /** A viewer moves at its next refresh, and leaves the former shard when its leases have ended. */
-  private static final int RETENTION_MS = Timing.REFRESH_MS + Timing.BUDGET_RECLAIM_MS + Timing.HOLDINGS_RETENTION_MS;
+  private static final int RETENTION_MS =
+      Timing.REFRESH_MS + Timing.BUDGET_RECLAIM_MS + Timing.HOLDINGS_RETENTION_MS;
 
   /** By the number of shards before an addition, when their former share ends. */
   private final NavigableMap<Integer, Long> endMsByShardCount = new TreeMap<>();
@@ -30,7 +31,8 @@ public final class HeapDivider {
     shardCount = routing.createdShardCount();
     endMsByShardCount.replaceAll((_, endMs) -> Math.min(endMs, nowMs + RETENTION_MS));
     RoutingTable.Migration migration = routing.migration();
-    int previousCount = (migration == null ? routing.directory() : migration.previousDirectory()).getShardCount();
+    int previousCount =
+        (migration == null ? routing.directory() : migration.previousDirectory()).getShardCount();
     if (previousCount < shardCount) {
       endMsByShardCount.put(previousCount, Long.MAX_VALUE);
     }
@@ -40,6 +42,7 @@ public final class HeapDivider {
     endMsByShardCount.values().removeIf(endMs -> nowMs >= endMs);
     Integer previousCount = endMsByShardCount.higherKey(shardId);
     double factor = previousCount == null ? 1 : (double) shardCount / previousCount;
-    return new ShardCapacity((long) (heapBytes * Math.clamp(factor, 1, replicaCount) / replicaCount));
+    return new ShardCapacity(
+        (long) (heapBytes * Math.clamp(factor, 1, replicaCount) / replicaCount));
   }
 }

@@ -36,6 +36,7 @@ class HeapDividerTest {
   }
 
   private static TrackerDirectory createDirectory(int shardCount) {
-    return new TrackerDirectory(1, Collections.nCopies(shardCount, List.of(Endpoint.fromIpv4(1, 1))));
+    return new TrackerDirectory(
+        1, Collections.nCopies(shardCount, List.of(Endpoint.fromIpv4(1, 1))));
   }
 }

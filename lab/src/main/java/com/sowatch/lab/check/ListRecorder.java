@@ -92,7 +92,9 @@ final class ListRecorder {
       if (lease.shardId == exchange.shardId() && !isHeld(lease.id, exchange.usage())) {
         leases.removeRecord(lease);
         long releasedMs =
-            Math.max(lease.grantedMs, nowMs + partition.getHostLagMs() - partition.settings.getClockToleranceMs());
+            Math.max(
+                lease.grantedMs,
+                nowMs + partition.getHostLagMs() - partition.settings.getClockToleranceMs());
         partition.recordObservation(
             new Observation.LeaseReleased(releasedMs, lease.sourceId, viewer.id, lease.id));
       }
@@ -139,7 +141,15 @@ final class ListRecorder {
     for (Assignment assignment : list.assignments()) {
       partition.recordObservation(
           new Observation.SourceListed(
-              nowMs, assignment.sourceId(), shardId, viewer.id, 0, list.titleId(), 0, 0, readDelayMs));
+              nowMs,
+              assignment.sourceId(),
+              shardId,
+              viewer.id,
+              0,
+              list.titleId(),
+              0,
+              0,
+              readDelayMs));
     }
   }
 
@@ -191,7 +201,8 @@ final class ListRecorder {
                 firstSentMs,
                 demand.titleId(),
                 demand.firstPiece(),
-                extension.endPiece(), 0));
+                extension.endPiece(),
+                0));
       }
     }
     List<SourceFailure> failures = exchange.usage().failures();
@@ -276,7 +287,8 @@ final class ListRecorder {
               firstSentMs,
               list.titleId(),
               list.firstPiece() + assignment.skippedPieceCount(),
-assignment.endPiece(), 0));
+              assignment.endPiece(),
+              0));
     }
   }
 

@@ -35,7 +35,10 @@ sealed interface Observation {
       long timeMs, long sourceId, int shardId, Reachability reachability, boolean isAcknowledged)
       implements Observation {}
 
-  /** A reply named the source. It is the answer to an exchange sent at {@code firstSentMs}. If it was too late for the viewer, it may have waited for the generator for {@code readDelayMs}. */
+  /**
+   * A reply named the source. It is the answer to an exchange sent at {@code firstSentMs}. If it
+   * was too late for the viewer, it may have waited for the generator for {@code readDelayMs}.
+   */
   record SourceListed(
       long timeMs,
       long sourceId,
@@ -44,7 +47,8 @@ sealed interface Observation {
       long firstSentMs,
       int titleId,
       int firstPiece,
-      int endPiece, int readDelayMs)
+      int endPiece,
+      int readDelayMs)
       implements Observation {}
 
   /**

@@ -1,11 +1,11 @@
 package com.sowatch.lab.check;
 
-import com.sowatch.protocol.Reply;
 import com.google.common.collect.MapMaker;
-import java.util.BitSet;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.protocol.Reply;
 import com.sowatch.source.TrackerTransport;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -181,7 +181,8 @@ final class SourceChecker {
     measurements.add(Metric.CHECKED_LISTINGS, listing.timeMs(), 1);
     // The listing's lag does not count, since its reply may have waited for the generator.
     int lastMessageMs = source.getLastMessageMs(listing.shardId());
-    if (lastMessageMs < 0 || listing.timeMs() - listing.readDelayMs() - toleranceMs - lastMessageMs >= SILENCE_MS) {
+    if (lastMessageMs < 0
+        || listing.timeMs() - listing.readDelayMs() - toleranceMs - lastMessageMs >= SILENCE_MS) {
       recordViolation(
           Promise.SILENCE,
           listing,

@@ -105,7 +105,10 @@ final class ClientSocket implements AutoCloseable {
     return count;
   }
 
-  /** Sends the queued exchanges and handles the replies that have arrived, without blocking. Returns whether it has read them all. */
+  /**
+   * Sends the queued exchanges and handles the replies that have arrived, without blocking. Returns
+   * whether it has read them all.
+   */
   boolean poll() {
     socket.flush();
     readCount = 0;

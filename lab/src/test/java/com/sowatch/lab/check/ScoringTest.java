@@ -212,7 +212,8 @@ class ScoringTest {
   /** Partition 0 has the viewer, and partition 1 the server. */
   @ParameterizedTest
   @CsvSource({"0, 25000, 0", "1, 25000, 0", "0, 28000, 1", "1, 28000, 1", "2, 25000, 1"})
-  void lagOfEitherHostExcusesAStarvationOnlyWhileItLasts(int laggingIndex, long endMs, int expectedCount) {
+  void lagOfEitherHostExcusesAStarvationOnlyWhileItLasts(
+      int laggingIndex, long endMs, int expectedCount) {
     RunRecorder hosts = createHosts();
     var titleIds = new BitSet();
     titleIds.set(TITLE.id());
@@ -249,7 +250,10 @@ class ScoringTest {
     first.sendExchange(ENDPOINT, join, 0);
     first.receiveReply(createReply(join, 2), 2_100);
     if (isReleased) {
-      first.sendExchange(ENDPOINT, new Exchange(0, 1, 2, Purpose.HEARTBEAT, Stamp.NONE, 1, null, null, Usage.NONE, 0), 29_990);
+      first.sendExchange(
+          ENDPOINT,
+          new Exchange(0, 1, 2, Purpose.HEARTBEAT, Stamp.NONE, 1, null, null, Usage.NONE, 0),
+          29_990);
     }
     ViewerRecorder second = hosts.getPartition(2).addViewer(3, 0, true, (_, _) -> {}, 0);
     second.sendExchange(ENDPOINT, join, grantMs);
@@ -365,7 +369,8 @@ class ScoringTest {
   }
 
   private static RunRecorder createHosts() {
-    return new RunRecorder(new RecorderSettings(0, 100_000, 30, 0, new RecorderSettings.Export(1, 50)), 3);
+    return new RunRecorder(
+        new RecorderSettings(0, 100_000, 30, 0, new RecorderSettings.Export(1, 50)), 3);
   }
 
   private static long countViolations(RunRecorder hosts, Promise promise) {
