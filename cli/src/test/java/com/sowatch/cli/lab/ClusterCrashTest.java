@@ -2,7 +2,7 @@ package com.sowatch.cli.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
+import com.sowatch.cli.CpuPriority;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -38,18 +38,19 @@ class ClusterCrashTest {
 
   @BeforeAll
   @Timeout(300)
-  static void runScenario(@TempDir Path directory) throws IOException {
+  static void runScenario(@TempDir Path directory) throws Exception {
     Path file = directory.resolve("report.json");
     report =
-        LabInvocation.runLab(
-                "run",
-                LabInvocation.SCENARIOS.resolve("crashes.yaml"),
-                "--mode=cluster",
-                "--seed=1",
-                "--audit-share=1",
-                "--tracker-jvm-option=-XX:TieredStopAtLevel=1",
-                "--tracker-jvm-option=-XX:+UseSerialGC",
-                "--report=" + file)
+        CpuPriority.runWithHighPriority(() ->
+                LabInvocation.runLab(
+                    "run",
+                    LabInvocation.SCENARIOS.resolve("crashes.yaml"),
+                    "--mode=cluster",
+                    "--seed=1",
+                    "--audit-share=1",
+                    "--tracker-jvm-option=-XX:TieredStopAtLevel=1",
+                    "--tracker-jvm-option=-XX:+UseSerialGC",
+                    "--report=" + file))
             .readCleanReport(file);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.sowatch.cli.CpuPriority;
 import com.sowatch.launcher.ChildProcess;
 import com.sowatch.launcher.HomeNetworks;
 import com.sowatch.launcher.LocalCluster;
@@ -28,12 +29,13 @@ class RouterPairTest {
     assumeTrue(unshareCommand != null, "needs network namespaces and nftables");
     Path resultFile = directory.resolve("results.json");
     try (ChildProcess process =
-        NetworkNamespace.startProcess(
-            unshareCommand,
-            PairRunner.class,
-            LocalCluster.Settings.SMALL_JVM_OPTIONS,
-            List.of(directory.toString(), Json.toText(listPairs()), resultFile.toString()),
-            directory.resolve("viewers.log"))) {
+        CpuPriority.runWithHighPriority(() ->
+            NetworkNamespace.startProcess(
+                unshareCommand,
+                PairRunner.class,
+                LocalCluster.Settings.SMALL_JVM_OPTIONS,
+                List.of(directory.toString(), Json.toText(listPairs()), resultFile.toString()),
+                directory.resolve("viewers.log")))) {
       await().atMost(Duration.ofMinutes(5)).until(process::hasSucceeded);
     }
     return Stream.of(Json.MAPPER.readValue(resultFile, PairRunner.Result[].class))
