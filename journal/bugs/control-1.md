@@ -42,18 +42,29 @@ The last has no fix: one stale table cannot tell a survivor from a removed track
 **Who else knows of the first founding.** Servers, account services and content directories do, and already make the second cluster skip the ids that they know. They cannot prevent the founding: they may be behind the same partition,
 and they have the same evidence after a total loss, when a new cluster must accept writes.
 
+**Fixed: the falling map version.** The maps can be merged only after the rejoin, since a version needs a majority of the members. Meanwhile the founders answered with versions 3, 0 and 1.
+Viewers were safe, since they send the highest version that they have seen, but operators, backups and ALTO clients were not. The merge of the table now commits a minimum above both versions.
+Reads of maps wait for it, and `/v1/maps/version` answers 503. Polled every 20 ms, all three founders then went from 3 to the merged version. `status` and the metrics still show what each node has loaded.
+If no tracker merges the maps within 2 minutes, their copies count as lost, and the first cluster's map is served.
+
 **Open.** The clusters stay apart, and the repair by hand discards the second's writes, in these cases:
 
-- The first cluster has no control quorum.
-- Both used one title id. Founders without zones start at 0, as programs written for both releases expect, so this happens unless a server, an account service or a content directory reports the used ids first.
-  With zones and n titles in both together, the probability is about n / 524,288. Renumbering was rejected: the acknowledged id is in file names, so no server would hold the title.
-- Each published other content under one name, and they have no title of it in common. A merge would delete content that nobody asked to replace.
-- The second accepted a split, a change of nodes or shards, or a restore.
+| Case | Is a fix possible? |
+|---|---|
+| The first cluster has no control quorum | No: a survivor and a removed tracker with its old disk have the same table ([merge-2](merge-2.md)). Only the operator knows which cluster to keep |
+| Both used one title id | Not with both acknowledged ids, since an id names one title. A new id for one title would keep its content, but break its passes and caches; that was not built |
+| Each published other content under one name, and they have no title of it in common | No: a name gives one title, and neither client asked to replace the other's |
+| The second was restored or recovered | No: that is also what a restored cluster looks like beside leftovers, and it must not yield to them |
+| The second accepted a split, or a change of nodes or shards | Yes, but it was not tried. They would have to be replayed after the rejoin, durably and against concurrent changes. The last step that ran after the rejoin caused three bugs, and merging without them would lose them silently |
 
-Also open, without an expected failure: the map version that a tracker reports can fall between its rejoin and the merge of the maps.
+Founders without zones start at id 0, as programs written for both releases expect, so ids collide unless a server, an account service or a content directory reports the used ones first.
+With zones and n titles in both together, the probability is about n / 524,288.
+
+Leftover trackers with a quorum accept writes until they reach a restored cluster. No fix is possible: until then they see only a partition, in which they must accept writes.
+Likewise, only the wall clocks can order two writes that no message connects.
 
 **Cost.** A cluster founded with zones leaves up to half of its 1,048,576 title ids unused. A leftover tracker from before a restore stops the restored cluster's writes until 10 s after it is stopped.
 Clock skew can reverse two writes to one subject. A map source is one subject, so a later patch on one side discards a push on the other.
 
 **Tests.** `TransportTest.establishedConnectionEndsOnceFoundingIdsDiffer` fails if ids are not compared. `SecondFoundingTest` has the order of writes and the refusals. On real trackers, `MembershipFaultTest` has the merge,
-the refusal, and the expected failure `foundingsWithoutZonesOrQuorumKeepBothTitles`.
+the refusal, and the expected failure `foundingsWithoutZonesOrQuorumKeepBothTitles`. Its `mapRequestsWaitForTheMergeOfTheMaps` fails without the minimum version.

@@ -9,4 +9,4 @@ Status: fixed
 **Fix.** I removed that merge. The first cluster needs a quorum, and commits the table before any tracker rejoins.
 The third founding remained possible, since the id to join was only in memory. A tracker without a layout now reads it from the seal in its discarded data, and founds nothing.
 
-**Test.** `MembershipFaultTest.secondFoundingIsReportedAndRefusesWrites` has the refusal without a quorum. The restart has no test in the repository.
+**Test.** `MembershipFaultTest.secondFoundingIsReportedAndRefusesWrites` has the refusal without a quorum. `InterruptedRejoinTest` has the restart, and fails if the seal is not read.

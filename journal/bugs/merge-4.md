@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** My merge of the maps follows the rejoin, and nothing held changes back meanwhile.
 
-**Fix.** From the merge of the table to that of the maps, changes get 503, for at most 2 minutes. Reads still get the old map then, which stays a limit of control-1.
+**Fix.** From the merge of the table to that of the maps, changes get 503, for at most 2 minutes. Reads wait for the merged map.
 
-**Test.** `MembershipFaultTest.secondFoundingRejoinsFirstWithItsTitles` checks that the refusal ends. The refusal itself has no test.
+**Test.** `MembershipFaultTest.secondFoundingRejoinsFirstWithItsTitles` checks that the refusal ends. `mapRequestsWaitForTheMergeOfTheMaps` holds a merge open, and fails without the refusal.

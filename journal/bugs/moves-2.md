@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** The founders rejoined before their table was merged.
 
-**Fix.** I removed that merge. The first cluster needs a quorum, and commits the table before any tracker rejoins. The maps are still merged after the rejoin, which stays a limit of control-1.
+**Fix.** I removed that merge. The first cluster needs a quorum, and commits the table before any tracker rejoins. The maps are still merged after the rejoin, and reads of them wait for that.
 
-**Test.** `MembershipFaultTest.secondFoundingIsReportedAndRefusesWrites`.
+**Test.** `MembershipFaultTest.secondFoundingIsReportedAndRefusesWrites` and `mapRequestsWaitForTheMergeOfTheMaps`.

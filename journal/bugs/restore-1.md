@@ -19,3 +19,8 @@ which tracker stops meanwhile. The new leader adopts the better table by epoch, 
 **Tests.** `TermOpeningTest` fails if the term is not compared. `MembershipFaultTest.recoveryKeepsAcknowledgedWriteThatOnlyCopyHas` has the first case on processes. Both reproductions pass in 3 of 3 runs. The first had to read the copies with `allow_stale`, since a plain read now needs a quorum:
 the running trackers cannot tell lost voters from a partition, and a stale policy says that a blocked peer is absent. `tools/check-forced-recovery` is that reproduction, with its real partition. It passes, and fails on ec8b68cd (one run each).
 It takes a minute, so CI only lints it.
+
+**Why the unchanged reproduction cannot pass.** Its only failing step is a plain `GET /v1/policy` on the three survivors, after both other voters are destroyed and before `node recover`. It uses the result only for a count that it prints.
+Suppose that the two voters had been cut off from the survivors, acknowledged `unblock-peer`, and then crashed with intact disks. The survivors would have the same copies, and see the same refused connections. A 200 would then be the wrong answer of [control-7](control-7.md).
+The survivors are a majority of the members, so they could answer if every write needed such a majority. But then two of five trackers could not write after the loss of a zone, as the reproduction of control-1 requires.
+A 200 with a header that marks it as stale would let the script pass, and would mislead every client that ignores the header.

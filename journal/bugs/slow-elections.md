@@ -11,4 +11,4 @@ With only that, the drain took 33 s and over 20 terms. The target of a transfer 
 
 **Cost and limits.** Repeated split votes take longer. Syncs above about 1.3 s still need a higher `election_timeout_ms`.
 
-**Test.** `ElectionTest.electionThatTakesLongerThanItsTimeoutSucceeds` fails without the doubling. `LeadershipTransferTest.transferBesideSlowDisksTakesOneElection` has the transfer.
+**Test.** `ElectionTest.electionThatTakesLongerThanItsTimeoutSucceeds` fails without the doubling. `LeadershipTransferTest.transferBesideSlowDisksTakesOneElection` fails without the target's longer timeout. It passed 100 of 100 runs, four at a time beside eight busy loops on four cores.

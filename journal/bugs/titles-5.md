@@ -22,6 +22,6 @@ Trackers of earlier releases neither send nor check them.
 - A member kept 64 incarnations for each node, so a replica that restarted that often, as on a full disk, evicted the frozen host's entry. A process now numbers its incarnations consecutively, and takes one entry (`IncarnationGuardTest`).
   64 restarts of the whole process still evict it.
 - A failed write of the file was repeated only at the next change. Now it is every 2 s (`RecoveryTest.failedWriteOfIncarnationsIsRepeated`).
-- An append that was admitted just before a survey could be stored after its answer, and acknowledged. The sender is now checked again before the response. This race has no test.
+- An append that was admitted just before a survey could be stored after its answer, and acknowledged. The sender is now checked again before the response. `RecoveryTest.appendThatIsStoredAfterItsSenderWasReplacedIsNotAcknowledged` forces that order, and fails without the second check.
 
 **Tests.** Both cases of `RecoveryTest.replacedReplicaThatStillRunsFormsNoQuorum` fail if nothing is superseded. The reproduction passes.

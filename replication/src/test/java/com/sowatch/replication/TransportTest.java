@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -120,6 +121,22 @@ class TransportTest {
     hosts.getLast().setFoundingId("second");
 
     assertFails(client.sendRequest(2, "echo", REQUEST, TIMEOUT), "unreachable");
+  }
+
+  @Test
+  void healthyConnectionEndsOnlyAfterLastingChangeOfAddress() throws IOException {
+    Messenger client = startNode("test", 1, 'a');
+    startNode("test", 2, 'a');
+    startNode("test", 3, 'a');
+    client.sendRequest(2, "echo", REQUEST, TIMEOUT).join();
+
+    addresses.put(2, addresses.get(3));
+
+    assertThat(client.sendRequest(2, "echo", REQUEST, TIMEOUT).join()).isEqualTo(REQUEST);
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() ->
+            assertFails(client.sendRequest(2, "echo", REQUEST, TIMEOUT), "cluster test, node 3"));
   }
 
   @Test

@@ -17,6 +17,9 @@ final class Link {
   private static final long RECONNECT_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final long WARNING_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
 
+  /** A replaced process that resumes announces its address until it learns of its replacement. */
+  private static final long RELOCATION_DELAY_NANOS = Duration.ofSeconds(4).toNanos();
+
   /** Charged for each request, so that the byte limit also bounds their number. */
   private static final int REQUEST_OVERHEAD_BYTES = 1024;
 
@@ -31,6 +34,9 @@ final class Link {
   private @Nullable OutboundConnection connection;
   private long nextConnectNanos = System.nanoTime();
   private long nextWarningNanos = System.nanoTime();
+  private @Nullable InetSocketAddress connectedAddress;
+  private long nextAddressCheckNanos = System.nanoTime();
+  private @Nullable Long relocationNanos;
 
   Link(HostSettings settings, FoundingGuard guard, int nodeId, Lane lane, EventLoop loop) {
     this.guard = guard;
@@ -66,6 +72,9 @@ final class Link {
   private OutboundConnection openConnection() {
     long nowNanos = System.nanoTime();
     if (connection != null) {
+      if (connection.getCloseReason() == null && hasNodeMoved(nowNanos)) {
+        connection.close("its address has changed");
+      }
       String closeReason = connection.getCloseReason();
       if (closeReason == null) {
         return connection;
@@ -89,6 +98,25 @@ final class Link {
     String greeting = Frame.formatGreeting(settings.clusterId(), nodeId);
     var hello = new Frame(Frame.Kind.HELLO, settings.nodeId(), greeting);
     connection = new OutboundConnection(loop, settings.identity(), guard, address, nodeId, hello);
+    connectedAddress = address;
+    relocationNanos = null;
     return connection;
+  }
+
+  /** A process that has been replaced may keep a connection to the earlier address healthy. */
+  private boolean hasNodeMoved(long nowNanos) {
+    if (nowNanos - nextAddressCheckNanos < 0) {
+      return false;
+    }
+    nextAddressCheckNanos = nowNanos + RECONNECT_INTERVAL_NANOS;
+    InetSocketAddress address = settings.resolver().resolveAddress(nodeId);
+    if (address == null || address.equals(connectedAddress)) {
+      relocationNanos = null;
+      return false;
+    }
+    if (relocationNanos == null) {
+      relocationNanos = nowNanos;
+    }
+    return nowNanos - relocationNanos >= RELOCATION_DELAY_NANOS;
   }
 }

@@ -73,6 +73,11 @@ final class OutboundConnection extends Connection {
     return closeReason;
   }
 
+  /** Fails the pending requests with {@code reason}. */
+  void close(String reason) {
+    closeChannel(connectFuture.channel(), reason);
+  }
+
   boolean wasEstablished() {
     return wasEstablished;
   }

@@ -48,11 +48,9 @@ public final class Operations {
   /** Raises the number of shards. The control leader then moves titles to the added ones. */
   public int setShardCount(WriteGuard guard, int shardCount) throws InterruptedException {
     ClusterView view = control.collectView();
-    List<Integer> hostIds =
-        view.layout().getMemberIds().stream().filter(view::isAvailable).toList();
     return control
         .getLayout()
-        .updateValue(guard, "shard-count", layout -> addShards(layout, shardCount, hostIds))
+        .updateValue(guard, "shard-count", layout -> addShards(layout, shardCount, view))
         .getShards()
         .size();
   }
@@ -187,7 +185,7 @@ public final class Operations {
       throws InterruptedException {
     for (int nodeId : view.layout().getMemberIds()) {
       if (!lostIds.contains(nodeId) && !view.reports().containsKey(nodeId)) {
-        throw new IllegalArgumentException(
+        throw new ReplicationException(
             "node %d may have the latest catalogue but does not answer; start it, or name it as lost"
                 .formatted(nodeId));
       }
@@ -196,6 +194,23 @@ public final class Operations {
     var preparation = new ControlRecovery.Preparation(UUID.randomUUID().toString(), sourceId);
     for (int nodeId : survivorIds) {
       control.getRpc().callNode(nodeId, ControlRecovery.PREPARE, preparation);
+    }
+  }
+
+  /** Throws {@link ReplicationException} if a tracker that reaches more nodes could succeed. */
+  static Layout addShards(Layout layout, int shardCount, ClusterView view) {
+    List<Integer> hostIds =
+        view.layout().getMemberIds().stream().filter(view::isAvailable).toList();
+    try {
+      return addShards(layout, shardCount, hostIds);
+    } catch (IllegalArgumentException e) {
+      List<Integer> activeIds =
+          layout.getMembers().stream()
+              .filter(node -> node.state() == TrackerNode.State.ACTIVE)
+              .map(TrackerNode::id)
+              .toList();
+      var _ = addShards(layout, shardCount, activeIds);
+      throw new ReplicationException(String.valueOf(e.getMessage()), e);
     }
   }
 
@@ -262,7 +277,7 @@ public final class Operations {
     }
     for (int nodeId : survivorIds) {
       if (view.findReplica(nodeId, group) == null) {
-        throw new IllegalArgumentException(
+        throw new ReplicationException(
             "node %d has a replica of %s but does not answer; start it, or name it as lost"
                 .formatted(nodeId, group.groupId()));
       }

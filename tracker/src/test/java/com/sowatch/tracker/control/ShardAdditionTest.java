@@ -2,8 +2,10 @@ package com.sowatch.tracker.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sowatch.core.routing.RoutingTable;
+import com.sowatch.replication.ReplicationException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +81,16 @@ class ShardAdditionTest extends ModelCluster {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> Operations.addShards(growing, 9, nodeIds))
         .withMessageContaining("has not finished");
+  }
+
+  @Test
+  void refusalBecauseOfUnreachableNodeLetsAnotherTrackerTry() {
+    foundCluster(3, 6);
+    var view = new ClusterView(layout, createView().reports().headMap(2));
+
+    assertThatThrownBy(() -> Operations.addShards(layout, 8, view))
+        .isInstanceOf(ReplicationException.class);
+    assertThatIllegalArgumentException().isThrownBy(() -> Operations.addShards(layout, 5, view));
   }
 
   @Test

@@ -1,0 +1,14 @@
+# trace-5: a tracker keeps calling a replaced process
+
+Status: fixed
+
+**Found** by a model that checked a record of requests against the promises. Tracker 3 froze, was replaced on another address, and resumed during the partition {1, old 3}, {2, new 3}.
+Tracker 1 still called the old process 70 s after the partition, and the cluster was not ready until that process stopped.
+
+**Cause.** An address was resolved only to connect. The connection to the old process stayed healthy, and so outlived the change of address.
+
+**Fix.** A connection ends once the node's address has differed for 4 s (`Link`).
+
+**Rejected, by reading.** Ending it at once: a resumed process announces its address until it learns of its replacement. All members might turn to it, and it would then find no rival, and take the id back.
+
+**Test.** `TransportTest.healthyConnectionEndsOnlyAfterLastingChangeOfAddress` fails without the fix. Both variants of the reproduction pass (one run each).
