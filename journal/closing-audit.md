@@ -38,3 +38,6 @@ It covers B2 to B5, C1, C2, C4 to C11, C13, C14, A1 to A3, A7, A8, R2 and O16, a
 | The packet limit with a kill; with a partition | 9cd129e8; 8d48f633 | Both pass. An earlier run with a kill was void, since its generator lagged |
 
 **A lead.** `variable_bitrate_peak` stalled for 4.2 and 12.4 s in both runs that shared their cores with about ten other scripts. On cores of its own it passed 10 of 10 times, and 4a97d165 7 of 7. The older build was not run under the same load, and the cause was not traced.
+
+**A lead that is no regression.** A registration through a tracker that has just restarted takes about 6 s. That is the hold of [K7](bugs/K7.md), which lets followers return ids to a disk that may be an old copy. In three restarts each, it took 6.4 to 6.5 s at 4a97d165 and 6.3 to 6.8 s at 82e3f9dc; with an empty disk, 2.1 to 2.4 s on both.
+The test of K7's silent hosts, `ColdStartTest.silentHostsDoNotProveThatTheClusterHasKeptRunning`, fails without its fix.
