@@ -133,11 +133,9 @@ One file for each design decision: the problem, every option with its numbers, a
 - [paths-1: comparisons disturb small pieces on a downlink near the bitrate](bugs/paths-1.md)
 - [paths-2: on a downlink below the bitrate, comparisons discard healthy peers](bugs/paths-2.md)
 - [plain-write-delay: a write without headers that a proxy delays can run after a later one](bugs/plain-write-delay.md)
-- [retained-1: a restore loses an undo if both releases then replaced the title](bugs/retained-1.md)
 - [retained-3: small pieces stall if no tracker has ever answered](bugs/retained-3.md)
 - [W1: the demo's timing was made easier](bugs/W1.md)
 - [W2: needs without a reply counted as explicit overload](bugs/W2.md)
-- [W9: tests of real processes fail now and then under contention](bugs/W9.md)
 
 ### Fixed
 
@@ -294,6 +292,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [leases-3: a restarted tracker that missed an undo ends playback](bugs/leases-3.md)
 - [leases-4: a lease archive's padding was read as viewers](bugs/leases-4.md)
 - [leases-5: many busy peers hid one with a free window](bugs/leases-5.md)
+- [leases-6: disabled dormant peers kept another ISP's from being woken](bugs/leases-6.md)
 - [levers-1: `disable-peers` hid other ISPs' peers](bugs/levers-1.md)
 - [levers-2: `status` without a quorum shows healthy servers as down](bugs/levers-2.md)
 - [levers-3: a lost server keeps the PID of an earlier map](bugs/levers-3.md)
@@ -396,6 +395,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [restore-disk: a restore does not leave a tracker whose disk has failed](bugs/restore-disk.md)
 - [restore-leads: a restore skipped its confirmation, and forgot pinned splits](bugs/restore-leads.md)
 - [restore-staging: `restore` deletes a backup in `data_directory/restore`](bugs/restore-staging.md)
+- [retained-1: a restore loses an undo if both releases then replaced the title](bugs/retained-1.md)
 - [retained-2: a server with a hung disk does not exit on SIGTERM](bugs/retained-2.md)
 - [runbook-1: a restore revives a replaced title, and shortens its retention](bugs/runbook-1.md)
 - [runbook-2: a tracker that missed a key rotation captures its clients](bugs/runbook-2.md)
@@ -434,6 +434,10 @@ One file for each design decision: the problem, every option with its numbers, a
 - [titles-6: a forced recovery voids later decisions](bugs/titles-6.md)
 - [titles-7: a restore forgets a replaced title's retention](bugs/titles-7.md)
 - [tls-key-mismatch: a listener started with the key of another certificate](bugs/tls-key-mismatch.md)
+- [trace-1: a crowd stayed in one partition of a fully split title](bugs/trace-1.md)
+- [trace-2: `shard grow` made the existing shards refuse joins](bugs/trace-2.md)
+- [trace-3: one failed link makes `shard grow` fail](bugs/trace-3.md)
+- [trace-5: a tracker keeps calling a replaced process](bugs/trace-5.md)
 - [trickling-peer: a viewer stays on a trickling peer after its servers have moved](bugs/trickling-peer.md)
 - [two-losses: writes that two restores have lost are not ordered against each other](bugs/two-losses.md)
 - [undo-hold-clock: the hold after an undo compared two trackers' clocks](bugs/undo-hold-clock.md)
@@ -460,6 +464,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [W6: tests turned off the default of a first piece from a server](bugs/W6.md)
 - [W7: four overload checks were weakened](bugs/W7.md)
 - [W8: the checks of bans and starvation were weaker than the promises](bugs/W8.md)
+- [W9: tests of real processes fail now and then under contention](bugs/W9.md)
 - [writes-1: a refused write got 200 when it was repeated](bugs/writes-1.md)
 - [writes-2: a tracker with an old map denied a committed PID](bugs/writes-2.md)
 - [writes-3: during an upgrade, a late write reversed one that an old tracker had acknowledged](bugs/writes-3.md)
