@@ -49,6 +49,12 @@ final class DeadlineMonitor {
   /** A rate above this share of a slow downlink's is the downlink's. */
   private static final double RATE_TOLERANCE = 0.9;
 
+  /** On a full link, a transfer's rate varies by this factor around an equal share. */
+  private static final double MAX_SHARE_VARIATION = 1.5;
+
+  /** A comparison, a new connection or a lost packet can take a transfer's share for this long. */
+  private static final int MAX_CONTENTION_MS = 2_500;
+
   private static final int MIN_CHECK_SPACING_MS = 250;
   private static final int FINISH_MARGIN_MS = 150;
   private static final int MAX_STALL_TIMEOUT_MS = 8 * FIRST_VERDICT_MS;
@@ -94,6 +100,7 @@ final class DeadlineMonitor {
     job.growthCount = 0;
     job.serverRoundTripMs = 0;
     job.isKeptSlow = false;
+    job.linkLimitedMs = downlink.isSlow() ? nowMs : Long.MIN_VALUE;
     job.checkMs = nowMs + FIRST_VERDICT_MS - MIN_CHECK_SPACING_MS;
     recordSample(job, 0, 0, nowMs);
   }
@@ -177,6 +184,7 @@ final class DeadlineMonitor {
             && (bytesPerMs > SLOW_START_GROWTH * job.lastBytesPerMs
                 || isWindowLimited(job, receivedBytes, nowMs - job.silentUntilMs));
     detectSlowStart(job, receivedBytes, bytesPerMs, nowMs);
+    boolean isLinkLimited = checkLinkLimit(job, bytesPerMs, remainingBytes, nowMs);
     if (!isTooSlow) {
       long lastSafeMs =
           job.getDeadlineMs()
@@ -193,6 +201,8 @@ final class DeadlineMonitor {
       job.checkMs = nowMs + spacingMs;
     } else if (isReplacementUseless(job, transfer, receivedBytes, nowMs)) {
       job.isKeptSlow = true;
+      job.checkMs = nowMs + spacingMs;
+    } else if (isLinkLimited) {
       job.checkMs = nowMs + spacingMs;
     } else if (bytesPerMs == 0) {
       if (timeLeftMs > (downlink.isSlow() ? downlink.estimateTimeMs(remainingBytes) : 0)) {
@@ -211,6 +221,33 @@ final class DeadlineMonitor {
     }
     recordSample(job, receivedBytes, bytesPerMs, nowMs);
     return null;
+  }
+
+  /**
+   * Returns whether the transfer has recently had its share of a slow link, and replacing it now
+   * would save no deadline. Until the link is measured, the previous slow source stands for it. If
+   * the link is in fact faster, a {@link ServerComparison} replaces the transfer.
+   */
+  private boolean checkLinkLimit(PieceJob job, double bytesPerMs, int remainingBytes, long nowMs) {
+    boolean isMeasured = downlink.isMeasured();
+    if (isMeasured ? downlink.isFast() : slowSourceCount == 0) {
+      return false;
+    }
+    double shareBytesPerMs =
+        (isMeasured ? downlink.getExpectedBytesPerMs() : slowBytesPerMs)
+            / Math.max(1, downlink.getTransferCount());
+    if (bytesPerMs >= shareBytesPerMs / MAX_SHARE_VARIATION) {
+      job.linkLimitedMs = nowMs;
+    }
+    double slackMs = job.getDeadlineMs() - nowMs - remainingBytes / shareBytesPerMs;
+    boolean isContended = downlink.getTransferCount() > 1 || job.comparisonCount > 0;
+    return wasLinkLimited(job, nowMs)
+        && (bytesPerMs > 0 || (isContended && nowMs - job.lastProgressMs < FIRST_VERDICT_MS))
+        && (slackMs < 0 || (isContended && slackMs > getSwitchMs() + 2 * MIN_CHECK_SPACING_MS));
+  }
+
+  static boolean wasLinkLimited(PieceJob job, long nowMs) {
+    return nowMs < job.linkLimitedMs + MAX_CONTENTION_MS;
   }
 
   /**
@@ -301,7 +338,14 @@ final class DeadlineMonitor {
   boolean isLagging(PieceJob job, Transfer transfer, long nowMs) {
     // A comparison would make a piece late that is only at risk.
     long timeLeftMs = job.getDeadlineMs() - nowMs + (wasPieceLate ? 0 : FIRST_VERDICT_MS);
+    // Any request would beat a transfer whose share the others have taken for a moment.
+    boolean isDisplaced =
+        downlink.isSlow()
+            && downlink.getTransferCount() > 1
+            && job.linkLimitedMs < nowMs
+            && wasLinkLimited(job, nowMs);
     return nowMs >= job.firstVerdictMs
+        && !isDisplaced
         && job.lastBytesPerMs > 0
         && !downlink.isSlotRate(job.lastBytesPerMs)
         && transfer.getLength() - job.lastReceivedBytes

@@ -10,9 +10,15 @@ final class Downlink {
   /**
    * The rates of one completed transfer.
    *
-   * @param totalBytesPerMs the rate of all transfers together, if they ran as fast as this one
+   * @param totalBytesPerMs the rate of all transfers together
+   * @param concurrency the mean number of transfers, including this one
    */
-  record Sample(double bytesPerMs, double totalBytesPerMs) {}
+  record Sample(double bytesPerMs, double totalBytesPerMs, double concurrency) {
+    /** For transfers that all ran equally fast. */
+    Sample(double bytesPerMs, double totalBytesPerMs) {
+      this(bytesPerMs, totalBytesPerMs, totalBytesPerMs / bytesPerMs);
+    }
+  }
 
   /** Below this share of the slot rate, a link is too slow to judge a source by. */
   private static final double MIN_FAST_SHARE = 0.85;
@@ -80,10 +86,23 @@ final class Downlink {
         receivedBytes / Math.max(1, sharedMs - job.startSharedMs));
   }
 
+  /**
+   * As {@link #measureTransfer}, with the {@code otherBytes} that other transfers received
+   * meanwhile. They share a full link unequally, so the fastest one would overstate its rate.
+   */
+  Sample measureLink(PieceJob job, int receivedBytes, long otherBytes, long nowMs) {
+    Sample sample = measureTransfer(job, receivedBytes, nowMs);
+    double linkBytesPerMs =
+        (double) (receivedBytes + otherBytes) / Math.max(1, nowMs - job.latestAttemptMs);
+    return isSlotRate(linkBytesPerMs)
+        ? sample
+        : new Sample(sample.bytesPerMs(), linkBytesPerMs, sample.concurrency());
+  }
+
   void recordSample(Sample sample) {
     totalBytesPerMs = Math.max(sample.totalBytesPerMs(), DECAY_FACTOR * totalBytesPerMs);
     peakBytesPerMs = Math.max(peakBytesPerMs, totalBytesPerMs);
-    if (sample.totalBytesPerMs() > MIN_OVERLAP_FACTOR * sample.bytesPerMs()) {
+    if (sample.concurrency() > MIN_OVERLAP_FACTOR) {
       isOverlapSlow = !isSlotRate(sample.bytesPerMs());
     }
   }

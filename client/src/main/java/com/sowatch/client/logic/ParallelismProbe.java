@@ -11,6 +11,9 @@ final class ParallelismProbe {
   /** One more transfer must add this share of the rate of each other one. */
   private static final double MIN_GAIN = 0.4;
 
+  /** Below the bitrate, a second transfer need only fill the round trip between two pieces. */
+  private static final double MIN_OVERLAP_GAIN = 0.05;
+
   /** A count that gained nothing is tried again after this time. */
   private static final int RETRY_MS = 60_000;
 
@@ -28,8 +31,7 @@ final class ParallelismProbe {
   }
 
   void recordSample(Downlink.Sample sample, long nowMs) {
-    long concurrency = Math.round(sample.totalBytesPerMs() / sample.bytesPerMs());
-    int count = Numbers.clamp(concurrency, 1, Limits.MAX_LIST_SIZE);
+    int count = Numbers.clamp(Math.round(sample.concurrency()), 1, Limits.MAX_LIST_SIZE);
     // One more transfer begins with a handshake and slow start, so one low sample proves nothing.
     boolean isRecent = nowMs - sampledMs[count] < RETRY_MS;
     totalBytesPerMs[count] =
@@ -61,9 +63,17 @@ final class ParallelismProbe {
             || totalBytesPerMs[count] < playbackBytesPerMs)
         && (totalBytesPerMs[count + 1] == 0
             || nowMs - sampledMs[count + 1] >= RETRY_MS
-            || totalBytesPerMs[count + 1] >= totalBytesPerMs[count] * (1 + MIN_GAIN / count))) {
+            || totalBytesPerMs[count + 1] >= totalBytesPerMs[count] * (1 + computeRequiredGain(count, pieceBytes, playbackBytesPerMs)))) {
       count++;
     }
     return count;
+  }
+
+  private double computeRequiredGain(int count, int pieceBytes, double playbackBytesPerMs) {
+    boolean isOverlapNeeded =
+        count == 1
+            && totalBytesPerMs[count] < playbackBytesPerMs
+            && count < downlink.countTimelyTransfers(pieceBytes);
+    return isOverlapNeeded ? MIN_OVERLAP_GAIN : MIN_GAIN / count;
   }
 }

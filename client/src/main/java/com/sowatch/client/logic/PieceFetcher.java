@@ -50,6 +50,7 @@ public final class PieceFetcher {
   private final FailureAttribution attribution;
   private final UsageCounter usage = new UsageCounter();
   private final ServerComparison comparison;
+  private long endedTransferBytes;
 
   /** Null while no title is playing. */
   private @Nullable JobQueue queue;
@@ -197,6 +198,11 @@ public final class PieceFetcher {
           && !transfer.isDirect()
           && selector.handleWindowMiss(transfer, failure, nowMs)) {
         job.waitingSinceMs = nowMs;
+        if (DeadlineMonitor.wasLinkLimited(job, nowMs)) {
+          // No transfer on this link fits a window, and a second miss would blame the source.
+          downlink.recordSample(
+              downlink.measureTransfer(job, environment.getReceivedBytes(transfer), nowMs));
+        }
       } else if (!job.isWaiting()) {
         discardSource(job, transfer, failure, nowMs);
       }
@@ -232,7 +238,8 @@ public final class PieceFetcher {
     // A search's request has been receiving since before it became the job's transfer.
     long attemptBytes =
         transfer.getLength() * (1 + nowMs - job.latestAttemptMs) / (1 + nowMs - transfer.startedMs);
-    Downlink.Sample sample = downlink.measureTransfer(job, (int) attemptBytes, nowMs);
+    long otherBytes = countOtherBytes(job) - job.startOtherBytes;
+    Downlink.Sample sample = downlink.measureLink(job, (int) attemptBytes, otherBytes, nowMs);
     if (transfer.getLength() >= MIN_SAMPLE_SHARE * queue.title.pieceBytes()) {
       downlink.recordSample(sample);
       queue.recordSample(sample, nowMs);
@@ -388,12 +395,17 @@ public final class PieceFetcher {
         cancelTransfer(job, nowMs);
         return Long.MAX_VALUE;
       }
-      // A piece that was queued before its turn does not hold playback up yet.
-      long earliestMs = job.turnMs + (job.waitingSinceMs < job.turnMs ? PREFETCH_WAIT_MS : 0);
+      long listTimeoutMs = selector.findListTimeoutMs(title.id(), job.piece, nowMs);
+      // A piece that was queued before its turn does not hold playback up yet, but a wait by each
+      // piece for the same list would.
+      long earliestMs =
+          job.waitingSinceMs < job.turnMs
+              ? Math.max(job.turnMs, Math.min(job.turnMs, listTimeoutMs) + PREFETCH_WAIT_MS)
+              : job.turnMs;
       long directMs =
           Math.min(
               Math.max(job.waitingSinceMs + MIN_WAIT_MS, latestStartMs - DIRECT_SLACK_MS),
-              Math.max(earliestMs, selector.findListTimeoutMs(title.id(), job.piece, nowMs)));
+              Math.max(earliestMs, listTimeoutMs));
       if (nowMs < directMs) {
         return directMs;
       }
@@ -423,9 +435,23 @@ public final class PieceFetcher {
     job.attemptCount++;
     job.firstAttemptMs = Math.min(job.firstAttemptMs, nowMs);
     job.waitingSinceMs = Long.MAX_VALUE;
+    job.startOtherBytes = countOtherBytes(job);
     downlink.onTransferStarted(job, nowMs);
     monitor.onTransferStarted(job, transfer, nowMs);
     silenceMonitor.onTransferStarted(job, transfer, nowMs);
+  }
+
+  /** Returns the bytes of all past and running transfers, except the running one of {@code job}. */
+  private long countOtherBytes(PieceJob job) {
+    long byteCount = endedTransferBytes;
+    if (queue != null) {
+      for (PieceJob other : queue.jobs) {
+        if (other != job && other.transfer != null) {
+          byteCount += environment.getProgressBytes(other.transfer);
+        }
+      }
+    }
+    return byteCount;
   }
 
   /** Ends the job's search once a listed source or one of its own requests has sent a byte. */
@@ -537,6 +563,7 @@ public final class PieceFetcher {
       job.offset += keptBytes;
     }
     job.transfer = null;
+    endedTransferBytes += environment.getProgressBytes(transfer);
     downlink.onTransferEnded(nowMs);
   }
 

@@ -40,6 +40,12 @@ final class PieceJob {
   /** The downlink's shared time at {@link #latestAttemptMs}. */
   double startSharedMs;
 
+  /** The bytes that all other transfers had received at {@link #latestAttemptMs}. */
+  long startOtherBytes;
+
+  /** The latest time at which the viewer's own link explained the running transfer's rate. */
+  long linkLimitedMs;
+
   long checkMs;
   long lastCheckMs;
   int lastReceivedBytes;

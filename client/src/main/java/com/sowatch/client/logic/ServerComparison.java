@@ -71,6 +71,10 @@ final class ServerComparison {
 
   private int shortfallCount;
   private long shortfallStartMs;
+
+  /** The highest total rate of the shortfall. A single sample may include a lost packet's pause. */
+  private double shortfallBytesPerMs;
+
   private long lostMs = Long.MIN_VALUE;
   private int backoffMs;
   private Downlink.Sample latestSample = new Downlink.Sample(0, 0);
@@ -88,7 +92,9 @@ final class ServerComparison {
       shortfallCount = 0;
     } else if (shortfallCount++ == 0) {
       shortfallStartMs = job.latestAttemptMs;
+      shortfallBytesPerMs = 0;
     }
+    shortfallBytesPerMs = Math.max(shortfallBytesPerMs, sample.totalBytesPerMs());
     latestSample = sample;
   }
 
@@ -101,7 +107,9 @@ final class ServerComparison {
         && job.attemptCount == 1) {
       shortfallCount = 0;
       tryStart(job, transfer, latestSample.bytesPerMs(), nowMs);
-      referenceBytesPerMs = latestSample.totalBytesPerMs();
+      // A source that has lost over a third of its rate since then has really become slower.
+      referenceBytesPerMs =
+          Math.min(shortfallBytesPerMs, MIN_SPEEDUP * latestSample.totalBytesPerMs());
     }
   }
 

@@ -267,6 +267,7 @@ public final class ViewerAgent {
   public void onTransferFailed(Transfer transfer, FailureKind failure, long nowMs) {
     if (!transfer.isCopy()) {
       fetcher.onTransferFailed(transfer, failure, nowMs);
+      leaseTable.timing.setLinkSlow(fetcher.isLinkSlow());
     } else if (copier != null && copier.isRunning(transfer)) {
       copier.onTransferFailed(transfer, failure, nowMs);
     }

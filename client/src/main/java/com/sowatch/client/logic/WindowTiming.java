@@ -67,6 +67,10 @@ final class WindowTiming {
     return isLinkSlow;
   }
 
+  void setLinkSlow(boolean isSlow) {
+    isLinkSlow = isSlow;
+  }
+
   void recordOverrun() {
     overrunMarginMs = Math.min(MARGIN_LIMIT_MS, 2 * overrunMarginMs + OVERRUN_STEP_MS);
   }

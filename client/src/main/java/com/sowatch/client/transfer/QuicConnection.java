@@ -1,5 +1,6 @@
 package com.sowatch.client.transfer;
 
+import io.netty.handler.codec.quic.QuicStreamType;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.source.quic.RequestStreams;
 import io.netty.buffer.Unpooled;
@@ -33,6 +34,8 @@ final class QuicConnection {
    */
   private static final int STREAM_TIMEOUT_SECONDS = 6;
 
+  private static final int STREAM_RETRY_MS = 20;
+
   /** RFC 9114 section 7.2.8: receivers ignore it. Netty cannot send QUIC's own PING. */
   private static final long RESERVED_FRAME_TYPE = 0x40;
 
@@ -50,6 +53,17 @@ final class QuicConnection {
   }
 
   void startDownload(Download download) {
+    if (download.isEnded()) {
+      return;
+    }
+    if (channel.isActive() && channel.peerAllowedStreams(QuicStreamType.BIDIRECTIONAL) <= 0) {
+      // After a lost MAX_STREAMS frame, only the last allowed stream prompts the next one.
+      var unusedRetry =
+          channel
+              .eventLoop()
+              .schedule(() -> startDownload(download), STREAM_RETRY_MS, TimeUnit.MILLISECONDS);
+      return;
+    }
     var initializer =
         new Http3RequestStreamInitializer() {
           @Override

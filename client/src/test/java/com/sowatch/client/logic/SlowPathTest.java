@@ -275,7 +275,6 @@ class SlowPathTest extends ClusterFixture {
   }
 
   @Test
-  @ExpectedFailure("paths-2")
   void peerThatAComparisonSlowsDownIsKept() {
     Title title = createTitle(1, 8_000);
     TestViewer peer = addPeer(title, 8);
@@ -293,13 +292,53 @@ class SlowPathTest extends ClusterFixture {
         .noneMatch(failure -> failure.sourceId() == peer.getPeerId());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {200, 300, 420})
+  void firstPiecesOnASlowDownlinkBlameNoPeer(int downlinkBytesPerMs) {
+    TestViewer peer = cluster.addSeeder(TITLE, 2);
+    viewer.downlinkBytesPerMs = downlinkBytesPerMs;
+    viewer.agent.setStartDirect(true);
+    openTitle(TITLE);
+    new TestReader(viewer, 0, 0, _ -> 500_000);
+
+    assertAssignedSource(viewer.fetchPieces(8), peer);
+    assertThat(viewer.getReportedFailures())
+        .noneMatch(failure -> failure.sourceId() == peer.getPeerId());
+  }
+
+  @Test
+  void unequalSharesOfAFullDownlinkDoNotAddSlots() {
+    var downlink = new Downlink(ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND);
+    var probe = new ParallelismProbe(downlink);
+    probe.recordSample(new Downlink.Sample(500, 500), 0);
+    var job = new PieceJob(0, 0, 0);
+    downlink.onTransferStarted(job, 0);
+    downlink.onTransferStarted(new PieceJob(1, 0, 0), 0);
+
+    Downlink.Sample sample = downlink.measureLink(job, 450_000, 50_000, 1_000);
+    downlink.recordSample(sample);
+    probe.recordSample(sample, 1_000);
+
+    assertThat(downlink.isSlow()).isTrue();
+    assertThat(probe.findUsefulCount(1, 450_000, 1_000, 1_000)).isEqualTo(1);
+  }
+
+  @Test
+  void smallGainKeepsASecondTransferOnlyBelowTheBitrate() {
+    var probe = new ParallelismProbe(new Downlink(ViewerSettings.DEFAULT_SLOT_BITS_PER_SECOND));
+    probe.recordSample(new Downlink.Sample(215, 215), 0);
+    probe.recordSample(new Downlink.Sample(120, 240), 600);
+
+    assertThat(probe.findUsefulCount(1, 64_000, 250, 600)).isGreaterThan(1);
+    assertThat(probe.findUsefulCount(1, 64_000, 200, 600)).isEqualTo(1);
+  }
+
   @Test
   void smallPiecesPlayWithoutABuffer() {
     assertThat(measureStallMsOfSmallPieces()).isLessThan(3_000);
   }
 
   @Test
-  @ExpectedFailure("retained-3")
   void smallPiecesPlayIfNoTrackerHasEverAnswered() {
     cluster.shards.forEach(shard -> shard.isReachable = false);
     assertThat(measureStallMsOfSmallPieces()).isLessThan(3_000);

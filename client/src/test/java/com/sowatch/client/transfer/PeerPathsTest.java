@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import java.util.ArrayList;
+import java.util.List;
 import com.sowatch.client.logic.Path;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
@@ -98,6 +100,22 @@ class PeerPathsTest {
 
     source.admission.setSlotCount(1);
     assertThat(viewer.startFetch(path, source.createTicket(1), 0).awaitFailure()).isNull();
+  }
+
+  @Test
+  void requestsWaitForTheSourceToAllowMoreStreams() {
+    Path path = viewer.openPath(source.getEndpoint(false), source.getFingerprint(), false);
+    source.admission.setSlotCount(0);
+    List<TestPeer.Fetch> fetches = new ArrayList<>();
+
+    // No packet is read within one task, so the limit stays as after a lost MAX_STREAMS frame.
+    viewer.runOnLoop(() -> {
+      for (int i = 0; i < 40; i++) {
+        fetches.add(viewer.startFetch(path, source.createTicket(1), 0));
+      }
+    });
+
+    assertThat(fetches).extracting(TestPeer.Fetch::awaitFailure).containsOnly(FailureKind.REFUSED);
   }
 
   @Test

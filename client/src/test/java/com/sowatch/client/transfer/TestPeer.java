@@ -148,7 +148,7 @@ final class TestPeer implements PieceStore, AutoCloseable {
   }
 
   void runOnLoop(Runnable task) {
-    CompletableFuture.runAsync(task, loop).join();
+    CompletableFuture.runAsync(task, loop.inEventLoop() ? Runnable::run : loop).join();
   }
 
   @Override
