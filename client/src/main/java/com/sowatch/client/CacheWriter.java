@@ -44,6 +44,7 @@ final class CacheWriter {
   private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
   private long diskBytes = Long.MAX_VALUE;
   private int playedPieceBytes = 1;
+  private int playedTitleId = -1;
 
   /** {@code stateRestorer} repairs the directory that holds the cache. */
   CacheWriter(
@@ -67,14 +68,22 @@ final class CacheWriter {
       boolean isStored = false;
       List<PieceId> lostPieces = List.of();
       if (isVerified) {
-        isStored = cache.tryStorePiece(id, manifest, bytes);
+        // Memory has room for prefetched pieces, and a cache of one piece has none.
+        boolean hasSpace =
+            cache.computeDiskBytes(manifest.getPieceBytes()) >= 2L * manifest.getPieceBytes();
+        isStored = hasSpace && cache.tryStorePiece(id, manifest, bytes);
         if (!isStored) {
           stateRestorer.run();
           lostPieces = cache.removeMissingPieces();
-          isStored = repairAndStore(id, manifest, bytes);
+          if (hasSpace) {
+            isStored = repairAndStore(id, manifest, bytes);
+          } else {
+            logWriteFailure("the disk is nearly full");
+          }
         }
       }
-      return new Result(isVerified, isStored, lostPieces, cache.computeDiskBytes());
+      return new Result(
+          isVerified, isStored, lostPieces, cache.computeDiskBytes(manifest.getPieceBytes()));
     });
   }
 
@@ -82,7 +91,17 @@ final class CacheWriter {
   void applyResult(Result result) {
     result.lostPieces().forEach(lost -> inventory.removePiece(lost.titleId(), lost.piece()));
     diskBytes = result.diskBytes();
-    inventory.setMaxSize(Math.min(cacheBytes, diskBytes), playedPieceBytes);
+    updateMaxSize();
+  }
+
+  /**
+   * Manifests displace only whole pieces. That of the played title displaces none, because no
+   * eviction could remove it.
+   */
+  private void updateMaxSize() {
+    long manifestBytes = cache.countManifestBytes(playedTitleId);
+    long limitBytes = cacheBytes - manifestBytes / playedPieceBytes * playedPieceBytes;
+    inventory.setMaxSize(Math.min(limitBytes, diskBytes), playedPieceBytes);
   }
 
   void endStore(PieceId id) {
@@ -94,7 +113,8 @@ final class CacheWriter {
   void preparePlayback(int titleId, Manifest manifest) {
     prepareTitle(titleId, manifest);
     playedPieceBytes = manifest.getPieceBytes();
-    inventory.setMaxSize(Math.min(cacheBytes, diskBytes), playedPieceBytes);
+    playedTitleId = titleId;
+    updateMaxSize();
   }
 
   void deleteIfUnused(PieceId id) {
@@ -135,7 +155,7 @@ final class CacheWriter {
     if (!manifest.getDigest().equals(cache.findDigest(titleId))) {
       inventory.evictTitles(id -> id == titleId);
     }
-    inventory.setPieceSize(titleId, manifest.getPieceBytes());
+    inventory.setPieceSizes(titleId, manifest.getPieceBytes(), manifest.getByteCount());
   }
 
   /** Waits for the queued changes. Call it off the event loop, after the last change. */
@@ -148,10 +168,14 @@ final class CacheWriter {
       cache.storePiece(id, manifest, bytes);
       return true;
     } catch (IOException e) {
-      if (warningThrottle.tryAcquire()) {
-        LOGGER.warn("Cannot write the cache; playing from memory: {}", e.toString());
-      }
+      logWriteFailure(e.toString());
       return false;
+    }
+  }
+
+  private void logWriteFailure(String cause) {
+    if (warningThrottle.tryAcquire()) {
+      LOGGER.warn("Cannot write the cache; playing from memory: {}", cause);
     }
   }
 

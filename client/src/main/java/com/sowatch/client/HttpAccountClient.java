@@ -10,6 +10,7 @@ import com.sowatch.protocol.content.TitleDescriptor;
 import com.sowatch.protocol.tls.ClientTls;
 import com.sowatch.source.net.MultiAddressClient;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -132,6 +133,9 @@ public final class HttpAccountClient implements AccountClient {
       response = Futures.awaitResult(sender.sendAsync(request, method, new byte[0]), TIMEOUT);
       ClientTls.checkServerCertificate(response);
     } catch (IOException e) {
+      if (e instanceof InterruptedIOException && Thread.currentThread().isInterrupted()) {
+        throw e;
+      }
       throw new IOException(prefix + ServiceRequests.describeFailure(e), e);
     }
     int status = response.statusCode();

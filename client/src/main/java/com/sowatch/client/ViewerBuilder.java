@@ -69,7 +69,10 @@ public final class ViewerBuilder {
     return this;
   }
 
-  /** Bounds the cached pieces of all titles. The cache always has room for one piece. */
+  /**
+   * Bounds the cached pieces, and the manifests of all but the open title. The cache always has
+   * room for one piece.
+   */
   public ViewerBuilder setCacheBytes(long byteCount) {
     Arguments.checkRange("cacheBytes", byteCount, 1, Long.MAX_VALUE);
     cacheBytes = byteCount;

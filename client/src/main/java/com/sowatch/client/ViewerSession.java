@@ -113,7 +113,8 @@ final class ViewerSession
     grantedPeerId = credentials.getPeerId();
     this.listener = listener;
     for (PieceId id : cache.loadPieces()) {
-      inventory.setPieceSize(id.titleId(), cache.getPieceBytes(id.titleId()));
+      inventory.setPieceSizes(
+          id.titleId(), cache.getPieceBytes(id.titleId()), cache.getByteCount(id.titleId()));
       inventory.addPieces(id.titleId(), id.piece(), id.piece() + 1);
     }
     cache.loadRetentionValues().forEach(inventory::putRetentionValue);
@@ -337,6 +338,9 @@ final class ViewerSession
 
   @Override
   public void onReply(Reply reply) {
+    if (agent == null) {
+      return; // It answers an earlier process on the same port.
+    }
     silenceTimer.recordReply();
     uploader.onReply(reply, transfers.isIdle());
     if (playing != null

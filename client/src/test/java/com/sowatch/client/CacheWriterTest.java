@@ -69,6 +69,49 @@ class CacheWriterTest implements PieceInventory.Listener {
   }
 
   @Test
+  void diskWithoutRoomForAPrefetchedPieceIsNotUsed() throws IOException {
+    writer.replaceManifest(1, manifest).join();
+    Path other = Files.write(disk.getPath("/other"), new byte[15 * PIECE_BYTES / 2]);
+    assertThat(IntStream.range(0, 3)).noneMatch(this::storePiece);
+
+    Files.delete(other);
+
+    assertThat(IntStream.range(3, 6)).allMatch(this::storePiece);
+  }
+
+  @Test
+  void writeErrorsOnADiskWithSpaceEvictNothing() {
+    IntStream.range(0, 6).forEach(this::storePiece);
+
+    for (int piece = 6; piece < 12; piece++) {
+      Thread.currentThread().interrupt(); // This fails every operation on a FileChannel.
+      boolean isStored = storePiece(piece);
+      Thread.interrupted();
+      assertThat(isStored).isFalse();
+    }
+
+    assertThat(countHeldPieces()).isEqualTo(6);
+  }
+
+  @Test
+  void failedDeletionIsRepeatedUnlessThePieceIsStoredAgain() throws IOException {
+    IntStream.range(0, 3).forEach(this::storePiece);
+    Path directory = disk.getPath("/cache");
+    Path moved = Files.move(directory, disk.getPath("/moved"));
+    Files.createSymbolicLink(directory, directory);
+    for (int piece = 0; piece < 3; piece++) {
+      inventory.removePiece(1, piece);
+      onPieceEvicted(1, piece);
+    }
+    Files.delete(directory);
+    Files.move(moved, directory);
+
+    storePiece(1);
+
+    assertThat(new PieceCache(directory).loadPieces()).containsExactly(new PieceId(1, 1));
+  }
+
+  @Test
   void retentionValuesOutlastTheProcess() throws IOException {
     storePiece(0);
     inventory.putRetentionValue(new RetentionValue(1, 0, 32, 77));

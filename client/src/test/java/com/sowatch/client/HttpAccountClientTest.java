@@ -2,14 +2,18 @@ package com.sowatch.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -43,6 +47,19 @@ class HttpAccountClientTest {
       assertThat(paths).containsExactly(expectedPath);
     } finally {
       server.stop(0);
+    }
+  }
+
+  @Test
+  void interruptedRequestThrowsInterruptedIoException() throws IOException {
+    try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var client = new HttpAccountClient(URI.create("http://localhost:" + silent.getLocalPort()));
+
+      Thread.currentThread().interrupt();
+      Throwable failure = catchThrowable(() -> client.fetchCredential(null));
+
+      assertThat(Thread.interrupted()).isTrue();
+      assertThat(failure).isInstanceOf(InterruptedIOException.class);
     }
   }
 }

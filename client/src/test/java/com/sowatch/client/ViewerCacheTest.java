@@ -71,6 +71,17 @@ class ViewerCacheTest extends ViewerFixture {
   }
 
   @Test
+  void manifestsOfOtherTitlesCountTowardTheLimit() throws IOException {
+    try (Viewer viewer = createBuilder().setCacheBytes(60_000).start()) {
+      publishTitle(1, 40, 1_000);
+      publishTitle(2, 20, 1_000);
+      readTitle(viewer, 1);
+      readTitle(viewer, 2);
+    }
+    assertThat(loadCachedPieces()).hasSize(59);
+  }
+
+  @Test
   void manifestLeavesTheDiskWithItsLastPiece() throws IOException {
     IntStream.rangeClosed(1, 3).forEach(titleId -> publishTitle(titleId, 1, 1_000));
     try (Viewer viewer = createBuilder().setCacheBytes(1_000).start()) {

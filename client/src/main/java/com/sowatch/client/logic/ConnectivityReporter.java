@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class ConnectivityReporter implements TrackerTransport {
   private static final int MAX_COOKIE_COUNT = 8;
 
+  /** A router that preserves ports can give a new private address the previous mapping. */
+  private static final int LOCAL_CHECK_INTERVAL_MS = 10_000;
+
   /** Each tracker sees a dependent mapping at another port. */
   private record ShardCookie(int shardId, long cookie) {}
 
@@ -30,6 +33,8 @@ final class ConnectivityReporter implements TrackerTransport {
 
   private @Nullable KeyFingerprint keyFingerprint;
   private @Nullable Endpoint localEndpoint;
+  private @Nullable Endpoint mappedEndpoint;
+  private long nextLocalCheckMs;
   private boolean hasUdpTransfers = true;
   private boolean isTranslated;
   private boolean isReportDue;
@@ -71,6 +76,9 @@ final class ConnectivityReporter implements TrackerTransport {
   boolean onAcknowledged(int shardId, Acknowledgement acknowledgement, int paceMs, long nowMs) {
     Mapping mapping = acknowledgement.mapping();
     if (mapping == null || !hasUdpTransfers) {
+      if (mappedEndpoint != null && nowMs >= nextLocalCheckMs) {
+        updateLocalEndpoint(nowMs);
+      }
       return false;
     }
     cookies.removeIf(old -> old.shardId() == shardId);
@@ -78,9 +86,8 @@ final class ConnectivityReporter implements TrackerTransport {
     if (cookies.size() > MAX_COOKIE_COUNT) {
       cookies.remove(MAX_COOKIE_COUNT);
     }
-    readLocalEndpoint();
-    isTranslated = localEndpoint != null && !localEndpoint.equals(mapping.endpoint());
-    environment.answerLocalQueries(isTranslated ? localEndpoint : null);
+    mappedEndpoint = mapping.endpoint();
+    updateLocalEndpoint(nowMs);
     return classifier.onMapping(mapping.endpoint(), paceMs, nowMs);
   }
 
@@ -104,6 +111,13 @@ final class ConnectivityReporter implements TrackerTransport {
 
   long poll(TrackerDirectory directory, long nowMs) {
     return classifier.poll(directory, nowMs);
+  }
+
+  private void updateLocalEndpoint(long nowMs) {
+    nextLocalCheckMs = nowMs + LOCAL_CHECK_INTERVAL_MS;
+    readLocalEndpoint();
+    isTranslated = localEndpoint != null && !localEndpoint.equals(mappedEndpoint);
+    environment.answerLocalQueries(isTranslated ? localEndpoint : null);
   }
 
   private void readLocalEndpoint() {

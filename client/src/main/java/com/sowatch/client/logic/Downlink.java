@@ -39,6 +39,7 @@ final class Downlink {
 
   private final double slotBytesPerMs;
   private int transferCount;
+  private long endedTransferBytes;
 
   /** The integral over time of 1 / {@link #transferCount}. */
   private double sharedMs;
@@ -73,7 +74,12 @@ final class Downlink {
     job.latestAttemptMs = nowMs;
   }
 
-  void onTransferEnded(long nowMs) {
+  long getEndedTransferBytes() {
+    return endedTransferBytes;
+  }
+
+  void onTransferEnded(int receivedBytes, long nowMs) {
+    endedTransferBytes += receivedBytes;
     advanceTime(nowMs);
     transferCount--;
   }

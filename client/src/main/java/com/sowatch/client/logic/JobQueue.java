@@ -108,6 +108,17 @@ abstract class JobQueue {
     return null;
   }
 
+  /** Returns the bytes of all past and running transfers, except the running one of {@code job}. */
+  final long countOtherBytes(PieceJob job, TransferEnvironment environment) {
+    long byteCount = downlink.getEndedTransferBytes();
+    for (PieceJob other : jobs) {
+      if (other != job && other.transfer != null) {
+        byteCount += environment.getProgressBytes(other.transfer);
+      }
+    }
+    return byteCount;
+  }
+
   final @Nullable PieceJob findWaitingJob() {
     for (PieceJob job : jobs) {
       if (job.isWaiting()) {

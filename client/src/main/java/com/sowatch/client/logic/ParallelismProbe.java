@@ -63,7 +63,9 @@ final class ParallelismProbe {
             || totalBytesPerMs[count] < playbackBytesPerMs)
         && (totalBytesPerMs[count + 1] == 0
             || nowMs - sampledMs[count + 1] >= RETRY_MS
-            || totalBytesPerMs[count + 1] >= totalBytesPerMs[count] * (1 + computeRequiredGain(count, pieceBytes, playbackBytesPerMs)))) {
+            || totalBytesPerMs[count + 1]
+                >= totalBytesPerMs[count]
+                    * (1 + computeRequiredGain(count, pieceBytes, playbackBytesPerMs)))) {
       count++;
     }
     return count;

@@ -50,7 +50,6 @@ public final class PieceFetcher {
   private final FailureAttribution attribution;
   private final UsageCounter usage = new UsageCounter();
   private final ServerComparison comparison;
-  private long endedTransferBytes;
 
   /** Null while no title is playing. */
   private @Nullable JobQueue queue;
@@ -238,7 +237,7 @@ public final class PieceFetcher {
     // A search's request has been receiving since before it became the job's transfer.
     long attemptBytes =
         transfer.getLength() * (1 + nowMs - job.latestAttemptMs) / (1 + nowMs - transfer.startedMs);
-    long otherBytes = countOtherBytes(job) - job.startOtherBytes;
+    long otherBytes = queue.countOtherBytes(job, environment) - job.startOtherBytes;
     Downlink.Sample sample = downlink.measureLink(job, (int) attemptBytes, otherBytes, nowMs);
     if (transfer.getLength() >= MIN_SAMPLE_SHARE * queue.title.pieceBytes()) {
       downlink.recordSample(sample);
@@ -435,23 +434,10 @@ public final class PieceFetcher {
     job.attemptCount++;
     job.firstAttemptMs = Math.min(job.firstAttemptMs, nowMs);
     job.waitingSinceMs = Long.MAX_VALUE;
-    job.startOtherBytes = countOtherBytes(job);
+    job.startOtherBytes = queue == null ? 0 : queue.countOtherBytes(job, environment);
     downlink.onTransferStarted(job, nowMs);
     monitor.onTransferStarted(job, transfer, nowMs);
     silenceMonitor.onTransferStarted(job, transfer, nowMs);
-  }
-
-  /** Returns the bytes of all past and running transfers, except the running one of {@code job}. */
-  private long countOtherBytes(PieceJob job) {
-    long byteCount = endedTransferBytes;
-    if (queue != null) {
-      for (PieceJob other : queue.jobs) {
-        if (other != job && other.transfer != null) {
-          byteCount += environment.getProgressBytes(other.transfer);
-        }
-      }
-    }
-    return byteCount;
   }
 
   /** Ends the job's search once a listed source or one of its own requests has sent a byte. */
@@ -563,8 +549,7 @@ public final class PieceFetcher {
       job.offset += keptBytes;
     }
     job.transfer = null;
-    endedTransferBytes += environment.getProgressBytes(transfer);
-    downlink.onTransferEnded(nowMs);
+    downlink.onTransferEnded(environment.getProgressBytes(transfer), nowMs);
   }
 
   /** A stitched copy blames nobody until a verified copy shows which segment differs. */

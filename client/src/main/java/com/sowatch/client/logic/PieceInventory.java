@@ -46,6 +46,13 @@ public final class PieceInventory {
     }
   }
 
+  private record PieceSizes(int pieceSize, int lastPiece, int lastPieceSize) {}
+
+  private static final PieceSizes UNIT_SIZES = new PieceSizes(1, -1, 1);
+
+  /** About what the shortest title occupies on a disk, with its directory and manifest. */
+  private static final int MIN_LAST_PIECE_BYTES = 16 * 1_024;
+
   private static final int NOTICE_PIECE_COUNT = 3;
 
   /** The newest pieces, this fraction of the cache, are kept for the viewers just behind. */
@@ -67,8 +74,8 @@ public final class PieceInventory {
 
   private @Nullable Listener listener;
 
-  /** The size of a piece of each title, in any unit; 1 for a title without an entry. */
-  private @Nullable Map<Integer, Integer> pieceSizes;
+  /** The pieces of a title without an entry have the size 1. */
+  private @Nullable Map<Integer, PieceSizes> pieceSizes;
 
   private long maxSize;
   private long reportedSize;
@@ -80,6 +87,9 @@ public final class PieceInventory {
 
   /** The starts of the pinned ranges, which divide the cache evenly. */
   private int[] pinnedStartPieces = new int[1];
+
+  /** For each pinned range, the end of the pieces from its start on that are evicted last. */
+  private int[] upcomingEndPieces = new int[1];
 
   // The reported pieces of the playing title, or else the last changed one. Most lookups are for
   // it.
@@ -116,11 +126,14 @@ public final class PieceInventory {
   }
 
   /** Pieces of another size are other content, so they are evicted. */
-  public void setPieceSize(int titleId, int size) {
-    if (size != getPieceSize(titleId)) {
+  public void setPieceSizes(int titleId, int pieceBytes, long titleBytes) {
+    int lastPiece = (int) ((titleBytes - 1) / pieceBytes);
+    long lastBytes = Math.max(titleBytes - (long) lastPiece * pieceBytes, MIN_LAST_PIECE_BYTES);
+    var sizes = new PieceSizes(pieceBytes, lastPiece, (int) Math.min(lastBytes, pieceBytes));
+    if (!sizes.equals(getPieceSizes(titleId))) {
       evictTitles(id -> id == titleId);
       pieceSizes = Objects.requireNonNullElseGet(pieceSizes, HashMap::new);
-      pieceSizes.put(titleId, size);
+      pieceSizes.put(titleId, sizes);
     }
   }
 
@@ -145,8 +158,13 @@ public final class PieceInventory {
     }
   }
 
-  private int getPieceSize(int titleId) {
-    return pieceSizes == null ? 1 : pieceSizes.getOrDefault(titleId, 1);
+  private PieceSizes getPieceSizes(int titleId) {
+    return pieceSizes == null ? UNIT_SIZES : pieceSizes.getOrDefault(titleId, UNIT_SIZES);
+  }
+
+  private int getPieceSize(int titleId, int piece) {
+    PieceSizes sizes = getPieceSizes(titleId);
+    return piece == sizes.lastPiece() ? sizes.lastPieceSize() : sizes.pieceSize();
   }
 
   /**
@@ -157,14 +175,16 @@ public final class PieceInventory {
     if (titleId != pinnedTitleId
         || pinnedStartPieces.length != 1
         || startPiece != pinnedStartPieces[0]) {
-      pinPieces(titleId, new int[] {startPiece});
+      int[] startPieces = {startPiece};
+      pinPieces(titleId, startPieces, startPieces);
     }
   }
 
-  /** The same for several ranges. */
-  void pinPieces(int titleId, int[] startPieces) {
+  /** The same for several ranges. What follows each, up to {@code endPieces}, is evicted last. */
+  void pinPieces(int titleId, int[] startPieces, int[] endPieces) {
     pinnedTitleId = titleId;
     pinnedStartPieces = startPieces;
+    upcomingEndPieces = endPieces;
     restorePinnedPieces();
     evictExcess();
   }
@@ -189,6 +209,17 @@ public final class PieceInventory {
       }
     }
     return piece;
+  }
+
+  /** Returns the first piece from {@code piece} on that is neither pinned nor ahead of a reader. */
+  private int findUnneededPiece(int titleId, int piece) {
+    int unpinnedPiece = findUnpinnedPiece(titleId, piece);
+    for (int i = 0; titleId == pinnedTitleId && i < pinnedStartPieces.length; i++) {
+      if (pinnedStartPieces[i] <= unpinnedPiece && unpinnedPiece < upcomingEndPieces[i]) {
+        return findUnneededPiece(titleId, upcomingEndPieces[i]);
+      }
+    }
+    return unpinnedPiece;
   }
 
   public boolean containsPiece(int titleId, int piece) {
@@ -247,7 +278,7 @@ public final class PieceInventory {
         } else {
           reportedRuns.add(new Run(titleId, piece, piece + 1));
         }
-        reportedSize += getPieceSize(titleId);
+        reportedSize += getPieceSize(titleId, piece);
       }
     }
     setReportedPieces(titleId, pieces.addRange(start, end));
@@ -261,7 +292,7 @@ public final class PieceInventory {
 
   /** Returns whether a piece of {@code range} would displace nothing of nearly its value. */
   boolean hasRoomFor(RetentionValue range) {
-    if (reportedSize + getPieceSize(range.titleId()) <= getMaxReportedSize()) {
+    if (reportedSize + getPieceSizes(range.titleId()).pieceSize() <= getMaxReportedSize()) {
       return true;
     }
     long key = retention == null ? -1 : findLeastValuableKey(retention);
@@ -322,7 +353,7 @@ public final class PieceInventory {
         if (run.start == run.end) {
           reportedRuns.remove(i);
         }
-        reportedSize -= getPieceSize(titleId);
+        reportedSize -= getPieceSize(titleId, piece);
         setReportedPieces(titleId, getReportedPieces(titleId).removeRange(piece, piece + 1));
         if (retention != null && getReportedPieces(titleId).isEmpty()) {
           retention.removeTitle(titleId);
@@ -368,6 +399,12 @@ public final class PieceInventory {
 
   private long findOldestUnpinnedKey() {
     for (Run run : reportedRuns) {
+      int piece = findUnneededPiece(run.titleId, run.start);
+      if (piece < run.end) {
+        return createKey(run.titleId, piece);
+      }
+    }
+    for (Run run : reportedRuns) {
       int piece = findUnpinnedPiece(run.titleId, run.start);
       if (piece < run.end) {
         return createKey(run.titleId, piece);
@@ -386,15 +423,16 @@ public final class PieceInventory {
       Run run = reportedRuns.get(i);
       int titleId = run.titleId;
       RangeSet pieces = getReportedPieces(titleId);
-      int pieceSize = getPieceSize(titleId);
+      int pieceSize = getPieceSizes(titleId).pieceSize();
       int runEnd =
           run.start
               + (int) Math.min(run.end - run.start, Numbers.ceilDiv(remainingSize, pieceSize));
-      remainingSize -= (long) (runEnd - run.start) * pieceSize;
+      remainingSize -=
+          (long) (runEnd - run.start - 1) * pieceSize + getPieceSize(titleId, runEnd - 1);
       int end;
-      for (int start = findUnpinnedPiece(titleId, run.start);
+      for (int start = findUnneededPiece(titleId, run.start);
           start < runEnd;
-          start = findUnpinnedPiece(titleId, end)) {
+          start = findUnneededPiece(titleId, end)) {
         int score = values.findValue(titleId, start);
         if (score == RetentionTable.UNKNOWN_VALUE) {
           return createKey(titleId, start);
@@ -429,7 +467,7 @@ public final class PieceInventory {
   private long computeHeldSize() {
     long size = reportedSize;
     for (int i = 0; i < expiringCount; i++) {
-      size += getPieceSize(getTitleId(expiringKeys[i]));
+      size += getPieceSize(getTitleId(expiringKeys[i]), (int) expiringKeys[i]);
     }
     return size;
   }

@@ -129,7 +129,10 @@ final class ReaderQueue extends JobQueue {
   long updateJobs(int leadMs, int sourceCount, long nowMs) {
     updatedMs = nowMs;
     List<ReadStream> active = streams.listActiveStreams();
-    inventory.pinPieces(title.id(), active.stream().mapToInt(stream -> stream.piece).toArray());
+    inventory.pinPieces(
+        title.id(),
+        active.stream().mapToInt(stream -> stream.piece).toArray(),
+        active.stream().mapToInt(stream -> stream.track.endPiece()).toArray());
     long nextMs = updateSlotCount(active, nowMs);
     prefetchCount = Math.max(slotCount, sourceCount);
     List<PieceJob> unneededJobs = new ArrayList<>(jobs);

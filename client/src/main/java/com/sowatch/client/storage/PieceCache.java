@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -47,6 +48,9 @@ public final class PieceCache {
   /** After a failed write, the cache does not grow for this long. */
   private static final int FAILURE_MEMORY_MS = 60_000;
 
+  /** A smaller cache could not prefetch, so no failed write is taken to show a lower quota. */
+  private static final int MIN_QUOTA_PIECE_COUNT = RESERVED_PIECE_COUNT + 8;
+
   /** One piece of one title. */
   public record PieceId(int titleId, int piece) {}
 
@@ -60,9 +64,24 @@ public final class PieceCache {
     }
   }
 
-  private record CachedTitle(String digest, int pieceBytes, Map<Integer, PieceHash> pieces) {
+  private record CachedTitle(
+      String digest,
+      int pieceBytes,
+      long byteCount,
+      int manifestBytes,
+      Map<Integer, PieceHash> pieces) {
     CachedTitle(Manifest manifest) {
-      this(manifest.getDigest(), manifest.getPieceBytes(), new ConcurrentHashMap<>());
+      this(
+          manifest.getDigest(),
+          manifest.getPieceBytes(),
+          manifest.getByteCount(),
+          manifest.getEncoding().remaining(),
+          new ConcurrentHashMap<>());
+    }
+
+    long countStoredBytes() {
+      PieceHash last = pieces.get((int) ((byteCount - 1) / pieceBytes));
+      return (long) pieceBytes * pieces.size() - (last == null ? 0 : pieceBytes - last.length());
     }
 
     void addPiece(Manifest manifest, int piece) {
@@ -77,7 +96,10 @@ public final class PieceCache {
   /** The titles whose directory and manifest have been written. */
   private final Map<Integer, CachedTitle> titles = new ConcurrentHashMap<>();
 
-  /** What the cache held at the latest failed write, which a quota may have caused. */
+  /** The paths whose deletion has failed. It is repeated after each successful write. */
+  private final Set<Path> undeletedPaths = ConcurrentHashMap.newKeySet();
+
+  /** What the cache held at a recent failed write, which a quota may have caused. */
   private long failedBytes = Long.MAX_VALUE;
 
   private long failedMs;
@@ -154,6 +176,18 @@ public final class PieceCache {
     return Objects.requireNonNull(titles.get(titleId)).pieceBytes();
   }
 
+  /** Returns the length of a title that has stored pieces. */
+  public long getByteCount(int titleId) {
+    return Objects.requireNonNull(titles.get(titleId)).byteCount();
+  }
+
+  public long countManifestBytes(int excludedTitleId) {
+    return titles.entrySet().stream()
+        .filter(entry -> entry.getKey() != excludedTitleId)
+        .mapToLong(entry -> entry.getValue().manifestBytes())
+        .sum();
+  }
+
   /** Writes the manifest unless it is intact, and deletes other content that has the title's id. */
   public void storeManifest(int titleId, Manifest manifest) throws IOException {
     if (titles.containsKey(titleId) && !manifest.getDigest().equals(findDigest(titleId))) {
@@ -166,6 +200,7 @@ public final class PieceCache {
     if (stored == null || !stored.getEncoding().equals(manifest.getEncoding())) {
       writeFile(StatePaths.prepareFile(file), manifest.getEncoding());
     }
+    undeletedPaths.remove(resolveTitle(titleId));
     titles.computeIfAbsent(titleId, ignored -> new CachedTitle(manifest));
   }
 
@@ -194,8 +229,12 @@ public final class PieceCache {
       StatePaths.prepareFile(resolvePiece(id));
       writePiece(id, manifest, bytes);
     } catch (IOException e) {
-      failedBytes = countStoredBytes();
-      failedMs = MonotonicClock.readMs();
+      // The cause may not be a lack of space, so further failures must not each evict more.
+      if (getFailureLimitBytes() == Long.MAX_VALUE) {
+        failedBytes =
+            Math.max(countStoredBytes(), (long) MIN_QUOTA_PIECE_COUNT * manifest.getPieceBytes());
+        failedMs = MonotonicClock.readMs();
+      }
       deleteTree(resolveIncoming(id));
       throw e;
     }
@@ -216,13 +255,17 @@ public final class PieceCache {
     return missingPieces;
   }
 
-  /** Returns how much the cache may hold, as far as its disk is concerned. */
-  public long computeDiskBytes() {
+  /**
+   * Returns how much the cache may hold, as far as its disk is concerned, while it stores pieces of
+   * {@code pieceBytes}.
+   */
+  public long computeDiskBytes(int pieceBytes) {
     long reservedBytes =
         RESERVED_PIECE_COUNT
-            * titles.values().stream().mapToLong(CachedTitle::pieceBytes).max().orElse(0);
-    long limitBytes =
-        MonotonicClock.readMs() - failedMs < FAILURE_MEMORY_MS ? failedBytes : Long.MAX_VALUE;
+            * titles.values().stream()
+                .mapToLong(CachedTitle::pieceBytes)
+                .reduce(pieceBytes, Math::max);
+    long limitBytes = getFailureLimitBytes();
     try {
       fileStore = fileStore == null ? Files.getFileStore(directory) : fileStore;
       // A file system that does not report its size gives 0.
@@ -234,6 +277,10 @@ public final class PieceCache {
       fileStore = null;
     }
     return limitBytes - reservedBytes;
+  }
+
+  private long getFailureLimitBytes() {
+    return MonotonicClock.readMs() - failedMs < FAILURE_MEMORY_MS ? failedBytes : Long.MAX_VALUE;
   }
 
   /** A title's last piece takes the manifest with it. */
@@ -260,11 +307,8 @@ public final class PieceCache {
     listIndexes(directory).forEach(this::deleteTitle);
   }
 
-  /** Counts a title's last piece as a whole one, as the inventory does. */
   private long countStoredBytes() {
-    return titles.values().stream()
-        .mapToLong(title -> (long) title.pieceBytes() * title.pieces().size())
-        .sum();
+    return titles.values().stream().mapToLong(CachedTitle::countStoredBytes).sum();
   }
 
   /** Returns null if the manifest is missing or damaged. */
@@ -279,8 +323,14 @@ public final class PieceCache {
   /** A rename keeps the previous file intact for an upload that has it open. */
   private void writePiece(PieceId id, Manifest manifest, byte[] bytes) throws IOException {
     writeFile(StatePaths.prepareFile(resolveIncoming(id)), ByteBuffer.wrap(bytes));
-    Files.move(resolveIncoming(id), resolvePiece(id), StandardCopyOption.ATOMIC_MOVE);
+    Files.move(
+        resolveIncoming(id),
+        resolvePiece(id),
+        StandardCopyOption.ATOMIC_MOVE,
+        StandardCopyOption.REPLACE_EXISTING);
     Objects.requireNonNull(titles.get(id.titleId())).addPiece(manifest, id.piece());
+    undeletedPaths.remove(resolvePiece(id));
+    undeletedPaths.forEach(this::deleteTree);
   }
 
   /** A file that cannot be read now may be intact, so it stays for the next start. */
@@ -347,10 +397,12 @@ public final class PieceCache {
     deleteTree(resolveTitle(titleId));
   }
 
-  private static void deleteTree(Path path) {
+  private void deleteTree(Path path) {
     try {
       StatePaths.deleteTree(path);
+      undeletedPaths.remove(path);
     } catch (IOException e) {
+      undeletedPaths.add(path);
       LOGGER.debug("Cannot delete {}", path, e);
     }
   }

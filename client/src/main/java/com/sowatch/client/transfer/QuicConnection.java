@@ -1,6 +1,5 @@
 package com.sowatch.client.transfer;
 
-import io.netty.handler.codec.quic.QuicStreamType;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.source.quic.RequestStreams;
 import io.netty.buffer.Unpooled;
@@ -10,6 +9,7 @@ import io.netty.handler.codec.http3.Http3;
 import io.netty.handler.codec.http3.Http3RequestStreamInitializer;
 import io.netty.handler.codec.quic.QuicChannel;
 import io.netty.handler.codec.quic.QuicStreamChannel;
+import io.netty.handler.codec.quic.QuicStreamType;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -57,7 +57,7 @@ final class QuicConnection {
       return;
     }
     if (channel.isActive() && channel.peerAllowedStreams(QuicStreamType.BIDIRECTIONAL) <= 0) {
-      // After a lost MAX_STREAMS frame, only the last allowed stream prompts the next one.
+      // A source may raise its stream limit only after the last allowed stream has reached it.
       var unusedRetry =
           channel
               .eventLoop()

@@ -46,6 +46,34 @@ class PieceInventoryTest {
   }
 
   @Test
+  void lastPieceCountsWithItsOwnLength() {
+    PieceInventory inventory = new PieceInventory(1);
+    inventory.setMaxSize(100_000_000, 2_000_000);
+
+    for (int titleId = 0; titleId < 50; titleId++) {
+      inventory.setPieceSizes(titleId, 2_000_000, 2_200_000);
+      inventory.addPieces(titleId, 0, 2);
+    }
+
+    assertThat(inventory.containsPiece(4, 0)).isFalse();
+    assertThat(inventory.containsPiece(8, 0)).isTrue();
+  }
+
+  @Test
+  void piecesBehindAReaderAreEvictedBeforeThoseFarAhead() {
+    PieceInventory inventory = new PieceInventory(100);
+    inventory.addPieces(1, 60, 150);
+
+    for (int piece = 0; piece < 45; piece++) {
+      inventory.pinPieces(1, new int[] {piece}, new int[] {150});
+      inventory.addPieces(1, piece, piece + 1);
+    }
+
+    assertThat(inventory.findNextAbsent(1, 60)).isEqualTo(150);
+    assertThat(inventory.containsPiece(1, 0)).isFalse();
+  }
+
+  @Test
   void invalidRangeChangesNothing() {
     PieceInventory inventory = new PieceInventory(20);
 

@@ -3,6 +3,7 @@ package com.sowatch.client.logic;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
 import com.sowatch.protocol.Reply;
 import com.sowatch.protocol.Role;
@@ -139,6 +140,8 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
   final Set<Long> unreachableSourceIds = new HashSet<>();
   final List<Long> dialedSourceIds = new ArrayList<>();
   ViewerAgent agent;
+  @Nullable Endpoint localEndpoint;
+  @Nullable Endpoint answeringEndpoint;
   int connectDelayMs;
   int firstByteDelayMs;
   int pauseAfterFirstByteMs;
@@ -250,6 +253,16 @@ final class TestViewer extends TestNode implements ViewerEnvironment, MemoryCach
   @Override
   public Role getRole() {
     return Role.VIEWER;
+  }
+
+  @Override
+  public @Nullable Endpoint getLocalEndpoint() {
+    return localEndpoint;
+  }
+
+  @Override
+  public void answerLocalQueries(@Nullable Endpoint endpoint) {
+    answeringEndpoint = endpoint;
   }
 
   @Override

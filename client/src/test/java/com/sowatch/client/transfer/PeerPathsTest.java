@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import java.util.ArrayList;
-import java.util.List;
 import com.sowatch.client.logic.Path;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.FailureKind;
@@ -19,7 +17,9 @@ import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -108,7 +108,7 @@ class PeerPathsTest {
     source.admission.setSlotCount(0);
     List<TestPeer.Fetch> fetches = new ArrayList<>();
 
-    // No packet is read within one task, so the limit stays as after a lost MAX_STREAMS frame.
+    // No packet is read within one task, so the source cannot raise its limit meanwhile.
     viewer.runOnLoop(() -> {
       for (int i = 0; i < 40; i++) {
         fetches.add(viewer.startFetch(path, source.createTicket(1), 0));

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.concurrent.Semaphore;
 
 /**
  * Bounds a server's connections. At the limit it closes an idle one of the client address that has
@@ -25,6 +26,9 @@ public final class ConnectionLimiter {
       new TreeSet<>(
           Comparator.<Client>comparingInt(client -> -client.connectionCount)
               .thenComparingLong(client -> client.getOldestIdle().getValue()));
+
+  /** A manifest needs no slot, so this bounds the connections that it keeps from being idle. */
+  final Semaphore manifestPermits;
 
   private final int maxConnectionCount;
   private long nextSequence;
@@ -47,6 +51,7 @@ public final class ConnectionLimiter {
 
   public ConnectionLimiter(int maxConnectionCount) {
     this.maxConnectionCount = maxConnectionCount;
+    manifestPermits = new Semaphore(maxConnectionCount / 2);
   }
 
   public synchronized void addConnection(Channel channel) {

@@ -61,6 +61,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
   private final Channel connection;
   private @Nullable ScheduledFuture<?> timer;
   private @Nullable Upload upload;
+  private boolean hasManifestPermit;
   private boolean isResponding;
   private boolean isKeepAlive;
 
@@ -149,6 +150,10 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
       throw server.admission().refuseUnauthorized("a manifest needs an access pass");
     }
     setTimer(this::closeChannel, Timing.LEASE_MS);
+    hasManifestPermit = server.limiter().manifestPermits.tryAcquire();
+    if (hasManifestPermit) {
+      addUploadCount(1);
+    }
     server
         .diskExecutor()
         .execute(() -> {
@@ -229,6 +234,11 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
   }
 
   private void endUpload(boolean isComplete) {
+    if (hasManifestPermit) {
+      hasManifestPermit = false;
+      server.limiter().manifestPermits.release();
+      addUploadCount(-1);
+    }
     if (upload != null) {
       upload.isEnded = true;
       upload.reportEnd();

@@ -70,8 +70,40 @@ class DirectPathTest {
   @Test
   void manifestIsSentForAsLongAsItAdvances() {
     Manifest manifest = Manifest.fromHashes(30_000, 1, new byte[30_000 * Manifest.HASH_BYTES]);
+    EmbeddedChannel channel = requestManifest(manifest, new ConnectionLimiter(1));
+
+    for (int second = 0; second < 120; second++) {
+      channel.advanceTimeBy(1, TimeUnit.SECONDS);
+      channel.runPendingTasks();
+    }
+
+    assertThat(deliveredBytes).isEqualTo(manifest.getEncoding().remaining());
+  }
+
+  @Test
+  void manifestsKeepAtMostHalfOfTheConnectionsFromEviction() {
+    Manifest manifest = Manifest.fromHashes(30, 1, new byte[30 * Manifest.HASH_BYTES]);
+    var limiter = new ConnectionLimiter(2);
+    EmbeddedChannel first = requestManifest(manifest, limiter);
+    EmbeddedChannel second = requestManifest(manifest, limiter);
+
+    limiter.addConnection(new EmbeddedChannel());
+    assertThat(first.isOpen()).isTrue();
+    assertThat(second.isOpen()).isFalse();
+
+    first.advanceTimeBy(1, TimeUnit.SECONDS);
+    first.runPendingTasks();
+    EmbeddedChannel third = requestManifest(manifest, limiter);
+    limiter.addConnection(new EmbeddedChannel());
+    limiter.addConnection(new EmbeddedChannel());
+    assertThat(first.isOpen()).isFalse();
+    assertThat(third.isOpen()).isTrue();
+  }
+
+  private EmbeddedChannel requestManifest(Manifest manifest, ConnectionLimiter limiter) {
     var channel = new EmbeddedChannel(new SlowLink());
     channel.freezeTime();
+    limiter.addConnection(channel);
     admission.setAccessKeys(keyRing.deriveAccessKeys());
     var context =
         new PieceServer.Context(
@@ -79,7 +111,7 @@ class DirectPathTest {
             admission,
             new PieceVerifier(),
             Runnable::run,
-            new ConnectionLimiter(1),
+            limiter,
             SourceInterceptor.NONE);
     channel.pipeline().addLast(new UploadConnection(context, channel, channel));
     var request =
@@ -87,14 +119,8 @@ class DirectPathTest {
             HttpVersion.HTTP_1_1, HttpMethod.GET, PieceProtocol.formatManifestPath(7));
     String pass = keyRing.deriveAccessKeys().issuePass(2, 7, expiry);
     request.headers().set("Authorization", PieceProtocol.PASS_PREFIX + pass);
-
     channel.writeInbound(request);
-    for (int second = 0; second < 120; second++) {
-      channel.advanceTimeBy(1, TimeUnit.SECONDS);
-      channel.runPendingTasks();
-    }
-
-    assertThat(deliveredBytes).isEqualTo(manifest.getEncoding().remaining());
+    return channel;
   }
 
   private void admitUpload(String address) throws RefusedException {
