@@ -1026,6 +1026,7 @@ components:
       properties:
         title_count: {type: integer}
         backup_map_version: {type: integer}
+        missing_map_version: {type: integer, description: "The later version that the backup's table names, or 0"}
         map_version: {type: integer}
     Traffic:
       type: object

@@ -297,6 +297,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [levers-2: `status` without a quorum shows healthy servers as down](bugs/levers-2.md)
 - [levers-3: a lost server keeps the PID of an earlier map](bugs/levers-3.md)
 - [levers-4: a replacement drops a pinned split](bugs/levers-4.md)
+- [linked-secret: `keys remove` replaced a symbolic link, and left the key in its target](bugs/linked-secret.md)
 - [lists-1: NO_SOURCE beside a server whose idle slots another shard held](bugs/lists-1.md)
 - [lists-2: a new leader renewed leases beyond a lower limit](bugs/lists-2.md)
 - [lists-3: lists cycled through seven unreachable servers](bugs/lists-3.md)
@@ -415,6 +416,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [silent-upstream-stream: an update stream that delivered nothing was never replaced by polling](bugs/silent-upstream-stream.md)
 - [slow-copies: a copy or a manifest on a slow path never completes](bugs/slow-copies.md)
 - [slow-elections: no election succeeds on slow disks](bugs/slow-elections.md)
+- [splits-2: a patch could not copy a cost from a renamed PID](bugs/splits-2.md)
 - [stale-pacing: the gateway paced cached segments by an old estimate](bugs/stale-pacing.md)
 - [start-1: a starting tracker answered without its policy or its routes](bugs/start-1.md)
 - [state-read-error: a read error at a viewer's start deleted its credential](bugs/state-read-error.md)
@@ -474,6 +476,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [writes-7: a split applied to a name's replaced id](bugs/writes-7.md)
 - [writes-8: writes without headers got 503 on a healthy cluster](bugs/writes-8.md)
 - [writes-9: during an upgrade, one deletion deleted two titles](bugs/writes-9.md)
+- [writes-12: `restore` refused a copy whose maps were taken before its table](bugs/writes-12.md)
+- [writes-15: a `master.m3u` above `.m3u8` renditions was published without audio](bugs/writes-15.md)
 
 ### Cannot happen
 

@@ -60,6 +60,9 @@ final class CostEditor {
       newCosts.setCost(source, destination, cost);
       return;
     }
+    if (cost == getCost(source, destination)) {
+      return;
+    }
     int pairIndex = getPairIndex(source, destination);
     changedPairs.set(pairIndex);
     if (!Float.isNaN(cost)) {

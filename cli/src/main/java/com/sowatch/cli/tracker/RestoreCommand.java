@@ -87,7 +87,11 @@ public final class RestoreCommand implements Callable<Integer> {
     output.printResult(
         result,
         "restored %d titles and the policy; map version %d is published as version %d"
-            .formatted(result.titleCount(), result.backupMapVersion(), result.mapVersion()));
+                .formatted(result.titleCount(), result.backupMapVersion(), result.mapVersion())
+            + (result.missingMapVersion() == 0
+                ? ""
+                : "; maps/ was copied before the table, so push the changes up to version %d again"
+                    .formatted(result.missingMapVersion())));
   }
 
   private static BackupRoutes.RestoreResult sendArchive(

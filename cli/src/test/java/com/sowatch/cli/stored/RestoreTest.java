@@ -89,6 +89,15 @@ class RestoreTest {
     }
   }
 
+  @Test
+  void mapsThatWereCopiedBeforeTheTableAreRestored() throws Exception {
+    Files.delete(directory.resolve("backup/maps/7.delta"));
+    try (var cluster = startEmptyCluster()) {
+      assertThat(cluster.runner.runCommand("restore", directory.resolve("backup")))
+          .contains("restored 3 titles", "map version 6 is published", "up to version 7");
+    }
+  }
+
   private ReleasedCluster startEmptyCluster() throws IOException {
     Path clusterDirectory = Files.createTempDirectory(directory, "cluster");
     ReleasedData.extractTo(clusterDirectory);

@@ -20,11 +20,13 @@ public final class SecretFiles {
 
   /** Replaces {@code file} atomically and durably by one that only its owner can read. */
   public static void writeSecret(Path file, String text) throws IOException {
-    Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent()).toRealPath();
+    // Replacing a symbolic link would leave a removed key in its target.
+    Path target = Files.isRegularFile(file) ? file.toRealPath() : file;
+    Path directory = Objects.requireNonNull(target.toAbsolutePath().getParent()).toRealPath();
     Path temporaryFile = Files.createTempFile(directory, ".secret", ".tmp");
     try {
       Files.writeString(temporaryFile, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-      FileMoves.moveDurably(temporaryFile, file);
+      FileMoves.moveDurably(temporaryFile, target);
     } finally {
       Files.deleteIfExists(temporaryFile);
     }

@@ -136,4 +136,15 @@ class KeyRingTest {
     assertThat(credential.toString())
         .doesNotContain(Long.toString(credential.sessionKey().datagramHigh()));
   }
+
+  @Test
+  void secretIsWrittenThroughASymbolicLink(@TempDir Path root) throws IOException {
+    Path target = Files.writeString(root.resolve("cluster.keys"), "old");
+    Path link = Files.createSymbolicLink(root.resolve("link.keys"), target);
+
+    SecretFiles.writeSecret(link, "new");
+
+    assertThat(link).isSymbolicLink();
+    assertThat(target).hasContent("new");
+  }
 }

@@ -107,6 +107,9 @@ final class PackageReader {
     for (String path : paths) {
       (isMpd(path) ? mpds : hls.isMasterPlaylist(path) ? masters : mediaPlaylists).add(path);
     }
+    if (masters.isEmpty() && mpds.isEmpty()) {
+      masters.addAll(listM3uMasters(root, hls, Path.of(paths.getFirst()).getNameCount()));
+    }
     List<List<String>> kinds =
         masters.isEmpty() && mpds.isEmpty() ? List.of(mediaPlaylists) : List.of(masters, mpds);
     for (List<String> candidates : kinds) {
@@ -131,6 +134,22 @@ final class PackageReader {
     return kinds.stream().filter(kind -> kind.size() == 1).map(List::getFirst).toList();
   }
 
+  private static List<String> listM3uMasters(Path root, HlsReader hls, int maxDepth)
+      throws IOException {
+    List<String> masters = new ArrayList<>();
+    for (String path :
+        listShallowestPlaylists(root, each -> hasExtension(each, ".m3u"), maxDepth)) {
+      try {
+        if (hls.isMasterPlaylist(path)) {
+          masters.add(path);
+        }
+      } catch (IOException e) {
+        LOGGER.debug("{} is no HLS playlist", path, e);
+      }
+    }
+    return masters;
+  }
+
   /** A subdirectory beside {@code entryPath} that is named after a format is no leftover. */
   private static List<String> listFormatDirectory(
       Path root, String entryPath, String directoryName, String extension) throws IOException {
@@ -146,7 +165,12 @@ final class PackageReader {
 
   private static List<String> listShallowestPlaylists(Path root, Predicate<String> filter)
       throws IOException {
-    for (int depth = 1; depth <= MAX_SEARCH_DEPTH; depth++) {
+    return listShallowestPlaylists(root, filter, MAX_SEARCH_DEPTH);
+  }
+
+  private static List<String> listShallowestPlaylists(
+      Path root, Predicate<String> filter, int maxDepth) throws IOException {
+    for (int depth = 1; depth <= maxDepth; depth++) {
       try (Stream<Path> files = Files.find(root, depth, (_, file) -> !file.isDirectory())) {
         List<String> paths =
             files

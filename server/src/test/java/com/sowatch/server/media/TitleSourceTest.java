@@ -100,6 +100,26 @@ class TitleSourceTest {
     assertThat(listPathsInPieces(index).contains(name + "/v.mp4")).isEqualTo(isPublished);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "video/"})
+  void m3uMasterPlaylistPrecedesM3u8MediaPlaylists(String prefix) throws IOException {
+    writeText(
+        "master.m3u",
+        """
+        #EXTM3U
+        #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="en",URI="audio/en/a.m3u8"
+        #EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO="a"
+        %sv.m3u8
+        """
+            .formatted(prefix));
+    Files.write(root.resolve("desktop.m3u"), new byte[] {'f', (byte) 0xE9, 'e'});
+    writePlaylist(prefix + "v.m3u8", "#EXTINF:4,\nv.ts");
+    writePlaylist("audio/en/a.m3u8", "#EXTINF:4,\na.ts");
+    writeFiles(5_000, prefix + "v.ts", "audio/en/a.ts");
+
+    assertThat(listPathsInPieces(publishDirectory())).contains(prefix + "v.ts", "audio/en/a.ts");
+  }
+
   @Test
   void renditionsBecomeTracksWithTheirOwnPace() throws IOException {
     writeText(

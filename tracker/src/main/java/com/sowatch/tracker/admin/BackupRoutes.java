@@ -56,7 +56,8 @@ public final class BackupRoutes {
   /**
    * {@code mapVersion} is the number under which the backup's {@code backupMapVersion} is served.
    */
-  public record RestoreResult(int titleCount, long backupMapVersion, long mapVersion) {}
+  public record RestoreResult(
+      int titleCount, long backupMapVersion, long mapVersion, long missingMapVersion) {}
 
   /** {@code stagingDirectory} is deleted before and after each restore. */
   public BackupRoutes(ControlPlane control, MapService maps, Path stagingDirectory) {
@@ -116,7 +117,11 @@ public final class BackupRoutes {
       extractArchive(call.getRequestBody());
       try {
         table = new ControlBackup(stagingDirectory.resolve(ControlBackup.FILE_NAME));
-        mapBackup = new MapBackup(stagingDirectory.resolve(MapBackup.DIRECTORY_NAME), table);
+        mapBackup =
+            new MapBackup(
+                stagingDirectory.resolve(MapBackup.DIRECTORY_NAME),
+                table,
+                /* mayPrecedeTable= */ true);
       } catch (IOException e) {
         throw describeUnusableBackup(e);
       }
@@ -129,7 +134,12 @@ public final class BackupRoutes {
           table.restoreInto(control.getStore(), guard, Routes.parseFlag(call, "overwrite"), nowMs);
       long version = maps.restoreMaps(mapBackup, laterGuard, nowMs).version();
       table.restoreSplits(control, laterGuard, maps.getTopology());
-      call.sendJson(new RestoreResult(table.getTitleCount(), mapBackup.getVersion(), version));
+      call.sendJson(
+          new RestoreResult(
+              table.getTitleCount(),
+              mapBackup.getVersion(),
+              version,
+              mapBackup.getMissingVersion()));
     } finally {
       deleteStagingDirectory();
     }

@@ -57,7 +57,11 @@ public final class DiscardedFoundings {
     }
     MapBackup backup;
     try {
-      backup = new MapBackup(directory.resolve(MapBackup.DIRECTORY_NAME), new ControlBackup(table));
+      backup =
+          new MapBackup(
+              directory.resolve(MapBackup.DIRECTORY_NAME),
+              new ControlBackup(table),
+              /* mayPrecedeTable= */ false);
     } catch (IOException e) {
       LOG.warn("another tracker must merge the maps of {}: {}", directory, e.getMessage());
       return;

@@ -1,12 +1,17 @@
 package com.sowatch.tracker.map;
 
+import com.google.common.primitives.Longs;
 import com.sowatch.alto.MapSources;
 import com.sowatch.tracker.control.ControlBackup;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The maps and subscriptions of a backup. */
 public final class MapBackup {
@@ -14,19 +19,36 @@ public final class MapBackup {
 
   final MapVersion version;
   final Map<String, Subscription> subscriptions;
+  private final long headVersion;
 
   /**
-   * Throws {@link IOException} unless {@code directory} yields the version that {@code table}
-   * names.
+   * Throws {@link IOException} unless {@code directory} yields the version that {@code table} names
+   * or, if {@code mayPrecedeTable}, is an intact copy from before that version.
    */
-  public MapBackup(Path directory, ControlBackup table) throws IOException {
+  public MapBackup(Path directory, ControlBackup table, boolean mayPrecedeTable)
+      throws IOException {
     version = new MapStore(directory).recoverLatestVersion();
-    long headVersion =
+    headVersion =
         VersionInfo.parseVersion(table.getValues(MapPublisher.HEAD_KEY).get(MapPublisher.HEAD_KEY));
-    if (version.getVersion() < headVersion) {
+    if (version.getVersion() < headVersion && !(mayPrecedeTable && isLastVersionOf(directory))) {
       throw new IOException("map version " + headVersion + " is missing or damaged");
     }
     subscriptions = Subscriptions.parseSubscriptions(table::getValues);
+  }
+
+  private boolean isLastVersionOf(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths
+          .map(path -> Longs.tryParse(path.getFileName().toString().split("\\.", 2)[0]))
+          .filter(Objects::nonNull)
+          .max(Long::compare)
+          .equals(Optional.of(getVersion()));
+    }
+  }
+
+  /** Returns the version that the table names if the backup lacks it, else 0. */
+  public long getMissingVersion() {
+    return headVersion > getVersion() ? headVersion : 0;
   }
 
   /** Returns {@code base} with this backup's sources {@code names}, or without those it lacks. */
