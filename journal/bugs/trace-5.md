@@ -7,7 +7,7 @@ Tracker 1 still called the old process 70 s after the partition, and the cluster
 
 **Cause.** An address was resolved only to connect. The connection to the old process stayed healthy, and so outlived the change of address.
 
-**Fix.** A connection ends once the node's address has differed for 4 s (`Link`).
+**Fix.** A connection ends once the address that the node itself reported has differed for 4 s (`Link`). My first version also followed DNS, which caused [splits-1](splits-1.md).
 
 **Rejected, by reading.** Ending it at once: a resumed process announces its address until it learns of its replacement. All members might turn to it, and it would then find no rival, and take the id back.
 

@@ -33,6 +33,7 @@ class TransportTest {
 
   @TempDir Path directory;
   private final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
+  private final Map<Integer, InetSocketAddress> confirmedAddresses = new ConcurrentHashMap<>();
   private final List<ReplicationHost> hosts = new ArrayList<>();
 
   @AfterEach
@@ -124,19 +125,27 @@ class TransportTest {
   }
 
   @Test
-  void healthyConnectionEndsOnlyAfterLastingChangeOfAddress() throws IOException {
+  void healthyConnectionEndsOnlyAfterLastingChangeOfAddress() throws Exception {
     Messenger client = startNode("test", 1, 'a');
     startNode("test", 2, 'a');
     startNode("test", 3, 'a');
-    client.sendRequest(2, "echo", REQUEST, TIMEOUT).join();
+    startNode("test", 4, 'a');
+    for (int nodeId : List.of(2, 4)) {
+      client.sendRequest(nodeId, "echo", REQUEST, TIMEOUT).join();
+      addresses.put(nodeId, addresses.get(3));
+    }
 
-    addresses.put(2, addresses.get(3));
+    confirmedAddresses.put(2, addresses.get(3));
 
     assertThat(client.sendRequest(2, "echo", REQUEST, TIMEOUT).join()).isEqualTo(REQUEST);
     await()
         .atMost(TIMEOUT)
-        .untilAsserted(() ->
-            assertFails(client.sendRequest(2, "echo", REQUEST, TIMEOUT), "cluster test, node 3"));
+        .untilAsserted(() -> {
+          client.sendRequest(4, "echo", REQUEST, TIMEOUT).join();
+          assertFails(client.sendRequest(2, "echo", REQUEST, TIMEOUT), "cluster test, node 3");
+        });
+    Thread.sleep(500); // The other link may have first checked its address a little later.
+    assertThat(client.sendRequest(4, "echo", REQUEST, TIMEOUT).join()).isEqualTo(REQUEST);
   }
 
   @Test
@@ -223,7 +232,17 @@ class TransportTest {
         directory.resolve("node-" + nodeId),
         address,
         ClusterIdentity.deriveFromSecrets(secrets),
-        addresses::get,
+        new AddressResolver() {
+          @Override
+          public InetSocketAddress resolveAddress(int targetId) {
+            return addresses.get(targetId);
+          }
+
+          @Override
+          public InetSocketAddress findConfirmedAddress(int targetId) {
+            return confirmedAddresses.get(targetId);
+          }
+        },
         HostSettings.DEFAULT_ELECTION_TIMEOUT,
         HostSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES);
   }

@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,9 +67,12 @@ final class SeedResolver {
     if (address != null && address.equals(clusterAddress)) {
       confirmedAddresses.put(nodeId, address);
     }
-    return address == null
-            || (clusterAddress != null && address.equals(confirmedAddresses.get(nodeId)))
-        ? clusterAddress
-        : address;
+    Endpoint confirmedAddress = confirmedAddresses.get(nodeId);
+    if (address != null && (clusterAddress == null || confirmedAddress == null)) {
+      return address;
+    }
+    // A name may change before its tracker moves, so connection attempts try both addresses.
+    boolean hasNameChanged = address != null && !address.equals(confirmedAddress);
+    return hasNameChanged && ThreadLocalRandom.current().nextBoolean() ? address : clusterAddress;
   }
 }

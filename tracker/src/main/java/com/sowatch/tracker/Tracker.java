@@ -7,6 +7,7 @@ import com.sowatch.admin.AdminSettings;
 import com.sowatch.http.Access;
 import com.sowatch.http.HttpService;
 import com.sowatch.protocol.Endpoint;
+import com.sowatch.replication.AddressResolver;
 import com.sowatch.replication.ClusterIdentity;
 import com.sowatch.replication.HostSettings;
 import com.sowatch.replication.ReplicationHost;
@@ -282,19 +283,35 @@ public final class Tracker implements AutoCloseable {
         config.dataDirectory().resolve("replication"),
         config.replicationAddress().toSocketAddress(),
         identity,
-        this::resolveAddress,
+        new AddressResolver() {
+          @Override
+          public @Nullable InetSocketAddress resolveAddress(int nodeId) {
+            return Tracker.this.resolveAddress(nodeId);
+          }
+
+          @Override
+          public @Nullable InetSocketAddress findConfirmedAddress(int nodeId) {
+            Endpoint address = findClusterAddress(nodeId);
+            return address != null && address.equals(seeds.selectAddress(nodeId, address))
+                ? address.toSocketAddress()
+                : null;
+          }
+        },
         Duration.ofMillis(config.electionTimeoutMs()),
         (long) config.snapshotThresholdMib() << 20);
   }
 
-  private @Nullable InetSocketAddress resolveAddress(int nodeId) {
+  private @Nullable Endpoint findClusterAddress(int nodeId) {
     ControlPlane plane = control;
-    Endpoint clusterAddress = plane == null ? null : plane.findAddress(nodeId);
+    return plane == null ? null : plane.findAddress(nodeId);
+  }
+
+  private @Nullable InetSocketAddress resolveAddress(int nodeId) {
     Endpoint address =
         nodeId == config.nodeId()
             ? Objects.requireNonNullElse(
                 seeds.selectAddress(nodeId, null), config.replicationAddress())
-            : seeds.selectAddress(nodeId, clusterAddress);
+            : seeds.selectAddress(nodeId, findClusterAddress(nodeId));
     return address == null ? null : address.toSocketAddress();
   }
 

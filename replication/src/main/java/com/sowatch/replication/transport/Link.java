@@ -109,7 +109,7 @@ final class Link {
       return false;
     }
     nextAddressCheckNanos = nowNanos + RECONNECT_INTERVAL_NANOS;
-    InetSocketAddress address = settings.resolver().resolveAddress(nodeId);
+    InetSocketAddress address = settings.resolver().findConfirmedAddress(nodeId);
     if (address == null || address.equals(connectedAddress)) {
       relocationNanos = null;
       return false;
