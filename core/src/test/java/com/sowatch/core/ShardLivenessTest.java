@@ -10,7 +10,9 @@ import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Timing;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ShardLivenessTest {
@@ -211,6 +213,25 @@ class ShardLivenessTest {
     fixture.advanceTime(4_000);
     assertThat(fixture.shard.getContact(fixture.nowMs).senderCount()).isEqualTo(10);
     fixture.advanceTime(30_000);
+    assertThat(fixture.shard.getContact(fixture.nowMs).senderCount()).isEqualTo(3);
+  }
+
+  @Test
+  void leaderExpectsNoHeartbeatsFromViewersThatHaveLeft() {
+    fixture.addServer(0, 100);
+    List<ScriptedClient> viewers = Stream.generate(() -> fixture.addViewer(0)).limit(10).toList();
+    for (int round = 0; round < 5; round++) {
+      viewers.forEach(viewer -> viewer.requestList(Purpose.REFRESH, 5));
+      fixture.advanceTime(4_000);
+    }
+    assertThat(fixture.shard.getContact(fixture.nowMs).senderCount()).isEqualTo(11);
+
+    for (ScriptedClient viewer : viewers.subList(0, 8)) {
+      viewer.leases = List.of();
+      viewer.sendHeartbeat();
+      viewer.sendHeartbeat();
+    }
+
     assertThat(fixture.shard.getContact(fixture.nowMs).senderCount()).isEqualTo(3);
   }
 

@@ -17,8 +17,11 @@ public final class ContactMonitor {
   private long lastExchangeMs = Member.NEVER;
   private boolean hasServer;
 
-  // The distinct senders of the current window and of the previous one.
+  private final int inheritedSenderCount;
+
+  // The senders whose latest exchange was in the current window, and in the previous one.
   private long windowStartMs;
+  private long previousWindowStartMs;
   private int senderCount;
   private int previousSenderCount;
 
@@ -26,18 +29,24 @@ public final class ContactMonitor {
   public ContactMonitor(int inheritedSenderCount, long termStartMs) {
     this.termStartMs = termStartMs;
     windowStartMs = termStartMs;
-    previousSenderCount = inheritedSenderCount;
+    previousWindowStartMs = termStartMs;
+    this.inheritedSenderCount = inheritedSenderCount;
   }
 
   public void recordInheritedMember(Member member) {
     hasServer |= member.isServer;
   }
 
-  /** Call before the member's session is updated. */
   public void recordExchange(Member member, Sender sender, Exchange exchange, long nowMs) {
     advanceWindow(nowMs);
-    if (exchange.wakeShardId() == null
-        && (member.session.sender == null || member.session.lastExchangeMs < windowStartMs)) {
+    if (member.session.contactWindowMs == windowStartMs) {
+      senderCount--;
+    } else if (member.session.contactWindowMs == previousWindowStartMs) {
+      previousSenderCount--;
+    }
+    member.session.contactWindowMs = Member.NEVER;
+    if (sender.getRole() == Role.SERVER || isHeartbeatExpected(exchange)) {
+      member.session.contactWindowMs = windowStartMs;
       senderCount++;
     }
     if (sender.getRole() == Role.SERVER) {
@@ -46,16 +55,25 @@ public final class ContactMonitor {
     }
   }
 
-  /** Returns the members that have lately sent heartbeats, which dormant peers do not. */
+  /** A viewer that leaves, or moves to another shard, has neither a demand nor a budget. */
+  private static boolean isHeartbeatExpected(Exchange exchange) {
+    return exchange.wakeShardId() == null
+        && (exchange.demand() != null
+            || (exchange.offer() != null && exchange.offer().budget() > 0));
+  }
+
+  /** Returns the members that have lately sent heartbeats, and are neither dormant nor gone. */
   public int getSenderCount(long nowMs) {
     advanceWindow(nowMs);
-    return Math.max(senderCount, previousSenderCount);
+    return Math.max(
+        senderCount + previousSenderCount, windowStartMs == termStartMs ? inheritedSenderCount : 0);
   }
 
   private void advanceWindow(long nowMs) {
     if (nowMs >= windowStartMs + WINDOW_MS) {
       previousSenderCount = senderCount;
       senderCount = 0;
+      previousWindowStartMs = windowStartMs;
       windowStartMs = nowMs;
     }
   }

@@ -16,6 +16,10 @@ public final class Session {
   public long lastExchangeMs;
 
   public long lastEchoedStampMs = Member.NEVER;
+
+  /** The start of the window in which the {@link ContactMonitor} counts the member. */
+  long contactWindowMs = Member.NEVER;
+
   long rateLimitMs = Member.NEVER;
   long rangeLimitMs = Member.NEVER;
   public @Nullable Sender sender;
