@@ -177,6 +177,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [answers-8: slow backups exhausted the heap](bugs/answers-8.md)
 - [audit-1: a withdrawal that only stale trackers report does not stop cached playback](bugs/audit-1.md)
 - [batch-conflict: one conflict leaves a batch's later titles without files](bugs/batch-conflict.md)
+- [catalog-1: a renewal by root made a secret unreadable for its service](bugs/catalog-1.md)
 - [catalogue-1: a resumed tracker ran abandoned writes, which deleted a later title](bugs/catalogue-1.md)
 - [catalogue-2: `publish` exited with 0 and registered nothing](bugs/catalogue-2.md)
 - [catalogue-3: `publish --each` skips a title whose key or playlist kept its length](bugs/catalogue-3.md)
@@ -416,6 +417,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [silent-upstream-stream: an update stream that delivered nothing was never replaced by polling](bugs/silent-upstream-stream.md)
 - [slow-copies: a copy or a manifest on a slow path never completes](bugs/slow-copies.md)
 - [slow-elections: no election succeeds on slow disks](bugs/slow-elections.md)
+- [splits-1: a change in DNS stops a healthy cluster](bugs/splits-1.md)
 - [splits-2: a patch could not copy a cost from a renamed PID](bugs/splits-2.md)
 - [stale-pacing: the gateway paced cached segments by an old estimate](bugs/stale-pacing.md)
 - [start-1: a starting tracker answered without its policy or its routes](bugs/start-1.md)
@@ -440,6 +442,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [trace-2: `shard grow` made the existing shards refuse joins](bugs/trace-2.md)
 - [trace-3: one failed link makes `shard grow` fail](bugs/trace-3.md)
 - [trace-5: a tracker keeps calling a replaced process](bugs/trace-5.md)
+- [trace-6: a mass departure got a healthy tracker declared unreachable](bugs/trace-6.md)
 - [trickling-peer: a viewer stays on a trickling peer after its servers have moved](bugs/trickling-peer.md)
 - [two-losses: writes that two restores have lost are not ordered against each other](bugs/two-losses.md)
 - [undo-hold-clock: the hold after an undo compared two trackers' clocks](bugs/undo-hold-clock.md)

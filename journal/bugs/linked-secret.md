@@ -2,10 +2,10 @@
 
 Status: fixed
 
-Suspected from the code by a model testing publishing, backup and restore, and reproduced in a test. A tracker that read the target would keep accepting the removed key.
+Suspected from the code by a model testing publishing, backup and restore, and reproduced as catalog-2 by one testing key rotation: a tracker that read the target kept accepting the removed key.
 
 **Cause.** The atomic replacement renamed over the link.
 
-**Fix.** Every secret file is replaced at its real path.
+**Fix.** The commands replace a secret at its real path, and refuse a device or directory. My first fix was in the function that the viewer's state directory uses too, which must not follow links; the second finder pointed that out.
 
 **Test.** `KeyRingTest.secretIsWrittenThroughASymbolicLink` failed before the fix.

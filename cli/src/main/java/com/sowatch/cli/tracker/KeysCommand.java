@@ -37,7 +37,7 @@ public final class KeysCommand {
     }
 
     void writeKeys(KeyRing keyRing) throws IOException {
-      SecretFiles.writeSecret(file, keyRing.toText());
+      SecretFiles.updateSecret(file, keyRing.toText());
       printKeys(keyRing);
     }
 
@@ -45,7 +45,7 @@ public final class KeysCommand {
         throws IOException {
       KeyRing keyRing = readKeys();
       checkDistinct(outputFile, file);
-      SecretFiles.writeSecret(outputFile, derivation.apply(keyRing));
+      SecretFiles.updateSecret(outputFile, derivation.apply(keyRing));
       printKeys(keyRing);
     }
 

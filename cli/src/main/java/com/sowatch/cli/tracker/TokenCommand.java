@@ -72,7 +72,7 @@ public final class TokenCommand implements Callable<Integer> {
           new Result(role, id, expiry, credential.toText()), credential.toText());
     } else {
       KeysCommand.checkDistinct(outputFile, keys.file);
-      SecretFiles.writeSecret(outputFile, credential.toText());
+      SecretFiles.updateSecret(outputFile, credential.toText());
       keys.output.printResult(
           new Result(role, id, expiry, null), outputFile + " is valid until " + expiry);
     }

@@ -4,8 +4,13 @@ import com.sowatch.protocol.FileMoves;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.function.Function;
 
@@ -20,16 +25,52 @@ public final class SecretFiles {
 
   /** Replaces {@code file} atomically and durably by one that only its owner can read. */
   public static void writeSecret(Path file, String text) throws IOException {
-    // Replacing a symbolic link would leave a removed key in its target.
-    Path target = Files.isRegularFile(file) ? file.toRealPath() : file;
+    replaceFile(file, text, /* retainsAccess= */ false);
+  }
+
+  /**
+   * Like {@link #writeSecret}, for a file that services read: it follows a symbolic link, and keeps
+   * an existing file's owner, and its group's access.
+   */
+  public static void updateSecret(Path file, String text) throws IOException {
+    if (!Files.exists(file)) {
+      writeSecret(file, text);
+    } else if (Files.isRegularFile(file)) {
+      replaceFile(file.toRealPath(), text, /* retainsAccess= */ true);
+    } else {
+      throw new IOException(file + " is not a regular file");
+    }
+  }
+
+  private static void replaceFile(Path target, String text, boolean retainsAccess)
+      throws IOException {
     Path directory = Objects.requireNonNull(target.toAbsolutePath().getParent()).toRealPath();
     Path temporaryFile = Files.createTempFile(directory, ".secret", ".tmp");
     try {
       Files.writeString(temporaryFile, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+      if (retainsAccess) {
+        copyAccess(target, temporaryFile);
+      }
       FileMoves.moveDurably(temporaryFile, target);
     } finally {
       Files.deleteIfExists(temporaryFile);
     }
+  }
+
+  private static void copyAccess(Path source, Path target) throws IOException {
+    var view =
+        Files.getFileAttributeView(target, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
+    if (view == null) {
+      return;
+    }
+    PosixFileAttributes attributes = Files.readAttributes(source, PosixFileAttributes.class);
+    // A file that everyone can read shows no decision to admit its group.
+    if (attributes.permissions().contains(PosixFilePermission.GROUP_READ)
+        && !attributes.permissions().contains(PosixFilePermission.OTHERS_READ)) {
+      view.setGroup(attributes.group());
+      view.setPermissions(PosixFilePermissions.fromString("rw-r-----"));
+    }
+    view.setOwner(attributes.owner());
   }
 
   /**

@@ -142,9 +142,25 @@ class KeyRingTest {
     Path target = Files.writeString(root.resolve("cluster.keys"), "old");
     Path link = Files.createSymbolicLink(root.resolve("link.keys"), target);
 
-    SecretFiles.writeSecret(link, "new");
+    SecretFiles.updateSecret(link, "new");
 
     assertThat(link).isSymbolicLink();
     assertThat(target).hasContent("new");
+  }
+
+  @Test
+  void updatedSecretKeepsItsOwnerAndGroupAccess(@TempDir Path root) throws IOException {
+    Path file = Files.writeString(root.resolve("cluster.keys"), "old");
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r-----"));
+    if (Files.getAttribute(file, "unix:uid").equals(0)) {
+      Files.setAttribute(file, "unix:uid", 1234);
+      Files.setAttribute(file, "unix:gid", 1235);
+    }
+    var expected = Files.readAttributes(file, "unix:uid,gid,mode");
+
+    SecretFiles.updateSecret(file, "new");
+
+    assertThat(file).hasContent("new");
+    assertThat(Files.readAttributes(file, "unix:uid,gid,mode")).isEqualTo(expected);
   }
 }
