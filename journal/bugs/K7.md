@@ -10,12 +10,19 @@ From the journal. After every tracker's disk is rolled back, only a hold of 7 s 
 
 **Narrowed for rollbacks.** An earlier argument held that rolled-back trackers cannot know their state, and that skipping a sixteenth of the ids at every start would use them up. Neither rules out a small skip, made only when all trackers have been down at once. A starting tracker now asks the others whether one has kept running (`ColdStartDetector`). If none has, the next registration skips a random 1 to 2 in 1,024 of the remaining ids. By calculation, 470 such starts with a publication after each use half of the ids. `StoredDataTest` expected the next id after such a start, and now expects the gap.
 
-**What remains.** No server or account service runs, the registration comes from a directory without a recent copy or through the API, and one of these holds:
+**Fixed: the loss of the earlier title.** Its file was kept, but its record stayed outside the catalogue for good. Followers now return such a record too, and the trackers adopt it under a new id (`ReusedIds`). Its history names the original id, by which servers find the file, also a quarantined one, check its digest and rename it.
+On real processes, both titles play afterwards, and a lost withdrawal binds; before, the earlier title was unknown. That run also showed that my first version skipped a sixteenth of the ids for each title.
 
-- The trackers have no title. They cannot tell a loss from a first start, and begin at id 0. A random first id would make a collision unlikely, but existing scripts expect `0.title`. That fix is left to try.
+A title is not renumbered if its name has another current title, unless a returned history has replaced that. Otherwise a server from a second cluster with the same keys would replace or delete production's titles, since both clusters start at id 0.
+
+**Why the reuse itself stays.** Empty trackers that no follower reaches have the same disks, configuration and requests as at a first start. Without zones, that start must assign id 0, which programs written for both releases expect. With zones, the first id is random ([control-1](control-1.md)).
+
+**What remains.** The earlier title is missing until a follower is back, and its viewers must open it again. A restore into that cluster is refused, and needs a new one. If the name was reused too, the new title does not inherit a lost withdrawal. For any of this, no server or account service runs, the registration comes from a directory without a recent copy or through the API, and one of these holds:
+
+- The trackers have no title and no zones.
 - The rollback lost more ids than the gap, at first about 1,000.
 - The copy is of a stopped cluster. Both histories then draw their gap from the same 1,024 values. With 500 titles in each, a tester found shared ids in 8 of 15 pairs; with one title each, the calculated chance is 1 in 1,024.
 
 **What to do.** Restore, or start a server, before publishing.
 
-**Tests.** `ControlBackupTest.emptyTrackersDoNotReuseAnIdThatNoFollowerReturns` and `ColdStartTest.rollbackThatLostMoreIdsThanTheGapReusesNone` are expected failures.
+**Tests.** `ReusedIdsTest` and `ReusedNameTest.titleWhoseIdEmptyTrackersHaveReusedReturnsWithItsServer` cover the renumbering. `ControlBackupTest.emptyTrackersDoNotReuseAnIdThatNoFollowerReturns` and `ColdStartTest.rollbackThatLostMoreIdsThanTheGapReusesNone` are expected failures.

@@ -1,5 +1,6 @@
 package com.sowatch.admin;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.Objects;
 
@@ -12,12 +13,19 @@ import java.util.Objects;
  */
 public record TitleHistory(long publicationMs, Map<String, String> values, String signature) {
   public static final String RETURNED_DELETION_FIELD = "returned_deletion";
+  public static final String ORIGINAL_ID_FIELD = "original_id";
 
   public TitleHistory {
     if (values == null || signature == null || values.values().stream().anyMatch(Objects::isNull)) {
       throw new IllegalArgumentException("a history needs values and a signature");
     }
     values = Map.copyOf(values);
+  }
+
+  /** Returns the id that the title had until a catalogue lost and reused it, or null. */
+  public @Nullable Integer findOriginalId() {
+    String text = values.get(ORIGINAL_ID_FIELD);
+    return text == null ? null : Integer.valueOf(text);
   }
 
   /** Returns whether the deletion came from a follower, and so possibly from another cluster. */

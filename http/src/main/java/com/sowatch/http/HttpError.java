@@ -1,5 +1,6 @@
 package com.sowatch.http;
 
+import java.io.InterruptedIOException;
 import java.io.IOException;
 
 /** An HTTP error response. A handler throws it, and the admin client rethrows it. */
@@ -31,7 +32,7 @@ public final class HttpError extends IOException {
     return switch (failure) {
       case HttpError error -> error.getStatus();
       case IllegalArgumentException _ -> 400;
-      case InterruptedException _ -> 503;
+      case InterruptedException _, InterruptedIOException _ -> 503;
       default -> 500;
     };
   }

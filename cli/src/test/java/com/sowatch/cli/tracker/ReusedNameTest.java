@@ -1,5 +1,6 @@
 package com.sowatch.cli.tracker;
 
+import com.sowatch.server.catalogue.CatalogueFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -84,6 +85,36 @@ class ReusedNameTest {
       await()
           .atMost(TIMEOUT)
           .until(() -> !single.client.locateTitle("film", viewer).servers().isEmpty());
+    }
+  }
+
+  @Test
+  void titleWhoseIdEmptyTrackersHaveReusedReturnsWithItsServer(@TempDir Path directory)
+      throws Exception {
+    try (var single = new SingleTracker(directory, false)) {
+      publishFilm(single, "first");
+      try (var _ = new SingleTrackerRoles(single).startServer()) {
+        await()
+            .atMost(TIMEOUT)
+            .until(() -> CatalogueFile.findHighestRecord(directory.resolve("content")).isPresent());
+      }
+      single.stopTracker();
+      Files.move(directory.resolve("data"), directory.resolve("lost"));
+      single.startTracker();
+      single.waitUntilReady();
+      var episode = single.client.registerTitle(ControlFailureTest.createRegistration("episode"));
+      assertThat(episode.title().id()).isZero();
+
+      InetAddress viewer = InetAddress.getLoopbackAddress();
+      try (var _ = new SingleTrackerRoles(single).startServer()) {
+        await()
+            .atMost(TIMEOUT)
+            .ignoreExceptions()
+            .until(() -> !single.client.locateTitle("film", viewer).servers().isEmpty());
+
+        assertThat(single.client.getTitle("episode")).isEqualTo(episode);
+        assertThat(single.client.locateTitle("episode", viewer).servers()).isEmpty();
+      }
     }
   }
 

@@ -435,18 +435,17 @@ public final class CatalogueFollower implements AutoCloseable {
     }
   }
 
-  /** Returns whether all were accepted. Of two titles with one id, the later one goes first. */
+  /** Returns false if a retry may help. Of two titles with one id, the later one keeps it. */
   private boolean returnInactiveRecords(
       Map<Integer, SignedTitleRecord> remote, Set<Integer> withheldIds) throws IOException {
     List<SignedTitleRecord> returned =
         listOwnInactiveRecords().reversed().stream()
-            .filter(signed ->
-                !isConflict(signed, remote) && !withheldIds.contains(signed.record().getId()))
+            .filter(signed -> !withheldIds.contains(signed.record().getId()))
             .toList();
     boolean isAccepted = true;
     for (List<SignedTitleRecord> batch :
         Iterables.partition(returned, SignedTitleRecord.MAX_BATCH_SIZE)) {
-      isAccepted &= returnBatch(batch, remote).isEmpty();
+      isAccepted &= RecordConflicts.areAllConflicts(returnBatch(batch, remote), batch, remote);
     }
     return isAccepted;
   }
@@ -549,19 +548,9 @@ public final class CatalogueFollower implements AutoCloseable {
   }
 
   private boolean isSuperseded(InactiveRecord inactive) {
-    TitleRecord record = inactive.signed().record();
-    SignedTitleRecord known = records.get(record.getId());
     Hold hold = inactive.hold();
-    if (hold != null && Instant.now().getEpochSecond() >= hold.expiryEpochSecond()) {
-      return true;
-    }
-    return isOwnCluster(inactive.clusterId())
-        && known != null
-        && known.record().entry().equals(record.entry())
-        && (hold == null || !RecordConflicts.hasLaterPublication(inactive.signed(), known))
-        && (!record.isNewerThan(known.record())
-            || (Objects.equals(inactive.hasRemovedKey(), true)
-                && known.record().version() > record.version()));
+    return (hold != null && Instant.now().getEpochSecond() >= hold.expiryEpochSecond())
+        || (isOwnCluster(inactive.clusterId()) && RecordConflicts.isSuperseded(inactive, records));
   }
 
   private void mergeRecord(SignedTitleRecord signed) {
@@ -574,6 +563,7 @@ public final class CatalogueFollower implements AutoCloseable {
           known.record().entry().name(),
           record.entry().name());
       deactivateRecord(record.getId(), signed);
+      reconciliationMs = Long.MIN_VALUE; // The trackers give a returned title a new id.
     } else if (known == null || !known.record().isNewerThan(record)) {
       replaceRecord(record.getId(), signed);
     }

@@ -1,5 +1,6 @@
 package com.sowatch.server.catalogue;
 
+import java.util.Objects;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
 import java.util.ArrayList;
@@ -19,6 +20,14 @@ final class RecordConflicts {
   static boolean isConflict(SignedTitleRecord signed, Map<Integer, SignedTitleRecord> others) {
     SignedTitleRecord other = others.get(signed.record().getId());
     return other != null && !other.record().entry().equals(signed.record().entry());
+  }
+
+  /** Returns whether each record of {@code batch} with one of {@code titleIds} is a conflict. */
+  static boolean areAllConflicts(
+      Set<Integer> titleIds, List<SignedTitleRecord> batch, Map<Integer, SignedTitleRecord> others) {
+    return batch.stream()
+        .filter(signed -> titleIds.contains(signed.record().getId()))
+        .allMatch(signed -> isConflict(signed, others));
   }
 
   /** Returns whether {@code rejected} is a deletion that precedes {@code latest}. */
@@ -51,6 +60,18 @@ final class RecordConflicts {
       }
     }
     return overwritten;
+  }
+
+  static boolean isSuperseded(
+      CatalogueFile.InactiveRecord inactive, Map<Integer, SignedTitleRecord> others) {
+    TitleRecord record = inactive.signed().record();
+    SignedTitleRecord known = others.get(record.getId());
+    return known != null
+        && known.record().entry().equals(record.entry())
+        && (inactive.hold() == null || !hasLaterPublication(inactive.signed(), known))
+        && (!record.isNewerThan(known.record())
+            || (Objects.equals(inactive.hasRemovedKey(), true)
+                && known.record().version() > record.version()));
   }
 
   static boolean hasLaterPublication(SignedTitleRecord signed, SignedTitleRecord other) {

@@ -92,6 +92,7 @@ public final class TitleSynchronizer implements AutoCloseable {
   private final Map<Integer, Backoff> backoffs = new ConcurrentHashMap<>();
   private final Map<Integer, Deletion> deletions = new HashMap<>();
   private final Map<Integer, Confirmation> unconfirmedDeletions = new HashMap<>();
+  private Map<CatalogueEntry, Integer> searchedIds = Map.of();
 
   public TitleSynchronizer(
       CatalogueFollower catalogue, AdminClient admin, TitleCopier copier, Settings settings) {
@@ -116,7 +117,9 @@ public final class TitleSynchronizer implements AutoCloseable {
         if (round % CLEANUP_ROUND_COUNT == 0) {
           deleteOrphanedFiles();
         }
-        for (TitleRecord record : catalogue.listRecords()) {
+        List<TitleRecord> records = catalogue.listRecords();
+        adoptFiles(records, round % CLEANUP_ROUND_COUNT == 0);
+        for (TitleRecord record : records) {
           planTitle(record, settings.fileVersions.apply(record.getId()));
         }
         Thread.sleep(ROUND_INTERVAL_MS);
@@ -155,6 +158,31 @@ public final class TitleSynchronizer implements AutoCloseable {
     return record != null
         && record.isAvailable()
         && settings.namePattern.matcher(record.entry().name()).matches();
+  }
+
+  /** Looks for the files of renumbered titles, if those have changed or {@code isForced} is set. */
+  private void adoptFiles(List<TitleRecord> records, boolean isForced) {
+    Map<CatalogueEntry, Integer> originalIds = new HashMap<>();
+    for (TitleRecord record : records) {
+      TitleHistory history = catalogue.findHistory(record.getId());
+      Integer originalId = history == null ? null : history.findOriginalId();
+      if (originalId != null
+          && (record.state() != TitleRecord.State.DELETED || !deletions.containsKey(record.getId()))
+          && !isComplete(record, settings.fileVersions.apply(record.getId()))) {
+        originalIds.put(record.entry(), originalId);
+      }
+    }
+    boolean isChanged = !originalIds.equals(searchedIds);
+    searchedIds = originalIds;
+    try {
+      if (!originalIds.isEmpty() && (isChanged || isForced)) {
+        copier.adoptFiles(originalIds, catalogue::findRecord);
+      }
+    } catch (IOException | RuntimeException e) {
+      if (!executor.isShutdown() && throttle.tryAcquire()) {
+        LOGGER.warn("Cannot rename the file of a title that has a new id: {}", e.toString());
+      }
+    }
   }
 
   private void deleteOrphanedFiles() {

@@ -1,5 +1,8 @@
 package com.sowatch.server.content;
 
+import java.util.Map;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.ArrayListMultimap;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -132,12 +135,54 @@ public final class TitleCopier {
     TitlePath title = TitlePath.fromEntry(directory, record.entry());
     boolean isMissingCopy =
         Files.notExists(title.path())
-            && new TitlePath(path, title.digest(), title.byteCount(), title.pieceBytes())
-                .hasManifest();
+            && title.withPath(path).hasManifest();
     if (isMissingCopy) {
       Files.move(path, title.path());
     }
     return isMissingCopy;
+  }
+
+  /**
+   * Gives renumbered titles the files that have their original ids, also quarantined ones.
+   *
+   * @param originalIds by the entry of each such title whose file is missing
+   */
+  public void adoptFiles(
+      Map<CatalogueEntry, Integer> originalIds, IntFunction<@Nullable TitleRecord> records)
+      throws IOException {
+    ListMultimap<String, Path> pathsById = ArrayListMultimap.create();
+    try (var paths = Files.newDirectoryStream(directory, "*.{title,title.*.quarantined}")) {
+      paths.forEach(path -> pathsById.put(path.getFileName().toString().split("\\.", 2)[0], path));
+    }
+    for (var each : originalIds.entrySet()) {
+      int originalId = each.getValue();
+      for (Path path : pathsById.get(Integer.toString(originalId))) {
+        // A copy of the title that has the original id now would replace the file meanwhile.
+        try (CopyLock lock = CopyLock.tryAcquire(directory, originalId)) {
+          if (lock != null) {
+            adoptFile(path, each.getKey(), records.apply(originalId));
+          }
+        }
+      }
+    }
+  }
+
+  private void adoptFile(Path path, CatalogueEntry entry, @Nullable TitleRecord originalRecord)
+      throws IOException {
+    TitlePath target = TitlePath.fromEntry(directory, entry);
+    if (!target.withPath(path).hasManifest() || target.hasManifest()) {
+      return;
+    }
+    Path source = path;
+    if (originalRecord != null
+        && originalRecord.state() != TitleRecord.State.DELETED
+        && originalRecord.entry().manifestDigest().equals(target.digest())) {
+      source = directory.resolve(entry.title().id() + ".link"); // Both titles need the file.
+      Files.deleteIfExists(source);
+      Files.createLink(source, path);
+    }
+    target.replaceFile(source, target.classifyFile());
+    FileMoves.syncDirectory(directory);
   }
 
   /**

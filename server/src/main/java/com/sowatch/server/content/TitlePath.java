@@ -52,6 +52,10 @@ record TitlePath(Path path, String digest, long byteCount, int pieceBytes) {
         title.pieceBytes());
   }
 
+  TitlePath withPath(Path otherPath) {
+    return new TitlePath(otherPath, digest, byteCount, pieceBytes);
+  }
+
   /** Returns whether the file exists and has the expected manifest. */
   boolean hasManifest() throws IOException {
     return !Files.notExists(path)

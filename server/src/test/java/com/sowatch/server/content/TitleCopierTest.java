@@ -1,5 +1,8 @@
 package com.sowatch.server.content;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -100,6 +103,23 @@ class TitleCopierTest {
     copier.updateRetainedFiles(Instant.now(), _ -> TitleRecord.fromEntry(entry));
 
     assertThat(copier.hasFile(entry)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7.title, false", "7.title, true", "7.title.1234.quarantined, false"})
+  void renumberedTitleGetsOnlyItsOwnFile(String fileName, boolean isShared) throws Exception {
+    var copier = new TitleCopier(directory);
+    copier.copyTitle(7, manifest, PIECES::get);
+    Path original = Files.move(directory.resolve("7.title"), directory.resolve(fileName));
+    var film = new CatalogueEntry("film", new Title(8, 5, 2, 1_000), manifest.getDigest());
+    var other = new CatalogueEntry("other", new Title(9, 5, 2, 1_000), "0".repeat(64));
+
+    copier.adoptFiles(
+        Map.of(film, 7, other, 7), _ -> TitleRecord.fromEntry(isShared ? film : other));
+
+    assertThat(copier.hasFile(film)).isTrue();
+    assertThat(directory.resolve("9.title")).doesNotExist();
+    assertThat(Files.exists(original)).isEqualTo(isShared);
   }
 
   @Test

@@ -218,7 +218,7 @@ public final class Catalogue {
 
   /**
    * Adopts the records that are new here. Returns the ids of forged and conflicting ones, and of
-   * deletions that a later publication supersedes.
+   * deletions that a later publication supersedes. See {@link ReusedIds} for conflicting ones.
    */
   public List<Integer> mergeRecords(List<SignedTitleRecord> records, DocumentSigner signer)
       throws InterruptedException {
@@ -314,7 +314,8 @@ public final class Catalogue {
         .sorted(
             Comparator.comparing(TitleRecord::isCurrent)
                 .thenComparing(record ->
-                    store.getValue(CatalogueEdit.YIELDED_PREFIX + record.getId()) == null))
+                    store.getValue(CatalogueEdit.YIELDED_PREFIX + record.getId()) == null)
+                .thenComparingInt(record -> ReusedIds.findOriginalId(record, store::getValue)))
         .toList();
   }
 

@@ -415,7 +415,7 @@ final class CatalogueEdit {
       putRecord(record);
     } else if (decisions.hasLaterClaim(rival, record)) {
       displaceRecord(record, rival);
-    } else if (rival.getId() > record.getId() && !decisions.hasLaterClaim(record, rival)) {
+    } else if (ReusedIds.hasHigherOriginalId(this, rival, record) && !decisions.hasLaterClaim(record, rival)) {
       inferReplacement(record, 0);
     } else {
       inferReplacement(rival, readNumber(RETENTION_PREFIX + rival.getId()));
@@ -563,7 +563,7 @@ final class CatalogueEdit {
    * A new epoch means a restore or a forced recovery, which may have lost ids that only viewers'
    * caches remember.
    */
-  private int allocateId() {
+  int allocateId() {
     int titleId = (int) readNumber(NEXT_ID_KEY);
     if (readNumber(EPOCH_KEY) != epoch) {
       titleId += TitleIdGaps.drawAfterLoss(titleId);

@@ -190,7 +190,7 @@ public final class ControlBackup {
     return new UncheckedIOException(
         new HttpError(
             409,
-            "title %d is \"%s\" here, and other content in the backup; restore into a new cluster"
+            "title %d is \"%s\" here, and other content in the backup; restore into a new cluster, before a server or account service reaches it"
                 .formatted(known.getId(), known.entry().name())));
   }
 

@@ -31,8 +31,26 @@ final class RecordHistories {
    */
   static boolean mergeRecord(CatalogueEdit edit, SignedTitleRecord signed, DocumentSigner signer) {
     TitleRecord record = signed.record();
+    TitleHistory history = signed.history();
+    if (history != null
+        && !signer.isAuthentic(formatSignedText(record, history.values()), history.signature())) {
+      history = null;
+    }
+    boolean isMerged = mergeRecord(edit, record, history);
+    // Only once, or followers of two catalogues could make them renumber a title without end.
+    if (!isMerged && (history == null || history.findOriginalId() == null)) {
+      TitleRecord renumbered = ReusedIds.renumberRecord(edit, record);
+      if (renumbered != null) {
+        mergeRecord(edit, renumbered, history);
+      }
+    }
+    return isMerged;
+  }
+
+  private static boolean mergeRecord(
+      CatalogueEdit edit, TitleRecord record, @Nullable TitleHistory history) {
     boolean wasDeleted = isDeleted(edit, record.getId());
-    boolean isMerged = mergeHistory(edit, record, signed.history(), signer);
+    boolean isMerged = mergeHistory(edit, record, history);
     if (!wasDeleted && isDeleted(edit, record.getId())) {
       edit.writeValue(RETURNED_DELETION_PREFIX + record.getId(), "");
     }
@@ -47,10 +65,8 @@ final class RecordHistories {
   private static boolean mergeHistory(
       CatalogueEdit edit,
       TitleRecord record,
-      @Nullable TitleHistory history,
-      DocumentSigner signer) {
-    if (history == null
-        || !signer.isAuthentic(formatSignedText(record, history.values()), history.signature())) {
+      @Nullable TitleHistory history) {
+    if (history == null) {
       return edit.mergeRecord(record);
     }
     var backup = new ControlTable();
@@ -76,6 +92,8 @@ final class RecordHistories {
         CatalogueEdit.YIELDED_PREFIX + record.getId(),
         TitleHistory.RETURNED_DELETION_FIELD,
         RETURNED_DELETION_PREFIX + record.getId(),
+        TitleHistory.ORIGINAL_ID_FIELD,
+        ReusedIds.ORIGINAL_ID_PREFIX + record.getId(),
         "retention",
         CatalogueEdit.RETENTION_PREFIX + record.getId(),
         "withdrawal",

@@ -1,0 +1,140 @@
+package com.sowatch.tracker.control;
+
+import static com.sowatch.admin.TitleRecord.State.AVAILABLE;
+import static com.sowatch.admin.TitleRecord.State.DELETED;
+import static com.sowatch.admin.TitleRecord.State.WITHDRAWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Collections2;
+import com.sowatch.admin.CatalogueEntry;
+import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleRecord;
+import com.sowatch.protocol.auth.DocumentSigner;
+import com.sowatch.protocol.auth.KeyRing;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Records that are returned after the catalogue has given their ids to other titles. */
+class ReusedIdsTest {
+  private final DocumentSigner signer = new DocumentSigner(KeyRing.generate(), "catalogue");
+  private final List<MockControlGroup> groups = new ArrayList<>();
+  @TempDir private Path directory;
+
+  @AfterEach
+  void closeGroups() throws IOException {
+    for (MockControlGroup group : groups) {
+      group.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostTitlesKeepTheirOrderAndStateUnderNewIds(boolean hasHistory) throws Exception {
+    MockControlGroup.Node lost = startCluster();
+    lost.publishTitle("film", 1);
+    List<SignedTitleRecord> records = new ArrayList<>(readRecords(lost));
+    lost.publishTitle("film", 2);
+    lost.changeState("film", WITHDRAWN);
+    records.addAll(readRecords(lost));
+    records.replaceAll(signed -> hasHistory ? signed : signed.withoutHistory());
+
+    for (List<SignedTitleRecord> order : Collections2.permutations(records)) {
+      for (int reusedCount = 1; reusedCount <= 2; reusedCount++) {
+        MockControlGroup.Node empty = startCluster();
+        for (int index = 0; index < reusedCount; index++) {
+          empty.publishTitle("episode " + index, 3);
+        }
+
+        empty.catalogue.mergeRecords(order, signer);
+        empty.catalogue.mergeRecords(order, signer);
+
+        // A replaced title is not renumbered once its successor has returned under its own id.
+        assertThat(describeFilm(lost)).endsWith(describeFilm(empty).toArray(String[]::new));
+        assertThat(describeFilm(empty)).hasSizeGreaterThanOrEqualTo(reusedCount);
+        assertThat(empty.catalogue.findTitle("episode 0").title().id()).isZero();
+        assertThat(empty.readStates("episode 0")).containsExactly(AVAILABLE);
+      }
+    }
+  }
+
+  @Test
+  void eachRenumberingUsesOneId() throws Exception {
+    MockControlGroup.Node lost = startCluster();
+    MockControlGroup.Node empty = startCluster();
+    for (int index = 0; index < 3; index++) {
+      lost.publishTitle("film " + index, 1);
+      empty.publishTitle("episode " + index, 2);
+    }
+
+    empty.catalogue.mergeRecords(readRecords(lost), signer);
+
+    assertThat(empty.catalogue.findAvailableIds().stream()).containsExactly(0, 1, 2, 3, 4, 5);
+  }
+
+  @Test
+  void replacementThatARollbackLostTakesItsName() throws Exception {
+    MockControlGroup.Node lost = startCluster();
+    lost.publishTitle("film", 1);
+    ControlTable.Page diskCopy = groups.getLast().table.readAll();
+    lost.publishTitle("film", 2);
+    groups.add(new MockControlGroup(directory));
+    groups.getLast().table.applyPage(diskCopy, true);
+    MockControlGroup.Node rolledBack = groups.getLast().addNode();
+    rolledBack.publishTitle("episode", 3);
+
+    assertThat(rolledBack.catalogue.mergeRecords(readRecords(lost), signer)).containsExactly(1);
+
+    assertThat(describeFilm(rolledBack)).isEqualTo(describeFilm(lost));
+  }
+
+  @Test
+  void anotherClustersRecordsLeaveAReusedNameAlone() throws Exception {
+    MockControlGroup.Node production = startCluster();
+    CatalogueEntry film = production.publishTitle("film", 1);
+    MockControlGroup.Node staging = startCluster();
+    staging.publishTitle("film", 2);
+    production.catalogue.mergeRecords(readRecords(staging), signer);
+    staging.changeState("film", DELETED);
+    production.catalogue.mergeRecords(readRecords(staging), signer);
+
+    assertThat(production.catalogue.listRecords()).containsExactly(TitleRecord.fromEntry(film));
+  }
+
+  @Test
+  void restoreOfTheOriginalIdLeavesTheNameWithTheRenamedFile() throws Exception {
+    MockControlGroup.Node lost = startCluster();
+    lost.publishTitle("film", 1);
+    MockControlGroup.Node empty = startCluster();
+    empty.publishTitle("episode", 2);
+    empty.catalogue.mergeRecords(readRecords(lost), signer);
+    MockControlGroup.Node restored = startCluster();
+
+    lost.createBackup().restoreInto(restored.store, restored.createGuard(), true);
+    restored.catalogue.mergeRecords(readRecords(empty), signer);
+
+    assertThat(restored.catalogue.findTitle("film")).isEqualTo(empty.catalogue.findTitle("film"));
+    assertThat(restored.readStates("episode")).containsExactly(AVAILABLE);
+  }
+
+  private MockControlGroup.Node startCluster() throws IOException {
+    groups.add(new MockControlGroup(directory));
+    return groups.getLast().addNode();
+  }
+
+  private List<SignedTitleRecord> readRecords(MockControlGroup.Node node) {
+    return node.catalogue.readChanges(0, signer, "", "").records();
+  }
+
+  private static List<String> describeFilm(MockControlGroup.Node node) {
+    return node.catalogue.listSuccession("film").stream()
+        .map(each -> each.entry().manifestDigest().charAt(0) + " " + each.state() + " " + each.isCurrent())
+        .toList();
+  }
+}
