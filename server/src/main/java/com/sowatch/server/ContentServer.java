@@ -55,9 +55,6 @@ public final class ContentServer implements AutoCloseable {
   /** Scans take at most this fraction of one core, however many titles there are. */
   private static final int SCAN_TIME_DIVISOR = 20;
 
-  /** Enough concurrent reads for a disk array or an NVMe queue. */
-  private static final int DISK_THREAD_COUNT = 16;
-
   private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(10);
   private static final Duration CONFIRMATION_INTERVAL = Duration.ofSeconds(2);
 
@@ -73,6 +70,8 @@ public final class ContentServer implements AutoCloseable {
   private final ReloadingSecret<Credential> credential;
   private final ReloadingSecret<AccessKeys> accessKeys;
   private final ContentDirectory content;
+  private final ContentScanner scanner;
+  private final TitleReadPool readPool;
   private final CatalogueFollower catalogue;
   private final TitleReport report;
   private final WithdrawalFallback withdrawalFallback;
@@ -92,7 +91,8 @@ public final class ContentServer implements AutoCloseable {
     credential = new ReloadingSecret<>(config.credentialFile(), ContentServer::parseCredential);
     accessKeys = new ReloadingSecret<>(config.accessKeysFile(), AccessKeys::parse);
     int eventLoopCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
-    IoThreads threads = resources.push(new IoThreads(eventLoopCount, DISK_THREAD_COUNT));
+    IoThreads threads = resources.push(new IoThreads(eventLoopCount, 1));
+    readPool = resources.push(new TitleReadPool(MonotonicClock::readMs));
     // On a virtual thread, which is not preempted, hashing could keep the scans from running.
     ExecutorService verifier =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name("verifier").daemon().factory());
@@ -114,7 +114,8 @@ public final class ContentServer implements AutoCloseable {
     admission.setWithdrawalCheck(this::checkWithdrawal);
     admission.setDeletionCheck(this::isDeleted);
     content = new ContentDirectory(config.contentDirectory(), verifier, this::findDigest);
-    content.scanFiles();
+    scanner = resources.push(new ContentScanner(content));
+    scanner.scanFiles();
     report = new TitleReport(content, catalogue);
     Path stateDirectory = StateDirectory.resolvePath(config.credentialFile());
     withdrawalFallback =
@@ -143,7 +144,7 @@ public final class ContentServer implements AutoCloseable {
     var pieceServer =
         resources.push(
             new PieceServer(
-                config.slotCount(), content, admission, threads.getDiskExecutor(), interceptor));
+                config.slotCount(), content, admission, readPool, interceptor));
     listener = resources.push(new TcpListener(threads.getEventLoops(), address));
     pieceServer.serveTcp(listener, tlsContext);
     HttpService health =
@@ -308,9 +309,9 @@ public final class ContentServer implements AutoCloseable {
   private void scanUntilInterrupted() {
     while (!Thread.currentThread().isInterrupted()) {
       long startMs = MonotonicClock.readMs();
-      runStep("scan " + config.contentDirectory(), content::scanFiles);
+      runStep("scan " + config.contentDirectory(), scanner::scanFiles);
       runStep("report to the trackers", this::reportState);
-      long scanMs = MonotonicClock.readMs() - startMs;
+      long scanMs = content.isLatestScanAbandoned() ? 0 : MonotonicClock.readMs() - startMs;
       long delayMs = Math.clamp(scanMs * SCAN_TIME_DIVISOR, MIN_SCAN_INTERVAL_MS, 10_000);
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(delayMs));
     }
@@ -322,7 +323,7 @@ public final class ContentServer implements AutoCloseable {
     admission.setAccessKeys(accessKeys.readValue());
     session.setCredential(current);
     session.reportState(
-        report.selectTitleIds(withdrawalFallback::checkTitle), admission.getLoadPercent());
+        report.selectTitleIds(titleId -> withdrawalFallback.checkTitle(titleId) || readPool.isBlocked(titleId)), admission.getLoadPercent());
     String problem = findProblem();
     if (problem != null && throttle.tryAcquire()) {
       LOGGER.error("Not ready: {}", problem);
@@ -330,9 +331,9 @@ public final class ContentServer implements AutoCloseable {
   }
 
   private void startTasks(AdminClient admin) {
-    // A virtual thread that a disk blocks would keep its carrier from the health routes.
+    startTask("replace blocked disk threads", Duration.ofSeconds(1), readPool::replaceBlockedThreads);
     resources.<AutoCloseable>push(
-        Thread.ofPlatform().name("scanner").daemon().start(this::scanUntilInterrupted)::interrupt);
+        Thread.ofPlatform().name("scan-scheduler").daemon().start(this::scanUntilInterrupted)::interrupt);
     startTask(
         "report while a scan is blocked",
         Duration.ofSeconds(1),

@@ -50,6 +50,7 @@ public final class MockTracker implements AutoCloseable {
   public final Map<Integer, TitleHistory> historiesById = new ConcurrentSkipListMap<>();
   public volatile Integer servedId;
   public volatile int serverPort = 1;
+  public volatile Runnable returnListener = () -> {};
 
   private final HttpService http;
 
@@ -151,6 +152,7 @@ public final class MockTracker implements AutoCloseable {
         records.put(record.getId(), record);
       }
     }
+    returnListener.run();
     call.sendJson(rejectedIds);
   }
 

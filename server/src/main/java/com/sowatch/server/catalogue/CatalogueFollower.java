@@ -1,5 +1,6 @@
 package com.sowatch.server.catalogue;
 
+import static com.sowatch.server.catalogue.CataloguePages.EPOCH_SHIFT;
 import static com.sowatch.server.catalogue.CataloguePages.fetchChanges;
 import static com.sowatch.server.catalogue.CataloguePages.fetchCurrentCatalogue;
 import static com.sowatch.server.catalogue.CataloguePages.indexRecords;
@@ -73,9 +74,6 @@ public final class CatalogueFollower implements AutoCloseable {
   private static final int REJECTED_RETRY_INTERVAL_MS = 10_000;
 
   private static final int MAX_REJECTED_RETRY_INTERVAL_MS = 3_600_000;
-
-  /** A revision's high bits are its epoch, which is 0 until a restore or a forced recovery. */
-  private static final int EPOCH_SHIFT = 32;
 
   /** A restore starts its epoch first, and has adopted the backup's records within this time. */
   private static final int RESTORE_DURATION_MS = 30_000;
@@ -413,8 +411,10 @@ public final class CatalogueFollower implements AutoCloseable {
       throws IOException {
     NavigableMap<Integer, SignedTitleRecord> lost = new TreeMap<>(records);
     lost.entrySet().removeAll(remote.entrySet());
-    for (List<SignedTitleRecord> batch :
-        Iterables.partition(lost.descendingMap().values(), SignedTitleRecord.MAX_BATCH_SIZE)) {
+    while (!lost.isEmpty()) {
+      List<SignedTitleRecord> batch =
+          lost.descendingMap().values().stream().limit(SignedTitleRecord.MAX_BATCH_SIZE).toList();
+      lost.tailMap(batch.getLast().record().getId()).clear();
       Set<Integer> rejectedIds = returnBatch(batch, remote);
       for (SignedTitleRecord signed : batch) {
         TitleRecord record = signed.record();
@@ -431,6 +431,14 @@ public final class CatalogueFollower implements AutoCloseable {
           enforceWithdrawal(inactive);
           replaceRecord(record.getId(), remote.get(record.getId()));
         }
+      }
+      if (!lost.isEmpty()) {
+        // Other followers return the same records, and withdrawals must bind meanwhile.
+        CatalogueChanges changes = CataloguePages.fetchInSameEpoch(admin, revision, clusterId);
+        answerMs = clockMs.getAsLong();
+        adoptChanges(changes);
+        remote.putAll(indexRecords(changes));
+        indexRecords(changes).forEach(lost::remove);
       }
     }
   }

@@ -1,5 +1,6 @@
 package com.sowatch.server.catalogue;
 
+import org.jspecify.annotations.Nullable;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueChanges;
 import com.sowatch.admin.SignedTitleRecord;
@@ -12,6 +13,9 @@ import java.util.Objects;
 
 /** Reads the catalogue's changes. */
 final class CataloguePages {
+  /** A revision's high bits are its epoch, which is 0 until a restore or a forced recovery. */
+  static final int EPOCH_SHIFT = 32;
+
   private CataloguePages() {}
 
   /** Returns all pages as one. */
@@ -48,6 +52,18 @@ final class CataloguePages {
       throw new IOException("the tracker has lost its leader");
     }
     return all;
+  }
+
+  /** Throws unless a current tracker continues the history of {@code afterRevision}. */
+  static CatalogueChanges fetchInSameEpoch(
+      AdminClient admin, long afterRevision, @Nullable String clusterId) throws IOException {
+    CatalogueChanges changes = fetchChanges(admin, afterRevision);
+    if (!changes.isCurrent()
+        || changes.revision() >>> EPOCH_SHIFT != afterRevision >>> EPOCH_SHIFT
+        || (changes.clusterId() != null && !changes.clusterId().equals(clusterId))) {
+      throw new IOException("the tracker's leader or epoch changed during a return of records");
+    }
+    return changes;
   }
 
   static Map<Integer, SignedTitleRecord> indexRecords(CatalogueChanges changes) {

@@ -1,5 +1,8 @@
 package com.sowatch.server.catalogue;
 
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CountDownLatch;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleHistory;
@@ -90,7 +93,7 @@ public final class TitleSynchronizer implements AutoCloseable {
 
   private final Set<Integer> pendingIds = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Backoff> backoffs = new ConcurrentHashMap<>();
-  private final Map<Integer, Deletion> deletions = new HashMap<>();
+  private final Map<Integer, Deletion> deletions = new ConcurrentHashMap<>();
   private final Map<Integer, Confirmation> unconfirmedDeletions = new HashMap<>();
   private Map<CatalogueEntry, Integer> searchedIds = Map.of();
 
@@ -139,7 +142,7 @@ public final class TitleSynchronizer implements AutoCloseable {
       var deletion = new Deletion(entry, file);
       if (!deletion.equals(deletions.get(titleId)) && isConfirmed(deletion, record)) {
         unconfirmedDeletions.remove(titleId);
-        deleteTitle(deletion);
+        startDeletion(deletion);
       }
       return;
     }
@@ -214,6 +217,23 @@ public final class TitleSynchronizer implements AutoCloseable {
     }
     return confirmation.isComplete.getAsBoolean()
         && record.equals(catalogue.findRecord(record.getId()));
+  }
+
+  /** Waits only briefly, so that a hung file delays no other title. */
+  private void startDeletion(Deletion deletion) {
+    int titleId = deletion.entry().title().id();
+    pendingIds.add(titleId);
+    var ended = new CountDownLatch(1);
+    try {
+      executor.execute(() -> {
+        deleteTitle(deletion);
+        pendingIds.remove(titleId);
+        ended.countDown();
+      });
+      var _ = ended.await(ROUND_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException | RejectedExecutionException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void deleteTitle(Deletion deletion) {

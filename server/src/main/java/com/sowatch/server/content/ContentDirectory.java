@@ -52,6 +52,12 @@ public final class ContentDirectory implements PieceStore {
   /** A shorter failure, such as a lack of file descriptors, does not move viewers away. */
   private static final int SCAN_TIMEOUT_MS = 10_000;
 
+  /** A hung volume often has many of the files. */
+  private static final int FURTHER_FILE_TIMEOUT_MS = 500;
+
+  /** Each one keeps a thread. */
+  private static final int MAX_BLOCKED_FILE_COUNT = 1_000;
+
   /** One version of a file, and the digest of its manifest; each null if it could not be read. */
   public record FileVersion(@Nullable FileStamp stamp, @Nullable String digest) {}
 
@@ -119,6 +125,12 @@ public final class ContentDirectory implements PieceStore {
   /** The title whose file a scan is reading. One blocked file says nothing about the others. */
   private volatile OptionalInt scannedTitleId = OptionalInt.empty();
 
+  /** The titles whose files block an abandoned scan. */
+  private final Set<Integer> blockedTitleIds = ConcurrentHashMap.newKeySet();
+
+  private volatile boolean isLatestScanAbandoned;
+  private long fileStartMs;
+
   /** Creates a view without a catalogue. */
   public ContentDirectory(Path directory, Executor verifier) {
     this(directory, verifier, _ -> null);
@@ -147,8 +159,12 @@ public final class ContentDirectory implements PieceStore {
     this.expectedDigests = expectedDigests;
   }
 
-  /** Notices added, changed and removed files. It costs one {@code stat} per unchanged title. */
-  public synchronized void scanFiles() throws IOException {
+  /**
+   * Notices added, changed and removed files. It costs one {@code stat} per unchanged title. Call
+   * only after the previous scan has ended, or was abandoned.
+   */
+  public void scanFiles() throws IOException {
+    isLatestScanAbandoned = false;
     Set<Integer> presentTitleIds = new HashSet<>();
     boolean hasPreviousScanFailed = scanDeadlineMs != Long.MAX_VALUE;
     scanDeadlineMs = Math.min(scanDeadlineMs, clock.getAsLong() + SCAN_TIMEOUT_MS);
@@ -158,16 +174,38 @@ public final class ContentDirectory implements PieceStore {
           scanDeadlineMs = clock.getAsLong() + SCAN_TIMEOUT_MS;
         }
         OptionalInt titleId = TitleFile.parseTitleId(path);
-        scannedTitleId = titleId;
-        if (titleId.isPresent() && refreshEntry(titleId.getAsInt(), path)) {
-          presentTitleIds.add(titleId.getAsInt());
+        if (titleId.isPresent() && !scanFile(titleId.getAsInt(), path, presentTitleIds)) {
+          return;
         }
-        scannedTitleId = OptionalInt.empty();
       }
     }
     entries.keySet().retainAll(presentTitleIds);
     scanDeadlineMs = Long.MAX_VALUE;
     logNewMismatches();
+  }
+
+  /**
+   * Abandons a scan that a file has blocked, and returns whether it did. Later scans skip that file
+   * until its system call returns.
+   */
+  public synchronized boolean abandonBlockedScan() {
+    int timeoutMs = blockedTitleIds.isEmpty() ? SCAN_TIMEOUT_MS : FURTHER_FILE_TIMEOUT_MS;
+    if (scannedTitleId.isEmpty()
+        || clock.getAsLong() - fileStartMs < timeoutMs
+        || blockedTitleIds.size() >= MAX_BLOCKED_FILE_COUNT) {
+      return false;
+    }
+    int titleId = scannedTitleId.getAsInt();
+    LOGGER.error("{} hangs, and is not reported", TitleFile.resolvePath(directory, titleId));
+    blockedTitleIds.add(titleId);
+    scanDeadlineMs = Long.MAX_VALUE;
+    scannedTitleId = OptionalInt.empty();
+    isLatestScanAbandoned = true;
+    return true;
+  }
+
+  public boolean isLatestScanAbandoned() {
+    return isLatestScanAbandoned;
   }
 
   /** Returns whether scans have failed, or one has been blocked, for 10 s. */
@@ -189,6 +227,7 @@ public final class ContentDirectory implements PieceStore {
     if (isScanOverdue()) {
       blockedId.ifPresent(titleIds::clear);
     }
+    blockedTitleIds.forEach(titleIds::clear);
     return isReadable() ? titleIds : new BitSet();
   }
 
@@ -295,6 +334,32 @@ public final class ContentDirectory implements PieceStore {
     String expected = expectedDigests.apply(titleId);
     String actual = entry.version().digest();
     return expected != null && actual != null && !expected.equals(actual);
+  }
+
+  /** Returns false if the scan was abandoned meanwhile. */
+  private boolean scanFile(int titleId, Path path, Set<Integer> presentTitleIds) {
+    presentTitleIds.add(titleId);
+    synchronized (this) {
+      if (blockedTitleIds.contains(titleId)) {
+        return true;
+      }
+      fileStartMs = clock.getAsLong();
+      scannedTitleId = OptionalInt.of(titleId);
+    }
+    boolean isAbandoned;
+    try {
+      if (!refreshEntry(titleId, path)) {
+        presentTitleIds.remove(titleId);
+      }
+    } finally {
+      synchronized (this) {
+        isAbandoned = blockedTitleIds.remove(titleId);
+        if (!isAbandoned) {
+          scannedTitleId = OptionalInt.empty();
+        }
+      }
+    }
+    return !isAbandoned;
   }
 
   /** Returns false if the file no longer exists. */

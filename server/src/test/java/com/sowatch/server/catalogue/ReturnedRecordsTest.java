@@ -1,5 +1,6 @@
 package com.sowatch.server.catalogue;
 
+import com.sowatch.admin.SignedTitleRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.admin.TitleRecord;
@@ -168,6 +169,19 @@ class ReturnedRecordsTest {
       follower.requestPoll(MockTracker.TIMEOUT);
       assertThat(tracker.records.get(0).entry().name()).isEqualTo(expectedName);
     }
+  }
+
+  @Test
+  void returnSkipsWhatOthersHaveReturnedAndLearnsOfWithdrawals() {
+    IntStream.range(1, 1_200).forEach(titleId -> tracker.addTitle(titleId, "film " + titleId));
+    pollOnce();
+    tracker.changeTitle(1_199, TitleRecord.State.WITHDRAWN, 0);
+    Map<Integer, TitleRecord> records = Map.copyOf(tracker.records);
+    tracker.records.clear();
+    tracker.returnListener = () -> tracker.records.putAll(records);
+
+    assertThat(pollOnce().isUnavailable(1_199)).isTrue();
+    assertThat(tracker.returnedRecords.size()).isEqualTo(SignedTitleRecord.MAX_BATCH_SIZE);
   }
 
   @Test

@@ -346,6 +346,15 @@ class ContentDirectoryTest {
 
       assertThat(content.getIntactTitleIds().cardinality()).isOne();
       assertThat(content.isReadable()).isTrue();
+
+      Files.createLink(directory.resolve("5.title"), titleFile);
+      assertThat(content.abandonBlockedScan()).isTrue();
+      content.scanFiles();
+      assertThat(content.getIntactTitleIds().stream()).hasSize(2).contains(5);
+
+      blockingPoint.await(30, TimeUnit.SECONDS);
+      scanner.close();
+      assertThat(content.getIntactTitleIds().stream()).containsExactly(3, 4, 5);
     } finally {
       scanner.shutdownNow();
     }

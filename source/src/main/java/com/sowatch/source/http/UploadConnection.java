@@ -142,7 +142,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     server.interceptor().onUploadStarted(titleId, piece.index());
     addUploadCount(1);
     admitted.checkProgress();
-    server.diskExecutor().execute(admitted::openFile);
+    server.diskExecutor().execute(new TitleRead(titleId, admitted::openFile));
   }
 
   private void sendManifest(int titleId, @Nullable Ticket ticket) throws RefusedException {
@@ -156,7 +156,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     }
     server
         .diskExecutor()
-        .execute(() -> {
+        .execute(new TitleRead(titleId, () -> {
           Manifest manifest = channel.isActive() ? server.store().findManifest(titleId) : null;
           channel
               .eventLoop()
@@ -170,7 +170,7 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
                   sendManifestChunk(encoding);
                 }
               });
-        });
+        }));
   }
 
   /** Each chunk has its own timeout, since a large manifest can take minutes on a slow link. */

@@ -1,5 +1,7 @@
 package com.sowatch.tracker.admin;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Semaphore;
 import static com.sowatch.tracker.admin.Routes.addJsonRoute;
 
 import com.google.common.base.Splitter;
@@ -38,6 +40,12 @@ import org.jspecify.annotations.Nullable;
  * The catalogue: registration, deletion, and the changes that servers and account services follow.
  */
 public final class CatalogueRoutes {
+  /** Below the 30 s that a follower waits. */
+  private static final int RETURN_QUEUE_TIMEOUT_SECONDS = 20;
+
+  /** After a loss, all servers return records at once. This bounds the batches in memory. */
+  private final Semaphore returnPermits = new Semaphore(16, true);
+
   private final String clusterId;
   private final ControlStore store;
   private final Catalogue catalogue;
@@ -149,11 +157,18 @@ public final class CatalogueRoutes {
   }
 
   private List<Integer> mergeRecords(HttpCall call) throws IOException, InterruptedException {
+    if (!returnPermits.tryAcquire(RETURN_QUEUE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      throw new HttpError(503, "too many followers are returning records");
+    }
+    try {
     List<SignedTitleRecord> records = Arrays.asList(call.readJson(SignedTitleRecord[].class));
     if (records.contains(null)) {
       throw new HttpError(400, "the request body has a null; expected signed records");
     }
     return catalogue.mergeRecords(records, createSigner());
+    } finally {
+      returnPermits.release();
+    }
   }
 
   /** No viewer has the id 0, so its pass proves that the caller has the access keys. */

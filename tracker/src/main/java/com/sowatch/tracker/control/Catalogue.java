@@ -1,5 +1,6 @@
 package com.sowatch.tracker.control;
 
+import java.util.concurrent.locks.ReentrantLock;
 import com.google.common.collect.Sets;
 import com.sowatch.admin.CatalogueChanges;
 import com.sowatch.admin.CatalogueEntry;
@@ -40,6 +41,7 @@ public final class Catalogue {
   private final ControlStore store;
   private final CatalogueIndex index;
   private final InstantSource clock;
+  private final ReentrantLock mergeLock = new ReentrantLock(true);
 
   public Catalogue(ControlStore store) {
     this(store, InstantSource.system());
@@ -221,6 +223,25 @@ public final class Catalogue {
    * deletions that a later publication supersedes. See {@link ReusedIds} for conflicting ones.
    */
   public List<Integer> mergeRecords(List<SignedTitleRecord> records, DocumentSigner signer)
+      throws InterruptedException {
+    // Every follower returns the same records, and other writes must wait for at most one of them.
+    mergeLock.lockInterruptibly();
+    try {
+      List<SignedTitleRecord> newRecords =
+          records.stream().filter(signed -> !containsRecord(signed, signer)).toList();
+      return newRecords.isEmpty() ? List.of() : commitRecords(newRecords, signer);
+    } finally {
+      mergeLock.unlock();
+    }
+  }
+
+  private boolean containsRecord(SignedTitleRecord signed, DocumentSigner signer) {
+    return signed.record().equals(index.findRecord(signed.record().getId()))
+        && RecordHistories.containsHistory(store.getCopy(), signed)
+        && signer.isAuthentic(formatSignedText(signed.record()), signed.signature());
+  }
+
+  private List<Integer> commitRecords(List<SignedTitleRecord> records, DocumentSigner signer)
       throws InterruptedException {
     List<Integer> rejectedIds =
         runEdit(edit -> {

@@ -57,6 +57,16 @@ final class RecordHistories {
     return isMerged;
   }
 
+  /** Returns whether {@code table} has each value of the record's history, if it has one. */
+  static boolean containsHistory(ControlTable table, SignedTitleRecord signed) {
+    Map<String, String> values = signed.history() == null ? Map.of() : signed.history().values();
+    return mapFieldsToKeys(signed.record()).entrySet().stream()
+        .allMatch(each -> {
+          String value = values.get(each.getKey());
+          return value == null || value.equals(table.getEntry(each.getValue()).value());
+        });
+  }
+
   private static boolean isDeleted(CatalogueEdit edit, int titleId) {
     TitleRecord record = edit.findRecord(titleId);
     return record != null && record.state() == TitleRecord.State.DELETED;
