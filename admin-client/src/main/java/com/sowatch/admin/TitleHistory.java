@@ -1,8 +1,8 @@
 package com.sowatch.admin;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operators' writes that led to a record, which order it against those of other histories.

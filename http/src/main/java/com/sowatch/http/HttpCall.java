@@ -29,9 +29,11 @@ import java.net.URLDecoder;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -43,6 +45,13 @@ public final class HttpCall {
   public static final long UNKNOWN_LENGTH = -1;
 
   private static final int MAX_JSON_BYTES = 1 << 20;
+  private static final int MIN_STREAMED_ELEMENT_COUNT = 1_000;
+  private static final int JSON_BLOCK_BYTES = 256 << 10;
+  private static final int MAX_JSON_BLOCK_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 8 / JSON_BLOCK_BYTES, 1, 1_024);
+
+  /** Bounds the heap that slow readers of large responses keep, for all listeners. */
+  private static final Semaphore JSON_BLOCK_PERMITS = new Semaphore(MAX_JSON_BLOCK_COUNT);
 
   private final HttpConnection connection;
   private final HttpRequest request;
@@ -232,7 +241,32 @@ public final class HttpCall {
   }
 
   public void sendJson(int status, Object body) throws IOException {
-    sendBytes(status, "application/json", Json.toBytes(body));
+    if (body instanceof Collection<?> elements && elements.size() >= MIN_STREAMED_ELEMENT_COUNT) {
+      streamJson(status, elements);
+      return;
+    }
+    byte[] bytes = Json.toBytes(body);
+    // The response to a write must not be refused, since the write has taken effect.
+    int blockCount = getMethod().equals("GET") ? bytes.length / JSON_BLOCK_BYTES : 0;
+    int permitCount = Math.min(blockCount, MAX_JSON_BLOCK_COUNT);
+    if (!JSON_BLOCK_PERMITS.tryAcquire(permitCount)) {
+      throw new HttpError(503, "too many large responses are being sent");
+    }
+    try {
+      sendBytes(status, "application/json", bytes);
+    } finally {
+      JSON_BLOCK_PERMITS.release(permitCount);
+    }
+  }
+
+  private void streamJson(int status, Object body) throws IOException {
+    setResponseHeader("Content-Type", "application/json");
+    sendHeaders(status, UNKNOWN_LENGTH);
+    try {
+      Json.MAPPER.writeValue(getResponseBody(), body);
+    } catch (JacksonException e) {
+      throw new IOException("cannot write the response", e);
+    }
   }
 
   public void sendError(Exception failure) throws IOException {

@@ -1,7 +1,7 @@
 package com.sowatch.http;
 
-import java.io.InterruptedIOException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 
 /** An HTTP error response. A handler throws it, and the admin client rethrows it. */
 public final class HttpError extends IOException {

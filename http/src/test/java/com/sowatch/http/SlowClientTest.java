@@ -16,11 +16,13 @@ import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +103,51 @@ class SlowClientTest {
     try (Socket _ = sendRequest("GET /large HTTP/1.1\r\n\r\n")) {
       assertThat(failure.get()).isInstanceOf(SocketTimeoutException.class);
     }
+  }
+
+  @Test
+  void longJsonListIsEncodedAsTheClientReads() throws Exception {
+    startService(null, Duration.ofSeconds(60));
+    var encodedCount = new AtomicInteger();
+    List<String> elements =
+        new AbstractList<>() {
+          @Override
+          public String get(int index) {
+            return "x".repeat(1_000) + encodedCount.incrementAndGet();
+          }
+
+          @Override
+          public int size() {
+            return 40_000;
+          }
+        };
+    service.addRoute("GET", "/list", Access.PUBLIC, call -> call.sendJson(elements));
+
+    try (Socket socket = sendRequest("GET /list HTTP/1.0\r\n\r\n")) {
+      assertThat(socket.getInputStream().readNBytes(12)).asString(US_ASCII).endsWith("200");
+      assertThat(encodedCount).hasValueLessThan(40_000);
+      assertThat(readUntilClosed(socket).endsWith("x40000\"]")).isTrue();
+    }
+  }
+
+  @Test
+  void largeJsonResponsesOfSlowClientsAreBounded() throws Exception {
+    startService(null, Duration.ofSeconds(60));
+    String text = "x".repeat(16 << 20);
+    service.addRoute("GET", "/large", Access.PUBLIC, call -> call.sendJson(text));
+    List<Socket> sockets = new ArrayList<>();
+    String statusLine = "";
+    try {
+      while (sockets.size() < 20 && !statusLine.endsWith("503")) {
+        sockets.add(sendRequest("GET /large HTTP/1.1\r\n\r\n"));
+        statusLine = new String(sockets.getLast().getInputStream().readNBytes(12), US_ASCII);
+      }
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+    assertThat(statusLine).endsWith("503");
   }
 
   @Test

@@ -143,8 +143,7 @@ public final class ContentServer implements AutoCloseable {
     SslContext tlsContext = identity.createServerContext();
     var pieceServer =
         resources.push(
-            new PieceServer(
-                config.slotCount(), content, admission, readPool, interceptor));
+            new PieceServer(config.slotCount(), content, admission, readPool, interceptor));
     listener = resources.push(new TcpListener(threads.getEventLoops(), address));
     pieceServer.serveTcp(listener, tlsContext);
     HttpService health =
@@ -323,7 +322,9 @@ public final class ContentServer implements AutoCloseable {
     admission.setAccessKeys(accessKeys.readValue());
     session.setCredential(current);
     session.reportState(
-        report.selectTitleIds(titleId -> withdrawalFallback.checkTitle(titleId) || readPool.isBlocked(titleId)), admission.getLoadPercent());
+        report.selectTitleIds(
+            titleId -> withdrawalFallback.checkTitle(titleId) || readPool.isBlocked(titleId)),
+        admission.getLoadPercent());
     String problem = findProblem();
     if (problem != null && throttle.tryAcquire()) {
       LOGGER.error("Not ready: {}", problem);
@@ -331,9 +332,11 @@ public final class ContentServer implements AutoCloseable {
   }
 
   private void startTasks(AdminClient admin) {
-    startTask("replace blocked disk threads", Duration.ofSeconds(1), readPool::replaceBlockedThreads);
+    startTask(
+        "replace blocked disk threads", Duration.ofSeconds(1), readPool::replaceBlockedThreads);
     resources.<AutoCloseable>push(
-        Thread.ofPlatform().name("scan-scheduler").daemon().start(this::scanUntilInterrupted)::interrupt);
+        Thread.ofPlatform().name("scan-scheduler").daemon().start(this::scanUntilInterrupted)
+            ::interrupt);
     startTask(
         "report while a scan is blocked",
         Duration.ofSeconds(1),

@@ -3,7 +3,6 @@ package com.sowatch.server;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Timing;
 import com.sowatch.protocol.TrackerDirectory;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -44,7 +43,8 @@ final class RouteMonitor {
   }
 
   /**
-   * Returns whether a silent shard is absent from {@code current}, or has only unasked replicas.
+   * Returns whether a silent shard is absent from {@code current}, or was not asked at its leader.
+   * The routes that its followers send are ignored if a new cluster has a lower version.
    */
   synchronized boolean isOutdatedBy(TrackerDirectory current, long nowMs) {
     return !current.equals(initialDirectory)
@@ -52,7 +52,8 @@ final class RouteMonitor {
             .filter(each -> nowMs - each.getValue().startMs() >= MIN_SILENCE_MS)
             .anyMatch(each ->
                 each.getKey() >= current.getShardCount()
-                    || Collections.disjoint(
-                        current.shardReplicas().get(each.getKey()), each.getValue().trackers()));
+                    || !each.getValue()
+                        .trackers()
+                        .contains(current.shardReplicas().get(each.getKey()).getFirst()));
   }
 }

@@ -75,7 +75,9 @@ final class TitleReadPool implements Executor, AutoCloseable {
   @Override
   public void close() {
     pool.shutdown();
-    var _ = Uninterruptibles.awaitTerminationUninterruptibly(pool, Duration.ofMillis(Timing.PIECE_DEADLINE_MS));
+    var _ =
+        Uninterruptibles.awaitTerminationUninterruptibly(
+            pool, Duration.ofMillis(Timing.PIECE_DEADLINE_MS));
   }
 
   private void runRead(TitleRead read) {

@@ -16,6 +16,15 @@ class RouteMonitorTest {
   private final RouteMonitor monitor = new RouteMonitor(initial);
 
   @Test
+  void unaskedLeaderOutdatesTheRoutesBesideAnAskedFollower() {
+    var founded = new TrackerDirectory(1, List.of(List.of(OLD), List.of(NEW, OLD)));
+    monitor.recordSend(1, OLD, 0);
+
+    assertThat(monitor.isOutdatedBy(founded, 1_000)).isFalse();
+    assertThat(monitor.isOutdatedBy(founded, 60_000)).isTrue();
+  }
+
+  @Test
   void onlyASilentShardThatHasMovedOrIsGoneOutdatesTheRoutes() {
     var moved = new TrackerDirectory(2, List.of(List.of(NEW), List.of(NEW)));
     var smaller = new TrackerDirectory(2, List.of(List.of(OLD)));

@@ -1,6 +1,5 @@
 package com.sowatch.cli.tracker;
 
-import com.sowatch.server.catalogue.CatalogueFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -11,6 +10,7 @@ import com.sowatch.client.HttpAccountClient;
 import com.sowatch.configuration.ConfigLoader;
 import com.sowatch.server.ContentServer;
 import com.sowatch.server.ServerConfig;
+import com.sowatch.server.catalogue.CatalogueFile;
 import com.sowatch.server.publishing.PublishRequest;
 import com.sowatch.server.publishing.Publisher;
 import com.sowatch.source.TrackerTransport;

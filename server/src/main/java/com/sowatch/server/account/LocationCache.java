@@ -1,5 +1,6 @@
 package com.sowatch.server.account;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleHistory;
@@ -10,6 +11,7 @@ import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.ServerAddress;
 import com.sowatch.protocol.TrackerDirectory;
 import com.sowatch.server.catalogue.CatalogueFollower;
+import com.sowatch.server.catalogue.StoredCopy;
 import com.sowatch.source.net.LogThrottle;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -25,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -34,7 +37,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -129,6 +131,12 @@ final class LocationCache implements AutoCloseable {
   private final Map<ServerKey, ServerAddress> serverAddresses = new ConcurrentHashMap<>();
 
   private final @Nullable LocationFile file;
+  private final CountDownLatch closed = new CountDownLatch(1);
+
+  /** A hung disk must block neither a carrier of virtual threads nor the exit. */
+  private final Thread saver =
+      Thread.ofPlatform().name("location-saver").daemon().unstarted(this::saveUntilClosed);
+
   private final AtomicBoolean isChanged = new AtomicBoolean();
   private final LogThrottle throttle = new LogThrottle();
   private volatile @Nullable TrackerDirectory directory;
@@ -154,7 +162,7 @@ final class LocationCache implements AutoCloseable {
         storeLocation(location.entry().name(), location);
         storedTitles.add(new TitleSelector(location.entry().name(), location.entry().title().id()));
       }
-      executor.execute(this::saveUntilInterrupted);
+      saver.start();
     }
     executor.execute(
         new LocationWarmer(catalogue, this, clockMs, storedTitles)::warmUntilInterrupted);
@@ -193,19 +201,24 @@ final class LocationCache implements AutoCloseable {
   @Override
   public void close() {
     executor.shutdownNow();
-    saveLocations();
-  }
-
-  private void saveUntilInterrupted() {
-    while (!Thread.currentThread().isInterrupted()) {
-      long startNs = System.nanoTime();
-      saveLocations();
-      LockSupport.parkNanos(
-          Math.max(MIN_SAVE_INTERVAL.toNanos(), SAVE_TIME_DIVISOR * (System.nanoTime() - startNs)));
+    if (file != null) {
+      closed.countDown();
+      Uninterruptibles.joinUninterruptibly(saver, StoredCopy.FLUSH_TIMEOUT);
     }
   }
 
-  private synchronized void saveLocations() {
+  private void saveUntilClosed() {
+    while (closed.getCount() > 0) {
+      long startNs = System.nanoTime();
+      saveLocations();
+      long delayNs =
+          Math.max(MIN_SAVE_INTERVAL.toNanos(), SAVE_TIME_DIVISOR * (System.nanoTime() - startNs));
+      var _ = Uninterruptibles.awaitUninterruptibly(closed, Duration.ofNanos(delayNs));
+    }
+    saveLocations();
+  }
+
+  private void saveLocations() {
     TrackerDirectory savedDirectory = directory;
     if (file != null && savedDirectory != null && isChanged.getAndSet(false)) {
       Stream<TitleLocation> locations =

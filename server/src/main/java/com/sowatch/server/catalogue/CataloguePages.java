@@ -1,6 +1,5 @@
 package com.sowatch.server.catalogue;
 
-import org.jspecify.annotations.Nullable;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueChanges;
 import com.sowatch.admin.SignedTitleRecord;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the catalogue's changes. */
 final class CataloguePages {

@@ -1,6 +1,5 @@
 package com.sowatch.server.catalogue;
 
-import java.util.Objects;
 import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -24,7 +24,9 @@ final class RecordConflicts {
 
   /** Returns whether each record of {@code batch} with one of {@code titleIds} is a conflict. */
   static boolean areAllConflicts(
-      Set<Integer> titleIds, List<SignedTitleRecord> batch, Map<Integer, SignedTitleRecord> others) {
+      Set<Integer> titleIds,
+      List<SignedTitleRecord> batch,
+      Map<Integer, SignedTitleRecord> others) {
     return batch.stream()
         .filter(signed -> titleIds.contains(signed.record().getId()))
         .allMatch(signed -> isConflict(signed, others));

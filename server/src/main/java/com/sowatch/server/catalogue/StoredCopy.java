@@ -28,7 +28,7 @@ import tools.jackson.databind.JavaType;
  */
 public final class StoredCopy<T> {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoredCopy.class);
-  private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(10);
+  public static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(10);
 
   private record Document<T>(String format, T content) {}
 

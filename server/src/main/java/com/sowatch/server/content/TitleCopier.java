@@ -1,12 +1,11 @@
 package com.sowatch.server.content;
 
-import java.util.Map;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.ArrayListMultimap;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Ints;
 import com.sowatch.admin.CatalogueEntry;
@@ -22,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -133,9 +133,7 @@ public final class TitleCopier {
       return false;
     }
     TitlePath title = TitlePath.fromEntry(directory, record.entry());
-    boolean isMissingCopy =
-        Files.notExists(title.path())
-            && title.withPath(path).hasManifest();
+    boolean isMissingCopy = Files.notExists(title.path()) && title.withPath(path).hasManifest();
     if (isMissingCopy) {
       Files.move(path, title.path());
     }

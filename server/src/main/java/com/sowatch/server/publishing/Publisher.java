@@ -299,8 +299,13 @@ public final class Publisher {
         conflict = title.request.describeConflict("other content");
         continue;
       }
-      if (title.staged != null) {
-        title.staged.commitUnsynced(entry.title().id());
+      try {
+        if (title.staged != null) {
+          title.staged.commitUnsynced(entry.title().id());
+        }
+      } catch (IOException e) {
+        conflict = e;
+        continue;
       }
       results.add(new Result(entry, title.staged != null, withdrawnNames.contains(name)));
     }

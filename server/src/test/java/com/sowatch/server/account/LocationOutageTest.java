@@ -16,7 +16,9 @@ import com.sowatch.server.catalogue.CatalogueFollower;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.runtime.MonotonicClock;
 import java.net.InetAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -186,6 +188,23 @@ class LocationOutageTest {
         film.directory(), Stream.of(new TitleLocation(film.entry(), film.directory(), servers, 0)));
 
     assertThat(file.readLocations(catalogue).getFirst().servers()).contains(servers.getLast());
+  }
+
+  @Test
+  void closeEndsWhileAWriteIsBlocked(@TempDir Path directory) throws Exception {
+    // Opening a named pipe blocks until it has a reader.
+    Path pipe = directory.resolve("locations.tmp");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    var stored =
+        new LocationCache(
+            tracker.client, catalogue, MonotonicClock::readMs, directory.resolve("locations"));
+    stored.locateTitle(new TitleSelector("film", null), InetAddress.getLoopbackAddress());
+
+    boolean hasEnded =
+        Thread.ofPlatform().daemon().start(stored::close).join(Duration.ofSeconds(20));
+
+    Files.delete(pipe);
+    assertThat(hasEnded).isTrue();
   }
 
   private TitleLocation locateTitle(String name, Integer titleId) throws Exception {

@@ -1,8 +1,8 @@
 package com.sowatch.server.catalogue;
 
-import com.sowatch.admin.SignedTitleRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.server.MockTracker;
 import com.sowatch.source.runtime.CloseStack;

@@ -118,6 +118,17 @@ class PublisherTest {
     assertThat(directory.resolve("content/1.title")).exists();
   }
 
+  @Test
+  void foreignFileLeavesNoOtherTitleWithoutItsFile() throws IOException {
+    Files.write(directory.resolve("series"), new byte[2_000]);
+    Files.write(directory.resolve("film"), new byte[3_000]);
+    records = List.of();
+
+    assertThatThrownBy(this::publishLibrary).hasMessageContaining("0.title holds other content");
+
+    assertThat(directory.resolve("content/1.title")).exists();
+  }
+
   private List<Publisher.Result> publishLibrary() throws IOException {
     List<Publisher.Result> results = new ArrayList<>();
     new Publisher(client, directory.resolve("content"), null)

@@ -156,21 +156,25 @@ final class UploadConnection extends SimpleChannelInboundHandler<FullHttpRequest
     }
     server
         .diskExecutor()
-        .execute(new TitleRead(titleId, () -> {
-          Manifest manifest = channel.isActive() ? server.store().findManifest(titleId) : null;
-          channel
-              .eventLoop()
-              .execute(() -> {
-                if (manifest == null) {
-                  sendError(404, "the title is not held");
-                } else {
-                  ByteBuffer encoding = manifest.getEncoding();
-                  var unused =
-                      channel.write(createResponse(200, BINARY_TYPE, encoding.remaining()));
-                  sendManifestChunk(encoding);
-                }
-              });
-        }));
+        .execute(
+            new TitleRead(
+                titleId,
+                () -> {
+                  Manifest manifest =
+                      channel.isActive() ? server.store().findManifest(titleId) : null;
+                  channel
+                      .eventLoop()
+                      .execute(() -> {
+                        if (manifest == null) {
+                          sendError(404, "the title is not held");
+                        } else {
+                          ByteBuffer encoding = manifest.getEncoding();
+                          var unused =
+                              channel.write(createResponse(200, BINARY_TYPE, encoding.remaining()));
+                          sendManifestChunk(encoding);
+                        }
+                      });
+                }));
   }
 
   /** Each chunk has its own timeout, since a large manifest can take minutes on a slow link. */

@@ -1,7 +1,5 @@
 package com.sowatch.tracker.admin;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Semaphore;
 import static com.sowatch.tracker.admin.Routes.addJsonRoute;
 
 import com.google.common.base.Splitter;
@@ -33,6 +31,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -161,11 +161,11 @@ public final class CatalogueRoutes {
       throw new HttpError(503, "too many followers are returning records");
     }
     try {
-    List<SignedTitleRecord> records = Arrays.asList(call.readJson(SignedTitleRecord[].class));
-    if (records.contains(null)) {
-      throw new HttpError(400, "the request body has a null; expected signed records");
-    }
-    return catalogue.mergeRecords(records, createSigner());
+      List<SignedTitleRecord> records = Arrays.asList(call.readJson(SignedTitleRecord[].class));
+      if (records.contains(null)) {
+        throw new HttpError(400, "the request body has a null; expected signed records");
+      }
+      return catalogue.mergeRecords(records, createSigner());
     } finally {
       returnPermits.release();
     }

@@ -1,6 +1,5 @@
 package com.sowatch.tracker.control;
 
-import java.util.concurrent.locks.ReentrantLock;
 import com.google.common.collect.Sets;
 import com.sowatch.admin.CatalogueChanges;
 import com.sowatch.admin.CatalogueEntry;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -334,8 +334,8 @@ public final class Catalogue {
     return index.listRecords(name).stream()
         .sorted(
             Comparator.comparing(TitleRecord::isCurrent)
-                .thenComparing(record ->
-                    store.getValue(CatalogueEdit.YIELDED_PREFIX + record.getId()) == null)
+                .thenComparing(
+                    record -> store.getValue(CatalogueEdit.YIELDED_PREFIX + record.getId()) == null)
                 .thenComparingInt(record -> ReusedIds.findOriginalId(record, store::getValue)))
         .toList();
   }

@@ -415,7 +415,8 @@ final class CatalogueEdit {
       putRecord(record);
     } else if (decisions.hasLaterClaim(rival, record)) {
       displaceRecord(record, rival);
-    } else if (ReusedIds.hasHigherOriginalId(this, rival, record) && !decisions.hasLaterClaim(record, rival)) {
+    } else if (ReusedIds.hasHigherOriginalId(this, rival, record)
+        && !decisions.hasLaterClaim(record, rival)) {
       inferReplacement(record, 0);
     } else {
       inferReplacement(rival, readNumber(RETENTION_PREFIX + rival.getId()));

@@ -85,7 +85,12 @@ final class DecisionRestorer {
       publishedNames.add(record.entry().name());
     }
     for (String prefix :
-        List.of(Catalogue.SERVED_PREFIX, RETENTION_PREFIX, YIELDED_PREFIX, UNVERIFIED_PREFIX, ReusedIds.ORIGINAL_ID_PREFIX)) {
+        List.of(
+            Catalogue.SERVED_PREFIX,
+            RETENTION_PREFIX,
+            YIELDED_PREFIX,
+            UNVERIFIED_PREFIX,
+            ReusedIds.ORIGINAL_ID_PREFIX)) {
       String value = backup.getEntry(prefix + record.getId()).value();
       if (value != null && edit.readValue(prefix + record.getId()) == null) {
         edit.writeValue(prefix + record.getId(), value);

@@ -73,9 +73,7 @@ final class RecordHistories {
   }
 
   private static boolean mergeHistory(
-      CatalogueEdit edit,
-      TitleRecord record,
-      @Nullable TitleHistory history) {
+      CatalogueEdit edit, TitleRecord record, @Nullable TitleHistory history) {
     if (history == null) {
       return edit.mergeRecord(record);
     }

@@ -134,7 +134,8 @@ class ReusedIdsTest {
 
   private static List<String> describeFilm(MockControlGroup.Node node) {
     return node.catalogue.listSuccession("film").stream()
-        .map(each -> each.entry().manifestDigest().charAt(0) + " " + each.state() + " " + each.isCurrent())
+        .map(each ->
+            each.entry().manifestDigest().charAt(0) + " " + each.state() + " " + each.isCurrent())
         .toList();
   }
 }
