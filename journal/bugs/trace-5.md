@@ -12,3 +12,4 @@ Tracker 1 still called the old process 70 s after the partition, and the cluster
 **Rejected, by reading.** Ending it at once: a resumed process announces its address until it learns of its replacement. All members might turn to it, and it would then find no rival, and take the id back.
 
 **Test.** `TransportTest.healthyConnectionEndsOnlyAfterLastingChangeOfAddress` fails without the fix. Both variants of the reproduction pass (one run each).
+Under random partitions and restarts, two of three runs stayed degraded after tracker 1 had restarted with the old address in its `seeds`. With `seeds` corrected, as the runbook requires, both passed.
