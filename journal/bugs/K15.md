@@ -38,4 +38,5 @@ and any such change can make a seed fail again. Seed 200198 showed [another bug]
 **Cost.** Under overload, such a peer that dies stays listed for up to 13 s, against 9 to 13 s, and learns of a wake request later.
 
 **Tests.** `HeldExchangesTest.slightExcessOfPeersWithoutADemandPacesNobody`, `PacerTest.waitingCrowdReplacesNoViewerUnderAShortPace`, and the six loaded seeds of `FaultScheduleTest`.
-`PacerTest.crowdLeavesRoomForMembersThatReturnFromAnOutage` shows the third cause, as an expected failure.
+`PacerTest.crowdLeavesRoomForMembersThatReturnFromAnOutage` shows the third cause, as an expected failure. It runs only the pacer, without a random number or a clock, so no other change can flip it.
+The six seeds are ordinary tests of the whole simulation. At d0c7cd97, none had a paced reply in its last 30 s, and 0.3 to 3.2% of the needs were unanswered, against limits of 10%.

@@ -18,6 +18,15 @@ expires a source; both, 9 s apart, expire 185.
 
 No holding is lost: a record outlasts a stamp by over 5 minutes, and the checker found no violation in four such runs. No promise says that a live peer is listed.
 
+**What is promised holds.** The same run, from second 10 to 40, on a later build; one run each:
+
+| Faults | Peers unacknowledged for over 15 s | Servers; `NO_SOURCE` refusals; late pieces | Servers' share of the bytes |
+|---|---|---|---|
+| The death alone | 0 | 0; 0; 0 | 8.5% |
+| With the late commits | 200, by 1.9 s on average | 0; 0; 0 | 9.4% |
+
+The late commits end in explicit refusals, as promised. A new leader may not list a peer before it has accepted that peer's budget.
+
 The large runs were not repeated. A survivor at its network's limit is a matter of sizing.
 
-**Test.** `OverloadTest.successorWithLateCommitsExpiresNoSource`, an expected failure.
+**Test.** `OverloadTest.successorWithLateCommitsExpiresNoSource`, an expected failure. `successorWithLateCommitsLeavesNoViewerWithoutASource` checks the promises in that run, which the expected failure would mask.

@@ -29,4 +29,20 @@ and 1/16 of a CPU for each tracker, one run each:
 
 So the groups collapse with almost no load and no elections. The rest of the CPU goes to about twenty periodic tasks and the threads that they wake. A fix must cut that fixed cost severalfold, which was not tried.
 
+**Third attempt: all of it together, with larger batches.** The scheduler's counters showed that the two threads for replication I/O get a tenth of the tracker's share, and wait 270 to 400 ms for each turn.
+A leader meanwhile proposes a batch every 20 ms. So it kept at most two in flight while commits took over 100 ms. The other threads' nice values were raised from outside, to 7 for serving and 14 or more for the rest.
+One run each, with 4,000 viewers and 1/16 of a CPU:
+
+| Larger batches | Replication first | `election_timeout_ms` | Acknowledgements a second from 15 s after the limit began, of 950 |
+|---|---|---|---|
+| No | No | 500 | 0 |
+| Yes | No | 4,000 | 1 |
+| Yes | Yes | 500 | 6 |
+| Yes | Yes | 4,000 | 159 |
+
+So the collapse can be avoided. But in the reproduction, at 1/20 of a CPU, all three gave 85 acknowledgements a second of the required 101, and left 75% of the needs unanswered, against 81%.
+That best case would take election timeouts that grow with the scheduling delay, and priorities under which the admin API waited seconds for each turn. Both would change ordinary failovers on busy machines, so the attempt was removed.
+
+During the collapse, the trackers still refused 1,940 of 3,560 exchanges a second as non-leaders, which the lab counts as no answer. No piece was late, because viewers asked servers directly.
+
 **Test.** `OverloadTest.membersAtElevenTimesTheCpuAreAnsweredOrDelayedExplicitly`, an expected failure. It shows the missing answers, not the collapse.

@@ -95,8 +95,7 @@ final class LeaseCounter {
     }
     int limit = getLimit(nowMs);
     if (leaseCount == cleanupCount || leaseCount >= slotCount) {
-      // While the viewers' clocks stand still, a tracker rightly expires their leases.
-      removeExpiredLeases(nowMs + grant.clockLagMs());
+      removeExpiredLeases(nowMs, grant.clockLagMs());
     }
     if (leaseCount == cleanupCount) {
       cleanupCount *= 2;
@@ -196,9 +195,14 @@ final class LeaseCounter {
     return nowMs < transitionEndMs ? Math.max(slotCount, formerSlotCount) : slotCount;
   }
 
-  private void removeExpiredLeases(long nowMs) {
+  /**
+   * While the hosts' clock stands still, a tracker rightly expires a lease in real time. While it
+   * catches up, the lease expires earlier for its viewer and its source.
+   */
+  private void removeExpiredLeases(long nowMs, int clockLagMs) {
     for (int i = leaseCount - 1; i >= 0; i--) {
-      if (nowMs >= getField(i, EXPIRY_MS)) {
+      if (nowMs + clockLagMs >= getField(i, EXPIRY_MS)
+          || nowMs >= getField(i, GRANTED_MS) + Timing.LEASE_MS) {
         removeAt(i);
       }
     }

@@ -50,6 +50,28 @@ class LeaseCounterTest {
     assertThat(grantLease(3, 0, 56_999)).contains("has 2 usable leases and 1 slots");
   }
 
+  /** The source's clock has then run fast too, so it reclaims a silent shard's budget early. */
+  @Test
+  void leaseExpiresOnItsViewersClockWhileTheGeneratorCatchesUp() {
+    counter.onSlotsReported(1, 0);
+    clockLagMs = 20_000;
+    assertThat(grantLease(1, 0, 0)).isNull();
+
+    clockLagMs = 0;
+    assertThat(grantLease(2, 1, 47_000)).isNull();
+  }
+
+  @Test
+  void formerCellsThatExpiredDuringALagDoNotReturnWithTheNextWindow() {
+    counter.onSlotsReported(1, 0);
+    assertThat(grantLease(1, 0, 0xff, 0)).isNull();
+    assertThat(grantLease(1, 0, 0x0f, 10_000)).isNull();
+
+    clockLagMs = 3_000;
+    assertThat(grantLease(1, 0, 0x03, 29_000)).isNull();
+    assertThat(grantLease(2, 0, 0xf0, 29_500)).isNull();
+  }
+
   @Test
   void lowerReportStopsExcessRenewalsOnlyInShardsThatReceivedIt() {
     counter.onSlotsReported(4, 0);

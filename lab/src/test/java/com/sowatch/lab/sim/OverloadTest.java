@@ -33,6 +33,10 @@ class OverloadTest {
       timeline: [%s]
       """;
 
+  private static final String LATE_SUCCESSOR_EVENTS =
+      "{at: 10s, event: kill_tracker, tracker: 0}, {at: 19s, event: slow_tracker_disk,"
+          + " tracker: all, duration: 2s, commit_delay: 1300ms}";
+
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -73,13 +77,21 @@ class OverloadTest {
   @ExpectedFailure("K27")
   @Test
   void successorWithLateCommitsExpiresNoSource() throws IOException {
-    Measurements run =
-        runScenario(
-            "",
-            "{at: 10s, event: kill_tracker, tracker: 0}, {at: 19s, event: slow_tracker_disk,"
-                + " tracker: all, duration: 2s, commit_delay: 1300ms}");
+    Measurements run = runScenario("", LATE_SUCCESSOR_EVENTS);
 
     assertThat(sumSeries(run, Metric.PEER_EXPIRIES, 10, 40)).isZero();
+  }
+
+  @Test
+  void successorWithLateCommitsLeavesNoViewerWithoutASource() throws IOException {
+    Measurements run = runScenario("", LATE_SUCCESSOR_EVENTS);
+
+    assertThat(run.findSeries(Measurements.REFUSAL_PREFIX))
+        .containsKey("OVERLOADED")
+        .doesNotContainKey("NO_SOURCE");
+    assertThat(run.getTotal(Metric.SERVER_EXPIRIES)).isZero();
+    assertThat(sumSeries(run, Metric.LATE_PIECES, 10, 40))
+        .isLessThanOrEqualTo(sumSeries(run, Metric.PIECES, 10, 40) / 10_000);
   }
 
   @Test
