@@ -10,7 +10,9 @@ import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.RefusalReason;
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.Timing;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -73,6 +75,27 @@ class ShardLivenessTest {
             fixture.shard.findServers(near.sender.getAddress(), ShardFixture.TITLE, fixture.nowMs))
         .extracting(server -> server.serverId())
         .containsExactly(far.peerId, near.peerId);
+  }
+
+  @Test
+  void descriptorNamesAllServersOrNoneWhileNoDatagramArrives() {
+    ScriptedClient first = fixture.addServer(0, 5);
+    fixture.addServer(5, 5);
+    fixture.sources.remove(first);
+    fixture.advanceTime(15_000);
+    fixture.sources.clear();
+
+    Set<Integer> serverCounts = new LinkedHashSet<>();
+    for (int second = 0; second < 400; second++) {
+      fixture.advanceTime(1_000);
+      serverCounts.add(
+          fixture
+              .shard
+              .findServers(first.sender.getAddress(), ShardFixture.TITLE, fixture.nowMs)
+              .size());
+    }
+
+    assertThat(serverCounts).containsExactly(2, 0);
   }
 
   @Test

@@ -5,6 +5,7 @@ import com.sowatch.core.member.Member;
 import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.ServerAddress;
+import com.sowatch.protocol.Timing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +13,9 @@ import java.util.Objects;
 
 /** Orders a title's servers for a viewer's direct path. */
 final class DescriptorServers {
+  /** Servers that one outage silences all reach this silence before the first is removed. */
+  private static final int MAX_COMMON_SILENCE_MS = Timing.HOLDINGS_RETENTION_MS - 60_000;
+
   private final Ranker ranker;
 
   /** Rotates each site's servers, which spreads viewers over them. */
@@ -24,7 +28,10 @@ final class DescriptorServers {
   /** Returns the servers for the ranker's current request: those of {@code family} first. */
   List<ServerAddress> listServers(
       ServerIndex.Site[] sites, AddressFamily family, boolean includesDrained, long nowMs) {
-
+    // Records are removed one by one, and the account service keeps the last non-empty answer.
+    if (!includesDrained && !hasRecentHolder(sites, nowMs)) {
+      return List.of();
+    }
     // A score's bits order like the non-negative float.
     long[] order = new long[sites.length];
     Arrays.setAll(
@@ -86,13 +93,22 @@ final class DescriptorServers {
         .toList();
   }
 
+  private boolean hasRecentHolder(ServerIndex.Site[] sites, long nowMs) {
+    return Arrays.stream(sites)
+        .flatMap(site -> site.servers.stream())
+        .anyMatch(server ->
+            nowMs < server.session.lastExchangeMs + MAX_COMMON_SILENCE_MS
+                && isHolder(server, false));
+  }
+
+  private boolean isHolder(Member server, boolean includesDrained) {
+    return ranker.findEndPiece(server) != 0 && (includesDrained || !ranker.isExcluded(server));
+  }
+
   private List<Member> listHolders(
       ServerIndex.Site site, AddressFamily family, boolean includesDrained) {
     return site.servers.stream()
-        .filter(server ->
-            server.isReachableFrom(family)
-                && ranker.findEndPiece(server) != 0
-                && (includesDrained || !ranker.isExcluded(server)))
+        .filter(server -> server.isReachableFrom(family) && isHolder(server, includesDrained))
         .toList();
   }
 }
