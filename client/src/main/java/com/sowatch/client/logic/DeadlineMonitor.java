@@ -325,9 +325,14 @@ final class DeadlineMonitor {
     stallTimeoutMs -= stallTimeoutMs / 4;
     wasPieceLate = job.isLate(nowMs);
     // The first byte came before the check that followed the last silent one.
-    latency.recordFirstByteDelay(
-        job.silentUntilMs - transfer.startedMs + MIN_CHECK_SPACING_MS,
-        transfer.getSource().isServer());
+    long delayMs = job.silentUntilMs - transfer.startedMs + MIN_CHECK_SPACING_MS;
+    int roundTripMs = getPathRoundTripMs(job);
+    if (roundTripMs < PathLatency.MAX_ROUND_TRIP_MS) {
+      // The path does not explain a longer delay, so the source had paused.
+      delayMs =
+          Math.min(delayMs, (long) SLOW_PATH_FACTOR * Math.max(FIRST_VERDICT_MS, roundTripMs));
+    }
+    latency.recordFirstByteDelay(delayMs, transfer.getSource().isServer());
     if (nowMs - transfer.startedMs <= downlink.getSlotTimeMs(transfer.getLength()) + getSwitchMs()
         || (job.attemptCount == 1 && nowMs <= job.getDeadlineMs())) {
       slowSourceCount = 0;

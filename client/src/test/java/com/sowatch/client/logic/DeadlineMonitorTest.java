@@ -49,6 +49,18 @@ class DeadlineMonitorTest {
   }
 
   @Test
+  void pausesOfNearServersLeaveTheTimeoutWithinTheDeadline() {
+    for (int piece = 0; piece < 2; piece++) {
+      var job = new PieceJob(piece, 0, 0);
+      Transfer searchWinner = createTransfer();
+      monitor.onTransferStarted(job, searchWinner, 13_000);
+      monitor.onTransferFinished(job, searchWinner, 13_100);
+    }
+
+    assertThat(findVerdict(_ -> 0)).isEqualTo(new Verdict(FailureKind.UNREACHABLE, 3_100));
+  }
+
+  @Test
   void replacesSilentServerWhileTheDeadlineAllowsAnotherFailure() {
     assertThat(findVerdict(_ -> 0)).isEqualTo(new Verdict(FailureKind.UNREACHABLE, 966));
   }
