@@ -398,11 +398,13 @@ public final class PieceInventory {
   }
 
   private long findOldestUnpinnedKey() {
+    long remainingSize = reportedSize - maxSize / RECENT_SHARE_DIVISOR;
     for (Run run : reportedRuns) {
       int piece = findUnneededPiece(run.titleId, run.start);
-      if (piece < run.end) {
+      if (piece < run.end && computePrefixSize(run, piece) < remainingSize) {
         return createKey(run.titleId, piece);
       }
+      remainingSize -= computePrefixSize(run, run.end);
     }
     for (Run run : reportedRuns) {
       int piece = findUnpinnedPiece(run.titleId, run.start);
@@ -412,6 +414,14 @@ public final class PieceInventory {
     }
     throw new IllegalStateException(
         "all reported pieces are pinned; their size is " + reportedSize);
+  }
+
+  /** Returns the size of the pieces of {@code run} that precede {@code endPiece}. */
+  private long computePrefixSize(Run run, int endPiece) {
+    return endPiece == run.start
+        ? 0
+        : (long) (endPiece - run.start - 1) * getPieceSizes(run.titleId).pieceSize()
+            + getPieceSize(run.titleId, endPiece - 1);
   }
 
   /** Shortens a range from an end where it can. Returns -1 if all pieces are pinned or recent. */
@@ -428,7 +438,7 @@ public final class PieceInventory {
           run.start
               + (int) Math.min(run.end - run.start, Numbers.ceilDiv(remainingSize, pieceSize));
       remainingSize -=
-          (long) (runEnd - run.start - 1) * pieceSize + getPieceSize(titleId, runEnd - 1);
+          computePrefixSize(run, runEnd);
       int end;
       for (int start = findUnneededPiece(titleId, run.start);
           start < runEnd;

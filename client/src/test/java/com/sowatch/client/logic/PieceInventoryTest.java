@@ -62,15 +62,28 @@ class PieceInventoryTest {
   @Test
   void piecesBehindAReaderAreEvictedBeforeThoseFarAhead() {
     PieceInventory inventory = new PieceInventory(100);
-    inventory.addPieces(1, 60, 150);
+    inventory.addPieces(1, 70, 150);
 
     for (int piece = 0; piece < 45; piece++) {
       inventory.pinPieces(1, new int[] {piece}, new int[] {150});
       inventory.addPieces(1, piece, piece + 1);
     }
 
-    assertThat(inventory.findNextAbsent(1, 60)).isEqualTo(150);
+    assertThat(inventory.findNextAbsent(1, 70)).isEqualTo(150);
     assertThat(inventory.containsPiece(1, 0)).isFalse();
+  }
+
+  @Test
+  void newestTenthStaysInACacheFullOfPiecesAhead() {
+    PieceInventory inventory = new PieceInventory(100);
+    inventory.addPieces(1, 200, 300);
+
+    for (int piece = 0; piece < 30; piece++) {
+      inventory.pinPieces(1, new int[] {piece}, new int[] {300});
+      inventory.addPieces(1, piece, piece + 1);
+    }
+
+    assertThat(inventory.getReportedPieces(1).findNextAbsent(20)).isEqualTo(30);
   }
 
   @Test
