@@ -34,10 +34,15 @@ final class ParallelismProbe {
     int count = Numbers.clamp(Math.round(sample.concurrency()), 1, Limits.MAX_LIST_SIZE);
     // One more transfer begins with a handshake and slow start, so one low sample proves nothing.
     boolean isRecent = nowMs - sampledMs[count] < RETRY_MS;
+    // A fast server's first piece must not hide what a second peer adds to the current one.
+    boolean isSlowerSource =
+        count == 1
+            && downlink.isSlotRate(sample.bytesPerMs())
+            && sample.totalBytesPerMs() * (1 + MIN_GAIN) < totalBytesPerMs[count];
     totalBytesPerMs[count] =
         Math.max(
             sample.totalBytesPerMs(),
-            isRecent ? Downlink.DECAY_FACTOR * totalBytesPerMs[count] : 0);
+            isRecent && !isSlowerSource ? Downlink.DECAY_FACTOR * totalBytesPerMs[count] : 0);
     sampledMs[count] = nowMs;
     // The harmonic mean, because a reader waits for the slower source.
     bytesPerMs =

@@ -437,8 +437,7 @@ public final class PieceInventory {
       int runEnd =
           run.start
               + (int) Math.min(run.end - run.start, Numbers.ceilDiv(remainingSize, pieceSize));
-      remainingSize -=
-          computePrefixSize(run, runEnd);
+      remainingSize -= computePrefixSize(run, runEnd);
       int end;
       for (int start = findUnneededPiece(titleId, run.start);
           start < runEnd;

@@ -307,4 +307,17 @@ class ReaderTest extends ClusterFixture {
     assertThat(viewer.startedTransfers)
         .allMatch(transfer -> viewer.countReceivedBytes(transfer.getPiece()) <= PIECE_BYTES);
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2_000, 4_000, 8_000, 20_000})
+  void fastFirstPieceDoesNotHideTheGainOfASecondPeer(int serverBytesPerMs) {
+    server.uploadBytesPerMs = serverBytesPerMs;
+    IntStream.range(0, 3).forEach(_ -> cluster.addSeeder(TITLE, 1).uploadBytesPerMs = 1_125);
+    viewer.agent.setStartDirect(true);
+    var reader = new TestReader(viewer, 0, 5_000, second -> (second < 20 ? 3 : 14) * MBIT);
+
+    cluster.runFor(50_000);
+
+    assertThat(reader.stallMs).isZero();
+  }
 }
