@@ -30,6 +30,7 @@ final class CacheWriter {
   record Result(boolean isVerified, boolean isStored, List<PieceId> lostPieces, long diskBytes) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CacheWriter.class);
+  private static final int LIMIT_STEP_DIVISOR = 64;
 
   private final PieceCache cache;
   private final Runnable stateRestorer;
@@ -42,6 +43,7 @@ final class CacheWriter {
   private final List<PieceId> pendingPieces = new ArrayList<>();
 
   private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
+  private long limitBytes;
   private long diskBytes = Long.MAX_VALUE;
   private int playedPieceBytes = 1;
   private int playedTitleId = -1;
@@ -57,6 +59,7 @@ final class CacheWriter {
     this.cache = cache;
     this.inventory = inventory;
     this.cacheBytes = cacheBytes;
+    limitBytes = cacheBytes;
     this.diskExecutor = diskExecutor;
   }
 
@@ -94,14 +97,25 @@ final class CacheWriter {
     updateMaxSize();
   }
 
+  /** The limit falls in steps, because an evicted title's manifest no longer counts. */
+  private void updateMaxSize() {
+    long targetBytes = computePieceLimitBytes();
+    do {
+      long stepBytes = Math.max(playedPieceBytes, (limitBytes - targetBytes) / LIMIT_STEP_DIVISOR);
+      limitBytes = Math.max(targetBytes, limitBytes - stepBytes);
+      inventory.setMaxSize(Math.min(limitBytes, diskBytes), playedPieceBytes);
+      targetBytes = computePieceLimitBytes();
+    } while (limitBytes > targetBytes);
+  }
+
   /**
    * Manifests displace only whole pieces. That of the played title displaces none, because no
    * eviction could remove it.
    */
-  private void updateMaxSize() {
-    long manifestBytes = cache.countManifestBytes(playedTitleId);
-    long limitBytes = cacheBytes - manifestBytes / playedPieceBytes * playedPieceBytes;
-    inventory.setMaxSize(Math.min(limitBytes, diskBytes), playedPieceBytes);
+  private long computePieceLimitBytes() {
+    long manifestBytes =
+        cache.countManifestBytes(id -> id != playedTitleId && inventory.containsTitle(id));
+    return cacheBytes - manifestBytes / playedPieceBytes * playedPieceBytes;
   }
 
   void endStore(PieceId id) {

@@ -82,6 +82,23 @@ class ViewerCacheTest extends ViewerFixture {
   }
 
   @Test
+  void manifestsOfEvictedTitlesDisplaceNoPieces() throws IOException {
+    var cache = new PieceCache(stateDirectory.resolve("cache"));
+    createBuilder().start().close();
+    for (int titleId = 1; titleId <= 10; titleId++) {
+      publishTitle(titleId, 31, 1_000);
+      cache.storePiece(new PieceId(titleId, 0), manifests.get(titleId), new byte[1_000]);
+    }
+    publishTitle(11, 1, 1_000);
+
+    try (Viewer viewer = createBuilder().setCacheBytes(11_000).start()) {
+      readTitle(viewer, 11);
+    }
+
+    assertThat(loadCachedPieces()).hasSize(6);
+  }
+
+  @Test
   void manifestLeavesTheDiskWithItsLastPiece() throws IOException {
     IntStream.rangeClosed(1, 3).forEach(titleId -> publishTitle(titleId, 1, 1_000));
     try (Viewer viewer = createBuilder().setCacheBytes(1_000).start()) {

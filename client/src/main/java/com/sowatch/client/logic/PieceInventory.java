@@ -222,6 +222,12 @@ public final class PieceInventory {
     return unpinnedPiece;
   }
 
+  public boolean containsTitle(int titleId) {
+    return !getReportedPieces(titleId).isEmpty()
+        || Arrays.stream(expiringKeys, 0, expiringCount)
+            .anyMatch(key -> getTitleId(key) == titleId);
+  }
+
   public boolean containsPiece(int titleId, int piece) {
     if (getReportedPieces(titleId).contains(piece)) {
       return true;

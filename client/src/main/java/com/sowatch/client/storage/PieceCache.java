@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -181,9 +182,9 @@ public final class PieceCache {
     return Objects.requireNonNull(titles.get(titleId)).byteCount();
   }
 
-  public long countManifestBytes(int excludedTitleId) {
+  public long countManifestBytes(IntPredicate isTitleCounted) {
     return titles.entrySet().stream()
-        .filter(entry -> entry.getKey() != excludedTitleId)
+        .filter(entry -> isTitleCounted.test(entry.getKey()))
         .mapToLong(entry -> entry.getValue().manifestBytes())
         .sum();
   }
