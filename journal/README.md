@@ -178,6 +178,9 @@ One file for each design decision: the problem, every option with its numbers, a
 - [audit-1: a withdrawal that only stale trackers report does not stop cached playback](bugs/audit-1.md)
 - [batch-conflict: one conflict leaves a batch's later titles without files](bugs/batch-conflict.md)
 - [catalog-1: a renewal by root made a secret unreadable for its service](bugs/catalog-1.md)
+- [catalog-8: a `master.m3u` beside an MPD was left out](bugs/catalog-8.md)
+- [catalog-9: `keys generate` replaced a dangling link](bugs/catalog-9.md)
+- [catalog-12: a renewal dropped access by an ACL](bugs/catalog-12.md)
 - [catalogue-1: a resumed tracker ran abandoned writes, which deleted a later title](bugs/catalogue-1.md)
 - [catalogue-2: `publish` exited with 0 and registered nothing](bugs/catalogue-2.md)
 - [catalogue-3: `publish --each` skips a title whose key or playlist kept its length](bugs/catalogue-3.md)
@@ -419,6 +422,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [slow-elections: no election succeeds on slow disks](bugs/slow-elections.md)
 - [splits-1: a change in DNS stops a healthy cluster](bugs/splits-1.md)
 - [splits-2: a patch could not copy a cost from a renamed PID](bugs/splits-2.md)
+- [splits-4: one ALTO stream made every backup of a large map fail](bugs/splits-4.md)
 - [stale-pacing: the gateway paced cached segments by an old estimate](bugs/stale-pacing.md)
 - [start-1: a starting tracker answered without its policy or its routes](bugs/start-1.md)
 - [state-read-error: a read error at a viewer's start deleted its credential](bugs/state-read-error.md)

@@ -8,6 +8,6 @@ Found by a model testing maps and operator commands. Four backups at 5 Mbit/s, e
 
 **Fix.** It counts against that budget. Snapshots for other trackers still do not: there is at most one for each tracker, and a client must not be able to interrupt a catch-up.
 
-**Cost.** A backup fails if slow responses hold too many later versions.
+**Cost.** A backup that starts beside another fails if responses hold too many later versions. At first that held for any backup ([splits-4](splits-4.md)).
 
 **Test.** `MapReplicationTest.slowBackupsDoNotEachKeepAVersion` failed before the fix.

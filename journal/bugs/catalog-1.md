@@ -6,6 +6,6 @@ Found by a model testing key rotation with services of another user. `keys add` 
 
 **Cause.** The atomic replacement created a file of root with mode 0600.
 
-**Fix.** The commands keep the owner, and the group's access unless everyone could read the file. If they may not, they fail and change nothing.
+**Fix.** The commands keep the owner and the permissions ([catalog-12](catalog-12.md)). If they may not, they fail and change nothing.
 
 **Test.** `KeyRingTest.updatedSecretKeepsItsOwnerAndGroupAccess` failed before the fix.

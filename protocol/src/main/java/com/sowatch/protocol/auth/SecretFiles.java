@@ -6,9 +6,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFileAttributeView;
-import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
@@ -30,15 +29,15 @@ public final class SecretFiles {
 
   /**
    * Like {@link #writeSecret}, for a file that services read: it follows a symbolic link, and keeps
-   * an existing file's owner, and its group's access.
+   * an existing file's owner and, unless everyone can read it, its permissions.
    */
   public static void updateSecret(Path file, String text) throws IOException {
-    if (!Files.exists(file)) {
+    if (!Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
       writeSecret(file, text);
     } else if (Files.isRegularFile(file)) {
       replaceFile(file.toRealPath(), text, /* retainsAccess= */ true);
     } else {
-      throw new IOException(file + " is not a regular file");
+      throw new IOException(file + " is not a regular file, or a link to one");
     }
   }
 
@@ -47,9 +46,20 @@ public final class SecretFiles {
     Path directory = Objects.requireNonNull(target.toAbsolutePath().getParent()).toRealPath();
     Path temporaryFile = Files.createTempFile(directory, ".secret", ".tmp");
     try {
-      Files.writeString(temporaryFile, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
       if (retainsAccess) {
-        copyAccess(target, temporaryFile);
+        // Only a copy carries an access control list. It ignores a failure to set the owner.
+        Files.copy(
+            target,
+            temporaryFile,
+            StandardCopyOption.COPY_ATTRIBUTES,
+            StandardCopyOption.REPLACE_EXISTING);
+        Files.setOwner(temporaryFile, Files.getOwner(target));
+        Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString("rw-------"));
+      }
+      Files.writeString(
+          temporaryFile, text, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
+      if (retainsAccess && !isPublic(directory, target)) {
+        Files.setPosixFilePermissions(temporaryFile, Files.getPosixFilePermissions(target));
       }
       FileMoves.moveDurably(temporaryFile, target);
     } finally {
@@ -57,20 +67,9 @@ public final class SecretFiles {
     }
   }
 
-  private static void copyAccess(Path source, Path target) throws IOException {
-    var view =
-        Files.getFileAttributeView(target, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
-    if (view == null) {
-      return;
-    }
-    PosixFileAttributes attributes = Files.readAttributes(source, PosixFileAttributes.class);
-    // A file that everyone can read shows no decision to admit its group.
-    if (attributes.permissions().contains(PosixFilePermission.GROUP_READ)
-        && !attributes.permissions().contains(PosixFilePermission.OTHERS_READ)) {
-      view.setGroup(attributes.group());
-      view.setPermissions(PosixFilePermissions.fromString("rw-r-----"));
-    }
-    view.setOwner(attributes.owner());
+  private static boolean isPublic(Path directory, Path file) throws IOException {
+    return Files.getPosixFilePermissions(directory).contains(PosixFilePermission.OTHERS_EXECUTE)
+        && Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ);
   }
 
   /**

@@ -146,6 +146,9 @@ class KeyRingTest {
 
     assertThat(link).isSymbolicLink();
     assertThat(target).hasContent("new");
+    Files.delete(target);
+    assertThatThrownBy(() -> SecretFiles.updateSecret(link, "new"))
+        .hasMessageContaining("link.keys is not a regular file");
   }
 
   @Test
@@ -162,5 +165,21 @@ class KeyRingTest {
 
     assertThat(file).hasContent("new");
     assertThat(Files.readAttributes(file, "unix:uid,gid,mode")).isEqualTo(expected);
+  }
+
+  @Test
+  void updatedSecretStaysReadableForOthersOnlyInAPrivateDirectory(@TempDir Path root)
+      throws IOException {
+    Path file = Files.writeString(root.resolve("cluster.keys"), "old");
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r--r--"));
+
+    SecretFiles.updateSecret(file, "new");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("r--r--r--");
+
+    Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwxr-xr-x"));
+    SecretFiles.updateSecret(file, "newer");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
   }
 }

@@ -49,7 +49,7 @@ final class PackageReader {
         }
       }
       if (isDirectory && entryPaths.size() == 1) {
-        warnOfOmittedFormat(root, entryPaths.getFirst(), builder);
+        warnOfOmittedFormat(root, entryPaths.getFirst(), builder, hls);
       }
       return builder.buildTitle(pieceBytes);
     } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
@@ -58,12 +58,14 @@ final class PackageReader {
   }
 
   /** Only the operator knows whether such a playlist is the same title, or a leftover. */
-  private static void warnOfOmittedFormat(Path root, String entryPath, TitleBuilder builder) {
-    String extension = isMpd(entryPath) ? ".m3u8" : ".mpd";
+  private static void warnOfOmittedFormat(
+      Path root, String entryPath, TitleBuilder builder, HlsReader hls) {
+    Predicate<String> isOtherFormat =
+        isMpd(entryPath) ? path -> isHlsCandidate(path, hls) : PackageReader::isMpd;
     try {
       List<String> paths =
           listShallowestPlaylists(
-              root, path -> hasExtension(path, extension) && !builder.containsPath(path));
+              root, path -> !builder.containsPath(path) && isOtherFormat.test(path));
       if (!paths.isEmpty()) {
         LOGGER.warn(
             "{} is not part of {}; for both formats, put one master playlist and one MPD at the"
@@ -95,9 +97,8 @@ final class PackageReader {
     List<String> masters = new ArrayList<>();
     List<String> mpds = new ArrayList<>();
     List<String> mediaPlaylists = new ArrayList<>();
-    // Beside a package, an .m3u file is more often a desktop player's list than HLS.
-    List<String> paths =
-        listShallowestPlaylists(root, path -> isPlaylist(path) && !hasExtension(path, ".m3u"));
+    Predicate<String> isHls = path -> isHlsCandidate(path, hls);
+    List<String> paths = listShallowestPlaylists(root, isHls.or(PackageReader::isMpd));
     if (paths.isEmpty()) {
       paths = listShallowestPlaylists(root, PackageReader::isPlaylist);
     }
@@ -107,8 +108,8 @@ final class PackageReader {
     for (String path : paths) {
       (isMpd(path) ? mpds : hls.isMasterPlaylist(path) ? masters : mediaPlaylists).add(path);
     }
-    if (masters.isEmpty() && mpds.isEmpty()) {
-      masters.addAll(listM3uMasters(root, hls, Path.of(paths.getFirst()).getNameCount()));
+    if (masters.stream().anyMatch(path -> hasExtension(path, ".m3u8"))) {
+      masters.removeIf(path -> hasExtension(path, ".m3u"));
     }
     List<List<String>> kinds =
         masters.isEmpty() && mpds.isEmpty() ? List.of(mediaPlaylists) : List.of(masters, mpds);
@@ -122,42 +123,40 @@ final class PackageReader {
       }
     }
     if (masters.isEmpty() && !mpds.isEmpty()) {
-      for (String path : listFormatDirectory(root, mpds.getFirst(), "hls/", ".m3u8")) {
+      for (String path : listFormatDirectory(root, mpds.getFirst(), "hls/", isHls)) {
         if (hls.isMasterPlaylist(path)) {
           masters.add(path);
         }
       }
     } else if (mpds.isEmpty() && !masters.isEmpty()) {
-      mpds.addAll(listFormatDirectory(root, masters.getFirst(), "dash/", ".mpd"));
+      mpds.addAll(listFormatDirectory(root, masters.getFirst(), "dash/", PackageReader::isMpd));
     }
     // Several in a subdirectory are one for each rendition, and none of them is an entry.
     return kinds.stream().filter(kind -> kind.size() == 1).map(List::getFirst).toList();
   }
 
-  private static List<String> listM3uMasters(Path root, HlsReader hls, int maxDepth)
-      throws IOException {
-    List<String> masters = new ArrayList<>();
-    for (String path :
-        listShallowestPlaylists(root, each -> hasExtension(each, ".m3u"), maxDepth)) {
-      try {
-        if (hls.isMasterPlaylist(path)) {
-          masters.add(path);
-        }
-      } catch (IOException e) {
-        LOGGER.debug("{} is no HLS playlist", path, e);
-      }
+  /**
+   * Unless it is a master playlist, an .m3u file is more often a desktop player's list than HLS.
+   */
+  private static boolean isHlsCandidate(String path, HlsReader hls) {
+    try {
+      return hasExtension(path, ".m3u8")
+          || (hasExtension(path, ".m3u") && hls.isMasterPlaylist(path));
+    } catch (IOException e) {
+      LOGGER.debug("{} is no HLS playlist", path, e);
+      return false;
     }
-    return masters;
   }
 
   /** A subdirectory beside {@code entryPath} that is named after a format is no leftover. */
   private static List<String> listFormatDirectory(
-      Path root, String entryPath, String directoryName, String extension) throws IOException {
+      Path root, String entryPath, String directoryName, Predicate<String> filter)
+      throws IOException {
     String prefix = entryPath.substring(0, entryPath.lastIndexOf('/') + 1) + directoryName;
     if (!Files.isDirectory(root.resolve(prefix), LinkOption.NOFOLLOW_LINKS)) {
       return List.of();
     }
-    return listShallowestPlaylists(root.resolve(prefix), path -> hasExtension(path, extension))
+    return listShallowestPlaylists(root.resolve(prefix), path -> filter.test(prefix + path))
         .stream()
         .map(prefix::concat)
         .toList();
@@ -165,12 +164,7 @@ final class PackageReader {
 
   private static List<String> listShallowestPlaylists(Path root, Predicate<String> filter)
       throws IOException {
-    return listShallowestPlaylists(root, filter, MAX_SEARCH_DEPTH);
-  }
-
-  private static List<String> listShallowestPlaylists(
-      Path root, Predicate<String> filter, int maxDepth) throws IOException {
-    for (int depth = 1; depth <= maxDepth; depth++) {
+    for (int depth = 1; depth <= MAX_SEARCH_DEPTH; depth++) {
       try (Stream<Path> files = Files.find(root, depth, (_, file) -> !file.isDirectory())) {
         List<String> paths =
             files

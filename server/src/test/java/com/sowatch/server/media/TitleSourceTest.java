@@ -120,6 +120,17 @@ class TitleSourceTest {
     assertThat(listPathsInPieces(publishDirectory())).contains(prefix + "v.ts", "audio/en/a.ts");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "hls/"})
+  void m3uMasterPlaylistIsPublishedWithAnMpd(String prefix) throws IOException {
+    writeMpd("<BaseURL>v.mp4</BaseURL>");
+    writeText(prefix + "master.m3u", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u\n");
+    writePlaylist(prefix + "v.m3u", "#EXTINF:10,\nv.ts");
+    writeFiles(5_000, "v.mp4", prefix + "v.ts");
+
+    assertThat(listPathsInPieces(publishDirectory())).contains("v.mp4", prefix + "v.ts");
+  }
+
   @Test
   void renditionsBecomeTracksWithTheirOwnPace() throws IOException {
     writeText(

@@ -22,6 +22,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** The map subsystem of one tracker. All its work runs on its own threads. */
@@ -42,6 +43,7 @@ public final class MapService implements AutoCloseable {
   private final MapPublisher publisher;
   private final Subscriptions subscriptions;
   private final PinnedVersions pins;
+  private final AtomicInteger backupCount = new AtomicInteger();
 
   /** One version, as the content of a snapshot file. */
   public record Snapshot(long version, ResponseBody content) {}
@@ -100,10 +102,14 @@ public final class MapService implements AutoCloseable {
     return new Snapshot(
         version.getVersion(),
         output -> {
-          pins.pinVersions(List.of(version.getVersion()));
+          // An update stream alone may use the whole budget, and must not make every backup fail.
+          if (backupCount.getAndIncrement() > 0) {
+            pins.pinVersions(List.of(version.getVersion()));
+          }
           try {
             MapFile.writeVersion(version.info(), null, version.getContent(), output);
           } finally {
+            backupCount.decrementAndGet();
             pins.unpinVersions();
           }
         });

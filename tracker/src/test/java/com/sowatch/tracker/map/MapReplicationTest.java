@@ -502,7 +502,7 @@ class MapReplicationTest {
     ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     List<Future<?>> backups = new ArrayList<>();
     try {
-      for (int cost = 4; cost < 9; cost++) {
+      for (int cost = 4; cost < 10; cost++) {
         MapService.Snapshot snapshot = first.service.readSnapshot();
         var input = new PipedInputStream(1);
         var output = new PipedOutputStream(input);
@@ -515,8 +515,9 @@ class MapReplicationTest {
         first.pushCostPatch(cost);
       }
 
-      assertThatThrownBy(() -> backups.getFirst().get(10, TimeUnit.SECONDS))
+      assertThatThrownBy(() -> backups.get(1).get(10, TimeUnit.SECONDS))
           .hasCauseInstanceOf(InterruptedIOException.class);
+      assertThat(backups.getFirst()).isNotDone();
       assertThat(backups.getLast()).isNotDone();
     } finally {
       executor.shutdownNow();
