@@ -15,6 +15,9 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The checks and error messages that the clients of the admin and account APIs share. */
 public final class ServiceRequests {
+  /** Marks the response of an account service whose catalogue no tracker has confirmed recently. */
+  public static final String STALE_HEADER = "Sowatch-Stale";
+
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile("localhost|127(\\.[0-9]{1,3}){3}|\\[[0:]+:1]");
 

@@ -17,6 +17,7 @@ import com.sowatch.protocol.AddressFamily;
 import com.sowatch.protocol.Endpoint;
 import com.sowatch.protocol.Limits;
 import com.sowatch.protocol.Role;
+import com.sowatch.protocol.ServiceRequests;
 import com.sowatch.protocol.auth.AccessPass;
 import com.sowatch.protocol.auth.AccountKeys;
 import com.sowatch.protocol.auth.Credential;
@@ -183,6 +184,9 @@ public final class AccountService implements AutoCloseable {
       call.setResponseHeader("WWW-Authenticate", "Bearer");
       throw new HttpError(401, "an unexpired viewer credential is required");
     }
+    if (!catalogue.isCurrent()) {
+      markStale(call);
+    }
     String name = findTitleName(call);
     Endpoint attested = viewer.attestedAddress();
     InetAddress address =
@@ -190,7 +194,7 @@ public final class AccountService implements AutoCloseable {
             ? attested.toSocketAddress().getAddress()
             : proxies.findClientAddress(
                 call.getRemoteAddress().getAddress(), call::findRequestHeader);
-    TitleLocation location = locateTitle(name, parseTitleId(call), address);
+    TitleLocation location = locateTitle(call, name, address);
     CatalogueEntry entry = location.entry();
     long expiryEpochSecond =
         Math.min(
@@ -274,8 +278,9 @@ public final class AccountService implements AutoCloseable {
   }
 
   /** A cached location, or a restored tracker's, may be that of a withdrawn title. */
-  private TitleLocation locateTitle(String name, @Nullable Integer titleId, InetAddress address)
+  private TitleLocation locateTitle(HttpCall call, String name, InetAddress address)
       throws IOException, InterruptedException {
+    Integer titleId = parseTitleId(call);
     var title = new TitleSelector(name, titleId);
     TitleRecord record = findStoppedRecord(title);
     if (record != null) {
@@ -283,6 +288,9 @@ public final class AccountService implements AutoCloseable {
       record = findStoppedRecord(title);
     }
     if (record != null) {
+      if (catalogue.getSilence().compareTo(POLL_TIMEOUT) >= 0) {
+        markStale(call); // The unanswered poll might have shown an undo.
+      }
       throw new HttpError(410, record.describeState());
     }
     TitleLocation location = locations.locateTitle(title, address);
@@ -320,6 +328,10 @@ public final class AccountService implements AutoCloseable {
     if (record != null && !record.isAvailable()) {
       throw new HttpError(410, record.describeState());
     }
+  }
+
+  private static void markStale(HttpCall call) {
+    call.setResponseHeader(ServiceRequests.STALE_HEADER, "true");
   }
 
   private static void sendSecret(HttpCall call, byte[] json) throws IOException {

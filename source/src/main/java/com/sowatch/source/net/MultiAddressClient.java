@@ -1,5 +1,6 @@
 package com.sowatch.source.net;
 
+import com.sowatch.protocol.ServiceRequests;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Proxy;
@@ -13,11 +14,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,8 @@ public final class MultiAddressClient {
         thread.setDaemon(true);
         return thread;
       });
+
+  private static final AtomicInteger UNCACHED_LOOKUP_COUNT = new AtomicInteger();
 
   /** Looks up the addresses of a host name. */
   public interface Resolver {
@@ -52,7 +57,10 @@ public final class MultiAddressClient {
    *
    * @param attemptDelay the time without a response after which the next address is also asked
    * @param retriesServerErrors whether a status from 500 also leads to the next address. It is then
-   *     returned only if no other address answers better within twice {@code attemptDelay}.
+   *     returned only if no other address answers better within twice {@code attemptDelay}. A
+   *     response with {@link ServiceRequests#STALE_HEADER} then waits {@code attemptDelay} for a
+   *     current one, and a request without any response is repeated, also at addresses that the JVM
+   *     has not cached.
    */
   public MultiAddressClient(
       HttpClient httpClient,
@@ -109,6 +117,28 @@ public final class MultiAddressClient {
     }
   }
 
+  /**
+   * Returns a new spelling of {@code host}. Names are case-insensitive, but the JVM's address
+   * cache, which only JVM-wide settings control, is not.
+   */
+  private static String varyCase(String host) {
+    int mask = UNCACHED_LOOKUP_COUNT.getAndIncrement() << 1 | 1;
+    char[] characters = host.toCharArray();
+    for (int i = 0; i < characters.length; i++) {
+      char character = characters[i];
+      if (Character.isLetter(character)) {
+        if ((mask & 1) != 0) {
+          characters[i] =
+              Character.isUpperCase(character)
+                  ? Character.toLowerCase(character)
+                  : Character.toUpperCase(character);
+        }
+        mask >>>= 1;
+      }
+    }
+    return new String(characters);
+  }
+
   private synchronized DirectedClient getDirectedClient() {
     if (directedClient == null) {
       directedClient = new DirectedClient(httpClient, EXECUTOR);
@@ -123,10 +153,12 @@ public final class MultiAddressClient {
     private final List<InetAddress> addresses;
     private final int attemptLimit;
     private final int firstIndex;
+    private final Set<Integer> pendingIndexes = ConcurrentHashMap.newKeySet();
     private int startedCount;
     private int failedCount;
     private @Nullable Throwable reportedError;
     private @Nullable HttpResponse<byte[]> errorResponse;
+    private @Nullable HttpResponse<byte[]> staleResponse;
 
     Call(HttpRequest request, CompletableFuture<HttpResponse<byte[]>> result) {
       this.request = request;
@@ -149,32 +181,98 @@ public final class MultiAddressClient {
       }
       startedCount++;
       int index = (firstIndex + attemptIndex) % attemptLimit;
-      CompletableFuture<HttpResponse<byte[]>> attempt =
-          index == 0
-              ? httpClient.sendAsync(request, BoundedBody.createHandler(maxResponseBytes))
-              : getDirectedClient().sendAsync(addresses.get(index), request, maxResponseBytes);
-      var unusedCancel = result.whenComplete((response, error) -> attempt.cancel(true));
+      pendingIndexes.add(index);
       var unusedResult =
-          attempt.whenCompleteAsync(
-              (response, error) -> {
-                if (error == null) {
-                  onResponse(index, response);
-                } else {
-                  onFailure(error);
-                }
-              },
-              EXECUTOR);
+          sendToIndex(index)
+              .whenCompleteAsync(
+                  (response, error) -> {
+                    pendingIndexes.remove(index);
+                    if (error == null) {
+                      onResponse(index, response);
+                    } else {
+                      onFailure(error);
+                    }
+                  },
+                  EXECUTOR);
       if (startedCount < attemptLimit) {
         runAfter(attemptDelay, () -> startAttempt(attemptIndex + 1));
+      } else if (retriesServerErrors) {
+        runAfter(attemptDelay, this::repeatRequest);
+        runAfter(attemptDelay.multipliedBy(3), this::repeatRequest);
       }
     }
 
-    private void onResponse(int index, HttpResponse<byte[]> response) {
+    private CompletableFuture<HttpResponse<byte[]>> sendToIndex(int index) {
+      return index == 0
+          ? cancelWithResult(
+              httpClient.sendAsync(request, BoundedBody.createHandler(maxResponseBytes)))
+          : sendToAddress(addresses.get(index));
+    }
+
+    private CompletableFuture<HttpResponse<byte[]>> sendToAddress(InetAddress address) {
+      return cancelWithResult(getDirectedClient().sendAsync(address, request, maxResponseBytes));
+    }
+
+    private <T> CompletableFuture<T> cancelWithResult(CompletableFuture<T> attempt) {
+      var unused = result.whenComplete((response, error) -> attempt.cancel(true));
+      return attempt;
+    }
+
+    /** A pooled connection may have died silently. It is busy, so a repetition gets another. */
+    private void repeatRequest() {
+      if (!result.isDone()) {
+        for (int index : pendingIndexes) {
+          var unused = sendToIndex(index).thenAcceptAsync(this::onRepeatedResponse, EXECUTOR);
+        }
+        var unused = sendToNewAddresses();
+      }
+    }
+
+    /** Blocks for a lookup. The result completes when each new address has answered or failed. */
+    private CompletableFuture<Void> sendToNewAddresses() {
+      return CompletableFuture.allOf(
+          resolveAddresses(httpClient, host -> resolver.resolveHost(varyCase(host)), request.uri())
+              .stream()
+              .filter(address -> !addresses.contains(address) && !result.isDone())
+              .map(address ->
+                  sendToAddress(address).thenAcceptAsync(this::onRepeatedResponse, EXECUTOR))
+              .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** A busy service may refuse the repetition of a request that it is about to answer. */
+    private void onRepeatedResponse(HttpResponse<byte[]> response) {
+      if (isStale(response)) {
+        recordStaleResponse(response);
+      } else if (response.statusCode() < 500) {
+        result.complete(response);
+      }
+    }
+
+    private boolean isStale(HttpResponse<byte[]> response) {
+      return retriesServerErrors
+          && response.statusCode() < 500
+          && response.headers().firstValue(ServiceRequests.STALE_HEADER).isPresent();
+    }
+
+    private synchronized void recordStaleResponse(HttpResponse<byte[]> response) {
+      if (staleResponse == null) {
+        staleResponse = response;
+        runAfter(attemptDelay, this::completeWithFallback);
+      }
+    }
+
+    private synchronized void onResponse(int index, HttpResponse<byte[]> response) {
       int status = response.statusCode();
       boolean isRetried = retriesServerErrors && status >= 500;
-      preferAddress(isRetried || status == 502 || status == 503 ? index + 1 : index);
+      // Stale services may disagree, so later requests stay with the one that answered first.
+      if (staleResponse == null || !(isRetried || isStale(response))) {
+        preferAddress(isRetried || status == 502 || status == 503 ? index + 1 : index);
+      }
       if (isRetried) {
         onServerError(response);
+      } else if (isStale(response)) {
+        recordStaleResponse(response);
+        continueAfterFailure();
       } else {
         result.complete(response);
       }
@@ -183,7 +281,7 @@ public final class MultiAddressClient {
     private synchronized void onServerError(HttpResponse<byte[]> response) {
       errorResponse = response;
       // A silent address must not turn a prompt refusal into the caller's timeout.
-      runAfter(attemptDelay.multipliedBy(2), () -> result.complete(response));
+      runAfter(attemptDelay.multipliedBy(2), this::completeWithFallback);
       continueAfterFailure();
     }
 
@@ -198,6 +296,23 @@ public final class MultiAddressClient {
     private void continueAfterFailure() {
       if (++failedCount < attemptLimit) {
         startAttempt(startedCount);
+      } else if (retriesServerErrors
+          && staleResponse == null
+          && errorResponse == null
+          && !result.isDone()) {
+        EXECUTOR.execute(() -> {
+          var unused =
+              sendToNewAddresses().whenComplete((ignored, error) -> completeWithFallback());
+        });
+        runAfter(attemptDelay.multipliedBy(2), this::completeWithFallback);
+      } else {
+        completeWithFallback();
+      }
+    }
+
+    private synchronized void completeWithFallback() {
+      if (staleResponse != null) {
+        result.complete(staleResponse);
       } else if (errorResponse != null) {
         result.complete(errorResponse);
       } else {

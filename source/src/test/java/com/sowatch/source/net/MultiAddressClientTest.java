@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sowatch.protocol.ServiceRequests;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.tls.Certificates;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.netty.handler.ssl.JdkSslContext;
@@ -27,6 +29,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
@@ -46,6 +49,8 @@ class MultiAddressClientTest {
   private HttpsServer service;
   private int port;
   private boolean retriesServerErrors = true;
+  private MultiAddressClient.Resolver resolver =
+      host -> new InetAddress[] {firstAddress, service.getAddress().getAddress()};
 
   @AfterEach
   void closeResources() {
@@ -125,10 +130,74 @@ class MultiAddressClientTest {
     assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(503);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {200, 410})
+  void currentResponseIsPreferredToAStaleOne(int staleStatus) throws Exception {
+    startService("localhost", LONG_DELAY);
+    startFirstService(createStaleHandler(staleStatus));
+
+    assertThat(awaitResponse(sendRequest("body")).body()).asString(UTF_8).endsWith("body");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, 503, 200", "503, 200, 200", "410, 200, 410", "200, 410, 200"})
+  void firstStaleResponseIsReturnedIfNoneIsCurrent(
+      int firstStatus, int secondStatus, int expectedStatus) throws Exception {
+    startService("localhost", LONG_DELAY);
+    startFirstService(createStaleHandler(firstStatus));
+    service.createContext("/path", createStaleHandler(secondStatus));
+
+    assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(expectedStatus);
+    assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(expectedStatus);
+  }
+
+  @Test
+  void unansweredRequestIsRepeatedOnAnotherConnection() throws Exception {
+    resolver = host -> new InetAddress[] {firstAddress};
+    startService("localhost", Duration.ofMillis(100));
+    var requestCount = new AtomicInteger();
+    startFirstService(exchange -> {
+      if (requestCount.incrementAndGet() > 1) {
+        exchange.sendResponseHeaders(200, -1);
+      }
+    });
+
+    assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newAddressIsFoundWhileTheOldOneIsCached(boolean isSilent) throws Exception {
+    // Like the JVM's cache, this has an entry for the exact spelling only.
+    resolver =
+        host ->
+            new InetAddress[] {
+              host.equals("localhost") ? firstAddress : service.getAddress().getAddress()
+            };
+    startService("localhost", isSilent ? Duration.ofMillis(100) : LONG_DELAY);
+    if (isSilent) {
+      resources.push(new ServerSocket(port, 0, firstAddress));
+    }
+
+    assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(200);
+  }
+
+  private static HttpHandler createStaleHandler(int status) {
+    return exchange -> {
+      exchange.getResponseHeaders().set(ServiceRequests.STALE_HEADER, "true");
+      exchange.getResponseHeaders().set("Connection", "close");
+      exchange.sendResponseHeaders(status, -1);
+    };
+  }
+
   private void startUnavailableService() throws IOException {
+    startFirstService(exchange -> exchange.sendResponseHeaders(503, -1));
+  }
+
+  private void startFirstService(HttpHandler handler) throws IOException {
     HttpsServer server = HttpsServer.create(new InetSocketAddress(firstAddress, port), 0);
     server.setHttpsConfigurator(service.getHttpsConfigurator());
-    server.createContext("/", exchange -> exchange.sendResponseHeaders(503, -1));
+    server.createContext("/", handler);
     server.start();
     resources.<AutoCloseable>push(() -> server.stop(0));
   }
@@ -180,11 +249,7 @@ class MultiAddressClientTest {
             .build();
     client =
         new MultiAddressClient(
-            httpClient,
-            attemptDelay,
-            retriesServerErrors,
-            MAX_RESPONSE_BYTES,
-            host -> new InetAddress[] {firstAddress, secondAddress});
+            httpClient, attemptDelay, retriesServerErrors, MAX_RESPONSE_BYTES, resolver);
   }
 
   private static SSLContext buildContext(SslContextBuilder builder) throws SSLException {

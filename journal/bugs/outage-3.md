@@ -1,0 +1,13 @@
+# outage-3: a dead pooled connection blocked descriptors for 20 s
+
+Status: fixed
+
+Found by a model testing outages. With only the established connections dropped, `openTitle` threw after 20 s, and a searching viewer waited 21 s for a new server.
+
+**Cause.** The account client made one attempt for each address, on the pooled connection.
+
+**Fix.** It repeats an unanswered request after 2 s and 6 s. The first connection is busy, so each repetition gets another, and a response closes the unanswered ones. A repetition's failure or status from 500 is ignored, since a busy service may refuse it and still answer the original.
+
+**Cost.** A service that takes over 2 s gets a request twice, and over 6 s three times. If a shared `HttpClient` has pooled three or more dead connections, a request can still time out; each such request closes three.
+
+**Test.** `MultiAddressClientTest.unansweredRequestIsRepeatedOnAnotherConnection` failed without the fix. In the reproduction, `openTitle` took 2.0 s and the searching viewer waited 3.2 s.
