@@ -1,5 +1,6 @@
 package com.sowatch.http;
 
+import java.io.InterruptedIOException;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -102,6 +103,21 @@ class SlowClientTest {
         });
     try (Socket _ = sendRequest("GET /large HTTP/1.1\r\n\r\n")) {
       assertThat(failure.get()).isInstanceOf(SocketTimeoutException.class);
+    }
+  }
+
+  @Test
+  void interruptedHandlerIsAnsweredWith503() throws IOException {
+    startService(null, Duration.ofSeconds(60));
+    service.addRoute(
+        "GET",
+        "/interrupted",
+        Access.PUBLIC,
+        _ -> {
+          throw new InterruptedIOException("the tracker is stopping");
+        });
+    try (Socket socket = sendRequest("GET /interrupted HTTP/1.0\r\n\r\n")) {
+      assertThat(readUntilClosed(socket)).startsWith("HTTP/1.1 503");
     }
   }
 

@@ -36,8 +36,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +70,7 @@ public final class ContentServer implements AutoCloseable {
   private final ContentDirectory content;
   private final ContentScanner scanner;
   private final TitleReadPool readPool;
+  private final TitleReadPool verifier;
   private final CatalogueFollower catalogue;
   private final TitleReport report;
   private final WithdrawalFallback withdrawalFallback;
@@ -94,9 +93,7 @@ public final class ContentServer implements AutoCloseable {
     IoThreads threads = resources.push(new IoThreads(eventLoopCount, 1));
     readPool = resources.push(new TitleReadPool(MonotonicClock::readMs));
     // On a virtual thread, which is not preempted, hashing could keep the scans from running.
-    ExecutorService verifier =
-        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("verifier").daemon().factory());
-    resources.<AutoCloseable>push(verifier::shutdownNow);
+    verifier = resources.push(new TitleReadPool(1, MonotonicClock::readMs));
     Files.createDirectories(config.contentDirectory());
     admission =
         new UploadAdmission(
@@ -209,10 +206,12 @@ public final class ContentServer implements AutoCloseable {
   }
 
   private SourceIdentity loadIdentity() throws IOException {
-    return SourceIdentity.derive(
-        TlsSeed.loadOrCreate(
-            List.of(StateDirectory.resolvePath(config.credentialFile()), config.contentDirectory()),
-            credential.readValue()));
+    List<Path> directories =
+        List.of(StateDirectory.resolvePath(config.credentialFile()), config.contentDirectory());
+    byte[] seed = TlsSeed.loadOrCreate(directories, credential.readValue());
+    var stored = new TlsSeed(directories.getFirst(), credential.readValue(), seed);
+    startTask("store the TLS seed again", Duration.ofSeconds(2), stored::followDirectory);
+    return SourceIdentity.derive(seed);
   }
 
   private void startSynchronizer(AdminClient admin, long serverId) {
@@ -225,7 +224,7 @@ public final class ContentServer implements AutoCloseable {
                 .toSocketAddress()
                 .getAddress(),
             accessKeys::readValue,
-            content::findVersion);
+            content::findUndamagedVersion, content::isScanned);
     resources.push(
         new TitleSynchronizer(
             catalogue, admin, new TitleCopier(config.contentDirectory()), settings));
@@ -333,7 +332,7 @@ public final class ContentServer implements AutoCloseable {
 
   private void startTasks(AdminClient admin) {
     startTask(
-        "replace blocked disk threads", Duration.ofSeconds(1), readPool::replaceBlockedThreads);
+        "replace blocked disk threads", Duration.ofSeconds(1), () -> List.of(readPool, verifier).forEach(TitleReadPool::replaceBlockedThreads));
     resources.<AutoCloseable>push(
         Thread.ofPlatform().name("scan-scheduler").daemon().start(this::scanUntilInterrupted)
             ::interrupt);

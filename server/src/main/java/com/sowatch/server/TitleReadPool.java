@@ -30,27 +30,28 @@ final class TitleReadPool implements Executor, AutoCloseable {
   /** Fewer blocked reads may be due to one bad sector. */
   private static final int MAX_BLOCKED_READ_COUNT = 4;
 
+  /** Of other tasks, which are never rejected. */
+  private static final int NO_TITLE_ID = -1;
+
   private record RunningRead(int titleId, long startMs) {}
 
   private final LongSupplier clockMs;
   private final Map<Thread, RunningRead> runningReads = new ConcurrentHashMap<>();
-  private final ThreadPoolExecutor pool =
-      new ThreadPoolExecutor(
-          THREAD_COUNT,
-          MAX_THREAD_COUNT,
-          0,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          new DefaultThreadFactory("sowatch-disk", true));
+  private final ThreadPoolExecutor pool;
   private volatile Multiset<Integer> blockedTitleIds = HashMultiset.create();
 
   TitleReadPool(LongSupplier clockMs) {
+    this(THREAD_COUNT, clockMs);
+  }
+
+  TitleReadPool(int threadCount, LongSupplier clockMs) {
     this.clockMs = clockMs;
+    pool = new ThreadPoolExecutor(threadCount, MAX_THREAD_COUNT, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), new DefaultThreadFactory("sowatch-disk", true));
   }
 
   @Override
   public void execute(Runnable task) {
-    var read = (TitleRead) task;
+    TitleRead read = task instanceof TitleRead given ? given : new TitleRead(NO_TITLE_ID, task);
     if (isBlocked(read.titleId())) {
       throw new RejectedExecutionException("the file of title " + read.titleId() + " hangs");
     }
@@ -58,7 +59,7 @@ final class TitleReadPool implements Executor, AutoCloseable {
   }
 
   boolean isBlocked(int titleId) {
-    return blockedTitleIds.count(titleId) >= MAX_BLOCKED_READ_COUNT;
+    return titleId != NO_TITLE_ID && blockedTitleIds.count(titleId) >= MAX_BLOCKED_READ_COUNT;
   }
 
   /** Call regularly, from one thread. */
@@ -81,7 +82,7 @@ final class TitleReadPool implements Executor, AutoCloseable {
   }
 
   private void runRead(TitleRead read) {
-    if (isBlocked(read.titleId())) {
+    if (isBlocked(read.titleId()) || pool.isShutdown()) {
       return;
     }
     runningReads.put(Thread.currentThread(), new RunningRead(read.titleId(), clockMs.getAsLong()));

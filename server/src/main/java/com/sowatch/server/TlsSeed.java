@@ -1,5 +1,7 @@
 package com.sowatch.server;
 
+import com.sowatch.source.storage.FileStamp;
+import org.jspecify.annotations.Nullable;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.SecretFiles;
 import java.io.IOException;
@@ -19,11 +21,38 @@ final class TlsSeed {
   private static final Logger LOGGER = LoggerFactory.getLogger(TlsSeed.class);
   private static final int SEED_BYTES = 32;
 
-  private TlsSeed() {}
+  private final Path directory;
+  private final Path file;
+  private final byte[] seed;
+
+  /** Of the directory that had the file, or null if the seed is stored elsewhere. */
+  private @Nullable Object directoryKey;
+
+  TlsSeed(Path directory, Credential credential, byte[] seed) throws IOException {
+    this.directory = directory;
+    this.seed = seed;
+    file = directory.resolve(formatFileName(credential));
+    directoryKey = Files.exists(file) ? FileStamp.readStamp(directory).fileKey() : null;
+  }
+
+  /**
+   * Stores the seed again if a renewal has replaced its directory. A file that was only deleted
+   * stays so, since that is how an operator changes the key.
+   */
+  void followDirectory() throws IOException {
+    if (directoryKey == null) {
+      return;
+    }
+    Object currentKey = FileStamp.readStamp(directory).fileKey();
+    if (!directoryKey.equals(currentKey) && Files.notExists(file)) {
+      SecretFiles.writeSecret(file, HexFormat.of().formatHex(seed));
+    }
+    directoryKey = currentKey;
+  }
 
   /** Keeps the seed in the first of {@code directories} that is writable. */
   static byte[] loadOrCreate(List<Path> directories, Credential credential) throws IOException {
-    String name = ".tls-seed-" + credential.token().peerId();
+    String name = formatFileName(credential);
     for (Path directory : directories) {
       if (Files.exists(directory.resolve(name))) {
         return SecretFiles.readSecret(directory.resolve(name), TlsSeed::parseSeed);
@@ -37,6 +66,10 @@ final class TlsSeed {
     }
     LOGGER.warn("None of {} is writable, so the TLS key changes with the credential", directories);
     return credential.sessionKey().deriveTlsSeed();
+  }
+
+  private static String formatFileName(Credential credential) {
+    return ".tls-seed-" + credential.token().peerId();
   }
 
   private static boolean tryWriteSeed(Path file, byte[] seed) {

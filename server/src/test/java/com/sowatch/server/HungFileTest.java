@@ -47,6 +47,22 @@ class HungFileTest {
   }
 
   @Test
+  void blockedVerificationsDelayLaterOnesOnlyBriefly() {
+    var nowMs = new AtomicLong();
+    var disk = new Semaphore(0);
+    try (var verifier = new TitleReadPool(1, nowMs::get)) {
+      for (int index = 0; index < 6; index++) {
+        int expectedCount = index + 1;
+        verifier.execute(disk::acquireUninterruptibly);
+        await().atMost(MockTracker.TIMEOUT).until(() -> disk.getQueueLength() == expectedCount);
+        nowMs.addAndGet(4_000);
+        verifier.replaceBlockedThreads();
+      }
+      disk.release(6);
+    }
+  }
+
+  @Test
   void scanKeepsNoCarrierOfVirtualThreads(@TempDir Path directory) throws Exception {
     byte[] piece = new byte[5];
     Manifest manifest = Manifest.fromHashes(5, 5, Manifest.hashBytes(ByteBuffer.wrap(piece)));

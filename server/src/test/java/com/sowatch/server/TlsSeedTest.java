@@ -1,5 +1,6 @@
 package com.sowatch.server;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Role;
@@ -13,6 +14,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class TlsSeedTest {
+  @Test
+  void seedFollowsAReplacedDirectoryButStaysDeleted(@TempDir Path parent) throws IOException {
+    Credential credential = KeyRing.generate().issueCredential(Role.SERVER, 1, Instant.now(), null);
+    Path directory = Files.createDirectory(parent.resolve("secrets"));
+    byte[] seed = TlsSeed.loadOrCreate(List.of(directory), credential);
+    var stored = new TlsSeed(directory, credential, seed);
+    Files.move(directory, parent.resolve("previous"));
+    Files.createDirectory(directory);
+
+    stored.followDirectory();
+    assertThat(TlsSeed.loadOrCreate(List.of(directory), credential)).isEqualTo(seed);
+
+    Files.delete(directory.resolve(".tls-seed-1"));
+    stored.followDirectory();
+    assertThat(directory).isEmptyDirectory();
+  }
+
   @Test
   void credentialDoesNotYieldAStoredSeed(@TempDir Path own, @TempDir Path other)
       throws IOException {

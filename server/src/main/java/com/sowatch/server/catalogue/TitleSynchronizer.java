@@ -1,5 +1,7 @@
 package com.sowatch.server.catalogue;
 
+import java.util.function.IntPredicate;
+import com.sowatch.source.storage.FileStamp;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleHistory;
@@ -63,14 +65,15 @@ public final class TitleSynchronizer implements AutoCloseable {
    *
    * @param namePattern matches the names of the titles to copy
    * @param address locates the server, so that it copies from the nearest others
-   * @param fileVersions the file that is known under a title id, or null
+   * @param fileVersions the file that is known under a title id, or null. A damaged one has no digest
+   * @param isScanned false for a title whose file could block a copying thread
    */
   public record Settings(
       Pattern namePattern,
       long serverId,
       InetAddress address,
       Supplier<AccessKeys> accessKeys,
-      IntFunction<@Nullable FileVersion> fileVersions) {}
+      IntFunction<@Nullable FileVersion> fileVersions, IntPredicate isScanned) {}
 
   /** A completed deletion. It is repeated for a file that appears or changes. */
   private record Deletion(CatalogueEntry entry, @Nullable FileVersion file) {}
@@ -147,7 +150,7 @@ public final class TitleSynchronizer implements AutoCloseable {
       return;
     }
     unconfirmedDeletions.remove(titleId);
-    if (!isComplete(record, file) && isSelected(record)) {
+    if (!isComplete(record, file) && isSelected(record) && settings.isScanned.test(titleId)) {
       pendingIds.add(titleId);
       queue.add(titleId);
     }
@@ -240,6 +243,10 @@ public final class TitleSynchronizer implements AutoCloseable {
     CatalogueEntry entry = deletion.entry();
     int titleId = entry.title().id();
     try {
+      Backoff backoff = backoffs.get(titleId);
+      if (backoff != null && backoff.durationMs > 2 * MIN_BACKOFF_MS) {
+        copier.quarantineUnreadableFile(entry); // The first read errors may be transient.
+      }
       TitleHistory history = catalogue.findHistory(titleId);
       Path retainedPath =
           history != null && history.hasReturnedDeletion()
@@ -279,7 +286,9 @@ public final class TitleSynchronizer implements AutoCloseable {
 
   private void copyTitle(int titleId) throws IOException, InterruptedException {
     TitleRecord record = catalogue.findRecord(titleId);
-    if (record == null || !record.isAvailable() || copier.hasFile(record.entry())) {
+    FileVersion file = settings.fileVersions.apply(titleId);
+    FileStamp damagedStamp = file != null && file.digest() == null ? file.stamp() : null;
+    if (record == null || !record.isAvailable() || copier.hasFile(record.entry(), damagedStamp)) {
       return;
     }
     CatalogueEntry entry = record.entry();
@@ -299,7 +308,7 @@ public final class TitleSynchronizer implements AutoCloseable {
                 backoff == null ? 0 : 2L * backoff.durationMs, MIN_TIMEOUT_MS, MAX_TIMEOUT_MS));
     try (var download = new TitleDownload(entry, servers, () -> issuePass(titleId), timeout)) {
       Manifest manifest = download.fetchManifest();
-      copier.copyTitle(titleId, manifest, piece -> download.fetchPiece(manifest, piece));
+      copier.copyTitle(titleId, manifest, damagedStamp, piece -> download.fetchPiece(manifest, piece));
     }
   }
 

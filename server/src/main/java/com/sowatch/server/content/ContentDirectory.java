@@ -129,6 +129,7 @@ public final class ContentDirectory implements PieceStore {
   private final Set<Integer> blockedTitleIds = ConcurrentHashMap.newKeySet();
 
   private volatile boolean isLatestScanAbandoned;
+  private volatile boolean hasCompletedScan;
   private long fileStartMs;
 
   /** Creates a view without a catalogue. */
@@ -181,6 +182,7 @@ public final class ContentDirectory implements PieceStore {
     }
     entries.keySet().retainAll(presentTitleIds);
     scanDeadlineMs = Long.MAX_VALUE;
+    hasCompletedScan = true;
     logNewMismatches();
   }
 
@@ -202,6 +204,11 @@ public final class ContentDirectory implements PieceStore {
     scannedTitleId = OptionalInt.empty();
     isLatestScanAbandoned = true;
     return true;
+  }
+
+  /** Returns false if the title's file may hang. */
+  public boolean isScanned(int titleId) {
+    return hasCompletedScan && !blockedTitleIds.contains(titleId);
   }
 
   public boolean isLatestScanAbandoned() {
@@ -243,6 +250,18 @@ public final class ContentDirectory implements PieceStore {
   public @Nullable FileVersion findVersion(int titleId) {
     Entry entry = entries.get(titleId);
     return entry == null ? null : entry.version();
+  }
+
+  /** As {@link #findVersion}, but without a digest if a piece is wrong or unreadable. */
+  public @Nullable FileVersion findUndamagedVersion(int titleId) {
+    Entry entry = entries.get(titleId);
+    if (entry == null) {
+      return null;
+    }
+    boolean isDamaged =
+        entry.state() == State.DAMAGED
+            && (entry.retryMs() == Long.MAX_VALUE || failedPieces.containsKey(titleId));
+    return isDamaged ? new FileVersion(entry.version().stamp(), null) : entry.version();
   }
 
   @Override

@@ -1,5 +1,11 @@
 package com.sowatch.server.content;
 
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.time.Instant;
+import java.time.Duration;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -20,10 +26,15 @@ import org.jspecify.annotations.Nullable;
 final class CopyLock implements AutoCloseable {
   private static final Set<Path> OPEN_PATHS = ConcurrentHashMap.newKeySet();
 
+  /** A holder that has not renewed its lock for this long is paused or hung, and loses it. */
+  private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(2);
+
   private final Path path;
   private final FileChannel channel;
+  private final @Nullable Object fileKey;
 
-  private CopyLock(Path path, FileChannel channel) {
+  private CopyLock(Path path, FileChannel channel, @Nullable Object fileKey) {
+    this.fileKey = fileKey;
     this.path = path;
     this.channel = channel;
   }
@@ -37,6 +48,12 @@ final class CopyLock implements AutoCloseable {
     CopyLock lock = null;
     try {
       lock = tryLockFile(path);
+      if (lock == null
+          && Files.getLastModifiedTime(path).toInstant().plus(MAX_IDLE_TIME).isBefore(Instant.now())) {
+        // If the holder resumes, it writes only to unlinked files.
+        Files.deleteIfExists(resolvePartialPath(directory, titleId));
+        Files.delete(path);
+      }
     } catch (NoSuchFileException _) {
       // Its holder has just released it.
     } finally {
@@ -47,10 +64,39 @@ final class CopyLock implements AutoCloseable {
     return lock;
   }
 
+  static Path resolvePartialPath(Path directory, int titleId) {
+    return directory.resolve(titleId + ".partial");
+  }
+
+  /** Throws if another server has revoked the lock. */
+  void renewLock() throws IOException {
+    touchFile(channel);
+    if (!isHeld()) {
+      throw new IOException("another server has taken over " + path);
+    }
+  }
+
+  private boolean isHeld() throws IOException {
+    return Files.exists(path) && Objects.equals(fileKey, FileStamp.readStamp(path).fileKey());
+  }
+
+  /** Setting the time by path would open and close the file. */
+  private static void touchFile(FileChannel channel) throws IOException {
+    try {
+      channel.write(ByteBuffer.allocate(1), 0);
+    } catch (ClosedChannelException e) {
+      throw e;
+    } catch (IOException _) {
+      // On a full disk, the lock is needed to delete a partial file.
+    }
+  }
+
   @Override
   public void close() throws IOException {
     try (channel) {
-      Files.deleteIfExists(path);
+      if (isHeld()) {
+        Files.deleteIfExists(path);
+      }
     } finally {
       OPEN_PATHS.remove(path);
     }
@@ -64,7 +110,13 @@ final class CopyLock implements AutoCloseable {
     try {
       // The previous holder may have deleted the file after it was opened here.
       isLocked = channel.tryLock() != null && stamp.equals(FileStamp.readStamp(path));
-      return isLocked ? new CopyLock(path, channel) : null;
+      if (!isLocked) {
+        return null;
+      }
+      touchFile(channel);
+      return new CopyLock(path, channel, stamp.fileKey());
+    } catch (OverlappingFileLockException _) {
+      return null;
     } finally {
       if (!isLocked) {
         channel.close();

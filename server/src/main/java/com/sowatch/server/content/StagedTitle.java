@@ -1,5 +1,8 @@
 package com.sowatch.server.content;
 
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.LinkOption;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -7,9 +10,7 @@ import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.server.media.TitleSource;
 import java.io.IOException;
-import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -40,10 +41,27 @@ public final class StagedTitle implements AutoCloseable {
     try (FileChannel output = FileChannel.open(stagingPath, CREATE_NEW, WRITE)) {
       Manifest manifest = PieceCopier.copyPieces(source, output);
       TitleFile.sealFile(stagingPath, output, manifest);
+      inheritOwner(stagingPath, contentDirectory);
       return new StagedTitle(contentDirectory, stagingPath, manifest);
     } catch (IOException | RuntimeException e) {
       Files.deleteIfExists(stagingPath);
       throw e;
+    }
+  }
+
+  /** A restrictive umask would hide the file from a server that runs as the directory's owner. */
+  private static void inheritOwner(Path file, Path directory) {
+    var view =
+        Files.getFileAttributeView(file, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
+    try {
+      if (view != null) {
+        PosixFileAttributes attributes = Files.readAttributes(directory, PosixFileAttributes.class);
+        if (!view.readAttributes().owner().equals(attributes.owner())) {
+          view.setOwner(attributes.owner());
+        }
+      }
+    } catch (IOException _) {
+      // Only root may change an owner.
     }
   }
 
@@ -68,15 +86,7 @@ public final class StagedTitle implements AutoCloseable {
    */
   public void commitUnsynced(int titleId) throws IOException {
     TitlePath target = TitlePath.fromManifest(contentDirectory, titleId, manifest);
-    TitlePath.Match match;
-    try {
-      match = target.classifyFile();
-    } catch (FileSystemException | ClosedChannelException e) {
-      throw e;
-    } catch (IOException _) {
-      // A file with an unreadable sector is quarantined, so that publishing can repair the title.
-      match = TitlePath.Match.UNKNOWN;
-    }
+    TitlePath.Match match = target.classifyForRepair();
     if (match == TitlePath.Match.FOREIGN) {
       throw new IOException(
           target.path()

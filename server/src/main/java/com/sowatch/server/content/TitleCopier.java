@@ -1,5 +1,6 @@
 package com.sowatch.server.content;
 
+import com.sowatch.source.storage.FileStamp;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -62,17 +63,22 @@ public final class TitleCopier {
     this.usableBytes = usableBytes;
   }
 
-  /** Returns whether the title's file exists and has the entry's manifest. */
-  public boolean hasFile(CatalogueEntry entry) throws IOException {
-    return TitlePath.fromEntry(directory, entry).hasManifest();
+  /** Returns whether the title's file has the entry's manifest, and not {@code damagedStamp}. */
+  public boolean hasFile(CatalogueEntry entry, @Nullable FileStamp damagedStamp) throws IOException {
+    return TitlePath.fromEntry(directory, entry).isUsable(damagedStamp);
+  }
+
+  public void copyTitle(int titleId, Manifest manifest, PieceFetcher fetcher)
+      throws IOException, InterruptedException {
+    copyTitle(titleId, manifest, null, fetcher);
   }
 
   /**
    * Creates the title's file, keeping the intact pieces of an interrupted copy. A file with other
    * content is renamed. It does nothing while another server that shares the directory is copying
-   * the title.
+   * the title. A copy with {@code damagedStamp} is replaced.
    */
-  public void copyTitle(int titleId, Manifest manifest, PieceFetcher fetcher)
+  public void copyTitle(int titleId, Manifest manifest, @Nullable FileStamp damagedStamp, PieceFetcher fetcher)
       throws IOException, InterruptedException {
     Path partialPath = resolvePartialPath(titleId);
     TitlePath target = TitlePath.fromManifest(directory, titleId, manifest);
@@ -80,12 +86,14 @@ public final class TitleCopier {
       if (lock == null) {
         return;
       }
-      if (target.hasManifest()) {
+      if (target.isUsable(damagedStamp)) {
         Files.deleteIfExists(partialPath);
         return;
       }
-      completeFile(partialPath, manifest, fetcher);
-      target.replaceFile(partialPath, target.classifyFile());
+      completeFile(partialPath, manifest, fetcher, lock);
+      TitlePath.Match match = target.classifyForRepair();
+      lock.renewLock();
+      target.replaceFile(partialPath, match);
       FileMoves.syncDirectory(directory);
     }
   }
@@ -98,6 +106,14 @@ public final class TitleCopier {
       throw new IOException("another server is writing " + partialPath);
     }
     return isDeleted;
+  }
+
+  /** Quarantines the title's file if a read error keeps it from being identified. */
+  public void quarantineUnreadableFile(CatalogueEntry entry) throws IOException {
+    TitlePath title = TitlePath.fromEntry(directory, entry);
+    if (title.classifyForRepair() == TitlePath.Match.UNKNOWN) {
+      title.quarantineFile();
+    }
   }
 
   /** Renames the title's file, unless that holds other content. Returns its new path, or null. */
@@ -215,7 +231,7 @@ public final class TitleCopier {
     }
   }
 
-  private void completeFile(Path partialPath, Manifest manifest, PieceFetcher fetcher)
+  private void completeFile(Path partialPath, Manifest manifest, PieceFetcher fetcher, CopyLock lock)
       throws IOException, InterruptedException {
     long offset = TitleFile.getContentOffset(Manifest.Layout.parseHeader(manifest.getEncoding()));
     long endOffset = offset + manifest.getByteCount();
@@ -230,6 +246,7 @@ public final class TitleCopier {
           FileIo.writeFully(file, offset, ByteBuffer.wrap(fetcher.fetchPiece(piece)));
         }
         offset += length;
+        lock.renewLock();
       }
       file.truncate(endOffset);
       TitleFile.sealFile(partialPath, file, manifest);
@@ -251,6 +268,6 @@ public final class TitleCopier {
   }
 
   private Path resolvePartialPath(int titleId) {
-    return directory.resolve(titleId + ".partial");
+    return CopyLock.resolvePartialPath(directory, titleId);
   }
 }

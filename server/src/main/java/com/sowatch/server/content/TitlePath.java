@@ -1,5 +1,9 @@
 package com.sowatch.server.content;
 
+import com.sowatch.source.storage.FileStamp;
+import org.jspecify.annotations.Nullable;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.FileSystemException;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.FileIndex;
@@ -79,6 +83,32 @@ record TitlePath(Path path, String digest, long byteCount, int pieceBytes) {
     return passesCheck(this::isIntact) ? Match.FOREIGN : Match.UNKNOWN;
   }
 
+  /** As {@link #classifyFile}, except that an unreadable sector makes the file unknown. */
+  Match classifyForRepair() throws IOException {
+    try {
+      return classifyFile();
+    } catch (IOException e) {
+      rethrowUnlessReadError(e);
+      return Match.UNKNOWN;
+    }
+  }
+
+  /** Returns whether the file has a readable, expected manifest, and not {@code damagedStamp}. */
+  boolean isUsable(@Nullable FileStamp damagedStamp) throws IOException {
+    try {
+      return hasManifest() && !FileStamp.readStamp(path).equals(damagedStamp);
+    } catch (IOException e) {
+      rethrowUnlessReadError(e);
+      return false;
+    }
+  }
+
+  private static void rethrowUnlessReadError(IOException failure) throws IOException {
+    if (failure instanceof FileSystemException || failure instanceof ClosedChannelException) {
+      throw failure;
+    }
+  }
+
   /**
    * Renames {@code source} to the path, which holds {@code match}. The caller syncs the directory.
    */
@@ -121,7 +151,7 @@ record TitlePath(Path path, String digest, long byteCount, int pieceBytes) {
     }
   }
 
-  private void quarantineFile() throws IOException {
+  void quarantineFile() throws IOException {
     Path target =
         path.resolveSibling(path.getFileName() + "." + UUID.randomUUID() + ".quarantined");
     Files.move(path, target);

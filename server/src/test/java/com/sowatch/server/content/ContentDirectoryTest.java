@@ -351,6 +351,7 @@ class ContentDirectoryTest {
       assertThat(content.abandonBlockedScan()).isTrue();
       content.scanFiles();
       assertThat(content.getIntactTitleIds().stream()).hasSize(2).contains(5);
+      assertThat(content.isScanned(3)).isNotEqualTo(content.isScanned(4));
 
       blockingPoint.await(30, TimeUnit.SECONDS);
       scanner.close();

@@ -1,5 +1,7 @@
 package com.sowatch.server.content;
 
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +28,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TitleCopierTest {
   private static final List<byte[]> PIECES =
       List.of(new byte[] {1, 2}, new byte[] {3, 4}, new byte[] {5});
+
+  /** A regular file whose first bytes give EIO. */
+  private static final Path UNREADABLE_FILE = Path.of("/proc/self/mem");
 
   private final Manifest manifest = createManifest();
   @TempDir private Path directory;
@@ -102,7 +107,7 @@ class TitleCopierTest {
 
     copier.updateRetainedFiles(Instant.now(), _ -> TitleRecord.fromEntry(entry));
 
-    assertThat(copier.hasFile(entry)).isTrue();
+    assertThat(copier.hasFile(entry, null)).isTrue();
   }
 
   @ParameterizedTest
@@ -117,9 +122,79 @@ class TitleCopierTest {
     copier.adoptFiles(
         Map.of(film, 7, other, 7), _ -> TitleRecord.fromEntry(isShared ? film : other));
 
-    assertThat(copier.hasFile(film)).isTrue();
+    assertThat(copier.hasFile(film, null)).isTrue();
     assertThat(directory.resolve("9.title")).doesNotExist();
     assertThat(Files.exists(original)).isEqualTo(isShared);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void truncatedOrUnreadableFileIsCopiedAgain(boolean isUnreadable) throws Exception {
+    var copier = new TitleCopier(directory);
+    Path file = directory.resolve("7.title");
+    if (isUnreadable) {
+      Files.createSymbolicLink(file, UNREADABLE_FILE);
+    } else {
+      copier.copyTitle(7, manifest, PIECES::get);
+      Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 1));
+    }
+    var content = new ContentDirectory(directory, Runnable::run);
+    content.scanFiles();
+    ContentDirectory.FileVersion damaged = content.findUndamagedVersion(7);
+    assertThat(damaged.digest()).isNull();
+
+    copier.copyTitle(7, manifest, damaged.stamp(), PIECES::get);
+
+    content.scanFiles();
+    assertThat(content.verifyTitle(7)).isTrue();
+  }
+
+  @Test
+  void onlyAnUnreadableFileOfADeletedTitleIsQuarantined() throws Exception {
+    var copier = new TitleCopier(directory);
+    var entry = new CatalogueEntry("film", new Title(7, 5, 2, 1_000), manifest.getDigest());
+    copier.copyTitle(7, manifest, PIECES::get);
+    copier.quarantineUnreadableFile(entry);
+    assertThat(copier.deleteTitle(entry)).isTrue();
+
+    Files.createSymbolicLink(directory.resolve("7.title"), UNREADABLE_FILE);
+    copier.quarantineUnreadableFile(entry);
+
+    assertThat(directory.toFile().list()).singleElement().asString().endsWith(".quarantined");
+  }
+
+  @Test
+  void copyIsTakenOverFromAHolderThatHasStoppedRenewing() throws Exception {
+    var copier = new TitleCopier(directory);
+    Path lockFile = Files.createFile(directory.resolve("7.partial-lock"));
+    try (var holder = FileChannel.open(lockFile, StandardOpenOption.WRITE);
+        var _ = holder.lock()) {
+      copier.copyTitle(7, manifest, PIECES::get);
+      copier.copyTitle(7, manifest, PIECES::get);
+      assertThat(directory.resolve("7.title")).doesNotExist();
+
+      Files.setLastModifiedTime(lockFile, FileTime.fromMillis(1_000));
+      copier.copyTitle(7, manifest, PIECES::get);
+      copier.copyTitle(7, manifest, PIECES::get);
+    }
+    assertThat(directory.toFile().list()).containsExactly("7.title");
+  }
+
+  @Test
+  void resumedHolderLeavesItsSuccessorsFilesAlone() {
+    List<String> names = List.of("7.partial", "7.partial-lock");
+    TitleCopier.PieceFetcher fetcher =
+        piece -> {
+          for (String name : names) {
+            Files.delete(directory.resolve(name));
+            Files.createFile(directory.resolve(name));
+          }
+          return PIECES.get(piece);
+        };
+
+    assertThatThrownBy(() -> new TitleCopier(directory).copyTitle(7, manifest, fetcher))
+        .hasMessageContaining("taken over");
+    assertThat(directory.toFile().list()).containsExactlyInAnyOrderElementsOf(names);
   }
 
   @Test

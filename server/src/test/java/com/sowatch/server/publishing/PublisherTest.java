@@ -1,5 +1,6 @@
 package com.sowatch.server.publishing;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -127,6 +128,16 @@ class PublisherTest {
     assertThatThrownBy(this::publishLibrary).hasMessageContaining("0.title holds other content");
 
     assertThat(directory.resolve("content/1.title")).exists();
+  }
+
+  @Test
+  void fileThatRootPublishesBelongsToTheDirectorysOwner() throws IOException {
+    assumeTrue(Files.getAttribute(directory, "unix:uid").equals(0), "only root may change an owner");
+    Files.setAttribute(directory.resolve("content"), "unix:uid", 1_234);
+
+    publishTitle();
+
+    assertThat(Files.getAttribute(directory.resolve("content/0.title"), "unix:uid")).isEqualTo(1_234);
   }
 
   private List<Publisher.Result> publishLibrary() throws IOException {
