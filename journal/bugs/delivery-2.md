@@ -20,3 +20,5 @@ Found by a model testing the fixes of titles and servers. One server's credentia
 **Limits.** Trackers that are cut off from the control group cannot tell a server of a later withdrawal: that is [K22](K22.md). A server whose access keys were removed too learns nothing, and accepts no new pass.
 
 **Tests.** `WithdrawalFallbackTest.everyTitleOfALargeServerIsCheckedWithinAMinute` was the expected failure, and now uses the new messages. In `ServerOperationTest`: `serverIsNotReadyWithARejectedCredential`, `serverWithARejectedCredentialRefusesAWithdrawnTitle` and `serverThatReachesOnlyTheShardsRefusesAWithdrawnTitle`, which includes a restart.
+
+The first fails if a query never advances to the next page. `staleTrackerDoesNotReverseAnUndo` fails if the latest answer wins, and `onlyALaterVersionUndoesAWithdrawalFromTheCatalogue` if an equal version counts as later.

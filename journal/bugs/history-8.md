@@ -10,6 +10,8 @@ Found by a model testing histories of restores. It is what [delivery-5](delivery
 
 **Considered, not built.** Trackers could refuse a deletion that is older than their backup, or newer than their restore. That stops some drills, but not the steps above, nor a deletion that reaches empty trackers. It would also refuse real ones: from a follower that was down through two restores, or after a later forced recovery.
 
+A third model examined the only evidence that the argument leaves out: production's own followers, which saw the title available after the drill's deletion. They decide nothing either. After two real restores, with the deletion's holder down through both, the other followers have seen the same, and `RestoreModelTest` requires that deletion to apply. Returning every deletion as a withdrawal would keep the file, but still stop production's title, and would let an undo revive a title that was really deleted. Neither was built.
+
 **Narrowed: the file is kept.** A second model checked the argument above, and it stands for the record. It does not require destroying the bytes. Trackers mark a deletion that came from a follower, and servers then rename the file and remove it after 7 days. Delivery stops as before. After a real restore, this costs 7 days of disk space on the servers that had missed the deletion. Tests: `ReusedNameTest.titleThatADrillHasDeletedCanBeRegisteredAgainFromItsFile` and `TitleCopierTest.retainedFileIsDeletedAfterSevenDays`.
 
 **What remains.** The title stops until the operator registers it again. A drill's replacement still expires production's title, once a server has the successor. Earlier releases delete the file at once.

@@ -8,6 +8,6 @@ Found by a model that tried to break the fix of [access-1](access-1.md), which c
 
 **Fix.** A scan that is blocked at a file ends only that title's report.
 
-**Limit.** As in earlier releases, the server notices no new file until that call returns. If the whole volume hangs at that moment, its other titles stay reported.
+**Sibling.** The scan still noticed no new file until that call returned: see [writes-11](writes-11.md).
 
 **Test.** `ContentDirectoryTest.fileThatBlocksAScanEndsOnlyItsOwnReport` fails without the fix. The reproduction passes.

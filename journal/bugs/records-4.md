@@ -8,4 +8,4 @@ Found by a model that tried to break the servers' fixes. On two cores, `/healthz
 
 **Fix.** The scan has a platform thread, and the follower writes in the background ([records-8](records-8.md)).
 
-**Test.** The reproduction passes. No project test covers the scan's thread, since that needs a blocked system call and a JVM with two carriers.
+**Test.** The reproduction passes. `HungFileTest.scanKeepsNoCarrierOfVirtualThreads` fails if the scan runs on a virtual thread. It checks that cause, since the symptom needs a blocked system call and a JVM with two carriers.

@@ -224,7 +224,8 @@ public final class ContentServer implements AutoCloseable {
                 .toSocketAddress()
                 .getAddress(),
             accessKeys::readValue,
-            content::findUndamagedVersion, content::isScanned);
+            content::findUndamagedVersion,
+            content::isScanned);
     resources.push(
         new TitleSynchronizer(
             catalogue, admin, new TitleCopier(config.contentDirectory()), settings));
@@ -332,7 +333,9 @@ public final class ContentServer implements AutoCloseable {
 
   private void startTasks(AdminClient admin) {
     startTask(
-        "replace blocked disk threads", Duration.ofSeconds(1), () -> List.of(readPool, verifier).forEach(TitleReadPool::replaceBlockedThreads));
+        "replace blocked disk threads",
+        Duration.ofSeconds(1),
+        () -> List.of(readPool, verifier).forEach(TitleReadPool::replaceBlockedThreads));
     resources.<AutoCloseable>push(
         Thread.ofPlatform().name("scan-scheduler").daemon().start(this::scanUntilInterrupted)
             ::interrupt);

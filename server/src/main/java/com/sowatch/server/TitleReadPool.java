@@ -46,7 +46,14 @@ final class TitleReadPool implements Executor, AutoCloseable {
 
   TitleReadPool(int threadCount, LongSupplier clockMs) {
     this.clockMs = clockMs;
-    pool = new ThreadPoolExecutor(threadCount, MAX_THREAD_COUNT, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), new DefaultThreadFactory("sowatch-disk", true));
+    pool =
+        new ThreadPoolExecutor(
+            threadCount,
+            MAX_THREAD_COUNT,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("sowatch-disk", true));
   }
 
   @Override

@@ -1,15 +1,15 @@
 package com.sowatch.server;
 
-import com.sowatch.source.storage.FileStamp;
-import org.jspecify.annotations.Nullable;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.SecretFiles;
+import com.sowatch.source.storage.FileStamp;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,12 +1,12 @@
 package com.sowatch.server;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.protocol.Role;
 import com.sowatch.protocol.auth.Credential;
 import com.sowatch.protocol.auth.KeyRing;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;

@@ -1,7 +1,5 @@
 package com.sowatch.server.catalogue;
 
-import java.util.function.IntPredicate;
-import com.sowatch.source.storage.FileStamp;
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.admin.TitleHistory;
@@ -14,6 +12,7 @@ import com.sowatch.server.content.ContentDirectory.FileVersion;
 import com.sowatch.server.content.TitleCopier;
 import com.sowatch.source.net.LogThrottle;
 import com.sowatch.source.runtime.MonotonicClock;
+import com.sowatch.source.storage.FileStamp;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -34,6 +33,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,8 @@ public final class TitleSynchronizer implements AutoCloseable {
    *
    * @param namePattern matches the names of the titles to copy
    * @param address locates the server, so that it copies from the nearest others
-   * @param fileVersions the file that is known under a title id, or null. A damaged one has no digest
+   * @param fileVersions the file that is known under a title id, or null. A damaged one has no
+   *     digest
    * @param isScanned false for a title whose file could block a copying thread
    */
   public record Settings(
@@ -73,7 +74,8 @@ public final class TitleSynchronizer implements AutoCloseable {
       long serverId,
       InetAddress address,
       Supplier<AccessKeys> accessKeys,
-      IntFunction<@Nullable FileVersion> fileVersions, IntPredicate isScanned) {}
+      IntFunction<@Nullable FileVersion> fileVersions,
+      IntPredicate isScanned) {}
 
   /** A completed deletion. It is repeated for a file that appears or changes. */
   private record Deletion(CatalogueEntry entry, @Nullable FileVersion file) {}
@@ -308,7 +310,8 @@ public final class TitleSynchronizer implements AutoCloseable {
                 backoff == null ? 0 : 2L * backoff.durationMs, MIN_TIMEOUT_MS, MAX_TIMEOUT_MS));
     try (var download = new TitleDownload(entry, servers, () -> issuePass(titleId), timeout)) {
       Manifest manifest = download.fetchManifest();
-      copier.copyTitle(titleId, manifest, damagedStamp, piece -> download.fetchPiece(manifest, piece));
+      copier.copyTitle(
+          titleId, manifest, damagedStamp, piece -> download.fetchPiece(manifest, piece));
     }
   }
 

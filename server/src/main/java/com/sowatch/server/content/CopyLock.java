@@ -1,20 +1,20 @@
 package com.sowatch.server.content;
 
-import java.nio.channels.OverlappingFileLockException;
-import java.nio.channels.ClosedChannelException;
-import java.nio.ByteBuffer;
-import java.util.Objects;
-import java.time.Instant;
-import java.time.Duration;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.sowatch.source.storage.FileStamp;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,10 @@ final class CopyLock implements AutoCloseable {
     try {
       lock = tryLockFile(path);
       if (lock == null
-          && Files.getLastModifiedTime(path).toInstant().plus(MAX_IDLE_TIME).isBefore(Instant.now())) {
+          && Files.getLastModifiedTime(path)
+              .toInstant()
+              .plus(MAX_IDLE_TIME)
+              .isBefore(Instant.now())) {
         // If the holder resumes, it writes only to unlinked files.
         Files.deleteIfExists(resolvePartialPath(directory, titleId));
         Files.delete(path);

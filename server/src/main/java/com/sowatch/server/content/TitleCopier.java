@@ -1,6 +1,5 @@
 package com.sowatch.server.content;
 
-import com.sowatch.source.storage.FileStamp;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -14,6 +13,7 @@ import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.FileMoves;
 import com.sowatch.protocol.content.Manifest;
 import com.sowatch.source.storage.FileIo;
+import com.sowatch.source.storage.FileStamp;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -64,7 +64,8 @@ public final class TitleCopier {
   }
 
   /** Returns whether the title's file has the entry's manifest, and not {@code damagedStamp}. */
-  public boolean hasFile(CatalogueEntry entry, @Nullable FileStamp damagedStamp) throws IOException {
+  public boolean hasFile(CatalogueEntry entry, @Nullable FileStamp damagedStamp)
+      throws IOException {
     return TitlePath.fromEntry(directory, entry).isUsable(damagedStamp);
   }
 
@@ -78,7 +79,8 @@ public final class TitleCopier {
    * content is renamed. It does nothing while another server that shares the directory is copying
    * the title. A copy with {@code damagedStamp} is replaced.
    */
-  public void copyTitle(int titleId, Manifest manifest, @Nullable FileStamp damagedStamp, PieceFetcher fetcher)
+  public void copyTitle(
+      int titleId, Manifest manifest, @Nullable FileStamp damagedStamp, PieceFetcher fetcher)
       throws IOException, InterruptedException {
     Path partialPath = resolvePartialPath(titleId);
     TitlePath target = TitlePath.fromManifest(directory, titleId, manifest);
@@ -231,7 +233,8 @@ public final class TitleCopier {
     }
   }
 
-  private void completeFile(Path partialPath, Manifest manifest, PieceFetcher fetcher, CopyLock lock)
+  private void completeFile(
+      Path partialPath, Manifest manifest, PieceFetcher fetcher, CopyLock lock)
       throws IOException, InterruptedException {
     long offset = TitleFile.getContentOffset(Manifest.Layout.parseHeader(manifest.getEncoding()));
     long endOffset = offset + manifest.getByteCount();

@@ -1,19 +1,19 @@
 package com.sowatch.server.content;
 
-import com.sowatch.source.storage.FileStamp;
-import org.jspecify.annotations.Nullable;
-import java.nio.channels.ClosedChannelException;
-import java.nio.file.FileSystemException;
 import com.sowatch.admin.CatalogueEntry;
 import com.sowatch.protocol.Title;
 import com.sowatch.protocol.content.FileIndex;
 import com.sowatch.protocol.content.Manifest;
+import com.sowatch.source.storage.FileStamp;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

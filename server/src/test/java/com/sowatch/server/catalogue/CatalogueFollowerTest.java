@@ -141,7 +141,8 @@ class CatalogueFollowerTest {
             _ -> {
               roundCount.incrementAndGet();
               return null;
-            }, _ -> true);
+            },
+            _ -> true);
     resources.push(new TitleSynchronizer(follower, client, new TitleCopier(directory), settings));
     await().atMost(TIMEOUT).until(() -> roundCount.get() > 3);
   }

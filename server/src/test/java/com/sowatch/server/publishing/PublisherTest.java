@@ -1,8 +1,8 @@
 package com.sowatch.server.publishing;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sowatch.admin.AdminClient;
 import com.sowatch.admin.AdminSettings;
@@ -132,12 +132,14 @@ class PublisherTest {
 
   @Test
   void fileThatRootPublishesBelongsToTheDirectorysOwner() throws IOException {
-    assumeTrue(Files.getAttribute(directory, "unix:uid").equals(0), "only root may change an owner");
+    assumeTrue(
+        Files.getAttribute(directory, "unix:uid").equals(0), "only root may change an owner");
     Files.setAttribute(directory.resolve("content"), "unix:uid", 1_234);
 
     publishTitle();
 
-    assertThat(Files.getAttribute(directory.resolve("content/0.title"), "unix:uid")).isEqualTo(1_234);
+    assertThat(Files.getAttribute(directory.resolve("content/0.title"), "unix:uid"))
+        .isEqualTo(1_234);
   }
 
   private List<Publisher.Result> publishLibrary() throws IOException {
