@@ -6,6 +6,6 @@ Found by a model that tried to break the fix of [writes-11](writes-11.md). No ot
 
 **Cause.** One thread hashes them.
 
-**Fix.** It is replaced once it has been blocked for 4 s.
+**Fix.** It is replaced once it has been blocked for 4 s. My first version grew that pool to 16 threads at once, which showed when its test passed with the replacement disabled.
 
 **Test.** `HungFileTest.blockedVerificationsDelayLaterOnesOnlyBriefly` fails without the replacement.

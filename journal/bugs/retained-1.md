@@ -15,6 +15,6 @@ Found by a model that tried to break the fix of [records-1](records-1.md), for 2
 
 **Measured.** A new model draws 3 to 7 writes through both releases, a backup among them, and two followers of different ages. It got 89 of 30,000 names wrong before the fix, and none of 50,000 after it.
 
-**Limits.** A follower of ec8b68cd returns no history. If no other saw it, an old tracker's publication counts as earlier than a new tracker's write to that name. With only such followers, the model got the same 293 sequences wrong in 20,000 draws before and after the fix. By reading, an undo also leaves no trace if old trackers then both replace and expire the title.
+**Open siblings.** The model also found [retained-4](retained-4.md).
 
 **Tests.** In `MixedReleaseRestoreTest`, `undoAfterTheBackupOutlastsReplacementsThroughBothReleases` and `untimedDecisionOutlastsLaterPublications` fail without the fix. `writesAfterTheBackupAreReturned` is the model.

@@ -35,6 +35,7 @@ final class TitleReadPool implements Executor, AutoCloseable {
 
   private record RunningRead(int titleId, long startMs) {}
 
+  private final int threadCount;
   private final LongSupplier clockMs;
   private final Map<Thread, RunningRead> runningReads = new ConcurrentHashMap<>();
   private final ThreadPoolExecutor pool;
@@ -45,6 +46,7 @@ final class TitleReadPool implements Executor, AutoCloseable {
   }
 
   TitleReadPool(int threadCount, LongSupplier clockMs) {
+    this.threadCount = threadCount;
     this.clockMs = clockMs;
     pool =
         new ThreadPoolExecutor(
@@ -77,7 +79,7 @@ final class TitleReadPool implements Executor, AutoCloseable {
         .filter(read -> nowMs - read.startMs >= Timing.PIECE_DEADLINE_MS)
         .forEach(read -> titleIds.add(read.titleId));
     blockedTitleIds = titleIds;
-    pool.setCorePoolSize(Math.min(MAX_THREAD_COUNT, THREAD_COUNT + titleIds.size()));
+    pool.setCorePoolSize(Math.min(MAX_THREAD_COUNT, threadCount + titleIds.size()));
   }
 
   @Override

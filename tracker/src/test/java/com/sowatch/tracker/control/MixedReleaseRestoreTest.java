@@ -14,6 +14,7 @@ import com.sowatch.admin.TitleRegistration;
 import com.sowatch.protocol.Json;
 import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -45,6 +46,7 @@ class MixedReleaseRestoreTest {
   private final Map<Integer, SignedTitleRecord> followerRecords = new TreeMap<>();
   private Instant now = Instant.parse("2027-01-01T00:00:00Z");
   private long followerRevision;
+  private boolean keepsHistories = true;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -123,6 +125,27 @@ class MixedReleaseRestoreTest {
     assertThat(findRestoreDifferences(directory, phasesByName, false, random)).isEmpty();
   }
 
+  @Test
+  @ExpectedFailure("retained-4")
+  void earlierFollowerReturnsAnUntimedPublicationAfterATimedDeletion(@TempDir Path directory)
+      throws Exception {
+    keepsHistories = false;
+
+    assertThat(
+            findRestoreDifferences(
+                directory, Map.of("film", List.of("pd", "", "P")), false, new Random(4)))
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("retained-4")
+  void undoOutlastsAnUntimedReplacementAndExpiry(@TempDir Path directory) throws Exception {
+    assertThat(
+            findRestoreDifferences(
+                directory, Map.of("film", List.of("PW", "", "UPEp")), false, new Random(4)))
+        .isEmpty();
+  }
+
   /** A name's phases are its writes before the backup, until one follower stops, and after that. */
   private Set<String> findRestoreDifferences(
       Path directory,
@@ -142,6 +165,7 @@ class MixedReleaseRestoreTest {
       List<SignedTitleRecord> returned = new ArrayList<>(followerRecords.values());
       runPhase(node, untimedWrites, phasesByName, 2);
       returned.addAll(followerRecords.values());
+      returned.replaceAll(signed -> keepsHistories ? signed : signed.withoutHistory());
       Collections.shuffle(returned, random);
       MockControlGroup.Node target = restored.addNode();
 
@@ -247,7 +271,14 @@ class MixedReleaseRestoreTest {
     var guard =
         WriteGuard.fromBase(Long.toString(now.toEpochMilli()), node.store.getCopy().getRevision());
     TitleRecord.State state = STATES.get(Character.toLowerCase(operation));
-    if (Character.isUpperCase(operation)) {
+    if (operation == 'E') {
+      node.store.runTransaction(draft -> {
+        catalogue
+            .listReplacedRecords(name)
+            .forEach(each -> putRecord(draft, each.withState(DELETED), each.deletionEpochSecond()));
+        return true;
+      });
+    } else if (Character.isUpperCase(operation)) {
       node.store.runTransaction(draft -> writeUntimed(node, draft, name, state, digit));
     } else if (operation == 'e') {
       catalogue.deleteRecords(catalogue.listReplacedRecords(name));
