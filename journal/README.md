@@ -352,6 +352,11 @@ One file for each design decision: the problem, every option with its numbers, a
 - [operator-3: a restore soon after a key rotation loses titles and undoes withdrawals](bugs/operator-3.md)
 - [operator-4: a cost patch after renaming 10,000 PIDs crashed two trackers](bugs/operator-4.md)
 - [operator-5: concurrent map patches were refused](bugs/operator-5.md)
+- [outage-1: a stale account service kept viewers from a current one](bugs/outage-1.md)
+- [outage-2: a stale account service refused a title whose withdrawal was undone](bugs/outage-2.md)
+- [outage-3: a dead pooled connection blocked descriptors for 20 s](bugs/outage-3.md)
+- [outage-4: the JVM's address cache delayed playback after the account service moved](bugs/outage-4.md)
+- [outage-6: descriptors lost live servers while the trackers received no datagrams](bugs/outage-6.md)
 - [paths-3: a longer route with jitter stopped uploads without a bound](bugs/paths-3.md)
 - [paths-4: a viewer floods its tracker when the only server is dead](bugs/paths-4.md)
 - [paused-download: the simulator never finished a download that completed during a pause](bugs/paused-download.md)

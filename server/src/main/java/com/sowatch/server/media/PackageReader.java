@@ -124,14 +124,15 @@ final class PackageReader {
     }
     if (masters.isEmpty() && !mpds.isEmpty()) {
       for (String path : listFormatDirectory(root, mpds.getFirst(), "hls/", isHls)) {
-        if (hls.isMasterPlaylist(path)) {
-          masters.add(path);
-        }
+        (hls.isMasterPlaylist(path) ? masters : mediaPlaylists).add(path);
+      }
+      if (masters.isEmpty()) {
+        kinds = List.of(mpds, mediaPlaylists);
       }
     } else if (mpds.isEmpty() && !masters.isEmpty()) {
       mpds.addAll(listFormatDirectory(root, masters.getFirst(), "dash/", PackageReader::isMpd));
     }
-    // Several in a subdirectory are one for each rendition, and none of them is an entry.
+    // Several of a second format are one for each rendition, and none of them is an entry.
     return kinds.stream().filter(kind -> kind.size() == 1).map(List::getFirst).toList();
   }
 

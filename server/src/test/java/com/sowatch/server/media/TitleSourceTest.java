@@ -131,6 +131,19 @@ class TitleSourceTest {
     assertThat(listPathsInPieces(publishDirectory())).contains("v.mp4", prefix + "v.ts");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "hls/"})
+  void loneMediaPlaylistIsPublishedAfterAnMpd(String prefix) throws IOException {
+    writeMpd("<BaseURL>v.mp4</BaseURL>");
+    writePlaylist(prefix + "index.m3u8", "#EXTINF:10,\nv.ts");
+    writeFiles(5_000, "v.mp4", prefix + "v.ts");
+
+    FileIndex index = publishDirectory();
+
+    assertThat(index.files().getFirst().path()).isEqualTo("a.mpd");
+    assertThat(listPathsInPieces(index)).contains("v.mp4", prefix + "v.ts");
+  }
+
   @Test
   void renditionsBecomeTracksWithTheirOwnPace() throws IOException {
     writeText(
