@@ -64,6 +64,9 @@ final class LocationCache implements AutoCloseable {
   /** Covers the time that servers take to report a title that has just been published. */
   private static final int SERVER_WAIT_MS = 8_000;
 
+  /** Servers learn within this time that a withdrawal is undone. */
+  private static final int UNDO_HOLD_MS = 7_000;
+
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
   /**
@@ -101,6 +104,13 @@ final class LocationCache implements AutoCloseable {
     }
   }
 
+  /** The servers before a withdrawal. They are usable for {@code version} from {@code usableMs}. */
+  private record FormerServers(List<ServerAddress> servers, long version, long usableMs) {
+    FormerServers(CachedTitle cached) {
+      this(cached.servers(), cached.version(), Long.MAX_VALUE);
+    }
+  }
+
   private record ServerKey(long serverId, AddressFamily family) {
     ServerKey(ServerAddress server) {
       this(server.serverId(), server.endpoint().getFamily());
@@ -116,6 +126,9 @@ final class LocationCache implements AutoCloseable {
 
   /** For a replaced title, a later id that a server has had. Only its id selects it then. */
   private final Map<CatalogueEntry, Integer> servedIds = new ConcurrentHashMap<>();
+
+  /** A server that reaches no shard cannot report its titles again after an undo. */
+  private final Map<CatalogueEntry, FormerServers> formerServers = new ConcurrentHashMap<>();
 
   private final Map<TitleSelector, CompletableFuture<TitleLocation>> lookups =
       new ConcurrentHashMap<>();
@@ -420,10 +433,48 @@ final class LocationCache implements AutoCloseable {
     Map<Integer, CachedTitle> selected = selectCachedTitles(title);
     if (!selected.isEmpty()) {
       List<CachedTitle> evicted = List.copyOf(selected.values());
+      evicted.forEach(this::retainFormerServers);
       selected.clear();
       evicted.forEach(cached -> servedIds.remove(cached.entry()));
       isChanged.set(true);
     }
+  }
+
+  void discardDeletedTitles() {
+    formerServers
+        .keySet()
+        .removeIf(entry -> {
+          TitleRecord record = catalogue.findRecord(entry.title().id());
+          return record == null
+              || !record.entry().equals(entry)
+              || record.state() == TitleRecord.State.DELETED;
+        });
+  }
+
+  private void retainFormerServers(CachedTitle cached) {
+    formerServers.put(cached.entry(), new FormerServers(cached));
+  }
+
+  /** Returns what to cache instead of {@code old} for a {@code location} without servers. */
+  private @Nullable CachedTitle selectFallback(@Nullable CachedTitle old, TitleLocation location) {
+    if (old != null) {
+      if ((old.version() == location.version() && old.entry().equals(location.entry()))
+          || isReplaced(location.entry().title().id())) {
+        return old;
+      }
+      retainFormerServers(old); // They refuse the title until they learn of the undo.
+    }
+    long nowMs = clockMs.getAsLong();
+    FormerServers former =
+        formerServers.computeIfPresent(
+            location.entry(),
+            (_, known) ->
+                known.version() >= location.version()
+                    ? known
+                    : new FormerServers(known.servers(), location.version(), nowMs + UNDO_HOLD_MS));
+    return former == null || former.version() != location.version() || nowMs < former.usableMs()
+        ? null
+        : new CachedTitle(location.entry(), former.servers(), location.version(), new AtomicLong());
   }
 
   private void storeLocation(String name, TitleLocation location) {
@@ -445,15 +496,12 @@ final class LocationCache implements AutoCloseable {
     CachedTitle previous = titlesById.get(titleId);
     recordServedId(location, titlesById);
     if (servers.isEmpty()) {
-      // After a withdrawal is undone, servers must report the title anew.
-      titlesById.computeIfPresent(
-          titleId,
-          (_, old) ->
-              (old.version() == location.version() && old.entry().equals(location.entry()))
-                      || isReplaced(titleId)
-                  ? old
-                  : null);
+      if (titlesById.compute(titleId, (_, old) -> selectFallback(old, location)) != null
+          && previous == null) {
+        isChanged.set(true);
+      }
     } else {
+      formerServers.remove(location.entry());
       titlesById.compute(
           titleId,
           (_, old) ->

@@ -83,6 +83,7 @@ final class LocationWarmer {
     if (catalogue.isCurrent()) {
       Sets.difference(previousTitles, titles).forEach(cache::evictTitle);
       previousTitles = titles;
+      cache.discardDeletedTitles();
     }
     attempts.keySet().retainAll(titles);
     long nowMs = clockMs.getAsLong();

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -144,6 +145,38 @@ class LocationOutageTest {
     tracker.records.put(0, withdrawn);
 
     assertThat(locateTitle("film", 0).servers()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void unreportedServersReturnAfterAnUndo(boolean isWithdrawalSeen) throws Exception {
+    var nowMs = new AtomicLong();
+    cache = resources.push(new LocationCache(tracker.client, catalogue, nowMs::get));
+    var film = new TitleSelector("film", null);
+    locateTitle("film", null);
+    tracker.unreportedIds.add(0);
+    if (isWithdrawalSeen) {
+      tracker.changeTitle(0, TitleRecord.State.WITHDRAWN, 0);
+      assertThatThrownBy(() -> cache.fetchLocation(film, InetAddress.getLoopbackAddress()))
+          .hasMessageContaining("withdrawn");
+    }
+    tracker.changeTitle(0, TitleRecord.State.AVAILABLE, 0);
+
+    await()
+        .atMost(MockTracker.TIMEOUT)
+        .until(() -> {
+          cache.fetchLocation(film, InetAddress.getLoopbackAddress());
+          return !cache.isCached(film);
+        });
+    await()
+        .atMost(MockTracker.TIMEOUT)
+        .until(() -> {
+          nowMs.addAndGet(7_000);
+          cache.fetchLocation(film, InetAddress.getLoopbackAddress());
+          return cache.isCached(film);
+        });
+
+    assertThat(locateTitle("film", null).servers()).hasSize(1);
   }
 
   @Test
