@@ -134,6 +134,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [paths-2: on a downlink below the bitrate, comparisons discard healthy peers](bugs/paths-2.md)
 - [plain-write-delay: a write without headers that a proxy delays can run after a later one](bugs/plain-write-delay.md)
 - [retained-3: small pieces stall if no tracker has ever answered](bugs/retained-3.md)
+- [retained-4: a restore misorders an old tracker's write that no history has](bugs/retained-4.md)
+- [splits-3: an upgrade changes a stored version's costs under the same tag](bugs/splits-3.md)
 - [W1: the demo's timing was made easier](bugs/W1.md)
 - [W2: needs without a reply counted as explicit overload](bugs/W2.md)
 
@@ -175,11 +177,19 @@ One file for each design decision: the problem, every option with its numbers, a
 - [answers-6: a cost of a PID that the same push removes was dropped](bugs/answers-6.md)
 - [answers-7: trackers were ready with advertised addresses that nobody can use](bugs/answers-7.md)
 - [answers-8: slow backups exhausted the heap](bugs/answers-8.md)
+- [answers-9: a running server never registers with a new cluster on overlapping addresses](bugs/answers-9.md)
 - [audit-1: a withdrawal that only stale trackers report does not stop cached playback](bugs/audit-1.md)
 - [batch-conflict: one conflict leaves a batch's later titles without files](bugs/batch-conflict.md)
 - [catalog-1: a renewal by root made a secret unreadable for its service](bugs/catalog-1.md)
+- [catalog-3: a title file with an unreadable header is neither repaired nor removed](bugs/catalog-3.md)
+- [catalog-4: a truncated title file is never copied again](bugs/catalog-4.md)
+- [catalog-5: swapping the directory of a credential changes the TLS key at the next start](bugs/catalog-5.md)
+- [catalog-6: root's umask hides a published title from its server](bugs/catalog-6.md)
+- [catalog-7: a paused server blocks a copy in a shared directory](bugs/catalog-7.md)
 - [catalog-8: a `master.m3u` beside an MPD was left out](bugs/catalog-8.md)
 - [catalog-9: `keys generate` replaced a dangling link](bugs/catalog-9.md)
+- [catalog-10: one hung file stops the hashing of all others](bugs/catalog-10.md)
+- [catalog-11: four hung files stop all copying after a restart](bugs/catalog-11.md)
 - [catalog-12: a renewal dropped access by an ACL](bugs/catalog-12.md)
 - [catalogue-1: a resumed tracker ran abandoned writes, which deleted a later title](bugs/catalogue-1.md)
 - [catalogue-2: `publish` exited with 0 and registered nothing](bugs/catalogue-2.md)
@@ -450,6 +460,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [trace-1: a crowd stayed in one partition of a fully split title](bugs/trace-1.md)
 - [trace-2: `shard grow` made the existing shards refuse joins](bugs/trace-2.md)
 - [trace-3: one failed link makes `shard grow` fail](bugs/trace-3.md)
+- [trace-4: a map push gets 500 from a tracker that is stopping](bugs/trace-4.md)
 - [trace-5: a tracker keeps calling a replaced process](bugs/trace-5.md)
 - [trace-6: a mass departure got a healthy tracker declared unreachable](bugs/trace-6.md)
 - [trickling-peer: a viewer stays on a trickling peer after its servers have moved](bugs/trickling-peer.md)
@@ -488,8 +499,13 @@ One file for each design decision: the problem, every option with its numbers, a
 - [writes-7: a split applied to a name's replaced id](bugs/writes-7.md)
 - [writes-8: writes without headers got 503 on a healthy cluster](bugs/writes-8.md)
 - [writes-9: during an upgrade, one deletion deleted two titles](bugs/writes-9.md)
+- [writes-10: running servers starve a restore](bugs/writes-10.md)
+- [writes-11: one hung title file stops all titles of a server](bugs/writes-11.md)
 - [writes-12: `restore` refused a copy whose maps were taken before its table](bugs/writes-12.md)
+- [writes-13: slow readers of the catalogue exhaust a tracker's heap](bugs/writes-13.md)
+- [writes-14: an account service with a hung disk does not exit on SIGTERM](bugs/writes-14.md)
 - [writes-15: a `master.m3u` above `.m3u8` renditions was published without audio](bugs/writes-15.md)
+- [writes-16: a foreign title file leaves a batch's later titles without files](bugs/writes-16.md)
 
 ### Cannot happen
 

@@ -8,6 +8,6 @@ Found by a model testing maps and operator commands. The operator's map had the 
 
 **Fix.** A range of one value extends to the default diagonal. Other ranges keep the feed's order already; extending them too would have changed the costs of stored maps that work.
 
-**Cost.** Combined costs are computed when a version is loaded, so the upgrade corrects a stored version under its old number and tag. A model that tried to break this fix showed that on a mixed cluster. The same holds for [maps-10](maps-10.md). Keeping the wrong computation for old versions would keep their wrong costs, so the changelog has a step that publishes a new version.
+**Cost.** The upgrade changes the costs of a stored version ([splits-3](splits-3.md)).
 
 **Test.** `IspFeedTest.feedOrdersAnIspWithOneCostAndNoDiagonal` failed before the fix.
