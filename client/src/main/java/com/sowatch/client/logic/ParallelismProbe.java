@@ -17,11 +17,15 @@ final class ParallelismProbe {
   /** A count that gained nothing is tried again after this time. */
   private static final int RETRY_MS = 60_000;
 
+  /** Below the slot rate, totals include a new connection's slow start, which gets this long. */
+  private static final int TRIAL_MS = 6_000;
+
   private final Downlink downlink;
 
   // For each number of concurrent transfers, the decaying maximum and the time of the last sample.
   private final double[] totalBytesPerMs = new double[Limits.MAX_LIST_SIZE + 1];
   private final long[] sampledMs = new long[Limits.MAX_LIST_SIZE + 1];
+  private final long[] trialEndMs = new long[Limits.MAX_LIST_SIZE + 1];
 
   /** The smoothed rate of one transfer; 0 before the first sample. */
   private double bytesPerMs;
@@ -34,6 +38,9 @@ final class ParallelismProbe {
     int count = Numbers.clamp(Math.round(sample.concurrency()), 1, Limits.MAX_LIST_SIZE);
     // One more transfer begins with a handshake and slow start, so one low sample proves nothing.
     boolean isRecent = nowMs - sampledMs[count] < RETRY_MS;
+    if (!isRecent || totalBytesPerMs[count] == 0) {
+      trialEndMs[count] = nowMs + TRIAL_MS;
+    }
     // A fast server's first piece must not hide what a second peer adds to the current one.
     boolean isSlowerSource =
         count == 1
@@ -65,12 +72,15 @@ final class ParallelismProbe {
         && totalBytesPerMs[count] > 0
         && (downlink.isSlotRate(totalBytesPerMs[count] / count)
             || count < downlink.countTimelyTransfers(pieceBytes)
-            || totalBytesPerMs[count] < playbackBytesPerMs)
-        && (totalBytesPerMs[count + 1] == 0
-            || nowMs - sampledMs[count + 1] >= RETRY_MS
-            || totalBytesPerMs[count + 1]
-                >= totalBytesPerMs[count]
-                    * (1 + computeRequiredGain(count, pieceBytes, playbackBytesPerMs)))) {
+            || totalBytesPerMs[count] < playbackBytesPerMs)) {
+      double nextBytesPerMs = totalBytesPerMs[count + 1];
+      double requiredGain = computeRequiredGain(count, pieceBytes, playbackBytesPerMs);
+      if (nextBytesPerMs > 0
+          && nowMs - sampledMs[count + 1] < RETRY_MS
+          && nextBytesPerMs < totalBytesPerMs[count] * (1 + requiredGain)) {
+        boolean isInTrial = nowMs < trialEndMs[count + 1] && !downlink.isSlotRate(nextBytesPerMs);
+        return isInTrial ? count + 1 : count;
+      }
       count++;
     }
     return count;

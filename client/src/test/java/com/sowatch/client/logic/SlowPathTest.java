@@ -320,7 +320,10 @@ class SlowPathTest extends ClusterFixture {
     probe.recordSample(sample, 1_000);
 
     assertThat(downlink.isSlow()).isTrue();
-    assertThat(probe.findUsefulCount(1, 450_000, 1_000, 1_000)).isEqualTo(1);
+    assertThat(probe.findUsefulCount(1, 450_000, 1_000, 4_000))
+        .as("while the second connection may be in slow start")
+        .isEqualTo(2);
+    assertThat(probe.findUsefulCount(1, 450_000, 1_000, 10_000)).isEqualTo(1);
   }
 
   @Test
@@ -329,8 +332,8 @@ class SlowPathTest extends ClusterFixture {
     probe.recordSample(new Downlink.Sample(215, 215), 0);
     probe.recordSample(new Downlink.Sample(120, 240), 600);
 
-    assertThat(probe.findUsefulCount(1, 64_000, 250, 600)).isGreaterThan(1);
-    assertThat(probe.findUsefulCount(1, 64_000, 200, 600)).isEqualTo(1);
+    assertThat(probe.findUsefulCount(1, 64_000, 250, 10_000)).isGreaterThan(1);
+    assertThat(probe.findUsefulCount(1, 64_000, 200, 10_000)).isEqualTo(1);
   }
 
   @Test
