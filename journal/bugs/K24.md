@@ -8,6 +8,8 @@ Found by a model reading [server-search.md](../server-search.md). Without tracke
 
 **What was done.** The nearest 64 take 9.1 of the 11 requests, and the others now get one every 0.6 s. That shortens the longest wait among 512 servers from 448 to 269 s, for 0.7 more requests a second. Going further needs a server that holds a refused request until it has room, which changes the piece protocol.
 
+**A failed attempt.** With every overloaded server in each pass of 7 s, the expected failure passed. A viewer then sent 512 overloaded servers 73 requests a second, against the promised 11, so it was removed.
+
 Another way was not built: without trackers, the account service could probe a title's servers with requests for one byte, and move a free one to the front of its descriptors. That would leave only an outage of both.
 
 **Test.** `ServerSearchTest.findsServerWhoseOverloadEndsAfterMoreThan64OverloadedOnes` is an expected failure. `everyServerOfTheLongestDescriptorIsAskedWithinFiveMinutesOfOverload` checks the bound and the rate, and failed before.

@@ -1,9 +1,13 @@
-# retained-3: small pieces stall if no tracker has ever answered
+# retained-3: small pieces stalled if no tracker had ever answered
 
-Status: open
+Status: fixed
 
-Found by a model that tried to break the viewer's fixes. With 64 kB pieces at 2 Mbit/s, a reader waited 7.2 s in 30 s beside an idle server, and 18 s at ec8b68cd. Viewers that had joined before the outage did not wait.
+Found by a model that tried to break the viewer's fixes. With 64 kB pieces at 2 Mbit/s, a reader waited 7.2 s in 30 s beside an idle server, and 18 s at ec8b68cd.
 
-**Cause.** Not established. In the model, a reader without a buffer waits 9.9 s, and one with a buffer of 1 s not at all. The finder suspects that each prefetched piece waits for a list again (`PREFETCH_WAIT_MS`). No fix was tried on a valid test.
+**Cause.** Each prefetched piece waited 800 ms past its turn for a list, although earlier pieces had already waited for the same one.
 
-**Test.** `SlowPathTest.smallPiecesPlayIfNoTrackerHasEverAnswered` is an expected failure, and `smallPiecesPlayWithoutABuffer` its control.
+**Fix.** That wait ends 800 ms after the list's own timeout. The readers now wait at most 0.6 s.
+
+**Cost.** In an outage, a piece goes to a server 800 ms sooner. In `tracker-outage` at scale 0.005 (one seed), the server share went from 58.6 to 58.7%, and its rise after the fault from 1.02 to 1.65 points.
+
+**Test.** `SlowPathTest.smallPiecesPlayIfNoTrackerHasEverAnswered` failed without the fix.

@@ -1,6 +1,7 @@
 package com.sowatch.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
@@ -16,9 +17,11 @@ import java.nio.file.FileSystem;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -121,6 +124,27 @@ class CacheWriterTest implements PieceInventory.Listener {
         IntStream.of(0, 50, 1, 51).filter(this::storePiece).boxed().toList();
 
     assertThat(storedPieces).allMatch(piece -> inventory.containsPiece(1, piece));
+  }
+
+  @Test
+  void lastingWriteErrorLowersTheLimitOnce(@TempDir Path directory) throws IOException {
+    var clockMs = new AtomicLong();
+    var cache = new PieceCache(directory, clockMs::get);
+    for (int piece = 0; piece < 20; piece++) {
+      cache.storePiece(new PieceId(1, piece), manifest, bytes);
+    }
+
+    for (int piece = 0; piece < 2; piece++) {
+      clockMs.addAndGet(61_000);
+      Thread.currentThread().interrupt();
+      Throwable failure =
+          catchThrowable(() -> cache.storePiece(new PieceId(1, 20), manifest, bytes));
+      Thread.interrupted();
+      assertThat(failure).isInstanceOf(IOException.class);
+      cache.deletePiece(new PieceId(1, piece));
+    }
+
+    assertThat(cache.computeDiskBytes(PIECE_BYTES)).isGreaterThanOrEqualTo(18L * PIECE_BYTES);
   }
 
   @Test

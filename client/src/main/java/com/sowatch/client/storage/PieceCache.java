@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +94,7 @@ public final class PieceCache {
   }
 
   private final Path directory;
+  private final LongSupplier clockMs;
 
   /** The titles whose directory and manifest have been written. */
   private final Map<Integer, CachedTitle> titles = new ConcurrentHashMap<>();
@@ -104,10 +106,19 @@ public final class PieceCache {
   private long failedBytes = Long.MAX_VALUE;
 
   private long failedMs;
+
+  /** No write has succeeded since a failure lowered the limit. */
+  private boolean isWriteFailing;
+
   private @Nullable FileStore fileStore;
 
   public PieceCache(Path directory) {
+    this(directory, MonotonicClock::readMs);
+  }
+
+  public PieceCache(Path directory, LongSupplier clockMs) {
     this.directory = directory;
+    this.clockMs = clockMs;
   }
 
   /** Verifies every file, deletes the damaged ones, and returns the intact ones, oldest first. */
@@ -231,10 +242,11 @@ public final class PieceCache {
       writePiece(id, manifest, bytes);
     } catch (IOException e) {
       // The cause may not be a lack of space, so further failures must not each evict more.
-      if (getFailureLimitBytes() == Long.MAX_VALUE) {
+      if (!isWriteFailing && getFailureLimitBytes() == Long.MAX_VALUE) {
+        isWriteFailing = true;
         failedBytes =
             Math.max(countStoredBytes(), (long) MIN_QUOTA_PIECE_COUNT * manifest.getPieceBytes());
-        failedMs = MonotonicClock.readMs();
+        failedMs = clockMs.getAsLong();
       }
       deleteTree(resolveIncoming(id));
       throw e;
@@ -281,7 +293,7 @@ public final class PieceCache {
   }
 
   private long getFailureLimitBytes() {
-    return MonotonicClock.readMs() - failedMs < FAILURE_MEMORY_MS ? failedBytes : Long.MAX_VALUE;
+    return clockMs.getAsLong() - failedMs < FAILURE_MEMORY_MS ? failedBytes : Long.MAX_VALUE;
   }
 
   /** A title's last piece takes the manifest with it. */
@@ -330,6 +342,7 @@ public final class PieceCache {
         StandardCopyOption.ATOMIC_MOVE,
         StandardCopyOption.REPLACE_EXISTING);
     Objects.requireNonNull(titles.get(id.titleId())).addPiece(manifest, id.piece());
+    isWriteFailing = false;
     undeletedPaths.remove(resolvePiece(id));
     undeletedPaths.forEach(this::deleteTree);
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.sowatch.protocol.RangeSet;
 import com.sowatch.protocol.RetentionValue;
+import com.sowatch.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -84,6 +85,20 @@ class PieceInventoryTest {
     }
 
     assertThat(inventory.getReportedPieces(1).findNextAbsent(20)).isEqualTo(30);
+  }
+
+  @Test
+  @ExpectedFailure("player-5")
+  void cacheFullOfPiecesAheadEvictsNoneOfThem() {
+    PieceInventory inventory = new PieceInventory(100);
+    inventory.addPieces(1, 200, 295);
+
+    for (int piece = 0; piece < 30; piece++) {
+      inventory.pinPieces(1, new int[] {piece}, new int[] {295});
+      inventory.addPieces(1, piece, piece + 1);
+    }
+
+    assertThat(inventory.findNextAbsent(1, 200)).isEqualTo(295);
   }
 
   @Test
