@@ -6,7 +6,7 @@ Found by a model testing outages. With only the established connections dropped,
 
 **Cause.** The account client made one attempt for each address, on the pooled connection.
 
-**Fix.** It repeats an unanswered request after 2 s and 6 s. The first connection is busy, so each repetition gets another, and a response closes the unanswered ones. A repetition's failure or status from 500 is ignored, since a busy service may refuse it and still answer the original.
+**Fix.** It repeats an unanswered request after 2 s and 6 s. The first connection is busy, so each repetition gets another, and a response closes the unanswered ones. A repetition counts only with status 200, 401, 404 or 410, since a busy service or a [proxy](reuse-1.md) may refuse it and still answer the original.
 
 **Cost.** A service that takes over 2 s gets a request twice, and over 6 s three times. If a shared `HttpClient` has pooled three or more dead connections, a request can still time out; each such request closes three.
 

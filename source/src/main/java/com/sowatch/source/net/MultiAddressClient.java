@@ -36,6 +36,9 @@ public final class MultiAddressClient {
         return thread;
       });
 
+  /** The account service's statuses that do not depend on load. */
+  private static final Set<Integer> FINAL_STATUSES = Set.of(200, 401, 404, 410);
+
   private static final AtomicInteger UNCACHED_LOOKUP_COUNT = new AtomicInteger();
 
   /** Looks up the addresses of a host name. */
@@ -239,11 +242,14 @@ public final class MultiAddressClient {
               .toArray(CompletableFuture<?>[]::new));
     }
 
-    /** A busy service may refuse the repetition of a request that it is about to answer. */
+    /** A service or proxy may refuse the repetition of a request that is about to succeed. */
     private void onRepeatedResponse(HttpResponse<byte[]> response) {
+      if (!FINAL_STATUSES.contains(response.statusCode())) {
+        return;
+      }
       if (isStale(response)) {
         recordStaleResponse(response);
-      } else if (response.statusCode() < 500) {
+      } else {
         result.complete(response);
       }
     }

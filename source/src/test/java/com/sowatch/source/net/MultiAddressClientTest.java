@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sowatch.protocol.ServiceRequests;
 import com.sowatch.source.runtime.CloseStack;
 import com.sowatch.source.tls.Certificates;
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
@@ -28,6 +29,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
@@ -178,6 +180,23 @@ class MultiAddressClientTest {
     if (isSilent) {
       resources.push(new ServerSocket(port, 0, firstAddress));
     }
+
+    assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void rateLimitedRepetitionDoesNotFailTheRequest() throws Exception {
+    resolver = host -> new InetAddress[] {firstAddress};
+    startService("localhost", Duration.ofSeconds(2));
+    List<HttpExchange> exchanges = new CopyOnWriteArrayList<>();
+    startFirstService(exchange -> {
+      exchanges.add(exchange);
+      if (exchanges.size() == 2) {
+        exchange.sendResponseHeaders(429, -1);
+      } else if (exchanges.size() == 3) {
+        exchanges.get(0).sendResponseHeaders(200, -1);
+      }
+    });
 
     assertThat(awaitResponse(sendRequest("")).statusCode()).isEqualTo(200);
   }
