@@ -40,6 +40,9 @@ public final class Measurements {
   /** The histogram of the time from a join or seek to its first piece, unless that was cached. */
   public static final String FIRST_PIECE_TIME = "first_piece";
 
+  /** The histogram of waits that are long enough to be a starvation, whatever excuses them. */
+  public static final String LONG_DELIVERY_GAP = "long_delivery_gap";
+
   private static final int MAX_EXAMPLES_PER_PROMISE = 5;
 
   final RecorderSettings settings;

@@ -16,7 +16,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 /** Records the viewers and servers that one thread at a time runs. Its time must never fall. */
 public final class PartitionRecorder {
   /** A shorter lag is only a long round trip, with which a viewer must still get its pieces. */
-  private static final int MIN_ISOLATING_LAG_MS = 1_000;
+  public static final int MIN_ISOLATING_LAG_MS = 1_000;
 
   final RecorderSettings settings;
   final Measurements measurements;

@@ -228,6 +228,9 @@ final class PlaybackScorer {
     for (DeliveryGap gap : gaps) {
       long startMs = Math.max(gap.startMs(), periodStartMs);
       long gapEndMs = Math.min(gap.endMs(), periodEndMs);
+      if (gapEndMs - StarvationChecker.STARVATION_MS >= startMs) {
+        measurements.getHistogram(Measurements.LONG_DELIVERY_GAP).recordValue(gapEndMs - startMs);
+      }
       // While its generator lags, a viewer reaches no server on another host.
       while (gapEndMs - StarvationChecker.STARVATION_MS >= startMs) {
         int lagSecond = viewer.partition.laggingSeconds.nextSetBit((int) (startMs / 1_000));

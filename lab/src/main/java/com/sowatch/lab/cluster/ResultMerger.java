@@ -1,6 +1,7 @@
 package com.sowatch.lab.cluster;
 
 import com.sowatch.lab.check.Measurements;
+import com.sowatch.lab.check.PartitionRecorder;
 import com.sowatch.lab.report.Report;
 import com.sowatch.lab.report.RunDescription;
 import com.sowatch.lab.report.RunResult;
@@ -93,6 +94,12 @@ public final class ResultMerger {
           "the generator lagged by up to "
               + maxLagMs
               + " ms, which exceeds the clock drift that the promises allow for");
+    }
+    if (total.getSettings().export() != null
+        && maxLagMs >= PartitionRecorder.MIN_ISOLATING_LAG_MS
+        && total.getHistogram(Measurements.LONG_DELIVERY_GAP).getTotalCount() > 0) {
+      voidReasons.add(
+          "a host lagged by " + maxLagMs + " ms, which may have excused a viewer's starvation");
     }
     Map<String, Object> extras =
         extrasByHost.isEmpty()

@@ -223,6 +223,8 @@ class ScoringTest {
     hosts.getPartition(laggingIndex).setHostLagMs(7_400, 10_000);
     waiting.onStop(endMs);
 
+    assertThat(waiting.measurements.getHistogram(Measurements.LONG_DELIVERY_GAP).getTotalCount())
+        .isOne();
     assertThat(countViolations(hosts, Promise.LIVE_SOURCE)).isEqualTo(expectedCount);
   }
 

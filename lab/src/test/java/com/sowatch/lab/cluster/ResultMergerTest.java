@@ -10,6 +10,8 @@ import com.sowatch.lab.report.RunDescription;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ResultMergerTest {
   private static final RunDescription RUN =
@@ -33,6 +35,22 @@ class ResultMergerTest {
         .allMatch(reason -> reason.asString().contains("lagged 101 ms"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000, 1, false", "1000, 0, true", "999, 1, true"})
+  void singleLagThatMayExcuseAStarvationVoidsTheRun(int lagMs, int gapCount, boolean isClean) {
+    HostResult result = createResult(0, 1_000, 0);
+    result.measurements().getHistogram(Generator.WARM_UP_LAG).recordValue(lagMs);
+    result
+        .measurements()
+        .getHistogram(Measurements.LONG_DELIVERY_GAP)
+        .recordValueWithCount(19_000, gapCount);
+    var merger = new ResultMerger(result);
+    merger.addResult(createResult(1, 1, 0));
+    merger.addResult(createResult(2, 1, 0));
+
+    assertThat(merger.createReport().isClean()).isEqualTo(isClean);
+  }
+
   /** Two of three hosts lag, with {@code laggingViewerCount} of 1,000 viewers each. */
   private static Report mergeHosts(int laggingViewerCount) {
     var merger = new ResultMerger(createResult(0, 1_000 - 2 * laggingViewerCount, 100));
@@ -42,7 +60,8 @@ class ResultMergerTest {
   }
 
   private static HostResult createResult(int hostIndex, int viewerCount, int lagMs) {
-    var measurements = new Measurements(new RecorderSettings(0, 10_000, 0, 0, null));
+    var measurements =
+        new Measurements(new RecorderSettings(0, 10_000, 0, 0, new RecorderSettings.Export(1, 50)));
     measurements.getSeries(Metric.VIEWER_DELTA)[0] = viewerCount;
     measurements.getSeries(Metric.LISTS)[0] = viewerCount;
     measurements.getSeries(Metric.PIECES)[0] = viewerCount;
