@@ -111,10 +111,10 @@ One file for each design decision: the problem, every option with its numbers, a
 ### Open
 
 - [alto-16: a trusted Ed25519 client certificate gets 401](bugs/alto-16.md)
+- [cache-3: a small disk stops prefetching for two readers](bugs/cache-3.md)
 - [control-1: emptied founders found a second cluster](bugs/control-1.md)
 - [history-8: a drill's deletion destroys a file of a production cluster that was itself restored](bugs/history-8.md)
 - [K3: a forced recovery replaces a newer copy, and a sole survivor's old disk leads](bugs/K3.md)
-- [K5: unexplained violations in runs with a lagging generator](bugs/K5.md)
 - [K7: rolled-back or empty trackers can reuse a title id](bugs/K7.md)
 - [K8: a restore can give lower routing and map versions than clients hold](bugs/K8.md)
 - [K12: a restart beside a dead voter stops the group](bugs/K12.md)
@@ -130,10 +130,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [K30: close followers take their pieces from servers](bugs/K30.md)
 - [load-3: real CPU saturation takes goodput to 0 (K18)](bugs/load-3.md)
 - [local-subnets: viewers behind one public address connect locally only by multicast](bugs/local-subnets.md)
-- [paths-1: comparisons disturb small pieces on a downlink near the bitrate](bugs/paths-1.md)
-- [paths-2: on a downlink below the bitrate, comparisons discard healthy peers](bugs/paths-2.md)
 - [plain-write-delay: a write without headers that a proxy delays can run after a later one](bugs/plain-write-delay.md)
-- [retained-3: small pieces stall if no tracker has ever answered](bugs/retained-3.md)
+- [player-5: a second viewing evicts pieces ahead of the reader](bugs/player-5.md)
 - [retained-4: a restore misorders an old tracker's write that no history has](bugs/retained-4.md)
 - [splits-3: an upgrade changes a stored version's costs under the same tag](bugs/splits-3.md)
 - [W1: the demo's timing was made easier](bugs/W1.md)
@@ -180,6 +178,11 @@ One file for each design decision: the problem, every option with its numbers, a
 - [answers-9: a running server never registers with a new cluster on overlapping addresses](bugs/answers-9.md)
 - [audit-1: a withdrawal that only stale trackers report does not stop cached playback](bugs/audit-1.md)
 - [batch-conflict: one conflict leaves a batch's later titles without files](bugs/batch-conflict.md)
+- [bitrate-peak: a fast first piece kept a viewer on one slot through a bitrate peak](bugs/bitrate-peak.md)
+- [cache-1: a second viewing evicted each piece as soon as it was played](bugs/cache-1.md)
+- [cache-2: a lower limit evicted the whole cache](bugs/cache-2.md)
+- [cache-4: a lasting write error drained the cache](bugs/cache-4.md)
+- [cached-manifests: manifests did not count toward the cache limit](bugs/cached-manifests.md)
 - [catalog-1: a renewal by root made a secret unreadable for its service](bugs/catalog-1.md)
 - [catalog-3: a title file with an unreadable header is neither repaired nor removed](bugs/catalog-3.md)
 - [catalog-4: a truncated title file is never copied again](bugs/catalog-4.md)
@@ -191,6 +194,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [catalog-10: one hung file stops the hashing of all others](bugs/catalog-10.md)
 - [catalog-11: four hung files stop all copying after a restart](bugs/catalog-11.md)
 - [catalog-12: a renewal dropped access by an ACL](bugs/catalog-12.md)
+- [catalog-13: an undo removed a title's cached servers](bugs/catalog-13.md)
 - [catalogue-1: a resumed tracker ran abandoned writes, which deleted a later title](bugs/catalogue-1.md)
 - [catalogue-2: `publish` exited with 0 and registered nothing](bugs/catalogue-2.md)
 - [catalogue-3: `publish --each` skips a title whose key or playlist kept its length](bugs/catalogue-3.md)
@@ -283,6 +287,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [impossible-titles: an impossible title name or id looks like a tracker outage](bugs/impossible-titles.md)
 - [K1: a removal and an emptied disk lose an acknowledged map](bugs/K1.md)
 - [K2: a forgotten vote can give one term two leaders](bugs/K2.md)
+- [K5: unexplained violations in runs with a lagging generator](bugs/K5.md)
 - [K9: a running viewer kept its cache and map version under a new peer id](bugs/K9.md)
 - [K10: late accusers did not ban a corrupt peer](bugs/K10.md)
 - [K11: a stall made the viewer count later pieces as late](bugs/K11.md)
@@ -366,7 +371,10 @@ One file for each design decision: the problem, every option with its numbers, a
 - [outage-2: a stale account service refused a title whose withdrawal was undone](bugs/outage-2.md)
 - [outage-3: a dead pooled connection blocked descriptors for 20 s](bugs/outage-3.md)
 - [outage-4: the JVM's address cache delayed playback after the account service moved](bugs/outage-4.md)
+- [outage-5: servers' pauses lengthened the wait for a dead server](bugs/outage-5.md)
 - [outage-6: descriptors lost live servers while the trackers received no datagrams](bugs/outage-6.md)
+- [paths-1: comparisons disturbed small pieces on a downlink near the bitrate](bugs/paths-1.md)
+- [paths-2: on a downlink below the bitrate, comparisons discarded healthy peers](bugs/paths-2.md)
 - [paths-3: a longer route with jitter stopped uploads without a bound](bugs/paths-3.md)
 - [paths-4: a viewer floods its tracker when the only server is dead](bugs/paths-4.md)
 - [paused-download: the simulator never finished a download that completed during a pause](bugs/paused-download.md)
@@ -385,6 +393,12 @@ One file for each design decision: the problem, every option with its numbers, a
 - [playback-5: a title in small pieces starves on a slow peer](bugs/playback-5.md)
 - [playback-6: a distant server lost every comparison with a slow peer](bugs/playback-6.md)
 - [playback-7: viewers fell below the bitrate on idle servers 600 ms away](bugs/playback-7.md)
+- [player-1: a server closed a running manifest download as idle](bugs/player-1.md)
+- [player-2: short titles shrank the cache](bugs/player-2.md)
+- [player-3: write errors emptied the cache](bugs/player-3.md)
+- [player-4: a source kept reporting its former private address](bugs/player-4.md)
+- [player-6: a nearly full disk stopped prefetching](bugs/player-6.md)
+- [player-7: QUIC's stream limit made a viewer accuse a healthy peer](bugs/player-7.md)
 - [quorum-1: a forced recovery keeps lost trackers as members](bugs/quorum-1.md)
 - [quorum-2: a slow link blocks `node drain`](bugs/quorum-2.md)
 - [quorum-3: a disk that stalls at every write is never rebuilt](bugs/quorum-3.md)
@@ -417,6 +431,8 @@ One file for each design decision: the problem, every option with its numbers, a
 - [restore-staging: `restore` deletes a backup in `data_directory/restore`](bugs/restore-staging.md)
 - [retained-1: a restore loses an undo if both releases then replaced the title](bugs/retained-1.md)
 - [retained-2: a server with a hung disk does not exit on SIGTERM](bugs/retained-2.md)
+- [retained-3: small pieces stalled if no tracker had ever answered](bugs/retained-3.md)
+- [reuse-1: a 429 to a repeated account request failed the original](bugs/reuse-1.md)
 - [runbook-1: a restore revives a replaced title, and shortens its retention](bugs/runbook-1.md)
 - [runbook-2: a tracker that missed a key rotation captures its clients](bugs/runbook-2.md)
 - [runbook-3: after an undone withdrawal, a name gives the title that it replaced](bugs/runbook-3.md)
@@ -483,6 +499,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [viewer-14: each resumed transfer kept a whole piece of memory](bugs/viewer-14.md)
 - [viewer-15: closing a channel did not end a read that waited for a pass](bugs/viewer-15.md)
 - [viewer-16: the gateway refused its own IPv6 URL](bugs/viewer-16.md)
+- [viewer-start-errors: two wrong errors at a viewer's start](bugs/viewer-start-errors.md)
 - [W3: the `slots` checker was lenient](bugs/W3.md)
 - [W4: recovery was not judged near the limit](bugs/W4.md)
 - [W5: the client's fault tests had been weakened](bugs/W5.md)
