@@ -1,6 +1,6 @@
 # paths-1: comparisons disturbed small pieces on a downlink near the bitrate
 
-Status: fixed
+Status: open
 
 Found by a model testing the fix of [playback-5](playback-5.md), which caused it. Viewers lost 36 comparisons a minute, and beside nearer servers the share of healthy peers fell from 86 to 40%.
 
@@ -21,6 +21,8 @@ Found by a model testing the fix of [playback-5](playback-5.md), which caused it
 
 **Cost.** An added slot may be a server's.
 
-**Measured.** Peers supplied 73% before, and 82 to 98% in ten runs of intermediate versions. The last version gave 84.5%, a failure, on three cores shared with four other clusters. A nearer server can still starve a peer's transfer until its piece is at risk, and the viewer then avoids that peer for 30 s.
+**Measured.** Peers supplied 73% before, and 82 to 98% in ten runs of intermediate versions. The last version gave 94 and 95% on three cores of its own, and 84.5%, a failure, when they were shared with four other clusters.
 
-**Tests.** In `SlowPathTest`, `nearServerThatMerelyFinishesFirstDiscardsNoPeer` and `unequalSharesOfAFullDownlinkDoNotAddSlots` failed without their parts. `smallGainKeepsASecondTransferOnlyBelowTheBitrate` checks the gain. The two changes to comparisons have only the reproduction.
+**Open.** A nearer server can still starve a peer's transfer until its piece is at risk, and the viewer then avoids that peer for 30 s.
+
+**Tests.** In `SlowPathTest`, `peerThatAServersSlotStarvesIsKept` is an expected failure. `nearServerThatMerelyFinishesFirstDiscardsNoPeer` and `unequalSharesOfAFullDownlinkDoNotAddSlots` failed without their parts. `smallGainKeepsASecondTransferOnlyBelowTheBitrate` checks the gain. The two changes to comparisons have only the reproduction.

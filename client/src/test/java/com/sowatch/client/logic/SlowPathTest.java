@@ -337,6 +337,25 @@ class SlowPathTest extends ClusterFixture {
   }
 
   @Test
+  @ExpectedFailure("paths-1")
+  void peerThatAServersSlotStarvesIsKept() {
+    Title title = new Title(1, 200_000_000, 250_000, 500);
+    TestViewer peer = addPeer(title, 1);
+    viewer.downlinkBytesPerMs = 375;
+    viewer.agent.setStartDirect(true);
+    openTitle(title);
+    new TestReader(viewer, title, 0, 0, _ -> 500_000);
+
+    for (int step = 0; step < 600; step++) {
+      peer.uploadBytesPerMs = server.gate.getUploadCount() > 0 ? 5 : 1_000;
+      cluster.runFor(50);
+    }
+
+    assertThat(viewer.getReportedFailures())
+        .noneMatch(failure -> failure.sourceId() == peer.getPeerId());
+  }
+
+  @Test
   void smallPiecesPlayWithoutABuffer() {
     assertThat(measureStallMsOfSmallPieces()).isLessThan(3_000);
   }
