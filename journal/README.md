@@ -130,6 +130,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [K30: close followers take their pieces from servers](bugs/K30.md)
 - [load-3: real CPU saturation takes goodput to 0 (K18)](bugs/load-3.md)
 - [local-subnets: viewers behind one public address connect locally only by multicast](bugs/local-subnets.md)
+- [paths-1: comparisons disturbed small pieces on a downlink near the bitrate](bugs/paths-1.md)
 - [plain-write-delay: a write without headers that a proxy delays can run after a later one](bugs/plain-write-delay.md)
 - [player-5: a second viewing evicts pieces ahead of the reader](bugs/player-5.md)
 - [retained-4: a restore misorders an old tracker's write that no history has](bugs/retained-4.md)
@@ -373,7 +374,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [outage-4: the JVM's address cache delayed playback after the account service moved](bugs/outage-4.md)
 - [outage-5: servers' pauses lengthened the wait for a dead server](bugs/outage-5.md)
 - [outage-6: descriptors lost live servers while the trackers received no datagrams](bugs/outage-6.md)
-- [paths-1: comparisons disturbed small pieces on a downlink near the bitrate](bugs/paths-1.md)
 - [paths-2: on a downlink below the bitrate, comparisons discarded healthy peers](bugs/paths-2.md)
 - [paths-3: a longer route with jitter stopped uploads without a bound](bugs/paths-3.md)
 - [paths-4: a viewer floods its tracker when the only server is dead](bugs/paths-4.md)
