@@ -18,6 +18,7 @@ From the journal's own runs on real trackers. All were void, and their examples 
 | The parent of 2f94fa0d | 0.7 s | 17 | Not captured |
 | The same | 2.1 s | 13 | 18 of 261,713 leases, with the report's five examples among them |
 | 2f94fa0d | 2.3 s | 0 | 0 of 255,620 |
+| 36b89413, with the fixes below | 4.0 s | 0 | Not checked |
 
 The capture also counts replies that the lab's network then loses, or that come too late. In the examples, a new leader grants a slot although a whole lease from an earlier term still has it.
 So the lag was no cause, and a void run had hidden a true violation.
