@@ -166,3 +166,68 @@ None was found to be fitted to a script. Title ids still start at 0 without zone
 
 All 28 have a README row. K5 and W9 have no expected failure, and K18, W1 and W2 share others'. That of K22 omits the server's half.
 That of local-subnets contradicts K20's test, and that of paths-1 failed for a reason that was not traced; its author then found it wrong, and removed it.
+
+## Fourth review
+
+By a reviewing model that wrote none of the changes, up to da2a0f44: checks from 2fb5570e, and documents from 9f44aeeb.
+Verdicts come from reading, except where a run is named.
+
+### Changed checks
+
+No fault test's limits, timing, workload or seed changed.
+
+| Check | Verdict |
+|---|---|
+| `PlaybackScorer`, `ServerRecorder` (K5) | **Eased** in ddb716f6: a host's lag of 1 s restarted the 10 s of `live_source`, also in a valid run. Since a1687d57 such a run is void, so valid runs are judged as before |
+| `LeaseCounter`, `ClientRecorder` (K5) | Accepted. A lease ends earlier only while the lag falls, and never before it ends for its viewer. Stricter on a lagging host |
+| `SourceChecker`, `PartitionRecorder`, `Generator` (K5) | Accepted. Only a stale list is dated back, to its earliest possible arrival, and only if the socket was not drained for 200 ms |
+| `ClusterCrashTest`, `RouterPairTest` with `CpuPriority` | As strict: only the nice value changed |
+| `MixedReleaseRestoreTest` | Stricter. The earlier case keeps its seed, writes and assertion |
+| `TestReader` | Equivalent for its earlier callers |
+| `SlowPathTest` | paths-2's case lost `@ExpectedFailure`, and passes unchanged. paths-1's wrong case was removed, and has a successor. Two new cases now read their result at 10 s, because the product waits for a slow start |
+| `TitleSourceTest` | second-format's case lost `@ExpectedFailure`, and passes unchanged |
+| `OverloadTest` | K27 keeps its events and assertion |
+| Other fixtures and tests | Extended, or adapted to new signatures |
+
+### Checks that earlier reviews did not name, from ec8b68cd
+
+| Check | Verdict |
+|---|---|
+| `ReleasedDataTest` | As strict: its assertions moved into shared methods, and the digest is unchanged |
+| `ListRecorder`, `Observation` | Stricter: accusers count across terms, and releases in real time. Stale lists are dated as above |
+| `ViewerRecorder` | Stricter: a trickle no longer counts as delivery (W8). It also passes on K28's clock rate |
+| `LeaseCounterTest` | Stricter: the lease must still count at 56,999 ms, in place of 51,999 |
+| `PathTableTest` | Rightly inverted: the old case dialed an unproved local endpoint, which is K20. The loss is the open local-subnets |
+| `PieceServerTest` | As strict for the key's derivation, whose input is now a seed |
+| `CacheWriterTest` | The same assertions, and more cases. Its setup calls `preparePlayback` |
+| `LocationCacheTest` | As strict: a new constructor argument |
+| `MessageGenerator` | Stricter: it draws one more field of a reply, which shifts the later draws |
+| `TestViewer`, `TcpProxy`, `ModelCluster`, `SingleTrackerRoles` | Equivalent: the new delays, faults and options apply only to tests that set them |
+
+### Documents
+
+| Text | Verdict |
+|---|---|
+| `setCacheBytes` | Had **weakened** V14 to match the code. The text is restored, and player-5 is open |
+| Manifest downloads that count as idle | An exception to S16 that player-1's fix narrowed. It moved from `pieces.md` to the README's limits |
+| A lagging host | Narrows L14 in void runs only |
+| K7's row | Had lost its mark as a loss, which is back |
+| The others | They weaken no row. I compared most with the code, and found no mismatch |
+
+### Fixes
+
+| Id | Verdict |
+|---|---|
+| restore-1 | The argument holds: the survivors cannot tell lost voters from cut-off ones, so a plain 200 would be control-7. At f526e822 the unchanged script exited with 2 at the count that it only prints; with `allow_stale` on that line alone, it passed (one run each) |
+| second-format | Fixed only for the names `hls/` and `dash/`, in lower case. Accepted, since other directories cannot be told from leftovers, and the README says so |
+| retained-1 | Its sequence is fixed. Its limits were still lost writes, and are now the open retained-4, which has a fix left to try |
+| answers-3 | Fixed, but the fix breaks M1 at the upgrade. That is now the open splits-3 |
+| trace-6 | Fixed for viewers that leave with notice after a term's first 15 s. The rest only moves shards, and the README lists it |
+| W9 | Fixed for CPU contention, with `CAP_SYS_NICE`, on the evidence of one run for each test. The README lists the rest |
+| paths-1 | Had been marked fixed although a run of its reproduction failed. It is open again |
+| K5 | Accepted. The original examples are lost, so the causes are inferred from reproductions, which I did not repeat |
+
+### Open bugs
+
+All 27 have a README row. I ran each of the 27 expected failures once, and each failed. The new ones assert the promised result; that of paths-1 scripts the starvation, since the model shares a link equally.
+K18, W1 and W2 still have none of their own, and share those of load-3, K30 and K26. The earlier remarks on those of K22, history-8 and local-subnets still apply.
