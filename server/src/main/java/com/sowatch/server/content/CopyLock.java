@@ -1,5 +1,6 @@
 package com.sowatch.server.content;
 
+import java.util.UUID;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -41,6 +42,10 @@ final class CopyLock implements AutoCloseable {
 
   /** Returns null if another server holds the lock. */
   static @Nullable CopyLock tryAcquire(Path directory, int titleId) throws IOException {
+    return tryAcquire(directory, titleId, Instant.now());
+  }
+
+  static @Nullable CopyLock tryAcquire(Path directory, int titleId, Instant now) throws IOException {
     Path path = directory.toRealPath().resolve(titleId + ".partial-lock");
     if (!OPEN_PATHS.add(path)) {
       return null;
@@ -48,11 +53,7 @@ final class CopyLock implements AutoCloseable {
     CopyLock lock = null;
     try {
       lock = tryLockFile(path);
-      if (lock == null
-          && Files.getLastModifiedTime(path)
-              .toInstant()
-              .plus(MAX_IDLE_TIME)
-              .isBefore(Instant.now())) {
+      if (lock == null && isIdle(path, now)) {
         // If the holder resumes, it writes only to unlinked files.
         Files.deleteIfExists(resolvePartialPath(directory, titleId));
         Files.delete(path);
@@ -65,6 +66,20 @@ final class CopyLock implements AutoCloseable {
       }
     }
     return lock;
+  }
+
+  /** A file server's clock may be behind {@code now}, so a new file's time must agree. */
+  private static boolean isIdle(Path path, Instant now) throws IOException {
+    Instant deadline = Files.getLastModifiedTime(path).toInstant().plus(MAX_IDLE_TIME);
+    if (now.isBefore(deadline)) {
+      return false;
+    }
+    Path probe = Files.createFile(path.resolveSibling("." + UUID.randomUUID() + ".tmp"));
+    try {
+      return deadline.isBefore(Files.getLastModifiedTime(probe).toInstant());
+    } finally {
+      Files.deleteIfExists(probe);
+    }
   }
 
   static Path resolvePartialPath(Path directory, int titleId) {

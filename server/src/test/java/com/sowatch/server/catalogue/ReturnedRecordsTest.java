@@ -1,5 +1,6 @@
 package com.sowatch.server.catalogue;
 
+import com.sowatch.admin.TitleHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.admin.SignedTitleRecord;
@@ -182,6 +183,22 @@ class ReturnedRecordsTest {
 
     assertThat(pollOnce().isUnavailable(1_199)).isTrue();
     assertThat(tracker.returnedRecords.size()).isEqualTo(SignedTitleRecord.MAX_BATCH_SIZE);
+  }
+
+  @Test
+  @ExpectedFailure("reuse-4")
+  void titleThatKeptAReusedIdReturnsAfterASecondLoss() {
+    tracker.publicationMs = 1L;
+    pollOnce();
+    TitleRecord episode = tracker.addTitle(0, "episode");
+    TitleRecord renumbered = tracker.addTitle(1, "film");
+    tracker.historiesById.put(1, new TitleHistory(1, Map.of(TitleHistory.ORIGINAL_ID_FIELD, "0"), ""));
+    pollOnce();
+
+    tracker.records.clear();
+    pollOnce();
+
+    assertThat(tracker.records.values()).containsExactly(episode, renumbered);
   }
 
   @Test

@@ -181,6 +181,16 @@ class TitleCopierTest {
   }
 
   @Test
+  void lockOnAFileServerWithASlowClockIsNotRevoked() throws Exception {
+    Path lockFile = Files.createFile(directory.resolve("7.partial-lock"));
+    try (var holder = FileChannel.open(lockFile, StandardOpenOption.WRITE);
+        var _ = holder.lock()) {
+      assertThat(CopyLock.tryAcquire(directory, 7, Instant.now().plusSeconds(600))).isNull();
+    }
+    assertThat(lockFile).exists();
+  }
+
+  @Test
   void resumedHolderLeavesItsSuccessorsFilesAlone() {
     List<String> names = List.of("7.partial", "7.partial-lock");
     TitleCopier.PieceFetcher fetcher =

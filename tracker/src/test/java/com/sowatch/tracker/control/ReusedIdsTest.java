@@ -1,5 +1,6 @@
 package com.sowatch.tracker.control;
 
+import com.sowatch.testing.ExpectedFailure;
 import static com.sowatch.admin.TitleRecord.State.AVAILABLE;
 import static com.sowatch.admin.TitleRecord.State.DELETED;
 import static com.sowatch.admin.TitleRecord.State.WITHDRAWN;
@@ -62,6 +63,20 @@ class ReusedIdsTest {
         assertThat(empty.readStates("episode 0")).containsExactly(AVAILABLE);
       }
     }
+  }
+
+  @Test
+  @ExpectedFailure("reuse-2")
+  void replacedTitleReturnsAfterASuccessorThatKeptItsId() throws Exception {
+    MockControlGroup.Node lost = startCluster();
+    lost.publishTitle("film", 1);
+    lost.publishTitle("film", 2);
+    MockControlGroup.Node empty = startCluster();
+    empty.publishTitle("episode", 3);
+
+    empty.catalogue.mergeRecords(readRecords(lost).reversed(), signer);
+
+    assertThat(describeFilm(empty)).isEqualTo(describeFilm(lost));
   }
 
   @Test
