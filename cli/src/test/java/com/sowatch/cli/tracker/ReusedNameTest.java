@@ -1,7 +1,7 @@
 package com.sowatch.cli.tracker;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.RegistrationBatch;

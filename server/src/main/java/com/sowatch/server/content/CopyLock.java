@@ -1,6 +1,5 @@
 package com.sowatch.server.content;
 
-import java.util.UUID;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +45,8 @@ final class CopyLock implements AutoCloseable {
     return tryAcquire(directory, titleId, Instant.now());
   }
 
-  static @Nullable CopyLock tryAcquire(Path directory, int titleId, Instant now) throws IOException {
+  static @Nullable CopyLock tryAcquire(Path directory, int titleId, Instant now)
+      throws IOException {
     Path path = directory.toRealPath().resolve(titleId + ".partial-lock");
     if (!OPEN_PATHS.add(path)) {
       return null;

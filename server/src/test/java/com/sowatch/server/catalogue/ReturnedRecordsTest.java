@@ -1,9 +1,9 @@
 package com.sowatch.server.catalogue;
 
-import com.sowatch.admin.TitleHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sowatch.admin.SignedTitleRecord;
+import com.sowatch.admin.TitleHistory;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.server.MockTracker;
 import com.sowatch.source.runtime.CloseStack;
@@ -192,7 +192,8 @@ class ReturnedRecordsTest {
     pollOnce();
     TitleRecord episode = tracker.addTitle(0, "episode");
     TitleRecord renumbered = tracker.addTitle(1, "film");
-    tracker.historiesById.put(1, new TitleHistory(1, Map.of(TitleHistory.ORIGINAL_ID_FIELD, "0"), ""));
+    tracker.historiesById.put(
+        1, new TitleHistory(1, Map.of(TitleHistory.ORIGINAL_ID_FIELD, "0"), ""));
     pollOnce();
 
     tracker.records.clear();

@@ -1,6 +1,5 @@
 package com.sowatch.tracker.control;
 
-import com.sowatch.testing.ExpectedFailure;
 import static com.sowatch.admin.TitleRecord.State.AVAILABLE;
 import static com.sowatch.admin.TitleRecord.State.DELETED;
 import static com.sowatch.admin.TitleRecord.State.WITHDRAWN;
@@ -12,6 +11,7 @@ import com.sowatch.admin.SignedTitleRecord;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.auth.KeyRing;
+import com.sowatch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
