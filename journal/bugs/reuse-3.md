@@ -1,11 +1,11 @@
 # reuse-3: a viewer of a renumbered title's original id ignores its withdrawal
 
-Status: fixed
+Status: open
 
-Found by a model that tried to break the renumbering of [K7](K7.md). It still delivered the title after 70 s.
+Found by a model that tried to break the renumbering of [K7](K7.md). The viewer still delivered the title after 70 s.
 
-**Cause.** That id names another title, so the trackers answered 404.
+**Cause.** That id names another title, which is available. A descriptor for the name and that id gets 404, not 410.
 
-**Fix.** They answer 410 if the name's title is withdrawn or deleted.
+**Failed attempt.** Trackers answered 410 there if the name's title was withdrawn. The reproduction still failed, so I removed that. Probably the viewer asks for no descriptor while its shard accepts the id.
 
-**Test.** `ReusedNameTest.titleWhoseIdEmptyTrackersHaveReusedReturnsWithItsServer` checks that answer.
+**Test.** There was no time for an expected failure.

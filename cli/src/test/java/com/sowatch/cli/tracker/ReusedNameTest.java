@@ -1,7 +1,6 @@
 package com.sowatch.cli.tracker;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.sowatch.admin.RegistrationBatch;
@@ -115,10 +114,6 @@ class ReusedNameTest {
 
         assertThat(single.client.getTitle("episode")).isEqualTo(episode);
         assertThat(single.client.locateTitle("episode", viewer).servers()).isEmpty();
-
-        single.runner.runCommand("policy", "withdraw-title", "film");
-        assertThatThrownBy(() -> single.client.locateTitle("film", 0, viewer))
-            .hasMessageContaining("is withdrawn");
       }
     }
   }

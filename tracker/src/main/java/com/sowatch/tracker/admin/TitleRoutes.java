@@ -167,11 +167,6 @@ public final class TitleRoutes {
             : (int) Routes.parseNumber("id", idText, 0, Limits.MAX_TITLE_ID);
     TitleRecord record = catalogue.findRecord(titleId);
     if (record == null || !record.entry().name().equals(name)) {
-      // A viewer may have opened the title under an id that another has taken since a loss.
-      List<TitleRecord> records = catalogue.listSuccession(name);
-      if (record != null && !records.isEmpty() && !records.getLast().isAvailable()) {
-        throw new HttpError(410, records.getLast().describeState());
-      }
       throw Routes.describeUnknownTitle(name);
     }
     if (!record.isAvailable()) {
