@@ -133,8 +133,10 @@ One file for each design decision: the problem, every option with its numbers, a
 - [paths-1: comparisons disturbed small pieces on a downlink near the bitrate](bugs/paths-1.md)
 - [plain-write-delay: a write without headers that a proxy delays can run after a later one](bugs/plain-write-delay.md)
 - [player-5: a second viewing evicts pieces ahead of the reader](bugs/player-5.md)
+- [record-1: a title does not open beside a server that its descriptor lacks](bugs/record-1.md)
 - [retained-4: a restore misorders an old tracker's write that no history has](bugs/retained-4.md)
 - [reuse-2: a replaced title with a reused id stays outside the catalogue](bugs/reuse-2.md)
+- [reuse-3: a viewer of a renumbered title's original id ignores its withdrawal](bugs/reuse-3.md)
 - [reuse-4: a second loss without a restore drops the title that kept a reused id](bugs/reuse-4.md)
 - [splits-3: an upgrade changes a stored version's costs under the same tag](bugs/splits-3.md)
 - [W1: the demo's timing was made easier](bugs/W1.md)
@@ -435,7 +437,6 @@ One file for each design decision: the problem, every option with its numbers, a
 - [retained-2: a server with a hung disk does not exit on SIGTERM](bugs/retained-2.md)
 - [retained-3: small pieces stalled if no tracker had ever answered](bugs/retained-3.md)
 - [reuse-1: a 429 to a repeated account request failed the original](bugs/reuse-1.md)
-- [reuse-3: a viewer of a renumbered title's original id ignores its withdrawal](bugs/reuse-3.md)
 - [reuse-5: servers revoke each other's copies if file times lag their clocks](bugs/reuse-5.md)
 - [runbook-1: a restore revives a replaced title, and shortens its retention](bugs/runbook-1.md)
 - [runbook-2: a tracker that missed a key rotation captures its clients](bugs/runbook-2.md)

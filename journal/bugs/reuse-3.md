@@ -8,4 +8,4 @@ Found by a model that tried to break the renumbering of [K7](K7.md). The viewer 
 
 **Failed attempt.** Trackers answered 410 there if the name's title was withdrawn. The reproduction still failed, so I removed that. Probably the viewer asks for no descriptor while its shard accepts the id.
 
-**Test.** There was no time for an expected failure.
+**Test.** `ReusedNameTest.withdrawalCoversTheOriginalIdOfARenumberedTitle` is an expected failure. It checks only the trackers' answer, which the attempt showed to be insufficient.

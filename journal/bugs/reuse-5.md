@@ -8,4 +8,4 @@ Found by a model that tried to break the fix of [catalog-7](catalog-7.md), which
 
 **Fix.** The time of a new file in that directory must agree.
 
-**Test.** `TitleCopierTest.lockOnAFileServerWithASlowClockIsNotRevoked`.
+**Test.** `TitleCopierTest.lockOnAFileServerWithASlowClockIsNotRevoked` fails without the fix.

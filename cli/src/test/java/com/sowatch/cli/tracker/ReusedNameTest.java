@@ -3,6 +3,9 @@ package com.sowatch.cli.tracker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import com.sowatch.testing.ExpectedFailure;
+import java.util.function.Consumer;
 import com.sowatch.admin.RegistrationBatch;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
@@ -91,6 +94,20 @@ class ReusedNameTest {
   @Test
   void titleWhoseIdEmptyTrackersHaveReusedReturnsWithItsServer(@TempDir Path directory)
       throws Exception {
+    checkRenumbering(directory, _ -> {});
+  }
+
+  @Test
+  @ExpectedFailure("reuse-3")
+  void withdrawalCoversTheOriginalIdOfARenumberedTitle(@TempDir Path directory) throws Exception {
+    checkRenumbering(directory, single -> {
+        single.runner.runCommand("policy", "withdraw-title", "film");
+        assertThatThrownBy(() -> single.client.locateTitle("film", 0, InetAddress.getLoopbackAddress()))
+            .hasMessageContaining("is withdrawn");
+    });
+  }
+
+  private static void checkRenumbering(Path directory, Consumer<SingleTracker> finalCheck) throws Exception {
     try (var single = new SingleTracker(directory, false)) {
       publishFilm(single, "first");
       try (var _ = new SingleTrackerRoles(single).startServer()) {
@@ -114,6 +131,7 @@ class ReusedNameTest {
 
         assertThat(single.client.getTitle("episode")).isEqualTo(episode);
         assertThat(single.client.locateTitle("episode", viewer).servers()).isEmpty();
+        finalCheck.accept(single);
       }
     }
   }
