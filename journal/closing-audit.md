@@ -41,3 +41,15 @@ It covers B2 to B5, C1, C2, C4 to C11, C13, C14, A1 to A3, A7, A8, R2 and O16, a
 
 **A lead that is no regression.** A registration through a tracker that has just restarted takes about 6 s. That is the hold of [K7](bugs/K7.md), which lets followers return ids to a disk that may be an old copy. In three restarts each, it took 6.4 to 6.5 s at 4a97d165 and 6.3 to 6.8 s at 82e3f9dc; with an empty disk, 2.1 to 2.4 s on both.
 The test of K7's silent hosts, `ColdStartTest.silentHostsDoNotProveThatTheClusterHasKeptRunning`, fails without its fix.
+
+## After the third group of fixes
+
+The last product change is 385bd1da. Since 96448f1f, only the lock of a server's copy has changed; 76f6ca4e also had the removed attempt at [reuse-3](bugs/reuse-3.md).
+
+| Run | Commit | Result |
+|---|---|---|
+| The 125 reproductions, variants and cases, once | 76f6ca4e for the catalogue and restores, else 96448f1f | 122 pass. The others are load-3, the replaced script of restore-1, and core-8's, whose setup got no first list with the server on overloaded cores. It passed when repeated |
+| 3,000 new schedules of `fault-base` | 96448f1f | None failed |
+| `flash-crowd` and `cost-change` in `sim` at scale 0.1 | 96448f1f | No violation, gate met |
+| The packet limit with a partition | 76f6ca4e | Passes |
+| Delivery cost of `homes-sample` and `mixed-bitrates` | 9f44aeeb | 23.7% and 96.7%; the documents have 24.1% and 96.6% for ec8b68cd |
