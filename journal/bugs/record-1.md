@@ -8,4 +8,4 @@ Found by a model auditing playback under faults. A shard changed its leader whil
 
 **Left to try.** Renewing the descriptor during that download. It was found after the last product change.
 
-**Test.** `ServerOperationTest.titleOpensIfOnlyTheFirstDescriptorLacksALiveServer` is an expected failure.
+**Test.** `StaleDescriptorTest.titleOpensIfOnlyTheFirstDescriptorLacksALiveServer` is an expected failure.

@@ -1,11 +1,9 @@
 package com.sowatch.cli.tracker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import com.sowatch.testing.ExpectedFailure;
-import java.util.function.Consumer;
 import com.sowatch.admin.RegistrationBatch;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.admin.TitleRegistration;
@@ -18,6 +16,7 @@ import com.sowatch.server.publishing.PublishRequest;
 import com.sowatch.server.publishing.Publisher;
 import com.sowatch.source.TrackerTransport;
 import com.sowatch.source.runtime.SourceInterceptor;
+import com.sowatch.testing.ExpectedFailure;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -100,14 +100,18 @@ class ReusedNameTest {
   @Test
   @ExpectedFailure("reuse-3")
   void withdrawalCoversTheOriginalIdOfARenumberedTitle(@TempDir Path directory) throws Exception {
-    checkRenumbering(directory, single -> {
-        single.runner.runCommand("policy", "withdraw-title", "film");
-        assertThatThrownBy(() -> single.client.locateTitle("film", 0, InetAddress.getLoopbackAddress()))
-            .hasMessageContaining("is withdrawn");
-    });
+    checkRenumbering(
+        directory,
+        single -> {
+          single.runner.runCommand("policy", "withdraw-title", "film");
+          assertThatThrownBy(
+                  () -> single.client.locateTitle("film", 0, InetAddress.getLoopbackAddress()))
+              .hasMessageContaining("is withdrawn");
+        });
   }
 
-  private static void checkRenumbering(Path directory, Consumer<SingleTracker> finalCheck) throws Exception {
+  private static void checkRenumbering(Path directory, Consumer<SingleTracker> finalCheck)
+      throws Exception {
     try (var single = new SingleTracker(directory, false)) {
       publishFilm(single, "first");
       try (var _ = new SingleTrackerRoles(single).startServer()) {

@@ -6,11 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import com.sowatch.client.Viewer;
-import com.sowatch.protocol.auth.Credential;
-import com.sowatch.protocol.content.CredentialGrant;
-import com.sowatch.client.AccountClient;
 import com.sowatch.admin.TitleRecord;
 import com.sowatch.cli.Main;
 import com.sowatch.client.HttpAccountClient;
@@ -196,36 +191,6 @@ class ServerOperationTest {
     assertThat(fetchDescriptor(service).servers())
         .extracting(ServerAddress::endpoint)
         .contains(moved.getAddress());
-  }
-
-  @Test
-  @Execution(ExecutionMode.CONCURRENT)
-  @ExpectedFailure("record-1")
-  void titleOpensIfOnlyTheFirstDescriptorLacksALiveServer() throws Exception {
-    publishFilm();
-    var account = new HttpAccountClient(resources.push(roles.startAccountService("")).getUri());
-    var isServerReplaced = new AtomicBoolean();
-    var racingAccount =
-        new AccountClient() {
-          @Override
-          public CredentialGrant fetchCredential(Credential previous) throws IOException {
-            return account.fetchCredential(previous);
-          }
-
-          @Override
-          public TitleDescriptor fetchDescriptor(String name, Credential credential) throws IOException {
-            TitleDescriptor descriptor = account.fetchDescriptor(name, credential);
-            if (!isServerReplaced.getAndSet(true)) {
-              resources.push(roles.startServer(2, "health_address: 127.0.0.1:0", Map.of()));
-              server.close();
-            }
-            return descriptor;
-          }
-        };
-
-    try (var viewer = Viewer.createBuilder(racingAccount, single.directory.resolve("viewer")).start()) {
-      assertThatCode(() -> viewer.openTitle("film").close()).doesNotThrowAnyException();
-    }
   }
 
   @Test
