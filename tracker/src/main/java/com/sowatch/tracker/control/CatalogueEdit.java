@@ -43,7 +43,7 @@ final class CatalogueEdit {
   static final String NEXT_ID_KEY = "titles/count";
 
   /** The control table's epoch in which the latest id was assigned; -1 if it was returned. */
-  private static final String EPOCH_KEY = "titles/epoch";
+  static final String EPOCH_KEY = "titles/epoch";
 
   /** By name, an operator's latest withdrawal or undo, and latest deletion. */
   static final String WITHDRAWAL_PREFIX = "titles/withdrawal/";

@@ -101,15 +101,28 @@ public final class ControlBackup {
       return true;
     });
     WriteGuard laterGuard = guard.rebaseOnSubject(store, SUBJECT);
+    restoreBounds(catalogue);
     restoreTitles(store);
     return laterGuard;
+  }
+
+  private void restoreBounds(Catalogue catalogue) throws InterruptedException {
+    for (var batch : Iterables.partition(groupRecordsByName().entrySet(), RECORDS_PER_TRANSACTION)) {
+      catalogue.runEdit(edit -> {
+        batch.forEach(each -> BackupBounds.restoreBound(edit, table, each.getKey(), each.getValue()));
+        return true;
+      });
+    }
+  }
+
+  private Map<String, List<TitleRecord>> groupRecordsByName() {
+    return records.stream().collect(Collectors.groupingBy(record -> record.entry().name()));
   }
 
   /** Merges the titles, in the order of the operators' writes. It may be repeated. */
   void restoreTitles(ControlStore store) throws InterruptedException {
     var catalogue = new Catalogue(store);
-    Map<String, List<TitleRecord>> recordsByName =
-        records.stream().collect(Collectors.groupingBy(record -> record.entry().name()));
+    Map<String, List<TitleRecord>> recordsByName = groupRecordsByName();
     for (List<TitleRecord> batch :
         Iterables.partition(Iterables.concat(recordsByName.values()), RECORDS_PER_TRANSACTION)) {
       catalogue.runEdit(edit -> {

@@ -11,17 +11,24 @@ final class TitleIdGaps {
   private TitleIdGaps() {}
 
   static int drawAfterLoss(int nextId) {
-    return drawGap(nextId, 16);
+    return drawGap(computeMinGapAfterLoss(nextId));
+  }
+
+  static int computeMinGapAfterLoss(int nextId) {
+    return computeMinGap(nextId, 16);
   }
 
   /** Such starts are far more frequent than losses. */
   static int drawAfterColdStart(int nextId) {
-    return drawGap(nextId, 1_024);
+    return drawGap(computeMinGap(nextId, 1_024));
+  }
+
+  private static int computeMinGap(int nextId, int divisor) {
+    return Math.max(0, Limits.MAX_TITLE_ID - nextId) / divisor;
   }
 
   /** Random, since one backup or disk copy can be restored twice. */
-  private static int drawGap(int nextId, int divisor) {
-    int minGap = Math.max(0, Limits.MAX_TITLE_ID - nextId) / divisor;
+  private static int drawGap(int minGap) {
     return minGap + ThreadLocalRandom.current().nextInt(minGap + 1);
   }
 }

@@ -14,7 +14,6 @@ import com.sowatch.admin.TitleRegistration;
 import com.sowatch.protocol.Json;
 import com.sowatch.protocol.auth.DocumentSigner;
 import com.sowatch.protocol.auth.KeyRing;
-import com.sowatch.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -80,8 +79,10 @@ class MixedReleaseRestoreTest {
     }
   }
 
-  @Test
-  void writesAfterTheBackupAreReturned(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesAfterTheBackupAreReturned(boolean hasHistories, @TempDir Path directory) throws Exception {
+    keepsHistories = hasHistories;
     var random = new Random(Long.getLong("sowatch.restore.seed", 2));
     List<String> differences = new ArrayList<>();
     for (int round = 0; round < NAME_COUNT / NAMES_PER_ROUND; round++) {
@@ -126,7 +127,6 @@ class MixedReleaseRestoreTest {
   }
 
   @Test
-  @ExpectedFailure("retained-4")
   void earlierFollowerReturnsAnUntimedPublicationAfterATimedDeletion(@TempDir Path directory)
       throws Exception {
     keepsHistories = false;
@@ -138,7 +138,6 @@ class MixedReleaseRestoreTest {
   }
 
   @Test
-  @ExpectedFailure("retained-4")
   void undoOutlastsAnUntimedReplacementAndExpiry(@TempDir Path directory) throws Exception {
     assertThat(
             findRestoreDifferences(
@@ -190,8 +189,8 @@ class MixedReleaseRestoreTest {
     while (operations.length() < count) {
       String choices =
           switch (state) {
-            case AVAILABLE -> "ppPPwWWudDer";
-            case WITHDRAWN -> "ppPPuUUwdDer";
+            case AVAILABLE -> "ppPPwWWudDeEr";
+            case WITHDRAWN -> "ppPPuUUwdDeEr";
             case DELETED -> "pP";
           };
       char operation = choices.charAt(random.nextInt(choices.length()));

@@ -1,0 +1,100 @@
+package com.sowatch.tracker.control;
+
+import static com.sowatch.tracker.control.CatalogueEdit.DELETION_PREFIX;
+import static com.sowatch.tracker.control.CatalogueEdit.PUBLICATION_PREFIX;
+import static com.sowatch.tracker.control.CatalogueEdit.RETURNED_PREFIX;
+import static com.sowatch.tracker.control.CatalogueEdit.WITHDRAWAL_PREFIX;
+import static com.sowatch.tracker.control.DecisionReader.MAX_VERSION_INCREMENT;
+
+import com.sowatch.admin.TitleRecord;
+import com.sowatch.protocol.Json;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Earlier releases give every new title the version 0, so a backup's withdrawal or deletion would
+ * outrank a later publication. An id that the backup had not assigned yet shows the real order.
+ */
+final class BackupBounds {
+  /** By name, a {@link Bound}. Only names that have been withdrawn or deleted need one. */
+  private static final String PREFIX = "titles/backup-bound/";
+
+  /** A title from {@code minTitleId} on was published after {@code timeMs}. */
+  record Bound(long timeMs, int minTitleId) {}
+
+  private BackupBounds() {}
+
+  /** Call before restoring the {@code records} that {@code name} has in {@code backup}. */
+  static void restoreBound(
+      CatalogueEdit edit, ControlTable backup, String name, List<TitleRecord> records) {
+    Bound bound = computeBound(backup, name, records);
+    Bound known = parseBound(edit.readValue(PREFIX + name));
+    if (bound == null || (known != null && known.timeMs >= bound.timeMs)) {
+      return;
+    }
+    edit.writeValue(PREFIX + name, Json.toText(bound));
+    for (int titleId : edit.listTitleIds(name)) {
+      TitleRecord record = Objects.requireNonNull(edit.findRecord(titleId));
+      TitleRecord timed = assignVersion(edit, record);
+      if (!timed.equals(record)) {
+        edit.mergeRecord(timed);
+      }
+    }
+  }
+
+  /** Gives an untimed record the lowest version that follows the backup, if its title does. */
+  static TitleRecord assignVersion(CatalogueEdit edit, TitleRecord record) {
+    if (record.version() > MAX_VERSION_INCREMENT || !record.isAvailable()) {
+      return record;
+    }
+    Bound bound = parseBound(edit.readValue(PREFIX + record.entry().name()));
+    return bound == null
+            || ReusedIds.findOriginalId(record, edit::readValue) < bound.minTitleId
+            || edit.decisions.findPublication(record).claimMs() > 0
+        ? record
+        : new TitleRecord(
+            record.entry(),
+            record.state(),
+            record.deletionEpochSecond(),
+            bound.timeMs + 1 + record.version());
+  }
+
+  private static @Nullable Bound computeBound(
+      ControlTable backup, String name, List<TitleRecord> records) {
+    long timeMs =
+        findMaxTimeMs(
+            backup,
+            Stream.of(WITHDRAWAL_PREFIX, DELETION_PREFIX, RETURNED_PREFIX).map(key -> key + name));
+    if (timeMs == 0 && records.stream().allMatch(TitleRecord::isAvailable)) {
+      return null;
+    }
+    Stream<String> keys = records.stream().map(record -> PUBLICATION_PREFIX + record.getId());
+    timeMs = Math.max(timeMs, findMaxTimeMs(backup, keys));
+    timeMs = records.stream().mapToLong(TitleRecord::version).reduce(timeMs, Math::max);
+    return new Bound(timeMs, findMinNextId(backup));
+  }
+
+  /** The ids in the block that the next registration skips may be those of an earlier loss. */
+  private static int findMinNextId(ControlTable backup) {
+    int nextId = (int) readNumber(backup, CatalogueEdit.NEXT_ID_KEY);
+    return readNumber(backup, CatalogueEdit.EPOCH_KEY)
+            == ControlTable.getEpoch(backup.getRevision())
+        ? nextId
+        : nextId + TitleIdGaps.computeMinGapAfterLoss(nextId);
+  }
+
+  private static long findMaxTimeMs(ControlTable table, Stream<String> keys) {
+    return keys.mapToLong(key -> DecisionRestorer.parseTimeMs(table.getEntry(key).value()))
+        .reduce(0, Math::max);
+  }
+
+  private static long readNumber(ControlTable table, String key) {
+    return Long.parseLong(Objects.requireNonNullElse(table.getEntry(key).value(), "0"));
+  }
+
+  private static @Nullable Bound parseBound(@Nullable String text) {
+    return text == null ? null : Json.MAPPER.readValue(text, Bound.class);
+  }
+}
